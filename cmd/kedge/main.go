@@ -1,0 +1,29 @@
+// Kedge is a Git server whose only durable state is a log in object storage.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands. Each has a file of its own, with its flags
+// and a Run method that takes the process's context.
+type commands struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands{},
+		kong.Name("kedge"),
+		kong.Description("Git hosting with one ordered log in object storage. Try: kedge dev"),
+		kong.DefaultEnvars("KEDGE"),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.ShortUsageOnError(),
+	)
+	command.FatalIfErrorf(command.Run())
+}

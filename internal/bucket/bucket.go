@@ -1,0 +1,76 @@
+// Package bucket is Kedge's whole view of object storage: one narrow
+// interface, its S3 client, and links, which name immutable bytes by hash.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+)
+
+// A Version identifies the content of an object. It is the store's ETag.
+type Version string
+
+// Absent is the version of an object that does not exist.
+const Absent Version = ""
+
+var (
+	// ErrNotFound means that the key names no object.
+	ErrNotFound = errors.New("no such object")
+	// ErrUnchanged means that a conditional read found the version it knew.
+	ErrUnchanged = errors.New("object is unchanged")
+	// ErrConflict means that a swap's condition did not hold, or that the
+	// store asked a racing writer to try again. This attempt wrote nothing.
+	ErrConflict = errors.New("object was changed by another writer")
+)
+
+// Info describes a stored object.
+type Info struct {
+	Key     string
+	Size    int64
+	Version Version
+	// Modified is by the store's clock, rounded down to a second.
+	Modified time.Time
+}
+
+// An Upload is a multipart upload that was begun and never finished.
+type Upload struct {
+	Key   string
+	ID    string
+	Begun time.Time
+}
+
+// A Bucket is strongly consistent object storage. Every method but Swap may be
+// repeated without harm, and retries passing failures until its context ends
+// or a few attempts are spent.
+type Bucket interface {
+	// Get reads a whole small object. If it still has the version known, Get
+	// returns ErrUnchanged. With known Absent the read is unconditional.
+	Get(ctx context.Context, key string, known Version) ([]byte, Info, error)
+
+	// ReadAt fills dst from the object, starting at offset.
+	ReadAt(ctx context.Context, key string, dst []byte, offset int64) error
+
+	// Put stores size bytes under key, in parallel parts if there are many.
+	Put(ctx context.Context, key string, body io.ReaderAt, size int64) error
+
+	// Swap replaces the object if it has the version old, or creates it if old
+	// is Absent. It sends one request and never repeats it. After any error
+	// other than ErrConflict the outcome is unknown: the write may have
+	// landed, and may yet.
+	Swap(ctx context.Context, key string, old Version, body []byte) (Version, error)
+
+	// List returns, in order, up to limit objects whose keys start with prefix
+	// and sort after the key after. Fewer than limit means that none are left.
+	List(ctx context.Context, prefix, after string, limit int) ([]Info, error)
+
+	// Delete removes objects. A key that names nothing is not an error.
+	Delete(ctx context.Context, keys ...string) error
+
+	// Uploads lists the unfinished multipart uploads under prefix.
+	Uploads(ctx context.Context, prefix string) ([]Upload, error)
+
+	// Abort discards an unfinished upload.
+	Abort(ctx context.Context, upload Upload) error
+}
