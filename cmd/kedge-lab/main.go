@@ -1,0 +1,30 @@
+// Kedge-lab measures and checks a Git service from the outside. It shares no
+// Git code with Kedge, so that a mistake in one cannot hide in the other.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands. Each has a file of its own, with its flags
+// and a Run method that takes the process's context.
+type commands struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands{},
+		kong.Name("kedge-lab"),
+		kong.Description("Load, data and fault checks for Kedge. Try: kedge-lab bench --stock"),
+		kong.DefaultEnvars("KEDGE"),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.ShortUsageOnError(),
+	)
+	command.FatalIfErrorf(command.Run())
+}
