@@ -1,0 +1,35 @@
+package control
+
+// Counts measure traffic. Bytes are those of request and response bodies.
+type Counts struct {
+	Requests int64 `json:"requests"`
+	BytesIn  int64 `json:"bytes_in"`
+	BytesOut int64 `json:"bytes_out"`
+}
+
+// Add returns the sum of c and d.
+func (c Counts) Add(d Counts) Counts {
+	return Counts{c.Requests + d.Requests, c.BytesIn + d.BytesIn, c.BytesOut + d.BytesOut}
+}
+
+// Sub returns the traffic since the earlier counts d.
+func (c Counts) Sub(d Counts) Counts {
+	return Counts{c.Requests - d.Requests, c.BytesIn - d.BytesIn, c.BytesOut - d.BytesOut}
+}
+
+// Stats count the S3 requests since the store started, failed ones included.
+type Stats struct {
+	Total    Counts            `json:"total"`
+	ByOp     map[Op]Counts     `json:"by_op"`
+	ByClient map[string]Counts `json:"by_client"`
+	// ByPrefix has the prefixes given to Watch, each since it was given.
+	ByPrefix map[string]Counts `json:"by_prefix"`
+}
+
+// Usage is what is stored under a prefix.
+type Usage struct {
+	Objects int64 `json:"objects"`
+	Bytes   int64 `json:"bytes"`
+	// Uploads counts unfinished multipart uploads. Bytes leaves them out.
+	Uploads int64 `json:"uploads"`
+}
