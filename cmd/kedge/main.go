@@ -13,6 +13,7 @@ import (
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
+	Token tokenCommand `cmd:"" help:"Print a new token."`
 }
 
 func main() {

@@ -1,0 +1,36 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"sync"
+)
+
+// maxCachedGrants bounds the cache: a few megabytes of ordinary tokens.
+const maxCachedGrants = 8192
+
+// A grantCache remembers the tokens whose signatures were good, since Git sends
+// the same one with every request. It is keyed by hash, so that the time a
+// lookup takes says nothing about the tokens in it.
+type grantCache struct {
+	mu     sync.RWMutex
+	grants map[[sha256.Size]byte]*Grant
+}
+
+func (c *grantCache) get(token string) (*Grant, bool) {
+	key := sha256.Sum256([]byte(token))
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	grant, ok := c.grants[key]
+	return grant, ok
+}
+
+// put starts afresh when the cache is full: a miss costs only microseconds.
+func (c *grantCache) put(token string, grant *Grant) {
+	key := sha256.Sum256([]byte(token))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.grants == nil || len(c.grants) == maxCachedGrants {
+		c.grants = make(map[[sha256.Size]byte]*Grant)
+	}
+	c.grants[key] = grant
+}

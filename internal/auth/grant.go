@@ -1,0 +1,169 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// maxParents bounds how many times a grant can be narrowed in a row.
+	maxParents = 8
+
+	// maxNameBytes bounds a grant's id and subject, which are written to logs.
+	maxNameBytes = 256
+)
+
+// ErrWider reports an attempt to narrow a grant into one that allows more.
+var ErrWider = errors.New("wider than the token it comes from")
+
+// A Grant is what the holder of a token may do. Verified grants are shared
+// between requests and must not be changed.
+type Grant struct {
+	// ID names the token, so that it can be revoked.
+	ID string
+	// Subject is who holds the token.
+	Subject string
+	// Repos lists patterns: a name such as "acme/web", or a prefix of names
+	// followed by a star, such as "acme/*" or "*".
+	Repos  []string
+	Access Access
+	// RefPrefixes, unless empty, limits writes to the refs that start with one
+	// of them, whatever the access.
+	RefPrefixes []string
+	// View, unless empty, trims listings as the URL /only/VIEW does. It hides
+	// no objects: a reader may fetch any of them by id.
+	View    string
+	Expires time.Time
+	// Parents lists the ids of the tokens that this one was narrowed from,
+	// oldest first, so that revoking one revokes its descendants.
+	Parents []string
+}
+
+// Allows reports whether the grant gives that access to the repository.
+func (g *Grant) Allows(repo string, access Access) bool {
+	return access <= g.Access && g.covers(repo)
+}
+
+// MayWrite reports whether the grant may change the ref, in a repository that
+// it allows.
+func (g *Grant) MayWrite(ref string) bool {
+	return g.Access >= Write && g.reaches(ref)
+}
+
+// covers reports whether one of g's patterns matches all that the given name
+// or pattern does. A star can only come last, so one test serves for both.
+func (g *Grant) covers(name string) bool {
+	return slices.ContainsFunc(g.Repos, func(pattern string) bool {
+		if prefix, ok := strings.CutSuffix(pattern, "*"); ok {
+			return strings.HasPrefix(name, prefix)
+		}
+		return name == pattern
+	})
+}
+
+// reaches reports whether a ref, or a prefix of refs, is within g's prefixes.
+func (g *Grant) reaches(ref string) bool {
+	return len(g.RefPrefixes) == 0 || slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool {
+		return strings.HasPrefix(ref, prefix)
+	})
+}
+
+// ViewPrefix returns the prefix of the refs that a view shows: the view itself
+// if it starts with "refs", and otherwise that prefix of the branches.
+func ViewPrefix(view string) string {
+	if strings.HasPrefix(view, "refs") {
+		return view
+	}
+	return "refs/heads/" + view
+}
+
+// Narrow returns a new grant with the limits in want, taking from g those that
+// want leaves empty. It fails with ErrWider if that would allow anything that g
+// does not. The subject stays g's, or a holder could act in another's name.
+func (g *Grant) Narrow(want Grant) (Grant, error) {
+	child := Grant{
+		ID:          rand.Text(),
+		Subject:     cmp.Or(want.Subject, g.Subject),
+		Repos:       orList(want.Repos, g.Repos),
+		Access:      cmp.Or(want.Access, g.Access),
+		RefPrefixes: orList(want.RefPrefixes, g.RefPrefixes),
+		View:        cmp.Or(want.View, g.View),
+		Expires:     want.Expires,
+		Parents:     append(slices.Clone(g.Parents), g.ID),
+	}
+	if child.Expires.IsZero() {
+		child.Expires = g.Expires
+	}
+	if err := child.check(); err != nil {
+		return Grant{}, err
+	}
+	if excess := g.excess(&child); excess != "" {
+		return Grant{}, fmt.Errorf("%s: %w", excess, ErrWider)
+	}
+	return child, nil
+}
+
+func orList(list, fallback []string) []string {
+	if len(list) == 0 {
+		list = fallback
+	}
+	return slices.Clone(list)
+}
+
+// excess names something that child allows and g does not, if anything.
+func (g *Grant) excess(child *Grant) string {
+	for _, pattern := range child.Repos {
+		if !g.covers(pattern) {
+			return fmt.Sprintf("repository pattern %q", pattern)
+		}
+	}
+	for _, prefix := range child.RefPrefixes {
+		if !g.reaches(prefix) {
+			return fmt.Sprintf("ref prefix %q", prefix)
+		}
+	}
+	switch {
+	case child.Subject != g.Subject:
+		return fmt.Sprintf("subject %q", child.Subject)
+	case child.Access > g.Access:
+		return child.Access.String() + " access"
+	case g.View != "" && !strings.HasPrefix(ViewPrefix(child.View), ViewPrefix(g.View)):
+		return fmt.Sprintf("view %q", child.View)
+	case child.Expires.After(g.Expires):
+		return "expiry"
+	}
+	return ""
+}
+
+// check refuses a grant that is incomplete, or may not mean what its author
+// thought.
+func (g *Grant) check() error {
+	switch {
+	case len(g.Repos) == 0:
+		return errors.New("no repository pattern")
+	case !g.Access.valid():
+		return errors.New("no access level")
+	case g.Expires.IsZero():
+		return errors.New("no expiry")
+	case len(g.ID) > maxNameBytes || len(g.Subject) > maxNameBytes:
+		return fmt.Errorf("id or subject longer than %d bytes", maxNameBytes)
+	case len(g.Parents) > maxParents:
+		return fmt.Errorf("narrowed more than %d times", maxParents)
+	}
+	for _, pattern := range g.Repos {
+		if pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
+			return fmt.Errorf("repository pattern %q is not a name, or a prefix and a final *", pattern)
+		}
+	}
+	for _, prefix := range g.RefPrefixes {
+		if !strings.HasPrefix(prefix, "refs/") || strings.Contains(prefix, "*") {
+			return fmt.Errorf("ref prefix %q must start with refs/ and hold no *", prefix)
+		}
+	}
+	return nil
+}

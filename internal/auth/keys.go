@@ -1,0 +1,73 @@
+// Package auth decides who may do what, with no state but the cluster's secret.
+//
+// A token is a JSON Web Token signed with HS256 that carries its own Grant, so
+// any server can check it, and a platform can mint it, without asking anyone.
+// The secret itself signs nothing. Each use of it (tokens, gossip, peer calls)
+// has its own derived key, so a signature made for one is worthless for the
+// others. docs/security.md gives the format.
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+)
+
+const (
+	// MinSecretBytes is the shortest secret accepted. Whoever holds a token
+	// can test guesses at the secret offline.
+	MinSecretBytes = 16
+
+	// maxSecrets bounds the keys that a forged signature is tried against.
+	maxSecrets = 4
+
+	tokenPurpose = "token"
+)
+
+// Keys holds the cluster's secrets. It is safe for concurrent use.
+type Keys struct {
+	// Now is the clock by which tokens expire. It starts as time.Now, and may
+	// be replaced before the first use.
+	Now func() time.Time
+
+	secrets   [][]byte
+	tokenKeys [][]byte
+	verified  grantCache
+}
+
+// NewSecret returns a random secret.
+func NewSecret() string { return rand.Text() }
+
+// ParseKeys reads a comma-separated list of secrets. The first signs and all
+// verify, which lets a running cluster move from one secret to the next.
+func ParseKeys(secret string) (*Keys, error) {
+	secrets := strings.Split(secret, ",")
+	if len(secrets) > maxSecrets {
+		return nil, fmt.Errorf("%d secrets given, and the limit is %d", len(secrets), maxSecrets)
+	}
+	k := &Keys{Now: time.Now}
+	for _, s := range secrets {
+		s = strings.TrimSpace(s)
+		if len(s) < MinSecretBytes {
+			return nil, fmt.Errorf("a secret needs at least %d characters; make one with: openssl rand -hex 32", MinSecretBytes)
+		}
+		k.secrets = append(k.secrets, []byte(s))
+	}
+	k.tokenKeys = k.Derive(tokenPurpose)
+	return k, nil
+}
+
+// Derive returns a 32-byte key for the purpose from each secret, the signing
+// one first. Keys for different purposes say nothing about each other.
+func (k *Keys) Derive(purpose string) [][]byte {
+	keys := make([][]byte, len(k.secrets))
+	for i, secret := range k.secrets {
+		mac := hmac.New(sha256.New, secret)
+		mac.Write([]byte("kedge " + purpose))
+		keys[i] = mac.Sum(nil)
+	}
+	return keys
+}
