@@ -1,0 +1,85 @@
+package refs
+
+import "github.com/tidwall/btree"
+
+// A cursor walks one layer of a Map in order of name, tombstones included.
+type cursor interface {
+	// seek, which is called once and first, moves to the first entry at or
+	// after start, and next moves on by one. Both return nil at the end, and
+	// otherwise always the same pointer.
+	seek(start string) (*entry, error)
+	next() (*entry, error)
+	// reject returns the error for an entry whose value makes no sense.
+	reject() error
+}
+
+type tableCursor struct {
+	table *Table
+	path  []block // from the current leaf up to the root
+}
+
+func (c *tableCursor) seek(start string) (*entry, error) {
+	c.path = make([]block, c.table.height)
+	root := &c.path[len(c.path)-1]
+	if !root.load(c.table, c.table.root) || !root.seek(start) {
+		return nil, root.err(c.table)
+	}
+	return c.descend(len(c.path)-1, start)
+}
+
+func (c *tableCursor) next() (*entry, error) {
+	for level := range c.path {
+		b := &c.path[level]
+		if b.next() {
+			return c.descend(level, "")
+		}
+		if b.corrupt {
+			return nil, b.err(c.table)
+		}
+	}
+	return nil, nil
+}
+
+// descend follows the current entry at level down to a leaf.
+func (c *tableCursor) descend(level int, start string) (*entry, error) {
+	for ; level > 0; level-- {
+		parent, b := &c.path[level], &c.path[level-1]
+		at := parent.child()
+		// Each level only moves forward, so that no table, however it was
+		// made, takes longer to walk than its size warrants.
+		if parent.corrupt || at.offset < b.at.end() {
+			return nil, &CorruptError{Table: c.table, Offset: parent.at.offset}
+		}
+		if !b.load(c.table, at) || !b.seek(start) {
+			return nil, &CorruptError{Table: c.table, Offset: at.offset}
+		}
+	}
+	return &c.path[0].entry, nil
+}
+
+func (c *tableCursor) reject() error {
+	return &CorruptError{Table: c.table, Offset: c.path[0].at.offset}
+}
+
+// An overlayCursor encodes changes as a table would, so that merging and
+// flushing see one kind of entry.
+type overlayCursor struct {
+	entry
+	iter btree.MapIter[string, *change]
+}
+
+func (c *overlayCursor) seek(start string) (*entry, error) { return c.encode(c.iter.Seek(start)), nil }
+func (c *overlayCursor) next() (*entry, error)             { return c.encode(c.iter.Next()), nil }
+func (c *overlayCursor) reject() error                     { panic("refs: the overlay's own encoding is malformed") }
+
+func (c *overlayCursor) encode(valid bool) *entry {
+	if !valid {
+		return nil
+	}
+	change := c.iter.Value()
+	c.name, c.value = append(c.name[:0], change.Name...), c.value[:0]
+	if !change.deleted {
+		c.value = appendValue(c.value, &change.Ref)
+	}
+	return &c.entry
+}

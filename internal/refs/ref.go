@@ -1,0 +1,54 @@
+// Package refs holds a repository's refs, which may number millions.
+//
+// A Map is a few immutable sorted tables, oldest first, beneath a small
+// copy-on-write overlay of recent changes. Newer layers hide older ones, and a
+// deletion is a tombstone. Tables are read in place, usually from a mapped
+// file, so they take no heap and opening one reads only its footer. A
+// checkpoint flushes the overlay into one new table, which swallows the tables
+// of about its own size, so there are only logarithmically many.
+//
+// A table's bytes may rot at any moment. Every read copies the blocks it needs
+// and checks the copies, so damage yields a CorruptError, never a wrong answer.
+package refs
+
+import (
+	"encoding/binary"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A Ref is a Git ref and when it was last pushed.
+type Ref struct {
+	git.Ref
+	// Written is in Unix seconds.
+	Written int64
+}
+
+// appendValue appends all of r but its name: the id, the time as a varint, and
+// the peeled id if there is one. The empty value is left to mean a tombstone.
+func appendValue(dst []byte, r *Ref) []byte {
+	dst = append(dst, r.ID[:]...)
+	dst = binary.AppendVarint(dst, r.Written)
+	if !r.Peeled.IsZero() {
+		dst = append(dst, r.Peeled[:]...)
+	}
+	return dst
+}
+
+// parseValue is the inverse of appendValue. It leaves the name alone.
+func parseValue(r *Ref, value []byte) bool {
+	if len(value) <= git.IDBytes {
+		return false
+	}
+	written, n := binary.Varint(value[git.IDBytes:])
+	if n <= 0 {
+		return false
+	}
+	r.ID, r.Written, r.Peeled = git.ID(value), written, git.ID{}
+	peeled := value[git.IDBytes+n:]
+	if len(peeled) == git.IDBytes {
+		r.Peeled = git.ID(peeled)
+		return true
+	}
+	return len(peeled) == 0
+}

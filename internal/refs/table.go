@@ -1,0 +1,138 @@
+package refs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"runtime/debug"
+	"slices"
+	"sync"
+)
+
+// A table is a B-tree of blocks, written bottom up, and then a footer:
+//
+//	table  = block... footer
+//	block  = entry... crc
+//	entry  = uvarint(bytes shared with the previous name in the block)
+//	         uvarint(len(suffix)) uvarint(len(value)) suffix value
+//	footer = u32(root's size) u64(entries in leaves) u8(height) u8(version) "KREF" crc
+//
+// A leaf's values are refs or tombstones. An inner block has the last name of
+// each child, and the child's extent as two uvarints. The root comes last.
+// Integers are little-endian. A crc is the CRC-32C of the rest of its block,
+// seeded with the block's offset so that a misplaced block fails too.
+const (
+	magic       = "KREF"
+	version     = 1
+	crcBytes    = 4
+	footerBytes = 4 + 8 + 1 + 1 + 4 + crcBytes
+
+	// A block ends once it has targetBlockBytes and two entries. Blocks are
+	// searched linearly and checked on every read, so they are small.
+	targetBlockBytes = 512
+	maxNameBytes     = 4 << 10
+	maxBlockBytes    = 3 * maxNameBytes
+	maxHeightBlocks  = 64
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrCorrupt matches every CorruptError.
+var ErrCorrupt = errors.New("corrupt ref table")
+
+// A CorruptError means that a table's bytes are not those that were written.
+type CorruptError struct {
+	// Table is nil if the error comes from OpenTable.
+	Table *Table
+	// Offset is where the damaged block starts.
+	Offset int
+}
+
+func (e *CorruptError) Error() string { return fmt.Sprintf("%v at byte %d", ErrCorrupt, e.Offset) }
+func (e *CorruptError) Unwrap() error { return ErrCorrupt }
+
+// A Table is an immutable, sorted set of refs and tombstones.
+type Table struct {
+	data    []byte
+	root    extent
+	height  int // blocks from the root to a leaf, both included
+	entries int
+}
+
+// An extent locates a block, its crc included.
+type extent struct{ offset, size int }
+
+func (e extent) end() int { return e.offset + e.size }
+
+// OpenTable returns the table that data holds. Data must stay mapped for as
+// long as the table is read.
+func OpenTable(data []byte) (*Table, error) {
+	t := &Table{data: data}
+	at := len(data) - footerBytes
+	corrupt := &CorruptError{Offset: max(at, 0)}
+	if at < 0 {
+		return nil, corrupt
+	}
+	footer, ok := t.read(nil, extent{at, footerBytes})
+	if !ok || string(footer[14:]) != magic {
+		return nil, corrupt
+	}
+	if footer[13] != version {
+		return nil, fmt.Errorf("ref table has unknown version %d", footer[13])
+	}
+	rootBytes, entries := binary.LittleEndian.Uint32(footer), binary.LittleEndian.Uint64(footer[4:])
+	t.height = int(footer[12])
+	if uint64(rootBytes) > uint64(at) || entries > uint64(at) || t.height < 1 || t.height > maxHeightBlocks {
+		return nil, corrupt
+	}
+	t.root, t.entries = extent{at - int(rootBytes), int(rootBytes)}, int(entries)
+	return t, nil
+}
+
+// Len returns the number of refs and tombstones in t.
+func (t *Table) Len() int { return t.entries }
+
+// read copies a block into buf, checks the copy, and returns it less its crc.
+// Nothing else touches t.data, so this is where a mapped file that was cut
+// short, or whose disk fails, is kept from ending the process.
+func (t *Table) read(buf []byte, at extent) (body []byte, ok bool) {
+	if at.size < crcBytes || at.size > maxBlockBytes {
+		return nil, false
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	buf = append(slices.Grow(buf[:0], max(at.size, 2*targetBlockBytes)), t.data[at.offset:at.end()]...)
+	body, crc := buf[:at.size-crcBytes], buf[at.size-crcBytes:]
+	return body, checksum(body, at.offset) == binary.LittleEndian.Uint32(crc)
+}
+
+func checksum(body []byte, offset int) uint32 {
+	return crc32.Update(uint32(offset), castagnoli, body)
+}
+
+var lookupBlocks = sync.Pool{New: func() any { return new(block) }}
+
+// get returns t's entry for name, if it has one.
+func (t *Table) get(name string) (c change, found bool, err error) {
+	b := lookupBlocks.Get().(*block)
+	defer lookupBlocks.Put(b)
+	at := t.root
+	for level := t.height - 1; ; level-- {
+		if !b.load(t, at) || !b.seek(name) {
+			return change{}, false, b.err(t)
+		}
+		if level == 0 {
+			break
+		}
+		if at = b.child(); b.corrupt {
+			return change{}, false, b.err(t)
+		}
+	}
+	if string(b.name) != name {
+		return change{}, false, nil
+	}
+	c.Name, c.deleted = name, len(b.value) == 0
+	b.corrupt = !c.deleted && !parseValue(&c.Ref, b.value)
+	return c, !b.corrupt, b.err(t)
+}
