@@ -1,0 +1,97 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// Chunks in flight hold buffers, and these bound their total. A file may take a
+// buffer only while the total stays under the ceiling for its size, so larger
+// files, even stalled ones, always leave room for smaller ones.
+const (
+	smallFileBytes  = 1 << 20
+	mediumFileBytes = 128 << 20
+
+	smallCeilingBytes  = 288 << 20
+	mediumCeilingBytes = 256 << 20
+	largeCeilingBytes  = 192 << 20
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([bucket.ChunkBytes]byte) }}
+
+// A budget hands out buffers for chunks, to the smallest file first. A cold
+// server thus has a repository's refs long before its packs, and servers that
+// want the same files take them in the same order.
+type budget struct {
+	mu         sync.Mutex
+	takenBytes int64
+	queue      []*claim // smallest file first; at most one for each download
+}
+
+type claim struct {
+	fileBytes, costBytes, ceilingBytes int64
+	granted                            chan struct{}
+}
+
+func newClaim(fileBytes int64) *claim {
+	c := &claim{fileBytes, bucket.ChunkBytes, largeCeilingBytes, make(chan struct{})}
+	if fileBytes <= smallFileBytes {
+		c.costBytes, c.ceilingBytes = smallFileBytes, smallCeilingBytes
+	} else if fileBytes <= mediumFileBytes {
+		c.ceilingBytes = mediumCeilingBytes
+	}
+	return c
+}
+
+// take waits for a buffer that holds any chunk of a file of the given size.
+func (b *budget) take(ctx context.Context, fileBytes int64) (buf []byte, giveBack func(), err error) {
+	c := newClaim(fileBytes)
+	b.enqueue(c)
+	select {
+	case <-c.granted:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		b.withdraw(c)
+		return nil, nil, context.Cause(ctx)
+	}
+	if fileBytes <= smallFileBytes {
+		return make([]byte, fileBytes), func() { b.withdraw(c) }, nil
+	}
+	pooled := chunkBuffers.Get().(*[bucket.ChunkBytes]byte)
+	return pooled[:], func() { chunkBuffers.Put(pooled); b.withdraw(c) }, nil
+}
+
+func (b *budget) enqueue(c *claim) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	at := len(b.queue)
+	for at > 0 && b.queue[at-1].fileBytes > c.fileBytes {
+		at--
+	}
+	b.queue = slices.Insert(b.queue, at, c)
+	b.grant()
+}
+
+// withdraw ends a claim, whether or not it was granted.
+func (b *budget) withdraw(c *claim) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if isClosed(c.granted) {
+		b.takenBytes -= c.costBytes
+	} else {
+		b.queue = slices.DeleteFunc(b.queue, func(other *claim) bool { return other == c })
+	}
+	b.grant()
+}
+
+func (b *budget) grant() {
+	for len(b.queue) > 0 && b.takenBytes+b.queue[0].costBytes <= b.queue[0].ceilingBytes {
+		b.takenBytes += b.queue[0].costBytes
+		close(b.queue[0].granted)
+		b.queue = b.queue[1:]
+	}
+}

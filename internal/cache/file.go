@@ -1,0 +1,189 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// A File is the bytes of one link, mapped read-only.
+type File struct {
+	cache *Cache
+	link  bucket.Link
+	name  name
+	space *space
+	// data is set before the first of chunkReady is closed.
+	data       []byte
+	chunkReady []chan struct{}
+	// settled is closed once filling has ended, and err says how.
+	settled chan struct{}
+	err     error
+
+	// These need cache.mu.
+	filling bool
+	holders int // everyone who may touch data, waiters and the filler included
+	waiters int // callers who want the filling to go on; it never rises from zero
+	abandon context.CancelFunc
+}
+
+// Bytes returns the content, which is valid until the caller's Release. It was
+// right when it was written or found, but the disk may have changed it since.
+func (f *File) Bytes() []byte { return f.data }
+
+// Retain adds a reference. The caller must already have one.
+func (f *File) Retain() {
+	f.cache.mu.Lock()
+	defer f.cache.mu.Unlock()
+	if f.holders <= 0 {
+		panic("cache: Retain of a released file")
+	}
+	f.holders++
+}
+
+// Release drops a reference. The last one unmaps the file and removes it.
+func (f *File) Release() {
+	c := f.cache
+	c.mu.Lock()
+	f.holders--
+	holders := f.holders
+	if holders == 0 && c.files[f.name] == f {
+		delete(c.files, f.name)
+	}
+	c.mu.Unlock()
+	if holders < 0 {
+		panic("cache: Release of a released file")
+	}
+	if holders > 0 {
+		return
+	}
+	if f.data != nil {
+		_ = syscall.Munmap(f.data) // Only a range that is not mapped can fail.
+	}
+	c.vacate(f.space)
+}
+
+// Discard reports that the file is corrupt. The next Get returns another File,
+// for which it checks every chunk and fetches the bad ones, or all of them if
+// this File has been released by then. Holders keep their mapping and must
+// still call Release.
+func (f *File) Discard() {
+	f.cache.mu.Lock()
+	defer f.cache.mu.Unlock()
+	f.cache.retire(f)
+}
+
+// retire makes f's space a spare, for its successor to mend. It needs c.mu.
+func (c *Cache) retire(f *File) {
+	if c.files[f.name] == f {
+		delete(c.files, f.name)
+		c.addSpare(f.space)
+	}
+}
+
+// newFile returns a file with one holder, who must fill and settle it, and one
+// waiter. It needs c.mu.
+func (c *Cache) newFile(link bucket.Link) *File {
+	f := &File{
+		cache: c, link: link, name: nameOf(link.Key, link.Offset),
+		chunkReady: make([]chan struct{}, len(link.Sums)), settled: make(chan struct{}),
+		filling: true, holders: 1, waiters: 1,
+	}
+	for i := range f.chunkReady {
+		f.chunkReady[i] = make(chan struct{})
+	}
+	f.space = c.occupy(f.name)
+	c.files[f.name] = f
+	c.filling.Add(1)
+	return f
+}
+
+// prepare makes room for f and sees that its folder exists.
+func (f *File) prepare() error {
+	if err := f.cache.reserve(f.space, f.link.Size); err != nil {
+		return err
+	}
+	return f.cache.withRoom(f.cache.folder.prepare)
+}
+
+// open opens f on disk, empty or as it was left, and maps its whole length.
+// Writes go through the descriptor: through the mapping, a full disk would be
+// a SIGBUS rather than an error.
+func (f *File) open() (disk *os.File, err error) {
+	err = f.cache.withRoom(func() (err error) {
+		disk, err = os.OpenFile(f.space.path, os.O_RDWR|os.O_CREATE, 0o600)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.data, err = syscall.Mmap(int(disk.Fd()), 0, int(f.link.Size), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("mmap", err), disk.Close())
+	}
+	return disk, nil
+}
+
+func (f *File) write(disk *os.File, data []byte, offset int64) error {
+	return f.cache.withRoom(func() error {
+		_, err := disk.WriteAt(data, offset)
+		return err
+	})
+}
+
+// settle ends the filling and drops the filler's reference.
+func (f *File) settle(err error) {
+	c := f.cache
+	c.mu.Lock()
+	f.filling = false
+	if err != nil {
+		f.err = fmt.Errorf("cache %s: %w", f.link.Name(), err)
+	}
+	if err != nil || f.waiters == 0 {
+		for _, ready := range f.chunkReady {
+			f.space.keep = f.space.keep || isClosed(ready)
+		}
+		c.retire(f)
+	} else {
+		f.space.keep = false
+	}
+	c.mu.Unlock()
+	f.Release()
+	close(f.settled)
+	c.filling.Done()
+}
+
+// wait returns f once it is filled. The caller is one of its waiters and
+// holders, and remains a holder only if wait succeeds.
+func (f *File) wait(ctx context.Context) (*File, error) {
+	select {
+	case <-f.settled:
+	case <-ctx.Done():
+		if f.stopWaiting() {
+			f.Release()
+			return nil, context.Cause(ctx)
+		}
+		<-f.settled
+	}
+	if f.err != nil {
+		f.Release()
+		return nil, f.err
+	}
+	return f, nil
+}
+
+// stopWaiting reports false if it is too late, because the filling has ended.
+func (f *File) stopWaiting() bool {
+	f.cache.mu.Lock()
+	defer f.cache.mu.Unlock()
+	if !f.filling {
+		return false
+	}
+	if f.waiters--; f.waiters == 0 {
+		f.abandon()
+	}
+	return true
+}

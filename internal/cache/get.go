@@ -1,0 +1,121 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// A Fetch fills dst with one chunk of a link. It checks the bytes itself, so
+// that it can try another source, and must not touch dst after it returns. It is
+// called concurrently.
+type Fetch func(ctx context.Context, link bucket.Link, chunk int, dst []byte) error
+
+// Get returns the linked bytes, which the caller must Release.
+//
+// Concurrent callers share one download, which uses the fetch of the first and
+// goes on for as long as any of them waits. If it fails or they all give up, the
+// next Get carries on from the chunks that it finished.
+func (c *Cache) Get(ctx context.Context, link bucket.Link, fetch Fetch) (*File, error) {
+	for {
+		f, joined, err := c.join(ctx, link, fetch)
+		if err != nil {
+			return nil, err
+		}
+		if joined {
+			return f.wait(ctx)
+		}
+		select {
+		case <-f.settled:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// join makes the caller a waiter and holder of link's file, starting a download
+// if there is none. It cannot join an abandoned download that is winding down.
+func (c *Cache) join(ctx context.Context, link bucket.Link, fetch Fetch) (f *File, joined bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f, err = c.find(link)
+	switch {
+	case err != nil:
+		return nil, false, err
+	case f == nil:
+		f = c.newFile(link)
+		ctx, f.abandon = context.WithCancel(context.WithoutCancel(ctx))
+		go f.run(ctx, fetch)
+	case f.waiters == 0:
+		return f, false, nil
+	case f.filling:
+		f.waiters++
+	}
+	f.holders++
+	return f, true, nil
+}
+
+func (f *File) run(ctx context.Context, fetch Fetch) {
+	stop := context.AfterFunc(f.cache.closing, f.abandon)
+	err := f.download(ctx, fetch)
+	if err != nil {
+		err = cmp.Or(context.Cause(f.cache.closing), err)
+	}
+	stop()
+	f.abandon()
+	f.settle(err)
+}
+
+func (f *File) download(ctx context.Context, fetch Fetch) error {
+	if err := f.prepare(); err != nil {
+		return err
+	}
+	disk, err := f.open()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.fillChunks(ctx, disk, fetch), disk.Close())
+}
+
+// fillChunks starts chunks in order, so that a peer who downloads the same file
+// from this server can follow close behind.
+func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error {
+	info, err := disk.Stat()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range f.chunkReady {
+		buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		group.Go(func() error {
+			defer giveBack()
+			start, end := f.link.Chunk(i)
+			chunk := buf[:end-start]
+			if end > info.Size() || !f.hasChunk(disk, i, chunk) {
+				if err := fetch(ctx, f.link, i, chunk); err != nil {
+					return err
+				}
+				if err := f.write(disk, chunk, start); err != nil {
+					return err
+				}
+			}
+			close(f.chunkReady[i])
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// hasChunk reports whether chunk i is on the disk already.
+func (f *File) hasChunk(disk *os.File, i int, buf []byte) bool {
+	start, _ := f.link.Chunk(i)
+	_, err := disk.ReadAt(buf, start)
+	return err == nil && f.link.CheckChunk(i, buf) == nil
+}

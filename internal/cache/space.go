@@ -1,0 +1,142 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"syscall"
+)
+
+// A space is one path on the disk and the bytes that are counted for it. No path
+// is used for two spaces, so one can be removed without a lock while another
+// for the same link is being filled.
+type space struct {
+	name name
+	path string
+
+	// These need Cache.mu.
+	sizeBytes int64
+	// occupants counts the Files that map the path. There are several only when
+	// one is mending it in place, which writes nothing but right bytes.
+	occupants int
+	// keep says that a later download could use it, even with no occupant left.
+	keep bool
+}
+
+// occupy returns the spare for n, or else a new space. It needs c.mu.
+func (c *Cache) occupy(n name) *space {
+	s := c.spares[n]
+	if s == nil {
+		s = &space{name: n, path: c.folder.newPath(n)}
+	}
+	delete(c.spares, n)
+	s.occupants++
+	return s
+}
+
+// vacate is the inverse of occupy.
+func (c *Cache) vacate(s *space) {
+	c.mu.Lock()
+	s.occupants--
+	spare := c.spares[s.name] == s
+	remove := s.occupants == 0 && !(spare && s.keep) && c.closing.Err() == nil
+	if remove && spare {
+		delete(c.spares, s.name)
+	}
+	c.mu.Unlock()
+	if remove {
+		c.remove(s)
+	}
+}
+
+// addSpare needs c.mu. If s's name is taken, s is filed under one that no link
+// has, where only eviction finds it.
+func (c *Cache) addSpare(s *space) {
+	if c.spares[s.name] != nil || c.files[s.name] != nil {
+		s.name = name(s.path)
+	}
+	c.spares[s.name] = s
+}
+
+// remove deletes a space that nothing refers to. If the disk refuses, it becomes
+// a spare, to be tried again.
+func (c *Cache) remove(s *space) {
+	err := os.Remove(s.path)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil || s.sizeBytes == 0 || errors.Is(err, fs.ErrNotExist) {
+		c.usedBytes -= s.sizeBytes
+	} else {
+		c.addSpare(s)
+	}
+}
+
+// reserve counts s as sizeBytes long, evicting spares to stay within the limit.
+func (c *Cache) reserve(s *space, sizeBytes int64) error {
+	for {
+		c.mu.Lock()
+		needBytes, usedBytes := max(sizeBytes-s.sizeBytes, 0), c.usedBytes
+		fits := needBytes <= c.limitBytes-usedBytes
+		if fits {
+			s.sizeBytes += needBytes
+			c.usedBytes += needBytes
+		}
+		c.mu.Unlock()
+		if fits {
+			return nil
+		}
+		if sizeBytes > c.limitBytes || !c.evict(needBytes) {
+			return fmt.Errorf("%w: %d of %d bytes are in use and %d more are needed", ErrFull, usedBytes, c.limitBytes, needBytes)
+		}
+	}
+}
+
+// Prune removes the spares: files from an earlier run, and unfinished downloads.
+func (c *Cache) Prune() { c.evict(math.MaxInt64) }
+
+// evict removes spares until needBytes are free under the limit, and reports
+// whether they are.
+func (c *Cache) evict(needBytes int64) bool {
+	c.evicting.Lock()
+	defer c.evicting.Unlock()
+	for _, s := range c.takeSpares(needBytes) {
+		c.remove(s)
+	}
+	return needBytes <= c.limitBytes-c.Usage()
+}
+
+func (c *Cache) takeSpares(needBytes int64) (taken []*space) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	freeBytes := c.limitBytes - c.usedBytes
+	for n, s := range c.spares {
+		if freeBytes >= needBytes || c.closing.Err() != nil {
+			break
+		}
+		if s.occupants == 0 {
+			delete(c.spares, n)
+			taken = append(taken, s)
+			freeBytes += s.sizeBytes
+		}
+	}
+	return taken
+}
+
+// withRoom runs write, and once more without the spares if the disk is full.
+func (c *Cache) withRoom(write func() error) error {
+	err := write()
+	if isDiskFull(err) {
+		c.Prune()
+		err = write()
+	}
+	if isDiskFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
