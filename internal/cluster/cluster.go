@@ -1,0 +1,266 @@
+// Package cluster tells a server who its peers are, which of them is preferred
+// for a repository, and how to call them. All that it says is advice: a wrong
+// ranking or a lost hint costs time, and no promise rests on either.
+//
+// A server learns of peers in three ways, and merges what it hears in a roster.
+//
+//   - The bucket holds an entry for each server (directory.go). That is how
+//     servers first meet, and it is read seldom afterwards.
+//   - Gossip, by hashicorp/memberlist, spreads joins, deaths and changes of
+//     status at a cost that does not grow with the cluster (gossip.go).
+//   - A ping over HTTP settles every doubt (probe.go): about a peer that a
+//     caller suspects, and about one that gossip does not vouch for.
+//
+// Only a server's own failure to get an answer takes a peer out of its
+// rankings, so they hold the peers that it can really use, even with no gossip
+// at all, and a peer is back as soon as it answers.
+//
+// Calls between peers travel on the main port, under /peer/, sealed with keys
+// that are derived from the cluster's secret (seal.go).
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	// maxJoinWait bounds how long Join waits to meet its peers. The search
+	// goes on in the background.
+	maxJoinWait = 500 * time.Millisecond
+
+	// maxDrainWait and maxDrainCalls bound telling every peer of a drain.
+	maxDrainWait  = time.Second
+	maxDrainCalls = 64
+
+	defaultForgetAfter = 10 * time.Minute
+)
+
+// A Member is one server.
+type Member struct {
+	// Name is unique in the cluster, and decides the server's ranks. A server
+	// that restarts under the same name keeps them.
+	Name string
+	// URL is where peers reach its main port, such as "https://10.0.0.7:7401".
+	URL string
+}
+
+// Config describes the server that joins. Self, Bucket and Keys are required.
+type Config struct {
+	Self   Member
+	Bucket bucket.Bucket
+	Keys   *auth.Keys
+	Gossip GossipConfig
+	// TLS is used to dial peers whose URLs are https.
+	TLS *tls.Config
+	// OnHint hears that a repository which this server holds has reached a
+	// position. Hints may be lost, late or repeated. It must not block.
+	OnHint func(repo string, position uint64)
+	// ForgetAfter is how long a server must be silent before its entry is
+	// removed from the bucket. The default is ten minutes.
+	ForgetAfter time.Duration
+	Log         *slog.Logger
+}
+
+// A Cluster is one server's view of the others. It is safe for concurrent use.
+type Cluster struct {
+	self      Member
+	log       *slog.Logger
+	roster    *roster
+	directory *directory
+	gossip    *gossip
+	hints     *hints
+	peerKeys  [][]byte
+	transport *http.Transport
+	routes    sync.Map // of route, by URL path
+
+	// probeTurns is shared by all probes that are past their first attempts.
+	probeTurns *time.Ticker
+
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+	leave sync.Once
+}
+
+// Join enters the cluster that the bucket belongs to. It fails if the bucket
+// cannot be reached, but not if peers cannot. They may call at once, so the
+// server should be listening already, and serve Handler soon after.
+func Join(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := newCluster(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("join cluster: %w", err)
+	}
+	if err := c.directory.register(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
+	}
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	c.stop = stop
+	met := make(chan struct{})
+	c.tasks.Go(func() { c.discover(running, sync.OnceFunc(func() { close(met) })) })
+	c.tasks.Go(func() { c.probeDoubts(running) })
+	c.tasks.Go(func() { c.scout(running) })
+	c.tasks.Go(func() { c.gossip.publish(running) })
+	c.tasks.Go(func() { c.gossip.mend(running) })
+	c.tasks.Go(func() { c.sendHints(running) })
+	select {
+	case <-met:
+	case <-ctx.Done():
+	case <-time.After(maxJoinWait):
+	}
+	return c, nil
+}
+
+func newCluster(ctx context.Context, config Config) (*Cluster, error) {
+	// Mixing the bucket's id into the keys keeps apart two clusters that were
+	// given one secret: neither must ever commit a push meant for the other.
+	id, err := readClusterID(ctx, config.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	log := cmp.Or(config.Log, slog.Default())
+	c := &Cluster{
+		self:       config.Self,
+		log:        log,
+		roster:     newRoster(config.Self, log),
+		hints:      newHints(config.OnHint),
+		peerKeys:   config.Keys.Derive("peer " + id),
+		transport:  newTransport(config.TLS),
+		probeTurns: time.NewTicker(probeTurnInterval),
+	}
+	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
+	c.Handle(pingPath, c.answerPing)
+	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip "+id), c.roster, c.hints.receive, log)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Self returns this server.
+func (c *Cluster) Self() Member { return c.self }
+
+// Members returns this server and the peers that it reaches, by name, whether
+// or not they are ranked. The slice is shared and must not be changed.
+func (c *Cluster) Members() []Member { return c.roster.ranking().members }
+
+// Rank returns the servers that can work on the repository, the preferred one
+// first. Servers that see the same members agree on the order. It is never
+// empty: with nobody else, it holds this server. The slice is shared and must
+// not be changed.
+func (c *Cluster) Rank(repo string) []Member { return c.roster.ranking().order(repo).all }
+
+// Holders returns the ranked servers that say they hold a copy of the
+// repository, in the order of Rank. The slice is shared and must not be changed.
+func (c *Cluster) Holders(repo string) []Member { return c.roster.ranking().order(repo).holders }
+
+// Hold tells the peers, soon, whether this server keeps a copy of a repository.
+// It is for large or busy ones: peers hear only of the oldest few dozen holds.
+func (c *Cluster) Hold(repo string, held bool) { c.roster.hold(repo, held) }
+
+// Suspect takes a peer that did not answer out of this server's rankings, until
+// it answers again. A mistake lasts for one round trip.
+func (c *Cluster) Suspect(member Member) { c.roster.suspect(member.Name) }
+
+// Isolated reports whether this server knows of peers and reaches none. A few
+// different peers failing in a row are taken to stand for all, so that a caller
+// does not wait for hundreds in turn. Any answer ends it.
+func (c *Cluster) Isolated() bool { return c.roster.ranking().isolated }
+
+// SetReady says whether this server can do its work. One that cannot, because
+// it does not reach the bucket, answers pings but is left out of the rankings.
+func (c *Cluster) SetReady(ready bool) {
+	c.roster.updateSelf(func(self *status) bool {
+		changed := self.Unready == ready
+		self.Unready = !ready
+		return changed
+	})
+}
+
+// Drain takes this server out of the rankings for good. It tells each peer
+// directly, so when it returns, those that can be reached send no new work. The
+// server goes on answering calls and making them.
+func (c *Cluster) Drain(ctx context.Context) {
+	began := c.roster.updateSelf(func(self *status) bool {
+		changed := !self.Draining
+		self.Draining = true
+		return changed
+	})
+	if !began {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxDrainWait)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxDrainCalls)
+	for _, member := range c.Members() {
+		if member != c.self {
+			calls.Go(func() error { return c.ping(ctx, member) })
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		c.log.Debug("a peer was not told of the drain", "error", err)
+	}
+}
+
+// Leave drains, removes this server's entry from the bucket and stops all
+// background work. Only the first call does anything.
+func (c *Cluster) Leave(ctx context.Context) (err error) {
+	c.leave.Do(func() {
+		c.Drain(ctx)
+		c.halt()
+		c.gossip.sayGoodbye()
+		err = errors.Join(c.gossip.close(), c.directory.deregister(ctx))
+	})
+	return err
+}
+
+func (c *Cluster) halt() {
+	c.stop()
+	c.tasks.Wait()
+	c.transport.CloseIdleConnections()
+}
+
+// A signal wakes one goroutine. Raising it many times counts as once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports whether the signal was raised before ctx ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

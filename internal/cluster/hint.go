@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	// maxPendingHints bounds the repositories that wait to be hinted at.
+	maxPendingHints = 1024
+
+	// The pause after a round of hints grows with the packets sent, so that a
+	// server sends at most a thousand a second however many copies there are.
+	minHintPause       = 50 * time.Millisecond
+	hintPausePerPacket = time.Millisecond
+)
+
+type hint struct {
+	Repo     string `cbor:"1,keyasint"`
+	Position uint64 `cbor:"2,keyasint"`
+}
+
+// hints holds the latest position to be told for each repository.
+type hints struct {
+	onHint func(repo string, position uint64)
+	added  signal
+
+	mu      sync.Mutex
+	pending map[string]uint64
+}
+
+func newHints(onHint func(string, uint64)) *hints {
+	return &hints{onHint: onHint, added: newSignal(), pending: make(map[string]uint64)}
+}
+
+// Hint tells the repository's other holders that its log has reached a
+// position, so that they can catch up before anyone asks. It never blocks, and
+// of many hints in quick succession only the latest is sent.
+func (c *Cluster) Hint(repo string, position uint64) {
+	h := c.hints
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if before, ok := h.pending[repo]; ok || len(h.pending) < maxPendingHints {
+		h.pending[repo] = max(before, position)
+		h.added.raise()
+	}
+}
+
+func (h *hints) take() map[string]uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	pending := h.pending
+	h.pending = make(map[string]uint64)
+	return pending
+}
+
+func (h *hints) receive(message []byte) {
+	var got hint
+	if h.onHint != nil && cbor.Unmarshal(message, &got) == nil {
+		h.onHint(got.Repo, got.Position)
+	}
+}
+
+func (c *Cluster) sendHints(ctx context.Context) {
+	for c.hints.added.wait(ctx) {
+		var pause time.Duration
+		for repo, position := range c.hints.take() {
+			message := encode(hint{Repo: repo, Position: position})
+			for _, holder := range c.Holders(repo) {
+				if holder != c.self {
+					peer, _ := c.roster.lookup(holder.Name)
+					c.gossip.send(peer, message)
+					pause += hintPausePerPacket
+				}
+			}
+		}
+		sleep(ctx, max(pause, minHintPause))
+	}
+}

@@ -1,0 +1,122 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	pingPath = "ping"
+
+	// pingTimeout is generous, since a peer that is only busy should be back in
+	// the rankings the moment it gets round to answering.
+	pingTimeout = time.Second
+
+	// The first eagerProbes of a silent peer go out unconditionally, with a pause
+	// that doubles from the minimum. Later ones, and those that check on a peer
+	// for want of gossip, pause for the maximum and then wait for a turn, which
+	// bounds their rate however many peers are in doubt.
+	minProbePause     = 25 * time.Millisecond
+	maxProbePause     = time.Second
+	eagerProbes       = 4
+	probeTurnInterval = 200 * time.Millisecond
+
+	// scoutPeers is how many peers a server that seems cut off tries at once.
+	scoutPeers = 3
+)
+
+// ping swaps statuses with a peer.
+func (c *Cluster) ping(ctx context.Context, member Member) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	answer, err := c.Call(ctx, member, pingPath, encode(c.roster.ownStatus()))
+	if err != nil {
+		return err
+	}
+	s, err := decodeStatus(answer)
+	if err != nil {
+		return err
+	}
+	c.roster.pinged(s)
+	return nil
+}
+
+func (c *Cluster) answerPing(_ context.Context, _ Member, body []byte) ([]byte, error) {
+	s, err := decodeStatus(body)
+	if err != nil {
+		return nil, err
+	}
+	c.roster.heardOf(s)
+	return encode(c.roster.ownStatus()), nil
+}
+
+// probeDoubts keeps one goroutine probing each doubtful peer.
+func (c *Cluster) probeDoubts(ctx context.Context) {
+	for c.roster.doubted.wait(ctx) {
+		for _, p := range c.roster.claimDoubts() {
+			c.tasks.Go(func() { c.probe(ctx, p) })
+		}
+	}
+}
+
+// probe pings a peer until it both answers and is known to gossip, or is
+// forgotten.
+func (c *Cluster) probe(ctx context.Context, p *peer) {
+	failures := 0
+	for ctx.Err() == nil {
+		s, doubtful := c.roster.doubt(p)
+		if !doubtful {
+			return
+		}
+		pause, eager := maxProbePause, false
+		if c.ping(ctx, s.member()) == nil {
+			failures = 0
+			c.gossip.invite(s.Name)
+		} else if ctx.Err() == nil {
+			c.roster.suspect(s.Name)
+			if failures++; failures < eagerProbes {
+				pause, eager = minProbePause<<failures, true
+			}
+		}
+		if _, doubtful := c.roster.doubt(p); !doubtful {
+			return
+		}
+		if await(ctx, p.wake, time.After(pause)) && !eager {
+			await(ctx, p.wake, c.probeTurns.C)
+		}
+	}
+}
+
+// await reports whether the time came before a wake-up or the end of ctx.
+func await(ctx context.Context, wake signal, due <-chan time.Time) bool {
+	select {
+	case <-due:
+		return true
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// scout tests the conclusion that this server is cut off, for as long as it
+// stands, on peers that played no part in it: those that did may all be dead.
+func (c *Cluster) scout(ctx context.Context) {
+	for c.roster.cutOff.wait(ctx) {
+		for untried := c.roster.untried(); len(untried) > 0; untried = c.roster.untried() {
+			var pings sync.WaitGroup
+			for _, i := range rand.Perm(len(untried))[:min(scoutPeers, len(untried))] {
+				pings.Go(func() {
+					if err := c.ping(ctx, untried[i].member()); err != nil {
+						c.log.Debug("still cut off", "error", err)
+					}
+				})
+			}
+			pings.Wait()
+			if len(c.roster.untried()) > 0 && !sleep(ctx, scoutPeers*probeTurnInterval) {
+				return
+			}
+		}
+	}
+}

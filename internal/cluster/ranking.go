@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// maxCachedOrders bounds the repositories whose order a ranking remembers.
+const maxCachedOrders = 64
+
+// A ranking is the roster at one moment, arranged for reading. Any change to
+// the roster makes a new one.
+type ranking struct {
+	members    []Member
+	candidates []candidate
+	isolated   bool
+
+	mu     sync.RWMutex
+	orders map[string]order
+}
+
+type candidate struct {
+	member Member
+	seed   uint64
+	holds  []holdTag
+}
+
+// An order is the candidates by preference for one repository.
+type order struct{ all, holders []Member }
+
+// newRanking ranks those of this server and the reachable peers that are fit
+// for work.
+func newRanking(self status, reachable []status, isolated bool) *ranking {
+	r := &ranking{isolated: isolated, orders: make(map[string]order)}
+	for _, s := range append(reachable, self) {
+		r.members = append(r.members, s.member())
+		if !s.Draining && !s.Unready {
+			r.candidates = append(r.candidates, newCandidate(s))
+		}
+	}
+	if len(r.candidates) == 0 {
+		r.candidates = []candidate{newCandidate(self)}
+	}
+	r.members = slices.Clip(r.members)
+	slices.SortFunc(r.members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	return r
+}
+
+func newCandidate(s status) candidate {
+	return candidate{member: s.member(), seed: hashName(s.Name), holds: s.Holds}
+}
+
+func (r *ranking) order(repo string) order {
+	r.mu.RLock()
+	o, ok := r.orders[repo]
+	r.mu.RUnlock()
+	if ok {
+		return o
+	}
+	o = rendezvous(r.candidates, repo)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.orders) == maxCachedOrders {
+		clear(r.orders)
+	}
+	r.orders[repo] = o
+	return o
+}
+
+// rendezvous sorts candidates by a hash of their name and the repository's. A
+// score does not depend on the other candidates, so one that comes or goes
+// leaves the rest in the same order.
+func rendezvous(candidates []candidate, repo string) order {
+	type scored struct {
+		score uint64
+		index int
+	}
+	seed, tag := hashName(repo), tagOf(repo)
+	scores := make([]scored, len(candidates))
+	for i, c := range candidates {
+		scores[i] = scored{mix(seed ^ c.seed), i}
+	}
+	slices.SortFunc(scores, func(a, b scored) int { return cmp.Compare(b.score, a.score) })
+
+	all := make([]Member, len(scores))
+	var holders []Member
+	for i, s := range scores {
+		c := &candidates[s.index]
+		all[i] = c.member
+		if slices.Contains(c.holds, tag) {
+			holders = append(holders, c.member)
+		}
+	}
+	return order{all: all, holders: slices.Clip(holders)}
+}
+
+func hashName(name string) uint64 { return xxhash.Sum64String(name) }
+
+// mix is the finalizer of SplitMix64. It is a bijection, so scores do not tie.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,85 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/hashicorp/memberlist"
+)
+
+// These bounds keep a status within the 512 bytes that memberlist carries.
+const (
+	maxHolds         = 48
+	maxIdentityBytes = 220 // of the name, the URL and the gossip address together
+)
+
+// A status is what a server says about itself: in its entry in the bucket, in
+// gossip, and in pings. Fields that a reader does not know are ignored.
+type status struct {
+	Name string `cbor:"1,keyasint"`
+	URL  string `cbor:"2,keyasint"`
+	// GossipAddr is empty if the server does not gossip.
+	GossipAddr string `cbor:"3,keyasint,omitempty"`
+	// Life tells one run of the server from another. It is the time of the
+	// start, so the greater is likely the later; a ping says for certain.
+	Life uint64 `cbor:"4,keyasint"`
+	// Revision counts the changes within a life.
+	Revision uint64 `cbor:"5,keyasint,omitempty"`
+	Unready  bool   `cbor:"6,keyasint,omitempty"`
+	Draining bool   `cbor:"7,keyasint,omitempty"`
+	// Holds is never changed in place, so copies of a status can share it.
+	Holds []holdTag `cbor:"8,keyasint,omitempty"`
+}
+
+// A holdTag stands for a repository's name. A collision makes a server look as
+// if it held a copy, which is a wrong hint like any other.
+type holdTag uint32
+
+func tagOf(repo string) holdTag { return holdTag(hashName(repo)) }
+
+func (s status) member() Member { return Member{Name: s.Name, URL: s.URL} }
+
+func (s status) newerThan(other status) bool {
+	if s.Life != other.Life {
+		return s.Life > other.Life
+	}
+	return s.Revision > other.Revision
+}
+
+func (s status) check() error {
+	if s.Name == "" {
+		return errors.New("server has no name")
+	}
+	if u, err := url.Parse(s.URL); err != nil || u.Host == "" || s.URL != u.Scheme+"://"+u.Host || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("server URL %q is not http://HOST:PORT or https://HOST:PORT", s.URL)
+	}
+	if len(s.Name)+len(s.URL)+len(s.GossipAddr) > maxIdentityBytes {
+		return fmt.Errorf("server name and addresses exceed %d bytes", maxIdentityBytes)
+	}
+	if len(s.Holds) > maxHolds {
+		return fmt.Errorf("more than %d holds", maxHolds)
+	}
+	return nil
+}
+
+func decodeStatus(data []byte) (status, error) {
+	if len(data) > memberlist.MetaMaxSize {
+		return status{}, fmt.Errorf("status of %d bytes", len(data))
+	}
+	var s status
+	if err := cbor.Unmarshal(data, &s); err != nil {
+		return status{}, fmt.Errorf("decode status: %w", err)
+	}
+	return s, s.check()
+}
+
+// encode serializes one of this package's messages, whose types cannot fail.
+func encode(message any) []byte {
+	data, err := cbor.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
