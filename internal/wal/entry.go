@@ -1,0 +1,97 @@
+package wal
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// An EntryID makes an entry apply at most once, however often it is logged.
+type EntryID struct {
+	_ struct{} `cbor:",toarray"`
+	// Stamp is a position that the log had reached when the entry was made.
+	// The entry is void if it lands more than [Window] after it.
+	Stamp Position
+	Nonce Nonce
+}
+
+func (id EntryID) less(other EntryID) bool {
+	return cmp.Or(cmp.Compare(id.Stamp, other.Stamp), bytes.Compare(id.Nonce[:], other.Nonce[:])) < 0
+}
+
+// An Entry proposes one change to a repository. Exactly one of its operations
+// is set.
+type Entry struct {
+	ID EntryID `cbor:"1,keyasint"`
+	// Generation is that of the state against which the entry was prepared.
+	Generation Generation `cbor:"2,keyasint,omitempty"`
+	// UnixMillis is by the proposer's clock. No promise rests on it.
+	UnixMillis int64  `cbor:"3,keyasint"`
+	Actor      string `cbor:"4,keyasint,omitempty"`
+
+	Push      *Push      `cbor:"10,keyasint,omitempty"`
+	Notice    *Notice    `cbor:"11,keyasint,omitempty"`
+	Create    *Create    `cbor:"12,keyasint,omitempty"`
+	Configure *Configure `cbor:"13,keyasint,omitempty"`
+	Delete    *Delete    `cbor:"14,keyasint,omitempty"`
+	Purge     *Purge     `cbor:"15,keyasint,omitempty"`
+	Repack    *Repack    `cbor:"16,keyasint,omitempty"`
+	Condemn   *Condemn   `cbor:"17,keyasint,omitempty"`
+	Intend    *Intend    `cbor:"18,keyasint,omitempty"`
+	Revoke    *Revoke    `cbor:"19,keyasint,omitempty"`
+
+	// Inline is the pack of a push that is small enough to ride in the record.
+	Inline []byte `cbor:"-"`
+}
+
+// An operation is what an entry does. It changes the state only if it accepts.
+// An error means that the state could not be read, and is no verdict.
+type operation interface {
+	apply(s *State, e *Entry) (Verdict, error)
+}
+
+// operations returns those that are set.
+func (e *Entry) operations() []operation {
+	return slices.Concat(
+		ifSet(e.Push), ifSet(e.Notice),
+		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge),
+		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke),
+	)
+}
+
+func ifSet[T any, P interface {
+	*T
+	operation
+}](op P) []operation {
+	if op == nil {
+		return nil
+	}
+	return []operation{op}
+}
+
+// closesGeneration depends on the entry's form alone and not on its verdict,
+// so that a committer can keep the index's generation without any state.
+func (e *Entry) closesGeneration() bool {
+	return e.Condemn != nil || e.Delete != nil || e.Purge != nil
+}
+
+func (e *Entry) publishes() bool {
+	return e.Create != nil && e.Create.Settings.PublicRead || e.Configure != nil && e.Configure.Settings.PublicRead
+}
+
+func (e *Entry) validate() error {
+	switch {
+	case len(e.operations()) != 1:
+		return errors.New("an entry must have one operation")
+	case len(e.Inline) > MaxInlinePackBytes:
+		return errors.New("inline pack is too large")
+	case len(e.Inline) > 0 && (e.Push == nil || e.Push.Pack != nil):
+		return errors.New("an inline pack must be its push's only pack")
+	case e.Push != nil && e.Push.Pack != nil && !e.Push.Pack.valid():
+		return errors.New("push has a malformed pack")
+	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
+		return errors.New("repack has a malformed output")
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Every object of the log starts with four bytes that say what it is and one
+// that gives its version. Most go on with CBOR and end with a CRC-32C.
+const (
+	formatVersion = 1
+	headerBytes   = 5
+
+	magicIndex    = "KIDX"
+	magicRecord   = "KREC"
+	magicPage     = "KPAG"
+	magicManifest = "KMAN"
+	magicMemory   = "KMEM"
+	magicHistory  = "KHIS"
+)
+
+// ErrFormat means that bytes from the bucket or a peer are damaged, or were
+// written by a newer Kedge.
+var ErrFormat = errors.New("unreadable format")
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	// Strings travel as bytes because ref names need not be UTF-8. A field that
+	// we do not know could change a verdict, so it is an error.
+	encoding = must(cbor.EncOptions{
+		String:          cbor.StringToByteString,
+		Sort:            cbor.SortCoreDeterministic,
+		TextMarshaler:   cbor.TextMarshalerNone,
+		BinaryMarshaler: cbor.BinaryMarshalerNone,
+	}.EncMode())
+	decoding = must(cbor.DecOptions{
+		ByteStringToString: cbor.ByteStringToStringAllowed,
+		ExtraReturnErrors:  cbor.ExtraDecErrorUnknownField,
+		MaxArrayElements:   1 << 26,
+	}.DecMode())
+)
+
+// must is for calls that only a programming error can fail.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func header(magic string) []byte { return append([]byte(magic), formatVersion) }
+
+func cutHeader(magic string, data []byte) ([]byte, error) {
+	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
+		return nil, fmt.Errorf("%w: no %s header", ErrFormat, magic)
+	}
+	if version := data[len(magic)]; version != formatVersion {
+		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
+			ErrFormat, magic, version, formatVersion)
+	}
+	return data[headerBytes:], nil
+}
+
+func seal(magic string, v any) []byte {
+	data := append(header(magic), must(encoding.Marshal(v))...)
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+func unseal(magic string, data []byte, v any) error {
+	body, err := cutHeader(magic, data)
+	if err != nil {
+		return err
+	}
+	end := len(data) - crc32.Size
+	if end < headerBytes || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+		return fmt.Errorf("%w: %s fails its checksum", ErrFormat, magic)
+	}
+	if err := decoding.Unmarshal(body[:len(body)-crc32.Size], v); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrFormat, magic, err)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package wal
+
+import "kedge.dev/kedge/internal/bucket"
+
+// An Event is an accepted change that clients can see. Events hold old values
+// as well as new, so the refs at an earlier position are the present refs with
+// the later events undone. No old checkpoint or record has to be kept for that.
+type Event struct {
+	Position   Position  `cbor:"1,keyasint"`
+	Kind       EventKind `cbor:"2,keyasint,omitempty"`
+	UnixMillis int64     `cbor:"3,keyasint"`
+	Actor      string    `cbor:"4,keyasint,omitempty"`
+	Updates    []Update  `cbor:"5,keyasint,omitempty"`
+	Options    []string  `cbor:"6,keyasint,omitempty"`
+}
+
+// An EventKind says which operation made an event.
+type EventKind uint8
+
+// The kinds are stored, so their values are fixed.
+const (
+	EventPush EventKind = iota
+	EventCreate
+	EventConfigure
+	EventDelete
+)
+
+func (s *State) record(e *Entry, event Event) {
+	event.Position, event.UnixMillis, event.Actor = s.Position, e.UnixMillis, e.Actor
+	s.Events = append(s.Events, event)
+	s.Changed = s.Position
+}
+
+// A Segment is the stored events of the positions from First to Last.
+type Segment struct {
+	Link  bucket.Link `cbor:"1,keyasint"`
+	First Position    `cbor:"2,keyasint"`
+	Last  Position    `cbor:"3,keyasint"`
+	// CommittedByUnix is a time, by the bucket's clock, at which all of the
+	// events had been committed. Retention is counted from it.
+	CommittedByUnix int64 `cbor:"4,keyasint"`
+}
+
+// EncodeEvents returns the content of a segment.
+func EncodeEvents(events []Event) []byte { return seal(magicHistory, events) }
+
+// DecodeEvents is the inverse of [EncodeEvents].
+func DecodeEvents(data []byte) (events []Event, err error) {
+	err = unseal(magicHistory, data, &events)
+	return events, err
+}

@@ -1,0 +1,90 @@
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// A Position counts the entries in a log. The empty log is at position 0.
+type Position uint64
+
+// A Generation is an epoch of the log. Collection closes one to begin the next.
+type Generation uint64
+
+// A Repo is the name of a repository, OWNER/NAME.
+type Repo string
+
+var repoPart = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,99}$`)
+
+// ParseRepo checks that name is safe in a URL and in a key.
+func ParseRepo(name string) (Repo, error) {
+	owner, rest, _ := strings.Cut(name, "/")
+	if !repoPart.MatchString(owner) || !repoPart.MatchString(rest) ||
+		strings.Contains(name, "..") || strings.HasSuffix(name, ".git") {
+		return "", fmt.Errorf("%.220q is not a repository name: use OWNER/NAME, each of up to 100 "+
+			"letters, digits, '_', '-' and single dots, and starting with neither '-' nor '.'", name)
+	}
+	return Repo(name), nil
+}
+
+// The bucket's top-level prefixes. Indexes stand apart so that repositories
+// can be listed without walking through their data.
+const (
+	IndexPrefix  = "index/"
+	DataPrefix   = "data/"
+	MarkerPrefix = "announce/"
+)
+
+// IndexKey is where the repository's index is.
+func (r Repo) IndexKey() string { return IndexPrefix + string(r) }
+
+// DataPrefix is what the keys of the repository's immutable objects start with.
+func (r Repo) DataPrefix() string { return DataPrefix + string(r) + "/" }
+
+// MarkerPrefix is where servers announce entries that they cannot commit.
+func (r Repo) MarkerPrefix() string { return MarkerPrefix + string(r) + "/" }
+
+// A Kind says what an immutable object holds. It ends the object's key.
+type Kind string
+
+// The kinds of immutable object.
+const (
+	KindRecord   Kind = "record"
+	KindPage     Kind = "page"
+	KindPack     Kind = "pack"
+	KindManifest Kind = "manifest"
+	KindMemory   Kind = "memory"
+	KindTable    Kind = "refs"
+	KindHistory  Kind = "history"
+)
+
+// NewKey returns a key that has never been used.
+func (r Repo) NewKey(g Generation, kind Kind) string { return r.key(g, NewNonce(), kind) }
+
+func (r Repo) key(g Generation, n Nonce, kind Kind) string {
+	return r.DataPrefix() + strconv.FormatUint(uint64(g), 10) + "/" + n.String() + "." + string(kind)
+}
+
+// GenerationOf returns the generation in a key made by [Repo.NewKey]. It
+// reports false for any other key, another repository's included.
+func (r Repo) GenerationOf(key string) (Generation, bool) {
+	rest, ours := strings.CutPrefix(key, r.DataPrefix())
+	digits, _, found := strings.Cut(rest, "/")
+	g, err := strconv.ParseUint(digits, 10, 64)
+	return Generation(g), ours && found && err == nil
+}
+
+// A Nonce is a random value, long enough never to recur.
+type Nonce [12]byte
+
+// NewNonce draws a nonce.
+func NewNonce() (n Nonce) {
+	rand.Read(n[:])
+	return n
+}
+
+func (n Nonce) String() string { return hex.EncodeToString(n[:]) }

@@ -1,0 +1,167 @@
+package wal
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// maxIntents bounds the long uploads that one repository can have under way.
+const maxIntents = 256
+
+// A Pack is a stored pack. Its link's name is its name.
+type Pack struct {
+	Link bucket.Link `cbor:"1,keyasint"`
+	// Repacked tells a repack's output from a pack as it was pushed.
+	Repacked bool `cbor:"2,keyasint,omitempty"`
+	// Condemned packs are still served, but no new push may depend on them.
+	// They are always one unbroken run of the list.
+	Condemned bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (p *Pack) valid() bool { return p != nil && p.Link.Valid() && !p.Condemned }
+
+// Repack puts new packs in the place of a run of packs.
+//
+// If the run is live, the outputs must hold all of its objects. If it is the
+// condemned run, this is the drop that ends a collection, and the outputs hold
+// what was rescued.
+type Repack struct {
+	Inputs  []string `cbor:"1,keyasint"`
+	Outputs []*Pack  `cbor:"2,keyasint,omitempty"`
+	// Stage keeps the inputs, and puts the outputs before them. The collector
+	// stages what it will keep, so that copies have it by the time they may no
+	// longer use the inputs.
+	Stage bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
+	if e.Generation != s.Generation || slices.ContainsFunc(r.Outputs, func(p *Pack) bool { return !s.mayLink(p) }) {
+		return verdict(Stale)
+	}
+	start, end, ok := s.findRun(r.Inputs)
+	if !ok {
+		return verdict(Outdated)
+	}
+	if from, to := s.Condemned(); start < to && from < end && (r.Stage || start != from || end != to) {
+		return verdict(Outdated)
+	}
+	if r.Stage {
+		end = start
+	}
+	s.Packs = slices.Concat(s.Packs[:start], r.Outputs, s.Packs[end:])
+	s.fulfil(r.Outputs...)
+	return verdict(Accepted)
+}
+
+// Condemn begins a collection of a run of packs. It closes the generation, so
+// every push accepted after it was checked in the knowledge of it, and brings
+// its own copy of whatever it needs from the run. What the log named before is
+// therefore all that the collector has to rescue.
+//
+// With no packs it only closes the generation, which lets orphans be swept.
+type Condemn struct {
+	Packs []string `cbor:"1,keyasint,omitempty"`
+}
+
+func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
+	if len(c.Packs) == 0 {
+		return verdict(Accepted)
+	}
+	if e.Generation != s.Generation {
+		return verdict(Stale)
+	}
+	start, end, ok := s.findRun(c.Packs)
+	if from, to := s.Condemned(); !ok || from < to {
+		return verdict(Outdated)
+	}
+	s.Packs = slices.Clone(s.Packs)
+	for i := start; i < end; i++ {
+		condemned := *s.Packs[i]
+		condemned.Condemned = true
+		s.Packs[i] = &condemned
+	}
+	return verdict(Accepted)
+}
+
+// Condemned returns the bounds of the condemned run, which are equal if there
+// is none.
+func (s *State) Condemned() (start, end int) {
+	start = max(0, slices.IndexFunc(s.Packs, func(p *Pack) bool { return p.Condemned }))
+	for end = start; end < len(s.Packs) && s.Packs[end].Condemned; {
+		end++
+	}
+	return start, end
+}
+
+// findRun locates the named packs, which must be adjacent and in order.
+func (s *State) findRun(names []string) (start, end int, ok bool) {
+	if len(names) == 0 {
+		return 0, 0, false
+	}
+	named := func(p *Pack, name string) bool { return p.Link.Name() == name }
+	start = slices.IndexFunc(s.Packs, func(p *Pack) bool { return named(p, names[0]) })
+	end = start + len(names)
+	return start, end, start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], names, named)
+}
+
+// An Intent shields a key from the sweep while a long upload writes to it.
+type Intent struct {
+	Key        string `cbor:"1,keyasint"`
+	UnixMillis int64  `cbor:"2,keyasint"`
+}
+
+// Intend logs an [Intent]. The key must be of the current generation: an older
+// one may already be on a sweeper's list.
+type Intend struct {
+	Key string `cbor:"1,keyasint"`
+}
+
+func (i *Intend) apply(s *State, e *Entry) (Verdict, error) {
+	if !s.isCurrent(i.Key) {
+		return verdict(Stale)
+	}
+	if len(s.Intents) >= maxIntents {
+		return verdict(Full)
+	}
+	s.Intents = append(slices.Clip(s.Intents), Intent{Key: i.Key, UnixMillis: e.UnixMillis})
+	return verdict(Accepted)
+}
+
+// Revoke withdraws intents. An upload that was only slow must start again.
+type Revoke struct {
+	Keys []string `cbor:"1,keyasint"`
+}
+
+func (r *Revoke) apply(s *State, _ *Entry) (Verdict, error) {
+	for _, key := range r.Keys {
+		s.dropIntent(key)
+	}
+	return verdict(Accepted)
+}
+
+// mayLink reports whether no sweep can have touched the pack.
+func (s *State) mayLink(p *Pack) bool { return s.isCurrent(p.Link.Key) || s.Intends(p.Link.Key) }
+
+func (s *State) isCurrent(key string) bool {
+	g, ok := s.Repo.GenerationOf(key)
+	return ok && g == s.Generation
+}
+
+// Intends reports whether an intent shields the key.
+func (s *State) Intends(key string) bool {
+	return slices.ContainsFunc(s.Intents, func(i Intent) bool { return i.Key == key })
+}
+
+// fulfil drops the intents of packs that are now linked.
+func (s *State) fulfil(packs ...*Pack) {
+	for _, p := range packs {
+		s.dropIntent(p.Link.Key)
+	}
+}
+
+func (s *State) dropIntent(key string) {
+	if s.Intends(key) {
+		s.Intents = slices.DeleteFunc(slices.Clone(s.Intents), func(i Intent) bool { return i.Key == key })
+	}
+}

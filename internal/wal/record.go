@@ -1,0 +1,155 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	// MaxInlinePackBytes is the largest pack that rides inside its record.
+	MaxInlinePackBytes = 128 << 10
+	// MaxProposalBytes bounds one encoded entry with its inline pack.
+	MaxProposalBytes = 64 << 20
+)
+
+// A RecordRef is what the index knows of a record. It is a link, shortened,
+// with the record's effect on the index.
+type RecordRef struct {
+	_          struct{} `cbor:",toarray"`
+	Generation Generation
+	Nonce      Nonce
+	Size       int64
+	Sums       []bucket.Sum
+	Entries    uint32
+	// Closes counts the entries that close a generation.
+	Closes uint32
+	// Publishes says that an entry proposes public reading.
+	Publishes bool
+}
+
+// Link returns where the record is.
+func (r RecordRef) Link(repo Repo) bucket.Link {
+	return bucket.Link{Key: repo.key(r.Generation, r.Nonce, KindRecord), Size: r.Size, Sums: r.Sums}
+}
+
+// maxBytes bounds the encoded size of r.
+func (r RecordRef) maxBytes() int { return 40 + 34*len(r.Sums) }
+
+// A Proposal is an entry in the form in which it travels and is stored: the
+// entry, then its inline pack, each after its length. A record is a header and
+// a run of proposals.
+type Proposal struct {
+	ID    EntryID
+	Bytes []byte
+
+	closes, publishes bool
+}
+
+func newProposal(e *Entry, data []byte) Proposal {
+	return Proposal{ID: e.ID, Bytes: data, closes: e.closesGeneration(), publishes: e.publishes()}
+}
+
+// Propose encodes an entry.
+func Propose(e *Entry) (Proposal, error) {
+	if err := e.validate(); err != nil {
+		return Proposal{}, err
+	}
+	data := appendField(appendField(nil, must(encoding.Marshal(e))), e.Inline)
+	if len(data) > MaxProposalBytes {
+		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
+	}
+	return newProposal(e, data), nil
+}
+
+// ParseProposals splits a run of proposals. It reads each one through, because
+// an entry that no server can apply would stop the log for good.
+func ParseProposals(data []byte) ([]Proposal, error) {
+	var proposals []Proposal
+	for len(data) > 0 {
+		e, rest, err := cutEntry(data)
+		if err != nil {
+			return nil, err
+		}
+		n := len(data) - len(rest)
+		proposals = append(proposals, newProposal(e, data[:n:n]))
+		data = rest
+	}
+	return proposals, nil
+}
+
+// NewRecord joins proposals into a record of generation g.
+func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
+	ref := RecordRef{Generation: g, Nonce: NewNonce(), Entries: uint32(len(proposals))}
+	size := headerBytes
+	for _, p := range proposals {
+		size += len(p.Bytes)
+	}
+	data := append(make([]byte, 0, size), header(magicRecord)...)
+	for _, p := range proposals {
+		data = append(data, p.Bytes...)
+		if p.closes {
+			ref.Closes++
+		}
+		ref.Publishes = ref.Publishes || p.publishes
+	}
+	link := bucket.NewLink("", data)
+	ref.Size, ref.Sums = link.Size, link.Sums
+	return ref, data
+}
+
+// DecodeRecord returns the entries of the record stored under key. A push with
+// an inline pack is given a link to that part of the record, so that from here
+// on it is like any other. The inline packs alias data.
+func DecodeRecord(key string, data []byte) ([]*Entry, error) {
+	rest, err := cutHeader(magicRecord, data)
+	if err != nil {
+		return nil, err
+	}
+	var entries []*Entry
+	for len(rest) > 0 {
+		var e *Entry
+		if e, rest, err = cutEntry(rest); err != nil {
+			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		if len(e.Inline) > 0 {
+			e.Push.Pack = &Pack{Link: bucket.NewLink(key, e.Inline)}
+			e.Push.Pack.Link.Offset = int64(len(data) - len(rest) - len(e.Inline))
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func cutEntry(data []byte) (*Entry, []byte, error) {
+	e := new(Entry)
+	body, rest, ok := cutField(data)
+	if ok {
+		e.Inline, rest, ok = cutField(rest)
+	}
+	if !ok {
+		return nil, nil, fmt.Errorf("%w: entry is cut short", ErrFormat)
+	}
+	err := decoding.Unmarshal(body, e)
+	if err == nil {
+		err = e.validate()
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: entry: %w", ErrFormat, err)
+	}
+	return e, rest, nil
+}
+
+func appendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+func cutField(data []byte) (field, rest []byte, ok bool) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size > uint64(len(data)-n) {
+		return nil, nil, false
+	}
+	end := n + int(size)
+	return data[n:end:end], data[end:], true
+}

@@ -1,0 +1,79 @@
+package wal
+
+import (
+	"slices"
+	"strings"
+)
+
+// Settings are a repository's options and policy. They live in the log, so a
+// change binds exactly the pushes that are ordered after it.
+type Settings struct {
+	// Revision is the position at which the settings were last replaced.
+	Revision Position `cbor:"1,keyasint,omitempty"`
+	// DefaultBranch is a full ref name. If it is empty, one is guessed.
+	DefaultBranch string `cbor:"2,keyasint,omitempty"`
+	PublicRead    bool   `cbor:"3,keyasint,omitempty"`
+	// ListAllOnPush turns off the trimming of a huge repository's push listing.
+	ListAllOnPush bool `cbor:"4,keyasint,omitempty"`
+	// MaxPushBytes and MaxObjectBytes lower the server's limits, unless zero.
+	MaxPushBytes   int64        `cbor:"5,keyasint,omitempty"`
+	MaxObjectBytes int64        `cbor:"6,keyasint,omitempty"`
+	Protections    []Protection `cbor:"7,keyasint,omitempty"`
+}
+
+// A Protection restricts updates to some refs.
+type Protection struct {
+	// Pattern is a full ref name, or a prefix followed by "*".
+	Pattern  string `cbor:"1,keyasint"`
+	NoForce  bool   `cbor:"2,keyasint,omitempty"`
+	NoDelete bool   `cbor:"3,keyasint,omitempty"`
+	// Writers, unless empty, are the only actors who may update the refs.
+	Writers []string `cbor:"4,keyasint,omitempty"`
+}
+
+func (p Protection) covers(name string) bool {
+	if prefix, ok := strings.CutSuffix(p.Pattern, "*"); ok {
+		return strings.HasPrefix(name, prefix)
+	}
+	return name == p.Pattern
+}
+
+func (s Settings) permit(u Update, actor string) Code {
+	for _, p := range s.Protections {
+		switch {
+		case !p.covers(u.Name):
+		case len(p.Writers) > 0 && !slices.Contains(p.Writers, actor):
+			return ProtectedFromWriter
+		case p.NoDelete && u.New.IsZero():
+			return ProtectedFromDelete
+		case p.NoForce && u.Forced:
+			return ProtectedFromForce
+		}
+	}
+	return Accepted
+}
+
+// Configure replaces the settings, if they are still at Settings.Revision.
+type Configure struct {
+	Settings Settings `cbor:"1,keyasint"`
+}
+
+func (c *Configure) apply(s *State, e *Entry) (Verdict, error) {
+	if s.Life != Alive {
+		return verdict(NoRepository)
+	}
+	if c.Settings.Revision != s.Settings.Revision || e.ID.Stamp < s.Born {
+		return verdict(Outdated)
+	}
+	s.configure(c.Settings)
+	s.record(e, Event{Kind: EventConfigure})
+	return verdict(Accepted)
+}
+
+func (s *State) configure(settings Settings) {
+	settings.Revision = s.Position
+	s.Settings = settings
+	if settings.DefaultBranch != "" {
+		s.setHead(settings.DefaultBranch)
+	}
+}

@@ -1,0 +1,107 @@
+package wal
+
+// Window is how many positions past its stamp an entry may land. It bounds the
+// memory of ids, and is counted in positions so that no clock is involved.
+const Window Position = 8192
+
+// A Code says what became of an entry.
+type Code uint8
+
+// The codes are stored in checkpoints, so their values are fixed.
+const (
+	Accepted Code = iota
+	// Void: the entry did not land within its window. Propose it anew.
+	Void
+	// Stale: the entry was prepared in a closed generation. Prepare it anew.
+	Stale
+	NoRepository
+	Exists
+	// Moved: a ref did not have the expected old value.
+	Moved
+	// Clash: one ref would be a folder of another, like x and x/y.
+	Clash
+	ProtectedFromWriter
+	ProtectedFromForce
+	ProtectedFromDelete
+	// Outdated: the packs or settings that the entry replaces have changed.
+	Outdated
+	// Full: the entry would pass a bound on the state's size.
+	Full
+)
+
+var codeText = map[Code]string{
+	Accepted:            "accepted",
+	Void:                "waited too long to be committed",
+	Stale:               "overtaken by a collection",
+	NoRepository:        "repository not found",
+	Exists:              "repository already exists",
+	Moved:               "ref does not have the expected value",
+	Clash:               "ref name clashes with another",
+	ProtectedFromWriter: "protected ref: you are not among its writers",
+	ProtectedFromForce:  "protected ref: force-pushes are not allowed",
+	ProtectedFromDelete: "protected ref: it may not be deleted",
+	Outdated:            "overtaken by another change",
+	Full:                "the repository is at a limit",
+}
+
+func (c Code) String() string { return codeText[c] }
+
+// A Verdict is the log's answer to an entry.
+type Verdict struct {
+	_    struct{} `cbor:",toarray"`
+	Code Code
+	// Update is the index of the ref update that caused a push to be refused.
+	Update   uint32
+	Position Position
+}
+
+// An Outcome is how much a state knows about an entry.
+type Outcome uint8
+
+const (
+	// Pending: the entry has not landed, and still may.
+	Pending Outcome = iota
+	// Decided: the verdict is final.
+	Decided
+	// Forgotten: the log has moved on so far that it may have applied the entry
+	// and forgotten it. The proposer must claim neither success nor failure.
+	Forgotten
+)
+
+// remembered is an id's first verdict.
+type remembered struct {
+	_       struct{} `cbor:",toarray"`
+	ID      EntryID
+	Verdict Verdict
+}
+
+// Outcome returns what has become of the entry with the given id.
+func (s *State) Outcome(id EntryID) (Outcome, Verdict) {
+	if first, ok := s.verdicts.Get(remembered{ID: id}); ok {
+		return Decided, first.Verdict
+	}
+	switch {
+	case id.Stamp < s.memoryFloor():
+		return Forgotten, Verdict{}
+	case s.Position >= id.Stamp+Window:
+		return Decided, Verdict{Code: Void, Position: s.Position}
+	}
+	return Pending, Verdict{}
+}
+
+// memoryFloor is the least stamp of which every verdict is remembered. Ids are
+// kept for a second window after they turn void, so that a proposer who is slow
+// to look can still tell "void" from "applied long ago".
+func (s *State) memoryFloor() Position {
+	return max(s.Purged, s.Position-min(s.Position, 2*Window))
+}
+
+func (s *State) forgetOldVerdicts() {
+	for {
+		oldest, ok := s.verdicts.Min()
+		if !ok || oldest.ID.Stamp >= s.memoryFloor() {
+			return
+		}
+		s.verdicts.PopMin()
+	}
+}
