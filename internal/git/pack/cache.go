@@ -1,0 +1,96 @@
+package pack
+
+import (
+	"sync"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	cacheShards = 16
+	// itemOverheadBytes is the cost of an item beyond its body.
+	itemOverheadBytes = 144
+	// minItemsPerShard keeps one large body from flushing a shard.
+	minItemsPerShard = 2
+)
+
+// A Cache keeps the bodies of recently used objects, for all repositories of a
+// server. It refers to no File. It can be read only through a Set, and only for
+// an object that the Set holds, so it shows no one another repository's data.
+// A nil Cache keeps nothing.
+type Cache struct {
+	shards [cacheShards]cacheShard
+}
+
+type cacheShard struct {
+	mu        sync.Mutex
+	items     map[git.ID]*cacheItem
+	ring      cacheItem // ring.next is the most recently used
+	usedBytes int64
+	// limitBytes is constant.
+	limitBytes int64
+}
+
+type cacheItem struct {
+	id         git.ID
+	body       []byte
+	prev, next *cacheItem
+}
+
+// NewCache returns a Cache that uses about limitBytes of heap when full.
+func NewCache(limitBytes int64) *Cache {
+	c := new(Cache)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.items, s.limitBytes = map[git.ID]*cacheItem{}, limitBytes/cacheShards
+		s.ring.prev, s.ring.next = &s.ring, &s.ring
+	}
+	return c
+}
+
+// Put offers the body of the object id. The body must be on the heap, and must
+// never change.
+func (c *Cache) Put(id git.ID, body []byte) {
+	if c == nil {
+		return
+	}
+	s, item := &c.shards[id[0]%cacheShards], &cacheItem{id: id, body: body}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if item.cost() > s.limitBytes/minItemsPerShard || s.items[id] != nil {
+		return
+	}
+	s.items[id] = item
+	item.linkAfter(&s.ring)
+	for s.usedBytes += item.cost(); s.usedBytes > s.limitBytes; {
+		oldest := s.ring.prev
+		oldest.unlink()
+		delete(s.items, oldest.id)
+		s.usedBytes -= oldest.cost()
+	}
+}
+
+func (c *Cache) get(id git.ID) ([]byte, bool) {
+	if c == nil {
+		return nil, false
+	}
+	s := &c.shards[id[0]%cacheShards]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	item := s.items[id]
+	if item == nil {
+		return nil, false
+	}
+	item.unlink()
+	item.linkAfter(&s.ring)
+	return item.body, true
+}
+
+func (i *cacheItem) cost() int64 { return int64(cap(i.body)) + itemOverheadBytes }
+
+func (i *cacheItem) unlink() { i.prev.next, i.next.prev = i.next, i.prev }
+
+func (i *cacheItem) linkAfter(prev *cacheItem) {
+	i.prev, i.next = prev, prev.next
+	i.prev.next, i.next.prev = i, i
+}

@@ -1,0 +1,179 @@
+package pack
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+)
+
+// MaxDeltaBytes bounds the base and the result of a stored delta. Anything
+// larger is stored whole, so that it can be streamed.
+const MaxDeltaBytes = 32 << 20
+
+// A delta is two sizes, then instructions that each copy a range of the base
+// or insert the bytes that follow.
+const (
+	opCopy         = 0x80
+	maxInsertBytes = 0x7f
+	maxCopyBytes   = 0x10000
+	// minDeltaBytes is the shortest delta that Git applies.
+	minDeltaBytes = 4
+	// maxSizeBytes keeps the two sizes from overflowing.
+	maxSizeBytes = 8
+)
+
+var errDelta = errors.New("malformed delta")
+
+// DeltaSizes returns the lengths that a delta declares for its base and result.
+func DeltaSizes(delta []byte) (base, result int64, err error) {
+	base, result, _, err = splitDelta(delta)
+	return base, result, err
+}
+
+func splitDelta(delta []byte) (base, result int64, ops []byte, err error) {
+	var sizes [2]int64
+	ops = delta
+	for i := range sizes {
+		size, n := binary.Uvarint(ops)
+		if n <= 0 || n > maxSizeBytes || len(delta) < minDeltaBytes {
+			return 0, 0, nil, errDelta
+		}
+		sizes[i], ops = int64(size), ops[n:]
+	}
+	return sizes[0], sizes[1], ops, nil
+}
+
+// ApplyDelta fills dst, which must have the length that the delta declares.
+func ApplyDelta(dst, base, delta []byte) error {
+	baseSize, size, ops, err := splitDelta(delta)
+	if err != nil || baseSize != int64(len(base)) || size != int64(len(dst)) {
+		return errDelta
+	}
+	for len(ops) > 0 {
+		var piece []byte
+		if piece, ops = nextPiece(base, ops); len(piece) == 0 || len(piece) > len(dst) {
+			return errDelta
+		}
+		dst = dst[copy(dst, piece):]
+	}
+	if len(dst) > 0 {
+		return errDelta
+	}
+	return nil
+}
+
+// nextPiece returns what the first instruction yields: nothing if it is bad.
+func nextPiece(base, ops []byte) (piece, rest []byte) {
+	op, ops := ops[0], ops[1:]
+	if op < opCopy {
+		if int(op) > len(ops) {
+			return nil, nil
+		}
+		return ops[:op], ops[op:]
+	}
+	// Seven flags say which bytes of a 32-bit offset and 24-bit length follow.
+	var fields uint64
+	for flags := op &^ opCopy; flags != 0; flags &= flags - 1 {
+		if len(ops) == 0 {
+			return nil, nil
+		}
+		fields |= uint64(ops[0]) << (8 * bits.TrailingZeros8(flags))
+		ops = ops[1:]
+	}
+	offset, length := fields&(1<<32-1), fields>>32
+	if length == 0 {
+		length = maxCopyBytes
+	}
+	if offset+length > uint64(len(base)) {
+		return nil, nil
+	}
+	return base[offset : offset+length], ops
+}
+
+// blockBytes is the unit in which Delta indexes a base.
+const blockBytes = 16
+
+// Delta returns a delta that turns base into target, in time linear in both.
+// It is the caller's to judge whether the delta is worth using. Git applies no
+// delta whose target is empty.
+func Delta(base, target []byte) []byte {
+	delta := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(base)))
+	delta = binary.AppendUvarint(delta, uint64(len(target)))
+	// Most edits touch one region, and then only that region is indexed.
+	head := commonPrefix(base, target)
+	tail := commonSuffix(base[head:], target[head:])
+	delta = appendCopy(delta, 0, head)
+	delta = appendMatches(delta, base[head:len(base)-tail], head, target[head:len(target)-tail])
+	return appendCopy(delta, len(base)-tail, tail)
+}
+
+// appendMatches encodes target by the blocks that it shares with region, which
+// starts at offset in the base.
+func appendMatches(delta, region []byte, offset int, target []byte) []byte {
+	if len(region) < blockBytes {
+		return appendInsert(delta, target)
+	}
+	width := bits.Len(uint(len(region)/blockBytes)) + 1
+	hash := func(b []byte) uint64 {
+		return (le.Uint64(b)*0x9e3779b97f4a7c15 ^ le.Uint64(b[8:])) * 0xff51afd7ed558ccd >> (64 - width)
+	}
+	blocks := make([]uint32, 1<<width)
+	for at := len(region)&^(blockBytes-1) - blockBytes; at >= 0; at -= blockBytes {
+		blocks[hash(region[at:])] = uint32(at)
+	}
+	for i := 0; i+blockBytes <= len(target); i++ {
+		at := int(blocks[hash(target[i:])])
+		if n := commonPrefix(region[at:], target[i:]); n >= blockBytes {
+			back := commonSuffix(region[:at], target[:i])
+			delta = appendInsert(delta, target[:i-back])
+			delta = appendCopy(delta, offset+at-back, back+n)
+			target, i = target[i+n:], -1
+		}
+	}
+	return appendInsert(delta, target)
+}
+
+func appendInsert(delta, data []byte) []byte {
+	for len(data) > 0 {
+		n := min(len(data), maxInsertBytes)
+		delta, data = append(append(delta, byte(n)), data[:n]...), data[n:]
+	}
+	return delta
+}
+
+func appendCopy(delta []byte, offset, length int) []byte {
+	for ; length > 0; offset, length = offset+maxCopyBytes, length-maxCopyBytes {
+		op := len(delta)
+		delta = append(delta, opCopy)
+		fields := uint64(offset) | uint64(min(length, maxCopyBytes)%maxCopyBytes)<<32
+		for i := range 7 {
+			if c := byte(fields >> (8 * i)); c != 0 {
+				delta[op] |= 1 << i
+				delta = append(delta, c)
+			}
+		}
+	}
+	return delta
+}
+
+func commonPrefix(a, b []byte) int {
+	n, limit := 0, min(len(a), len(b))
+	for n+8 <= limit && le.Uint64(a[n:]) == le.Uint64(b[n:]) {
+		n += 8
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func commonSuffix(a, b []byte) int {
+	n, limit := 0, min(len(a), len(b))
+	for n+8 <= limit && le.Uint64(a[len(a)-n-8:]) == le.Uint64(b[len(b)-n-8:]) {
+		n += 8
+	}
+	for n < limit && a[len(a)-n-1] == b[len(b)-n-1] {
+		n++
+	}
+	return n
+}

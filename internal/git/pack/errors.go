@@ -1,0 +1,33 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+var (
+	// ErrMissing means that no pack of a Set holds an object.
+	ErrMissing = errors.New("missing object")
+	// ErrCorrupt matches every *CorruptError.
+	ErrCorrupt = errors.New("corrupt pack")
+)
+
+// A CorruptError means that the local bytes of a stored pack are damaged, and
+// should be fetched again.
+type CorruptError struct {
+	// File is nil if the damage kept the pack from opening.
+	File *File
+	// Part says where the damage was found.
+	Part string
+}
+
+func (e *CorruptError) Error() string { return "corrupt pack: bad " + e.Part }
+func (e *CorruptError) Unwrap() error { return ErrCorrupt }
+
+func (f *File) corrupt(part string, n int) error {
+	return &CorruptError{File: f, Part: fmt.Sprint(part, " ", n)}
+}
+
+func missing(id git.ID) error { return fmt.Errorf("%w %v", ErrMissing, id) }

@@ -1,0 +1,103 @@
+package pack
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// maxGroupedRows is the size of the largest pack that joins a group.
+	maxGroupedRows = 1<<keyRowBits - 1
+	keyRowBits     = 9
+	// groupRatio is the least factor between the sizes of a Set's groups.
+	groupRatio = 4
+)
+
+// A group is one immutable index, on the heap, over many small packs. A Set
+// merges its groups geometrically, so adding a pack takes constant amortized
+// time and a lookup visits a handful of groups.
+type group struct {
+	files []*File
+	// slots is an open-addressed table of keys, half of them zero for empty.
+	slots []groupKey
+}
+
+// A groupKey is a 32-bit hash of an id, an index in group.files, and a row
+// number plus one.
+type groupKey uint64
+
+// groupSalt keeps a client from choosing ids that share a slot.
+var groupSalt = rand.Uint64() | 1
+
+func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id[:]) * groupSalt >> 32) }
+
+// appendKeys appends the keys of f, to be the file numbered n. It fails for a
+// damaged file.
+func appendKeys(keys []groupKey, f *File, n int) ([]groupKey, bool) {
+	var o Object
+	for row := range f.count {
+		if f.load(row, &o) != nil {
+			return keys[:len(keys)-row], false
+		}
+		keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(n<<keyRowBits|(row+1)))
+	}
+	return keys, true
+}
+
+// addGroup returns groups, largest first, with files added. It changes none of
+// its arguments, and reads no File.
+func addGroup(groups []*group, files []*File, keys []groupKey) []*group {
+	keep, slots := len(groups), 2*len(keys)
+	for keep > 0 && len(groups[keep-1].slots) < groupRatio*slots {
+		keep--
+		slots += len(groups[keep].slots)
+	}
+	g := &group{slots: make([]groupKey, slots)}
+	for _, old := range groups[keep:] {
+		g.add(old.files, old.slots)
+	}
+	g.add(files, keys)
+	return append(slices.Clip(groups[:keep]), g)
+}
+
+func (g *group) add(files []*File, keys []groupKey) {
+	shift := groupKey(len(g.files)) << keyRowBits
+	g.files = append(g.files, files...)
+	for _, key := range keys {
+		if key == 0 {
+			continue
+		}
+		i := g.home(uint32(key >> 32))
+		for g.slots[i] != 0 {
+			i = g.after(i)
+		}
+		g.slots[i] = key + shift
+	}
+}
+
+func (g *group) home(hash uint32) int { return int(uint64(hash) * uint64(len(g.slots)) >> 32) }
+
+func (g *group) after(i int) int {
+	if i+1 == len(g.slots) {
+		return 0
+	}
+	return i + 1
+}
+
+// find looks for a form of id with a depth below the given one.
+func (g *group) find(id *git.ID, below int, o *Object) (bool, error) {
+	hash := groupHash(id)
+	for i := g.home(hash); g.slots[i] != 0; i = g.after(i) {
+		key := g.slots[i]
+		if uint32(key>>32) != hash {
+			continue
+		}
+		err := g.files[uint32(key)>>keyRowBits].load(int(key&maxGroupedRows)-1, o)
+		if err != nil || o.ID == *id && o.Depth < below {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

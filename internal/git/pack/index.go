@@ -1,0 +1,136 @@
+package pack
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// MaxDepth bounds the length of a chain of deltas.
+	MaxDepth = 50
+	// MaxObjects bounds the objects in one stored pack.
+	MaxObjects = 1 << 28
+	// MaxObjectBytes bounds the body of an object.
+	MaxObjectBytes = 1<<32 - 1
+	// MaxPackBytes bounds the Git pack within a stored pack.
+	MaxPackBytes = 1<<(8*offsetBytes) - 1
+)
+
+// The fields of a row. All numbers in the index are little-endian.
+const (
+	rowOffset   = 0  // where the entry starts; the next row says where it ends
+	rowCRC      = 5  // of all other fields, and of the next row's offset
+	rowID       = 9  // the object's id
+	rowForm     = 29 // depth<<2 | type-1
+	rowMeasure  = 30 // the level of a commit, the size of anything else
+	rowEntryCRC = 34 // of the entry, header included
+	rowBytes    = 38
+
+	offsetBytes = 5
+)
+
+// A bucket is one cache line: 15 slots, filled from the first, and their CRC.
+// A slot holds a row's number plus one, and in its spare high bits a tag taken
+// from the id, so that a miss seldom reads a row. A full bucket overflows into
+// the next.
+const (
+	bucketBytes   = 64
+	bucketCRC     = 60
+	rowsPerBucket = 11 // on average
+	// maxScannedRows is the most rows that a pack has with no buckets.
+	maxScannedRows = 16
+)
+
+// The fields of the footer. Later versions must keep the last two in place.
+const (
+	footerPackBytes = 0
+	footerSalt      = 8
+	footerCount     = 16
+	footerVersion   = 20
+	footerCRC       = 24
+	footerBytes     = 28
+
+	version = "KIX1"
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// checksum is seeded with the number of a row or bucket, so that neither zeros
+// nor good bytes in the wrong place pass.
+func checksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
+
+// rowChecksum takes row n followed by the next offset.
+func rowChecksum(n int, row []byte) uint32 {
+	return checksum(checksum(uint32(n), row[:rowCRC]), row[rowID:rowBytes+offsetBytes])
+}
+
+func getOffset(b []byte) int64 { return int64(le.Uint32(b)) | int64(b[4])<<32 }
+
+func putOffset(b []byte, offset int64) {
+	le.PutUint32(b, uint32(offset))
+	b[4] = byte(offset >> 32)
+}
+
+// A layout places the parts of an index.
+type layout struct {
+	rowsEnd, bucketsStart, footerStart int64
+}
+
+func layoutOf(packBytes int64, count int) layout {
+	end := packBytes + int64(count)*rowBytes + offsetBytes
+	if count <= maxScannedRows {
+		return layout{end, end, end}
+	}
+	start := (end + bucketBytes - 1) &^ (bucketBytes - 1)
+	return layout{end, start, start + int64(count/rowsPerBucket+1)*bucketBytes}
+}
+
+// A table is the buckets of one index.
+type table struct {
+	buckets []byte
+	// salt comes from the pack's trailer, so that no one can choose objects
+	// that crowd one bucket.
+	salt    uint64
+	rowMask uint32
+}
+
+func newTable(buckets []byte, salt uint64, count int) table {
+	return table{buckets: buckets, salt: salt | 1, rowMask: 1<<bits.Len(uint(count)) - 1}
+}
+
+func (t *table) len() int { return len(t.buckets) / bucketBytes }
+
+func (t *table) bucket(n int) *[bucketBytes]byte {
+	return (*[bucketBytes]byte)(t.buckets[n*bucketBytes:])
+}
+
+// home returns the first bucket in which id may be, and its tag.
+func (t *table) home(id *git.ID) (n int, tag uint32) {
+	high, _ := bits.Mul64(le.Uint64(id[:])*t.salt, uint64(t.len()))
+	return int(high), le.Uint32(id[8:]) &^ t.rowMask
+}
+
+func (t *table) insert(id git.ID, row int) {
+	for n, tag := t.home(&id); ; n = (n + 1) % t.len() {
+		b := t.bucket(n)
+		for i := 0; i < bucketCRC; i += 4 {
+			if le.Uint32(b[i:]) == 0 {
+				le.PutUint32(b[i:], tag|uint32(row+1))
+				return
+			}
+		}
+	}
+}
+
+func (t *table) seal() {
+	for n := range t.len() {
+		b := t.bucket(n)
+		le.PutUint32(b[bucketCRC:], checksum(uint32(n), b[:bucketCRC]))
+	}
+}

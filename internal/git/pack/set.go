@@ -1,0 +1,197 @@
+package pack
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// anyDepth is a bound that every form's depth is below.
+const anyDepth = math.MaxInt
+
+// A Set is an immutable list of packs that is searched as one. It is safe for
+// concurrent use. A nil Set is empty, for lookups.
+type Set struct {
+	cache *Cache
+	last  *fileList
+	// Each file is either in one of the groups or searched by itself.
+	groups []*group
+	single []*File
+
+	pending  *pending
+	fallback *Set
+}
+
+// A fileList runs backwards, so that Sets share what they have in common.
+type fileList struct {
+	files []*File
+	prev  *fileList
+}
+
+// NewSet returns a Set of files, oldest first. cache may be nil.
+func NewSet(cache *Cache, files ...*File) *Set { return (&Set{cache: cache}).With(files...) }
+
+// With returns a Set that also has files, in time proportional to the number of
+// objects in the small ones among them.
+func (s *Set) With(files ...*File) *Set {
+	next := *s
+	next.last = &fileList{files: slices.Clone(files), prev: s.last}
+	next.single = slices.Clip(s.single)
+	var small []*File
+	keys := make([]groupKey, 0, 64)
+	for _, f := range files {
+		grouped := false
+		if f.count <= maxGroupedRows {
+			keys, grouped = appendKeys(keys, f, len(small))
+		}
+		if grouped {
+			small = append(small, f)
+		} else { // If f is damaged, lookups will report it.
+			next.single = append(next.single, f)
+		}
+	}
+	if len(keys) > 0 {
+		next.groups = addGroup(s.groups, small, keys)
+	}
+	return &next
+}
+
+// Files returns the packs given to NewSet and With, in that order.
+func (s *Set) Files() []*File {
+	var files []*File
+	for l := s.last; l != nil; l = l.prev {
+		for _, f := range slices.Backward(l.files) {
+			files = append(files, f)
+		}
+	}
+	slices.Reverse(files)
+	return files
+}
+
+// Cache returns the Cache that the Set reads through.
+func (s *Set) Cache() *Cache { return s.cache }
+
+// Or returns a Set that looks in other, which may be nil, for what s lacks.
+func (s *Set) Or(other *Set) *Set {
+	if other == nil {
+		return s
+	}
+	next := *s
+	if next.fallback = other; s.fallback != nil {
+		next.fallback = s.fallback.Or(other)
+	}
+	return &next
+}
+
+// Awaiting returns a Set for one request to a copy whose packs are still
+// arriving. When something that must exist is missing it calls more, which
+// blocks and returns a fuller Set, or returns nil once nothing is pending.
+// Calls to more do not overlap.
+func (s *Set) Awaiting(more func() (*Set, error)) *Set {
+	next := *s
+	next.pending = &pending{more: more}
+	return &next
+}
+
+type pending struct {
+	mu     sync.Mutex // held while more runs
+	more   func() (*Set, error)
+	fuller atomic.Pointer[Set]
+}
+
+// wait reports whether there is, at last, a fuller Set than seen.
+func (p *pending) wait(seen *Set) (bool, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.fuller.Load() != seen {
+		return true, nil
+	}
+	fuller, err := p.more()
+	if fuller == nil || err != nil {
+		return false, err
+	}
+	p.fuller.Store(fuller)
+	return true, nil
+}
+
+// Find returns some form of id, and never waits.
+func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindBelow(id, anyDepth) }
+
+// FindBelow returns a form of id whose depth is less than the given one, and
+// never waits.
+func (s *Set) FindBelow(id git.ID, depth int) (o Object, ok bool, err error) {
+	if ok, err = s.find(&id, depth, &o); !ok {
+		o = Object{}
+	}
+	return o, ok, err
+}
+
+// Shallowest returns the form of id with the least depth, and never waits.
+func (s *Set) Shallowest(id git.ID) (Object, bool, error) {
+	best, ok, err := s.Find(id)
+	for ok && best.Depth > 0 {
+		o, better, err := s.FindBelow(id, best.Depth)
+		if !better {
+			return best, err == nil, err
+		}
+		best = o
+	}
+	return best, ok, err
+}
+
+// Get returns some form of id, waiting for packs if need be, or ErrMissing.
+func (s *Set) Get(id git.ID) (Object, error) { return s.GetBelow(id, anyDepth) }
+
+// GetBelow is Get for a form whose depth is less than the given one. It is how
+// the base of a delta of that depth is found.
+func (s *Set) GetBelow(id git.ID, depth int) (Object, error) {
+	o, ok, err := s.FindBelow(id, depth)
+	for part := s; !ok && err == nil; part = part.fallback {
+		if part == nil {
+			return Object{}, missing(id)
+		}
+		if part.pending != nil {
+			o, ok, err = s.await(part.pending, id, depth)
+		}
+	}
+	return o, err
+}
+
+func (s *Set) await(p *pending, id git.ID, depth int) (Object, bool, error) {
+	for {
+		seen := p.fuller.Load()
+		if o, ok, err := s.FindBelow(id, depth); ok || err != nil {
+			return o, ok, err
+		}
+		if grew, err := p.wait(seen); !grew {
+			return Object{}, false, err
+		}
+	}
+}
+
+// find tries the groups first, which hold what was just pushed, and then the
+// oldest packs, which hold nearly everything else.
+func (s *Set) find(id *git.ID, below int, o *Object) (bool, error) {
+	if s == nil {
+		return false, nil
+	}
+	for _, g := range s.groups {
+		if ok, err := g.find(id, below, o); ok || err != nil {
+			return ok, err
+		}
+	}
+	for _, f := range s.single {
+		if ok, err := f.find(id, o); ok && o.Depth < below || err != nil {
+			return ok, err
+		}
+	}
+	if s.pending != nil {
+		if ok, err := s.pending.fuller.Load().find(id, below, o); ok || err != nil {
+			return ok, err
+		}
+	}
+	return s.fallback.find(id, below, o)
+}

@@ -1,0 +1,229 @@
+package pack
+
+import (
+	"bufio"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"sync"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+// A Writer writes one stored pack as a stream. It needs 72 bytes of scratch
+// space for each object. After any error the output is useless.
+//
+// Its methods describe an object by the ID, Type, Level and Size of an Object,
+// and ignore the other fields unless they say otherwise.
+type Writer struct {
+	space  *scratch.Space
+	count  int
+	buffer *bufio.Writer
+	out    sink
+	ids    *scratch.IDs
+	rows   []byte
+	header [48]byte
+}
+
+// A sink counts and sums what passes through it, and remembers a failure.
+type sink struct {
+	w    io.Writer
+	sha  hash.Hash // may be nil
+	size int64
+	crc  uint32
+	err  error
+}
+
+func (s *sink) Write(p []byte) (int, error) {
+	s.put(p)
+	return len(p), s.err
+}
+
+func (s *sink) put(p []byte) {
+	if s.err != nil {
+		return
+	}
+	if s.sha != nil {
+		s.sha.Write(p)
+		s.crc = checksum(s.crc, p)
+	}
+	s.size += int64(len(p))
+	_, s.err = s.w.Write(p)
+}
+
+var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*chunkBytes) }}
+
+// NewWriter starts a pack of exactly count distinct objects. With a nil space
+// it works on the heap.
+func NewWriter(out io.Writer, count int, space *scratch.Space) (*Writer, error) {
+	if count > MaxObjects {
+		return nil, fmt.Errorf("%d objects are too many for one pack", count)
+	}
+	w := &Writer{space: space, count: count}
+	var err error
+	if w.ids, err = scratch.NewIDs(space, count); err != nil {
+		return nil, err
+	}
+	if w.rows, err = scratch.Make[byte](space, count*rowBytes+offsetBytes); err != nil {
+		return nil, err
+	}
+	w.buffer = buffers.Get().(*bufio.Writer)
+	w.buffer.Reset(out)
+	w.out = sink{w: w.buffer, sha: sha1.New()}
+	w.out.put(AppendPackHeader(w.header[:0], count))
+	return w, nil
+}
+
+// Depth returns the depth of id, if it has been added.
+func (w *Writer) Depth(id git.ID) (depth int, ok bool) {
+	n, ok := w.ids.Find(id)
+	if !ok {
+		return 0, false
+	}
+	return int(w.rows[n*rowBytes+rowForm] >> 2), true
+}
+
+// Add compresses body and stores it whole. It does not need o.Size.
+func (w *Writer) Add(o Object, body []byte) error {
+	o.Size = int64(len(body))
+	return w.add(o, 0, Header{Kind: Kind(o.Type), Size: o.Size}, func() error { return Deflate(&w.out, body) })
+}
+
+// AddCompressed stores o whole, from a zlib stream that inflates to size bytes.
+func (w *Writer) AddCompressed(o Object, size int64, stream []byte) error {
+	o.Size = size
+	return w.addStream(o, 0, Header{Kind: Kind(o.Type), Size: size}, stream)
+}
+
+// AddDelta stores o as a delta, from a zlib stream that inflates to size bytes.
+// The base is the object base.ID of this pack if that has been added, and is no
+// deeper than base.Depth. Otherwise the caller vouches that a pack before this
+// one holds it at base.Depth or less. Neither may exceed MaxDeltaBytes.
+func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
+	h := Header{Kind: KindRefDelta, Size: size, BaseID: base.ID}
+	if n, ok := w.ids.Find(base.ID); ok {
+		row := w.rows[n*rowBytes:]
+		if depth := int(row[rowForm] >> 2); depth <= base.Depth {
+			h.Kind, h.BaseDistance, base.Depth = KindOffsetDelta, w.out.size-getOffset(row), depth
+		}
+	}
+	if base.Depth >= MaxDepth || o.Size > MaxDeltaBytes {
+		return fmt.Errorf("%v is too deep or too large to be a delta", o.ID)
+	}
+	return w.addStream(o, base.Depth+1, h, stream)
+}
+
+// Copy stores o, a form found in source, at no greater depth. A delta's bytes
+// are copied if its base has been added or is in before, the packs that will
+// precede this one. Otherwise the object is stored whole.
+func (w *Writer) Copy(o Object, source, before *Set) error {
+	e, err := o.Entry()
+	if err != nil {
+		return err
+	}
+	if !e.IsDelta() {
+		return w.AddCompressed(o, e.Size, e.Data)
+	}
+	if depth, ok := w.Depth(e.BaseID); ok && depth < o.Depth {
+		return w.AddDelta(o, Object{ID: e.BaseID, Depth: depth}, e.Size, e.Data)
+	}
+	base, ok, err := before.FindBelow(e.BaseID, o.Depth)
+	if err != nil {
+		return err
+	}
+	if ok {
+		return w.AddDelta(o, base, e.Size, e.Data)
+	}
+	body, err := source.Body(o)
+	if err != nil {
+		return err
+	}
+	return w.Add(o, body)
+}
+
+func (w *Writer) addStream(o Object, depth int, h Header, stream []byte) error {
+	return w.add(o, depth, h, func() error {
+		w.out.put(stream)
+		return w.out.err
+	})
+}
+
+func (w *Writer) add(o Object, depth int, h Header, writeStream func() error) error {
+	if w.ids.Len() == w.count {
+		return fmt.Errorf("more than the %d objects declared", w.count)
+	}
+	if o.Size > MaxObjectBytes {
+		return fmt.Errorf("%v is too large to store", o.ID)
+	}
+	n, added := w.ids.Add(o.ID)
+	if !added {
+		return fmt.Errorf("%v added twice", o.ID)
+	}
+	row := w.rows[n*rowBytes:]
+	putOffset(row[rowOffset:], w.out.size)
+	copy(row[rowID:], o.ID[:])
+	row[rowForm] = byte(depth)<<2 | byte(o.Type-1)
+	if o.Type == git.TypeCommit {
+		le.PutUint32(row[rowMeasure:], o.Level)
+	} else {
+		le.PutUint32(row[rowMeasure:], uint32(o.Size))
+	}
+	w.out.crc = 0
+	w.out.put(h.Append(w.header[:0]))
+	err := writeStream()
+	le.PutUint32(row[rowEntryCRC:], w.out.crc)
+	return err
+}
+
+// Close writes the trailer and the index. It must be called at most once.
+func (w *Writer) Close() error {
+	if w.ids.Len() != w.count {
+		return fmt.Errorf("%d objects added of %d declared", w.ids.Len(), w.count)
+	}
+	if w.out.size+TrailerBytes > MaxPackBytes {
+		return errors.New("pack is too large")
+	}
+	putOffset(w.rows[w.count*rowBytes:], w.out.size)
+	trailer := w.out.sha.Sum(w.header[:0])
+	w.out.sha = nil
+	w.out.put(trailer)
+	if err := w.writeIndex(le.Uint64(trailer)); err != nil {
+		return err
+	}
+	err := w.buffer.Flush()
+	w.buffer.Reset(nil)
+	buffers.Put(w.buffer)
+	return err
+}
+
+func (w *Writer) writeIndex(salt uint64) error {
+	packBytes := w.out.size
+	l := layoutOf(packBytes, w.count)
+	padded, err := scratch.Make[byte](w.space, int(l.footerStart-l.rowsEnd))
+	if err != nil {
+		return err
+	}
+	t := newTable(padded[l.bucketsStart-l.rowsEnd:], salt, w.count)
+	for n := range w.count {
+		row := w.rows[n*rowBytes:]
+		le.PutUint32(row[rowCRC:], rowChecksum(n, row))
+		if t.len() > 0 {
+			t.insert(w.ids.At(n), n)
+		}
+	}
+	t.seal()
+
+	footer := w.header[:footerBytes]
+	le.PutUint64(footer[footerPackBytes:], uint64(packBytes))
+	le.PutUint64(footer[footerSalt:], salt)
+	le.PutUint32(footer[footerCount:], uint32(w.count))
+	copy(footer[footerVersion:], version)
+	le.PutUint32(footer[footerCRC:], checksum(0, footer[:footerCRC]))
+	w.out.put(w.rows)
+	w.out.put(padded)
+	w.out.put(footer)
+	return w.out.err
+}

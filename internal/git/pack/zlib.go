@@ -1,0 +1,121 @@
+package pack
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zlib"
+)
+
+const (
+	// maxInflation is the most that deflate can expand a byte to.
+	maxInflation = 1032
+	// chunkBytes is the unit in which large objects are streamed.
+	chunkBytes = 32 << 10
+	// presetDictionary is a flag in a zlib header that Git does not accept.
+	presetDictionary = 0x20
+)
+
+var (
+	errStreamSize   = errors.New("data does not inflate to its declared size")
+	errStreamHeader = errors.New("bad zlib header")
+)
+
+type inflater struct {
+	source bytes.Reader
+	zlib   io.ReadCloser
+	chunk  [chunkBytes]byte
+}
+
+var inflaters = sync.Pool{New: func() any { return new(inflater) }}
+
+func (z *inflater) start(stream []byte) (err error) {
+	if len(stream) < 2 || stream[1]&presetDictionary != 0 {
+		return errStreamHeader
+	}
+	z.source.Reset(stream)
+	if z.zlib != nil {
+		return z.zlib.(zlib.Resetter).Reset(&z.source, nil)
+	}
+	z.zlib, err = zlib.NewReader(&z.source)
+	return err
+}
+
+// finish checks that the stream ends here, and returns its length.
+func (z *inflater) finish() (int, error) {
+	n, err := io.ReadFull(z.zlib, z.chunk[:1])
+	switch {
+	case n > 0:
+		return 0, errStreamSize
+	case !errors.Is(err, io.EOF):
+		return 0, err
+	}
+	return int(z.source.Size()) - z.source.Len(), nil
+}
+
+func (z *inflater) fill(dst []byte) error {
+	for len(dst) > 0 {
+		n, err := z.zlib.Read(dst)
+		if dst = dst[n:]; errors.Is(err, io.EOF) {
+			if len(dst) > 0 {
+				return errStreamSize
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (z *inflater) release() {
+	z.source.Reset(nil)
+	inflaters.Put(z)
+}
+
+// Inflate expands the zlib stream at the start of src, which must fill dst
+// exactly, and returns the length of the stream.
+func Inflate(dst, src []byte) (int, error) {
+	z := inflaters.Get().(*inflater)
+	defer z.release()
+	if err := z.start(src); err != nil {
+		return 0, err
+	}
+	if err := z.fill(dst); err != nil {
+		return 0, err
+	}
+	return z.finish()
+}
+
+// InflateTo is Inflate for size bytes that need not be in memory at once.
+func InflateTo(w io.Writer, size int64, src []byte) (int, error) {
+	z := inflaters.Get().(*inflater)
+	defer z.release()
+	if err := z.start(src); err != nil {
+		return 0, err
+	}
+	for ; size > 0; size -= chunkBytes {
+		chunk := z.chunk[:min(size, chunkBytes)]
+		if err := z.fill(chunk); err != nil {
+			return 0, err
+		}
+		if _, err := w.Write(chunk); err != nil {
+			return 0, err
+		}
+	}
+	return z.finish()
+}
+
+var deflaters = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
+
+// Deflate writes data to w as one zlib stream.
+func Deflate(w io.Writer, data []byte) error {
+	z := deflaters.Get().(*zlib.Writer)
+	defer deflaters.Put(z)
+	z.Reset(w)
+	if _, err := z.Write(data); err != nil {
+		return err
+	}
+	return z.Close()
+}

@@ -1,0 +1,147 @@
+package git
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"strconv"
+)
+
+// A Mode is the kind and permissions of a tree entry.
+type Mode uint32
+
+// The modes that Git writes. Old histories have other permissions too.
+const (
+	ModeTree       Mode = 0o040000
+	ModeFile       Mode = 0o100644
+	ModeExecutable Mode = 0o100755
+	ModeSymlink    Mode = 0o120000
+	ModeGitlink    Mode = 0o160000
+
+	modeKind      Mode = 0o170000
+	maxModeDigits      = 6
+)
+
+// Type returns the type of object that an entry names. For a submodule that is
+// TypeCommit, and the commit belongs to another repository.
+func (m Mode) Type() Type {
+	switch m & modeKind {
+	case ModeTree:
+		return TypeTree
+	case ModeFile & modeKind, ModeSymlink:
+		return TypeBlob
+	}
+	return TypeCommit
+}
+
+// A TreeEntry is one name in a tree. Name aliases the tree's body.
+type TreeEntry struct {
+	Mode Mode
+	Name []byte
+	ID   ID
+}
+
+// Append appends the entry as a tree's body holds it.
+func (e TreeEntry) Append(dst []byte) []byte {
+	dst = append(strconv.AppendUint(dst, uint64(e.Mode), 8), ' ')
+	dst = append(append(dst, e.Name...), 0)
+	return append(dst, e.ID[:]...)
+}
+
+// Compare orders entries as a tree does: by name, as if a slash followed the
+// name of each subtree.
+func (e TreeEntry) Compare(other TreeEntry) int {
+	n := min(len(e.Name), len(other.Name))
+	if c := bytes.Compare(e.Name[:n], other.Name[:n]); c != 0 {
+		return c
+	}
+	return cmp.Compare(e.sortByte(n), other.sortByte(n))
+}
+
+func (e TreeEntry) sortByte(i int) byte {
+	switch {
+	case i < len(e.Name):
+		return e.Name[i]
+	case e.Mode&modeKind == ModeTree:
+		return '/'
+	}
+	return 0
+}
+
+var errTreeEntry = errors.New("malformed tree entry")
+
+// A TreeIter steps through a tree without allocating:
+//
+//	it := git.IterTree(body)
+//	for it.Next() {
+//		use(it.Entry)
+//	}
+//	return it.Err()
+type TreeIter struct {
+	Entry TreeEntry
+	rest  []byte
+	err   error
+}
+
+// IterTree returns an iterator that stands before the first entry of body.
+func IterTree(body []byte) TreeIter { return TreeIter{rest: body} }
+
+// Next moves to the next entry, and reports whether there is one.
+func (it *TreeIter) Next() bool {
+	b := it.rest
+	if len(b) == 0 {
+		return false
+	}
+	var mode Mode
+	i := 0
+	for ; i < len(b) && i < maxModeDigits && b[i]-'0' < 8; i++ {
+		mode = mode<<3 | Mode(b[i]-'0')
+	}
+	end := i + bytes.IndexByte(b[i:], 0)
+	if i == 0 || end < i+2 || b[i] != ' ' || len(b) < end+1+IDBytes {
+		it.rest, it.err = nil, errTreeEntry
+		return false
+	}
+	it.Entry.Mode, it.Entry.Name, it.Entry.ID = mode, b[i+1:end:end], ID(b[end+1:])
+	it.rest = b[end+1+IDBytes:]
+	return true
+}
+
+// Err returns the reason why Next stopped before the end of the tree, if any.
+func (it *TreeIter) Err() error { return it.err }
+
+// ChangedEntries calls fn for each entry of tree that base, an earlier version
+// of it, does not hold with the same name, mode and id. base may be nil.
+func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
+	old, it := IterTree(base), IterTree(tree)
+	for {
+		before := it.rest
+		if !it.Next() {
+			return it.Err()
+		}
+		raw := before[:len(before)-len(it.rest)]
+		if old.skipTo(raw, it.Entry) {
+			continue
+		}
+		if err := fn(it.Entry); err != nil {
+			return err
+		}
+	}
+}
+
+// skipTo consumes the entries that do not sort after e, whose encoding is raw,
+// and reports whether e was among them.
+func (it *TreeIter) skipTo(raw []byte, e TreeEntry) bool {
+	for !bytes.HasPrefix(it.rest, raw) {
+		rest := it.rest
+		if !it.Next() {
+			return false
+		}
+		if it.Entry.Compare(e) > 0 {
+			it.rest = rest
+			return false
+		}
+	}
+	it.rest = it.rest[len(raw):]
+	return true
+}
