@@ -1,0 +1,164 @@
+// Package history is the record that a torture run leaves: what each client
+// sent, what it got back and when, and which faults were in force. A history
+// is a file of JSON lines in any order, so the files of several machines can be
+// checked together, and a script can describe the faults that it injects.
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Time is nanoseconds since 1970.
+type Time int64
+
+var started = time.Now()
+
+// Now is the wall clock at the program's start plus the monotonic time since,
+// so that a step of the machine's clock cannot reorder events.
+func Now() Time { return Time(started.UnixNano()).Add(time.Since(started)) }
+
+// Add returns the time d after t.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns how long after u t is.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000000") }
+
+// Kind is what an event records.
+type Kind string
+
+// The kinds of event. All but Fault are operations of clients.
+const (
+	Push  Kind = "push"
+	List  Kind = "list"
+	Fetch Kind = "fetch"
+	Fault Kind = "fault"
+)
+
+// Outcome is what a client learned.
+type Outcome string
+
+const (
+	// OK is an acknowledged push, a listing, or a fetch with all its objects.
+	OK Outcome = "ok"
+	// Conflict is a push refused for a wrong old value.
+	Conflict Outcome = "conflict"
+	// Missing is a refusal because the server does not have an object.
+	Missing Outcome = "missing"
+	// Refused is any other refusal, or a request that was never sent.
+	Refused Outcome = "refused"
+	// Unknown is an answer that was cut off or never came. Such a push may
+	// apply at any later time.
+	Unknown Outcome = "unknown"
+	// Wrong is an answer that claimed success and is malformed, incomplete or
+	// contradicts itself.
+	Wrong Outcome = "wrong"
+)
+
+// Effect is what a fault entitles its servers to. No effect excuses a wrong answer.
+type Effect string
+
+const (
+	// Harmless faults, such as lost gossip, may only make servers slower.
+	Harmless Effect = "harmless"
+	// Impaired servers may fail requests or leave them unanswered.
+	Impaired Effect = "impaired"
+	// CutOff servers cannot reach storage, and must say so in time.
+	CutOff Effect = "cut-off"
+)
+
+// Update is one ref's part of a push. An empty value means no ref.
+type Update struct {
+	Ref string `json:"ref"`
+	Old string `json:"old,omitempty"`
+	New string `json:"new,omitempty"`
+}
+
+// Ref is one line of a listing.
+type Ref struct {
+	Name  string `json:"n"`
+	Value string `json:"v"`
+}
+
+// Event is one operation or one fault.
+type Event struct {
+	Kind Kind `json:"kind"`
+	// Start is before the first byte was sent or the fault injected, and End
+	// after the last byte was read or the fault healed.
+	Start Time `json:"start"`
+	End   Time `json:"end"`
+	// Server is a base URL. A fault without one strikes every server.
+	Server string `json:"server,omitempty"`
+	// How names the kind of request or fault, for people and for counts.
+	How     string  `json:"how,omitempty"`
+	Client  string  `json:"client,omitempty"`
+	Repo    string  `json:"repo,omitempty"`
+	Outcome Outcome `json:"outcome,omitempty"`
+	Message string  `json:"message,omitempty"`
+
+	// Updates are a push's. All belong to one family.
+	Updates []Update `json:"updates,omitempty"`
+	// Refs are a listing's, sorted by name. It claims to hold every ref that
+	// starts with one of Prefixes.
+	Refs     []Ref    `json:"refs,omitempty"`
+	Prefixes []string `json:"prefixes,omitempty"`
+	// Want is the commit that a fetch asked for.
+	Want string `json:"want,omitempty"`
+	// Seen is when the stored commits that a fetch or push relies on were last
+	// known to be a ref's value. They are promised for the retention from then.
+	Seen Time `json:"seen,omitempty"`
+
+	Effect Effect `json:"effect,omitempty"`
+	// A fault was certainly in force from Active to Healing.
+	Active  Time `json:"active,omitempty"`
+	Healing Time `json:"healing,omitempty"`
+}
+
+// Family names the set of refs that one push may update together with ref: its
+// folder, such as refs/heads/a/, or the ref alone if it is directly under
+// refs/heads/ or the like.
+func Family(ref string) string {
+	if strings.Count(ref, "/") < 3 {
+		return ref
+	}
+	return ref[:strings.LastIndexByte(ref, '/')+1]
+}
+
+// Covers reports whether a listing claims to show all of a family.
+func (e *Event) Covers(family string) bool {
+	return slices.ContainsFunc(e.Prefixes, func(p string) bool { return strings.HasPrefix(family, p) })
+}
+
+// Value returns what a listing shows for a ref.
+func (e *Event) Value(ref string) string {
+	i, found := slices.BinarySearchFunc(e.Refs, ref, func(r Ref, name string) int { return strings.Compare(r.Name, name) })
+	if !found {
+		return ""
+	}
+	return e.Refs[i].Value
+}
+
+// MayApply reports whether the event is a push that was not refused.
+func (e *Event) MayApply() bool {
+	return e.Kind == Push && (e.Outcome == OK || e.Outcome == Unknown || e.Outcome == Wrong)
+}
+
+func (e *Event) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%v +%v %s (%s) %s/%s", e.Start, e.End.Sub(e.Start).Round(time.Microsecond), e.Kind, e.How, e.Server, e.Repo)
+	for _, u := range e.Updates {
+		fmt.Fprintf(&b, " %s:%.8s>%.8s", u.Ref, u.Old, u.New)
+	}
+	if e.Want != "" {
+		fmt.Fprintf(&b, " %s", e.Want)
+	}
+	fmt.Fprintf(&b, ": %s%s", e.Outcome, e.Effect)
+	if e.Message != "" {
+		fmt.Fprintf(&b, " %q", e.Message)
+	}
+	return b.String()
+}
