@@ -13,6 +13,7 @@ import (
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
+	Dev   devCommand   `cmd:"" help:"Run a store and some servers on this machine."`
 	Token tokenCommand `cmd:"" help:"Print a new token."`
 }
 
