@@ -19,7 +19,7 @@ const (
 // merges its groups geometrically, so adding a pack takes constant amortized
 // time and a lookup visits a handful of groups.
 type group struct {
-	files []*File
+	files []member
 	// slots is an open-addressed table of keys, half of them zero for empty.
 	slots []groupKey
 }
@@ -48,7 +48,7 @@ func appendKeys(keys []groupKey, f *File, n int) ([]groupKey, bool) {
 
 // addGroup returns groups, largest first, with files added. It changes none of
 // its arguments, and reads no File.
-func addGroup(groups []*group, files []*File, keys []groupKey) []*group {
+func addGroup(groups []*group, files []member, keys []groupKey) []*group {
 	keep, slots := len(groups), 2*len(keys)
 	for keep > 0 && len(groups[keep-1].slots) < groupRatio*slots {
 		keep--
@@ -62,7 +62,7 @@ func addGroup(groups []*group, files []*File, keys []groupKey) []*group {
 	return append(slices.Clip(groups[:keep]), g)
 }
 
-func (g *group) add(files []*File, keys []groupKey) {
+func (g *group) add(files []member, keys []groupKey) {
 	shift := groupKey(len(g.files)) << keyRowBits
 	g.files = append(g.files, files...)
 	for _, key := range keys {
@@ -100,4 +100,24 @@ func (g *group) find(id *git.ID, below int, o *Object) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// oldest returns the first file that holds id, and its form there.
+func (g *group) oldest(id *git.ID, o *Object) (first member, err error) {
+	var form Object
+	hash := groupHash(id)
+	for i := g.home(hash); g.slots[i] != 0; i = g.after(i) {
+		key := g.slots[i]
+		if uint32(key>>32) != hash {
+			continue
+		}
+		m := g.files[uint32(key)>>keyRowBits]
+		if err := m.load(int(key&maxGroupedRows)-1, &form); err != nil {
+			return member{}, err
+		}
+		if form.ID == *id && (first.File == nil || m.place < first.place) {
+			first, *o = m, form
+		}
+	}
+	return first, nil
 }

@@ -17,12 +17,19 @@ const anyDepth = math.MaxInt
 type Set struct {
 	cache *Cache
 	last  *fileList
+	count int
 	// Each file is either in one of the groups or searched by itself.
 	groups []*group
-	single []*File
+	single []member
 
 	pending  *pending
 	fallback *Set
+}
+
+// A member is a file and its place in the Set's list.
+type member struct {
+	*File
+	place int
 }
 
 // A fileList runs backwards, so that Sets share what they have in common.
@@ -40,17 +47,18 @@ func (s *Set) With(files ...*File) *Set {
 	next := *s
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
 	next.single = slices.Clip(s.single)
-	var small []*File
+	next.count += len(files)
+	var small []member
 	keys := make([]groupKey, 0, 64)
-	for _, f := range files {
+	for i, f := range files {
 		grouped := false
 		if f.count <= maxGroupedRows {
 			keys, grouped = appendKeys(keys, f, len(small))
 		}
 		if grouped {
-			small = append(small, f)
+			small = append(small, member{f, s.count + i})
 		} else { // If f is damaged, lookups will report it.
-			next.single = append(next.single, f)
+			next.single = append(next.single, member{f, s.count + i})
 		}
 	}
 	if len(keys) > 0 {
@@ -140,6 +148,42 @@ func (s *Set) Shallowest(id git.ID) (Object, bool, error) {
 		best = o
 	}
 	return best, ok, err
+}
+
+// Oldest is Get for the form in the first pack that holds id.
+func (s *Set) Oldest(id git.ID) (Object, error) {
+	if s.pending != nil {
+		if fuller := s.pending.fuller.Load(); fuller != nil {
+			if o, ok, err := fuller.oldest(&id); ok || err != nil {
+				return o, err
+			}
+		}
+	}
+	if o, ok, err := s.oldest(&id); ok || err != nil {
+		return o, err
+	}
+	return s.Get(id)
+}
+
+func (s *Set) oldest(id *git.ID) (o Object, ok bool, err error) {
+	place := s.count
+	for _, m := range s.single {
+		if ok, err = m.find(id, &o); ok || err != nil {
+			place = m.place
+			break
+		}
+	}
+	for _, g := range s.groups {
+		if err != nil || g.files[0].place > place {
+			break
+		}
+		var form Object
+		var first member
+		if first, err = g.oldest(id, &form); first.File != nil && first.place < place {
+			return form, true, nil
+		}
+	}
+	return o, ok && err == nil, err
 }
 
 // Get returns some form of id, waiting for packs if need be, or ErrMissing.

@@ -1,0 +1,119 @@
+// Package gittest runs stock Git for tests, and turns its packs into Kedge's.
+package gittest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// A Repo is a repository with a work tree, on the branch main, that ignores the
+// user's configuration. Its methods fail the test on an error, except Try.
+type Repo struct {
+	Dir string
+	t   testing.TB
+}
+
+// New returns an empty repository that is removed when the test ends.
+func New(t testing.TB) *Repo {
+	t.Helper()
+	r := &Repo{Dir: t.TempDir(), t: t}
+	r.Git("init", "-q", "--template=", "-b", "main")
+	return r
+}
+
+// Try runs git with the given standard input, and returns its standard output.
+func (r *Repo) Try(stdin []byte, args ...string) ([]byte, error) {
+	cmd := exec.Command("git", append([]string{"-c", "gc.auto=0", "-c", "maintenance.auto=false"}, args...)...)
+	cmd.Dir, cmd.Stdin = r.Dir, bytes.NewReader(stdin)
+	cmd.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + r.Dir, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0",
+		"GIT_AUTHOR_NAME=Ann", "GIT_AUTHOR_EMAIL=ann@example.com", "GIT_AUTHOR_DATE=1700000000 +0000",
+		"GIT_COMMITTER_NAME=Ann", "GIT_COMMITTER_EMAIL=ann@example.com", "GIT_COMMITTER_DATE=1700000000 +0000",
+	}
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("git %s: %w: %s", strings.Join(args, " "), err, stderr.Bytes())
+	}
+	return out, err
+}
+
+// Pipe is Try for a command that must succeed.
+func (r *Repo) Pipe(stdin []byte, args ...string) []byte {
+	r.t.Helper()
+	out, err := r.Try(stdin, args...)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return out
+}
+
+// Git runs a command and returns its output, trimmed.
+func (r *Repo) Git(args ...string) string {
+	r.t.Helper()
+	return strings.TrimSpace(string(r.Pipe(nil, args...)))
+}
+
+// ID resolves a revision such as "main~2".
+func (r *Repo) ID(rev string) git.ID {
+	r.t.Helper()
+	id, err := git.ParseID(r.Git("rev-parse", rev))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return id
+}
+
+// Commit writes files, given by path, and commits the work tree.
+func (r *Repo) Commit(files map[string]string) git.ID {
+	r.t.Helper()
+	for name, content := range files {
+		path := filepath.Join(r.Dir, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			r.t.Fatal(err)
+		}
+		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	r.Git("add", "-A")
+	r.Git("commit", "-q", "--allow-empty", "-m", "change")
+	return r.ID("HEAD")
+}
+
+// Pack returns the thin pack that a push of revs, such as "main", "^main~1",
+// would send.
+func (r *Repo) Pack(revs ...string) []byte {
+	r.t.Helper()
+	return r.Pipe([]byte(strings.Join(revs, "\n")+"\n"), "pack-objects", "-q", "--revs", "--thin", "--delta-base-offset", "--stdout")
+}
+
+// Set returns a Set of one pack that holds everything reachable from any ref.
+func (r *Repo) Set() *pack.Set {
+	r.t.Helper()
+	return Push(r.t, pack.NewSet(pack.NewCache(16<<20)), r.Pipe(nil, "pack-objects", "-q", "--all", "--delta-base-offset", "--stdout"))
+}
+
+// Push returns set with a client's pack added.
+func Push(t testing.TB, set *pack.Set, data []byte) *pack.Set {
+	t.Helper()
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Live: set})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(result.Close)
+	if result.File == nil {
+		return set
+	}
+	return set.With(result.File)
+}

@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// examine identifies and checks an object, and notes what it names. closed is
+// the body of its delta base, if that is known to be closed or will be checked.
+func (w *worker) examine(e *entry, body buffer, closed []byte) error {
+	w.startHash(e)
+	w.hash.Write(body.data)
+	if err := w.identify(e); err != nil || e.live || e.typ == git.TypeBlob {
+		return err
+	}
+	if err := git.Check(e.typ, body.data); err != nil {
+		return refuse("%v %v is malformed: %w", e.typ, e.id, err)
+	}
+	if w.isSmall() && body.unmap == nil {
+		w.stored.Cache().Put(e.id, body.data)
+	}
+	e.links.start = w.spool.Len()
+	err := eachLink(e.typ, body.data, closed, func(l link) error {
+		_, err := w.spool.Write(l.append(w.word[:0]))
+		return err
+	})
+	e.links.end = w.spool.Len()
+	return err
+}
+
+// examineStream is examine for a blob that is still compressed.
+func (w *worker) examineStream(e *entry, stream []byte) error {
+	w.startHash(e)
+	if _, err := pack.InflateTo(w.hash, int64(e.size), stream); err != nil {
+		return err
+	}
+	return w.identify(e)
+}
+
+func (w *worker) startHash(e *entry) {
+	w.hash.Reset()
+	w.hash.Write(git.AppendHeader(w.word[:0], e.typ, int64(e.size)))
+}
+
+// identify finishes the hash. Since no half of a known kind of collision gets
+// past it, an equal id among the live objects means equal content.
+func (w *worker) identify(e *entry) error {
+	sum, collides := w.hash.CollisionResistantSum(w.word[:0])
+	if collides {
+		return refuse("the object at byte %d of the pack is part of a SHA-1 collision attack", e.start)
+	}
+	e.id, e.worker = git.ID(sum), w.number
+	o, live, err := w.Live.Find(e.id)
+	if err != nil {
+		return err
+	}
+	if live {
+		e.live, e.depth = true, uint8(o.Depth)
+		w.needs.add(e.id, o.Depth)
+	}
+	return w.step("Resolving objects", int(w.resolved.Add(1)), len(w.entries))
+}
+
+// A link is a claim by one object that another exists and has a type.
+type link struct {
+	id git.ID
+	// typ is zero if any type will do.
+	typ     git.Type
+	special git.SpecialFile
+}
+
+const linkBytes = git.IDBytes + 2
+
+func (l link) append(dst []byte) []byte {
+	return append(append(dst, l.id[:]...), byte(l.typ), byte(l.special))
+}
+
+// linkAt decodes link number n of an entry. A commit's first is its tree.
+func (j *job) linkAt(e *entry, n int) link {
+	b := j.workers[e.worker].notes[e.links.start+int64(n)*linkBytes:]
+	return link{git.ID(b), git.Type(b[git.IDBytes]), git.SpecialFile(b[git.IDBytes+1])}
+}
+
+func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / linkBytes) }
+
+// eachLink calls fn for what an object names, submodules aside. For a tree it
+// skips the entries shared with closed, so that a change to one file of a
+// thousand costs one lookup.
+func eachLink(t git.Type, body, closed []byte, fn func(link) error) error {
+	switch t {
+	case git.TypeTree:
+		return git.ChangedEntries(closed, body, func(e git.TreeEntry) error {
+			if e.Mode.Type() == git.TypeCommit {
+				return nil
+			}
+			return fn(link{e.ID, e.Mode.Type(), e.Special()})
+		})
+	case git.TypeCommit:
+		commit, err := git.ParseCommit(body)
+		if err == nil {
+			err = fn(link{id: commit.Tree, typ: git.TypeTree})
+		}
+		for i := 0; err == nil && i < len(commit.Parents); i++ {
+			err = fn(link{id: commit.Parents[i], typ: git.TypeCommit})
+		}
+		return err
+	case git.TypeTag:
+		tag, err := git.ParseTag(body)
+		if err != nil {
+			return err
+		}
+		return fn(link{id: tag.Object, typ: tag.Type})
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package ingest turns the pack that a client pushes into a stored pack, or
+// says what is wrong with it.
+//
+// It is the guard of the invariant that the stored objects are closed: whatever
+// one of them names is stored too, and so is its delta base. Because that holds
+// for what is already there, a push is checked by looking only at its own
+// objects, all of them, and never walks history.
+//
+// The steps, a file each:
+//
+//	scan     spool the pack, verify its trailer, find its entries
+//	resolve  expand each tree of deltas once, trees in parallel
+//	examine  hash and check each object, and note what it names
+//	connect  find all that is named; rescue what is only in condemned packs
+//	levels   number the commits
+//	write    copy the client's compressed bytes into a stored pack
+//
+// A thin pack stays thin, and objects that are already live are left out.
+// Whatever grows with the push is in scratch space, so a small push touches no
+// disk and a large one little heap.
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+// Options describe the repository that receives a push.
+type Options struct {
+	// Live holds the objects that the push may depend on. What it needs from
+	// Condemned is copied into its own pack. Either may be nil.
+	Live, Condemned *pack.Set
+	// Tips are the new values of the refs. Zero ids are ignored.
+	Tips []git.ID
+	// TempDir is where a large push is spooled.
+	TempDir string
+	Limits  Limits
+	// Progress, if set, is called about once a second with a line for the
+	// client, ending in a carriage return. Calls do not overlap, and are made
+	// only after the whole pack has been read.
+	Progress func(string)
+}
+
+// An Error is a fault in what the client sent. Its text is for a person.
+type Error struct{ err error }
+
+func (e *Error) Error() string { return e.err.Error() }
+func (e *Error) Unwrap() error { return e.err }
+
+func refuse(format string, args ...any) error { return &Error{fmt.Errorf(format, args...)} }
+
+// A Result is an accepted push. It refers to neither Set that it was checked
+// against.
+type Result struct {
+	// File is the stored pack, or nil if the push brought nothing new. If it is
+	// longer than scratch.HeapBytes it is valid only until Close, or until
+	// Check reports a change.
+	File *pack.File
+
+	options Options
+	needs   *needs
+	output  *scratch.Space
+	// The client's pack is kept so that Check can start over.
+	input      []byte
+	inputSpace *scratch.Space
+}
+
+// Receive reads a pack from r, to its end, and checks it and the tips. With a
+// nil or empty r it checks only the tips. The caller must close the Result.
+func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
+	o.Limits = o.Limits.withDefaults()
+	result := &Result{options: o, inputSpace: scratch.NewSpace(o.TempDir, o.Limits.PackBytes)}
+	result.options.Live, result.options.Condemned, result.options.Progress = nil, nil, nil
+	var err error
+	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
+		_, err = result.build(ctx, o)
+	}
+	if err != nil {
+		result.Close()
+		return nil, err
+	}
+	return result, nil
+}
+
+// Bytes returns the stored pack, or nil if there is none. See File.
+func (r *Result) Bytes() []byte {
+	if r.File == nil {
+		return nil
+	}
+	return r.File.Bytes()
+}
+
+// Check verifies the push again, against a later state of the repository. If
+// all that it depends on is still live this costs a lookup for each such
+// object. Otherwise the stored pack is made again, and may change.
+func (r *Result) Check(ctx context.Context, live, condemned *pack.Set) (changed bool, err error) {
+	if met, err := r.needs.metBy(live); met || err != nil {
+		return false, err
+	}
+	o := r.options
+	o.Live, o.Condemned = live, condemned
+	return r.build(ctx, o)
+}
+
+// Close frees the temporary files of a large push.
+func (r *Result) Close() {
+	r.inputSpace.Close()
+	if r.output != nil {
+		r.output.Close()
+	}
+}
+
+// build makes the stored pack. If it fails, r is as it was.
+func (r *Result) build(ctx context.Context, o Options) (changed bool, err error) {
+	j := newJob(ctx, r.input, o)
+	defer j.space.Close()
+	output := scratch.NewSpace(o.TempDir, o.Limits.scratchBytes())
+	file, err := j.run(output)
+	if err != nil {
+		output.Close()
+		if errors.Is(err, scratch.ErrLimit) {
+			err = refuse("the pack needs over %s of working space; push it in parts", inUnits(o.Limits.scratchBytes()))
+		}
+		return false, err
+	}
+	next := Result{File: file}
+	if r.needs = j.needs; bytes.Equal(r.Bytes(), next.Bytes()) {
+		output.Close()
+		return false, nil
+	}
+	if r.output != nil {
+		r.output.Close()
+	}
+	r.File, r.output = file, output
+	return true, nil
+}

@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+const (
+	// smallPushObjects is the most objects in a push whose entries are inflated
+	// only once, and whose commits and trees are cached for the coming fetch.
+	smallPushObjects = 256
+	// progressStride is the number of steps between looks at the clock.
+	progressStride   = 64
+	progressInterval = time.Second
+)
+
+// A job is one attempt to make a stored pack from a client's pack.
+type job struct {
+	Options
+	ctx   context.Context
+	input []byte
+	space *scratch.Space
+	// stored is Live and Condemned together, for reading bodies.
+	stored *pack.Set
+	needs  *needs
+	// expansion is the number of bytes that the pack may still expand by.
+	expansion atomic.Int64
+
+	// Set by scan.
+	entries []entry
+	// inflated holds the data of the short entries of a small push.
+	inflated [][]byte
+	// refBases numbers the ids that ref deltas name. refDeltas lists the deltas
+	// that wait for each, until a worker takes the list.
+	refBases  *scratch.IDs
+	refDeltas []atomic.Int32
+
+	// Set by resolve.
+	workers  []*worker
+	resolved atomic.Int64
+
+	// Set by connect. ids numbers the new objects, and chosen has the entry
+	// that each will be stored from.
+	ids      *scratch.IDs
+	chosen   []entryRef
+	rescued  []pack.Object
+	rescuing map[git.ID]struct{}
+	specials map[link]struct{}
+
+	progressMu sync.Mutex
+	reported   time.Time
+}
+
+// An entryRef is an index in job.entries plus one, so that zero is none.
+type entryRef int32
+
+// An entry is one object of the client's pack. It holds no pointers.
+type entry struct {
+	// Set by scan. child starts the list of the offset deltas on this entry,
+	// and sibling continues the list that this entry is in.
+	start, end     int64
+	child, sibling entryRef
+	isDelta        bool
+
+	// Set by the one worker that resolves the entry; until then typ is zero.
+	typ git.Type
+	// live means that the repository has the object, and the entry is dropped.
+	live bool
+	// depth is that of the live form, or of the form to be stored.
+	depth  uint8
+	worker uint8
+	id     git.ID
+	size   uint32
+	// base is none for a whole entry, and if the base is not in the pack.
+	base entryRef
+	// links and whole are ranges of the worker's spool: what the object names,
+	// and its zlib stream if it came as a delta but is to be stored whole.
+	links, whole span
+
+	level uint32
+}
+
+type span struct{ start, end int64 }
+
+func newJob(ctx context.Context, input []byte, o Options) *job {
+	if o.Live == nil {
+		o.Live = pack.NewSet(nil)
+	}
+	j := &job{
+		Options:  o,
+		ctx:      ctx,
+		input:    input,
+		space:    scratch.NewSpace(o.TempDir, o.Limits.scratchBytes()),
+		stored:   o.Live.Or(o.Condemned),
+		needs:    newNeeds(),
+		reported: time.Now(),
+	}
+	j.expansion.Store(j.maxExpansionBytes())
+	return j
+}
+
+func (j *job) run(output *scratch.Space) (*pack.File, error) {
+	for _, step := range []func() error{j.scan, j.resolve, j.connect, j.setLevels} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	file, err := j.write(output)
+	if err != nil {
+		return nil, err
+	}
+	return file, j.checkSpecials(file)
+}
+
+func (j *job) entry(ref entryRef) *entry { return &j.entries[ref-1] }
+
+func (j *job) isSmall() bool { return len(j.entries) <= smallPushObjects }
+
+// parse returns the header and zlib stream of an entry that scan has passed.
+func (j *job) parse(e *entry) (pack.Header, []byte) {
+	h, n, _ := pack.ParseHeader(j.input[e.start:e.end])
+	return h, j.input[e.start+int64(n) : e.end]
+}
+
+func (j *job) maxExpansionBytes() int64 {
+	return j.Limits.ExpansionBytes + j.Limits.ExpansionRatio*int64(len(j.input))
+}
+
+// admit is called before size bytes of type t, or of a delta, are produced.
+func (j *job) admit(t git.Type, size int64) error {
+	switch {
+	case size > j.Limits.ObjectBytes:
+		return refuse("an object of %s is over the limit of %s", inUnits(size), inUnits(j.Limits.ObjectBytes))
+	case size > j.Limits.MetadataBytes && t != git.TypeBlob:
+		return refuse("a %v of %s is over the limit of %s", t, inUnits(size), inUnits(j.Limits.MetadataBytes))
+	case j.expansion.Add(-size) < 0:
+		return refuse("the pack expands to over %s; push it in parts", inUnits(j.maxExpansionBytes()))
+	}
+	return j.ctx.Err()
+}
+
+// step is called for each of total steps, to report progress and to give up if
+// the client has gone.
+func (j *job) step(title string, done, total int) error {
+	if done%progressStride != 0 {
+		return nil
+	}
+	if j.Progress != nil && j.progressMu.TryLock() {
+		defer j.progressMu.Unlock()
+		if time.Since(j.reported) >= progressInterval {
+			j.Progress(fmt.Sprintf("%s: %d%% (%d/%d)\r", title, 100*done/total, done, total))
+			j.reported = time.Now()
+		}
+	}
+	return j.ctx.Err()
+}

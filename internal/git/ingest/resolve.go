@@ -1,0 +1,254 @@
+package ingest
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+const (
+	// maxWorkers bounds the cores that one push takes.
+	maxWorkers = 8
+	// bytesPerWorker is the amount of pack that justifies another worker.
+	bytesPerWorker = 256 << 10
+	// maxHeldBases bounds the bases that one worker keeps because further
+	// deltas wait for them. Git's default packs need at most 50.
+	maxHeldBases = 1024
+)
+
+// resolve gives every entry its id. Entries form trees: a whole entry or a
+// stored object is a root, and deltas hang under their bases. An entry in a
+// cycle is under no root, and is caught as unresolved.
+func (j *job) resolve() error {
+	if len(j.entries) == 0 {
+		return nil
+	}
+	for n := range min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers) {
+		j.workers = append(j.workers, newWorker(j, n))
+	}
+	if err := j.each(len(j.entries), (*worker).fromEntry); err != nil {
+		return err
+	}
+	// An unresolved base may be a delta of this very pack, so wait for packs
+	// that are still arriving only when all else has been tried.
+	for _, wait := range []bool{false, true} {
+		err := j.each(j.refBases.Len(), func(w *worker, n int) error { return w.fromStored(n, wait) })
+		if err != nil {
+			return err
+		}
+	}
+	for n := range j.refBases.Len() {
+		if j.refDeltas[n].Load() != 0 {
+			return refuse("the pack has a delta against %v, which neither it nor the repository holds; "+
+				"push again with --no-thin", j.refBases.At(n))
+		}
+	}
+	for _, w := range j.workers {
+		var err error
+		if w.notes, err = w.spool.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// each shares the numbers below count among the workers.
+func (j *job) each(count int, fn func(*worker, int) error) error {
+	var next atomic.Int64
+	run := func(w *worker) error {
+		for n := next.Add(1); n <= int64(count); n = next.Add(1) {
+			if err := fn(w, int(n-1)); err != nil {
+				next.Store(int64(count))
+				return err
+			}
+		}
+		return nil
+	}
+	if len(j.workers) == 1 {
+		return run(j.workers[0])
+	}
+	var group errgroup.Group
+	for _, w := range j.workers {
+		group.Go(func() error { return run(w) })
+	}
+	return group.Wait()
+}
+
+// A base is a resolved object, and the deltas that still wait for it.
+type base struct {
+	typ   git.Type
+	body  buffer
+	depth int
+	// ref is none unless the base is an entry of this pack.
+	ref entryRef
+	// condemned means that nothing may be built on the base.
+	condemned      bool
+	byOffset, byID entryRef
+}
+
+func (b *base) done() bool { return b.byOffset == 0 && b.byID == 0 }
+
+func (j *job) nextDelta(b *base) (ref entryRef) {
+	list := &b.byOffset
+	if *list == 0 {
+		list = &b.byID
+	}
+	ref, *list = *list, j.entry(*list).sibling
+	return ref
+}
+
+// asBase takes the deltas that wait for a resolved entry. If an object is in
+// the pack twice, only the first to be resolved gets those that name its id.
+func (j *job) asBase(ref entryRef, body buffer) base {
+	e := j.entry(ref)
+	b := base{typ: e.typ, body: body, depth: int(e.depth), ref: ref, byOffset: e.child}
+	if n, ok := j.refBases.Find(e.id); ok {
+		b.byID = entryRef(j.refDeltas[n].Swap(0))
+	}
+	return b
+}
+
+// fromEntry resolves entry i, if it is whole, and the deltas under it.
+func (w *worker) fromEntry(i int) error {
+	e, ref := &w.entries[i], entryRef(i+1)
+	if e.isDelta {
+		return nil
+	}
+	h, stream := w.parse(e)
+	e.typ, e.size = git.Type(h.Kind), uint32(h.Size)
+	// A large blob is hashed as a stream, and held only if it proves a base.
+	streamed := e.typ == git.TypeBlob && h.Size > maxSpareBytes
+	var body buffer
+	var err error
+	if streamed {
+		err = w.examineStream(e, stream)
+	} else if body, err = w.inflate(ref); err == nil {
+		err = w.examine(e, body, nil)
+	}
+	if err != nil {
+		return err
+	}
+	root := w.asBase(ref, body)
+	if streamed && !root.done() {
+		if root.body, err = w.inflate(ref); err != nil {
+			return err
+		}
+	}
+	return w.descend(root)
+}
+
+// fromStored resolves the deltas on ref base n, if the repository holds it.
+func (w *worker) fromStored(n int, wait bool) error {
+	if w.refDeltas[n].Load() == 0 {
+		return nil
+	}
+	id, condemned := w.refBases.At(n), false
+	o, ok, err := w.Live.Find(id)
+	if wait {
+		o, ok, condemned, err = w.findStored(id)
+	}
+	if !ok {
+		return err
+	}
+	root := base{typ: o.Type, depth: o.Depth, condemned: condemned, byID: entryRef(w.refDeltas[n].Swap(0))}
+	if !condemned {
+		w.needs.add(id, o.Depth)
+	}
+	if err := w.admit(git.TypeBlob, min(o.Size, w.Limits.ObjectBytes)); err != nil {
+		return err
+	}
+	if root.body, err = w.readStored(o); err != nil {
+		return err
+	}
+	return w.descend(root)
+}
+
+// findStored waits for packs that are still arriving, and prefers a live form.
+func (j *job) findStored(id git.ID) (o pack.Object, ok, condemned bool, err error) {
+	if o, ok, err = optional(j.Live.Get(id)); ok || err != nil {
+		return o, ok, false, err
+	}
+	o, ok, err = optional(j.Condemned.Get(id))
+	return o, ok, true, err
+}
+
+// descend resolves everything under root, depth first. A base is let go as soon
+// as its last delta is applied, so a plain chain of any length holds only one.
+func (w *worker) descend(root base) error {
+	held := append(make([]base, 0, 4), root)
+	for len(held) > 0 {
+		b := &held[len(held)-1]
+		if b.done() {
+			w.release(b.body)
+			held = held[:len(held)-1]
+			continue
+		}
+		ref := w.nextDelta(b)
+		body, err := w.apply(ref, b)
+		if err != nil {
+			return err
+		}
+		if b.done() {
+			w.release(b.body)
+			held = held[:len(held)-1]
+		}
+		if held = append(held, w.asBase(ref, body)); len(held) > maxHeldBases {
+			return refuse("the pack's deltas branch more than %d deep; run git repack -adf and push again", maxHeldBases)
+		}
+	}
+	return nil
+}
+
+// apply resolves one delta, and decides whether it can be stored as one.
+func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
+	e := w.entry(ref)
+	body, err := w.patch(ref, b)
+	if err != nil {
+		return buffer{}, err
+	}
+	e.typ, e.size, e.base = b.typ, uint32(len(body.data)), b.ref
+	whole := b.condemned || b.depth >= pack.MaxDepth || max(len(b.body.data), len(body.data)) > pack.MaxDeltaBytes
+	if !whole {
+		e.depth = uint8(b.depth + 1)
+	}
+	closed := b.body.data
+	if b.condemned {
+		closed = nil
+	}
+	if err := w.examine(e, body, closed); err != nil {
+		return buffer{}, err
+	}
+	if whole && !e.live {
+		e.whole.start = w.spool.Len()
+		err = pack.Deflate(w.spool, body.data)
+		e.whole.end = w.spool.Len()
+	}
+	return body, err
+}
+
+func (w *worker) patch(ref entryRef, b *base) (buffer, error) {
+	delta, err := w.inflate(ref)
+	if err != nil {
+		return buffer{}, err
+	}
+	defer w.release(delta)
+	_, size, err := pack.DeltaSizes(delta.data)
+	if err != nil {
+		return buffer{}, corruptAt(w.entry(ref).start, err)
+	}
+	if err := w.admit(b.typ, size); err != nil {
+		return buffer{}, err
+	}
+	body, err := w.alloc(int(size))
+	if err != nil {
+		return buffer{}, err
+	}
+	if err := pack.ApplyDelta(body.data, b.body.data, delta.data); err != nil {
+		return buffer{}, corruptAt(w.entry(ref).start, err)
+	}
+	return body, nil
+}

@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha1"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+const (
+	// minEntryBytes is a one-byte header and an empty zlib stream.
+	minEntryBytes = 9
+	// maxKeptBytes bounds each item of job.inflated.
+	maxKeptBytes = 16 << 10
+	readBytes    = 64 << 10
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
+
+// spool reads the whole pack and verifies its signature and trailer.
+func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits) ([]byte, error) {
+	buffer := readBuffers.Get().(*[readBytes]byte)
+	defer readBuffers.Put(buffer)
+	s := space.Spool()
+	for done := r == nil; !done; {
+		n, err := r.Read(buffer[:])
+		switch done = errors.Is(err, io.EOF); {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil && !done:
+			return nil, refuse("reading the pack: %w", err)
+		case s.Len()+int64(n) > limits.PackBytes:
+			return nil, refuse("the pack is over the limit of %s; push it in parts", inUnits(limits.PackBytes))
+		}
+		if _, err := s.Write(buffer[:n]); err != nil {
+			return nil, err
+		}
+	}
+	data, err := s.Finish()
+	if err != nil || len(data) == 0 {
+		return nil, err
+	}
+	if len(data) < pack.HeaderBytes+pack.TrailerBytes || !bytes.HasPrefix(data, []byte(pack.Signature)) {
+		return nil, refuse("the data is not a version 2 pack, or is truncated")
+	}
+	end := len(data) - pack.TrailerBytes
+	if sha1.Sum(data[:end]) != [pack.TrailerBytes]byte(data[end:]) {
+		return nil, refuse("the pack is truncated or corrupt: its checksum does not match")
+	}
+	return data, nil
+}
+
+// scan finds the entries, which takes inflating each of them in turn, and puts
+// each delta on the list of its base.
+func (j *job) scan() error {
+	if len(j.input) == 0 {
+		return nil
+	}
+	count := int(binary.BigEndian.Uint32(j.input[len(pack.Signature):]))
+	if err := j.allocate(count); err != nil {
+		return err
+	}
+	offset := int64(pack.HeaderBytes)
+	for i := range count {
+		if err := j.step("Scanning objects", i, count); err != nil {
+			return err
+		}
+		if err := j.scanEntry(i, offset); err != nil {
+			return err
+		}
+		offset = j.entries[i].end
+	}
+	if offset != int64(len(j.input)-pack.TrailerBytes) {
+		return refuse("the pack has data after its last object")
+	}
+	return nil
+}
+
+func (j *job) allocate(count int) (err error) {
+	switch {
+	case count > j.Limits.Objects:
+		return refuse("the pack has %d objects, over the limit of %d; push it in parts", count, j.Limits.Objects)
+	case count > len(j.input)/minEntryBytes:
+		return refuse("the pack is too short for the %d objects that it declares", count)
+	case count <= smallPushObjects:
+		j.inflated = make([][]byte, count)
+	}
+	if j.entries, err = scratch.Make[entry](j.space, count); err != nil {
+		return err
+	}
+	if j.refBases, err = scratch.NewIDs(j.space, count); err != nil {
+		return err
+	}
+	j.refDeltas, err = scratch.Make[atomic.Int32](j.space, count)
+	return err
+}
+
+func (j *job) scanEntry(i int, offset int64) error {
+	rest := j.input[offset : len(j.input)-pack.TrailerBytes]
+	h, headerBytes, err := pack.ParseHeader(rest)
+	if err != nil {
+		return corruptAt(offset, err)
+	}
+	t := git.Type(h.Kind)
+	if h.IsDelta() {
+		t = git.TypeBlob
+	}
+	if err := j.admit(t, h.Size); err != nil {
+		return err
+	}
+	var streamBytes int
+	if j.isSmall() && h.Size <= maxKeptBytes {
+		j.inflated[i] = make([]byte, h.Size)
+		streamBytes, err = pack.Inflate(j.inflated[i], rest[headerBytes:])
+	} else {
+		streamBytes, err = pack.InflateTo(io.Discard, h.Size, rest[headerBytes:])
+	}
+	if err != nil {
+		return corruptAt(offset, err)
+	}
+	j.entries[i] = entry{start: offset, end: offset + int64(headerBytes+streamBytes), isDelta: h.IsDelta()}
+	return j.listUnderBase(i, h)
+}
+
+func (j *job) listUnderBase(i int, h pack.Header) error {
+	e, ref := &j.entries[i], entryRef(i+1)
+	switch h.Kind {
+	case pack.KindRefDelta:
+		n, _ := j.refBases.Add(h.BaseID)
+		e.sibling = entryRef(j.refDeltas[n].Swap(int32(ref)))
+	case pack.KindOffsetDelta:
+		start := e.start - h.BaseDistance
+		n := sort.Search(i, func(n int) bool { return j.entries[n].start >= start })
+		if n == i || j.entries[n].start != start {
+			return corruptAt(e.start, errors.New("a delta's base is not an earlier entry"))
+		}
+		e.sibling, j.entries[n].child = j.entries[n].child, ref
+	}
+	return nil
+}
+
+func corruptAt(offset int64, err error) error {
+	return refuse("the pack is corrupt at byte %d: %w", offset, err)
+}

@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"bytes"
+
+	"github.com/pjbgf/sha1cd"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+const (
+	// workerHeapBytes bounds the buffers that a worker has in use on the heap.
+	// Further ones are mapped files.
+	workerHeapBytes = 16 << 20
+	// A worker keeps maxSpares released buffers of up to maxSpareBytes.
+	maxSpares     = 8
+	maxSpareBytes = 512 << 10
+)
+
+// A worker resolves trees of deltas, one at a time.
+type worker struct {
+	*job
+	number uint8
+	hash   sha1cd.CollisionResistantHash
+	// spool collects what the later steps need to know about the worker's
+	// entries. notes is its content, once resolve is over.
+	spool *scratch.Spool
+	notes []byte
+
+	heapBytes int
+	spares    [][]byte
+	word      [32]byte
+}
+
+func newWorker(j *job, number int) *worker {
+	w := &worker{job: j, number: uint8(number), spool: j.space.Spool()}
+	w.hash = sha1cd.New().(sha1cd.CollisionResistantHash)
+	w.spool.Grow(2 * linkBytes * len(j.entries))
+	return w
+}
+
+// A buffer is the body of an object or a delta.
+type buffer struct {
+	data []byte
+	// counted is set if data counts towards worker.heapBytes, and unmap if it
+	// is a file. With neither, data belongs to someone else.
+	counted bool
+	unmap   func()
+}
+
+func (w *worker) alloc(size int) (buffer, error) {
+	if w.heapBytes+size > workerHeapBytes {
+		data, unmap, err := w.space.Map(size)
+		return buffer{data: data, unmap: unmap}, err
+	}
+	w.heapBytes += size
+	for i, spare := range w.spares {
+		if size <= cap(spare) && cap(spare) <= 4*size+maxKeptBytes {
+			last := len(w.spares) - 1
+			w.spares[i], w.spares = w.spares[last], w.spares[:last]
+			return buffer{data: spare[:size], counted: true}, nil
+		}
+	}
+	return buffer{data: append([]byte(nil), make([]byte, size)...), counted: true}, nil
+}
+
+func (w *worker) release(b buffer) {
+	if b.unmap != nil {
+		b.unmap()
+	}
+	if !b.counted {
+		return
+	}
+	w.heapBytes -= len(b.data)
+	// The bodies of a small push may be in the cache, and cannot be reused.
+	if w.isSmall() || len(b.data) > maxSpareBytes {
+		return
+	}
+	if len(w.spares) == maxSpares {
+		w.spares = append(w.spares[:0], w.spares[1:]...)
+	}
+	w.spares = append(w.spares, b.data)
+}
+
+// inflate returns the data of an entry: a body or a delta.
+func (w *worker) inflate(ref entryRef) (buffer, error) {
+	if w.isSmall() && w.inflated[ref-1] != nil {
+		return buffer{data: w.inflated[ref-1]}, nil
+	}
+	h, stream := w.parse(w.entry(ref))
+	b, err := w.alloc(int(h.Size))
+	if err == nil {
+		_, err = pack.Inflate(b.data, stream)
+	}
+	return b, err
+}
+
+func (w *worker) readStored(o pack.Object) (buffer, error) {
+	if o.Size <= workerHeapBytes {
+		data, err := w.stored.Body(o)
+		return buffer{data: data}, err
+	}
+	b, err := w.alloc(int(o.Size))
+	if err == nil {
+		err = w.stored.Stream(bytes.NewBuffer(b.data[:0]), o)
+	}
+	return b, err
+}

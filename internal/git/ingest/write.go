@@ -1,0 +1,88 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+// indexBytesPerObject is a generous guess, to size a small pack's buffer.
+const indexBytesPerObject = 80
+
+// write stores the new objects in the client's order, then the rescued ones.
+func (j *job) write(output *scratch.Space) (*pack.File, error) {
+	count := j.ids.Len() + len(j.rescued)
+	if count == 0 {
+		return nil, nil
+	}
+	out := output.Spool()
+	if j.ids.Len() == len(j.entries) {
+		out.Grow(len(j.input) + count*indexBytesPerObject)
+	}
+	w, err := pack.NewWriter(out, count, j.space)
+	if err != nil {
+		return nil, err
+	}
+	for n, ref := range j.chosen[:j.ids.Len()] {
+		if err := j.step("Storing objects", n, count); err != nil {
+			return nil, err
+		}
+		if err := j.writeEntry(w, j.entry(ref)); err != nil {
+			return nil, err
+		}
+	}
+	if err := j.writeRescued(w, count); err != nil {
+		return nil, err
+	}
+	if err := w.Close(); err != nil {
+		return nil, err
+	}
+	data, err := out.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return pack.Open(data)
+}
+
+// writeEntry writes a chosen entry, after its base, unless it has been written.
+func (j *job) writeEntry(w *pack.Writer, e *entry) error {
+	if _, done := w.Depth(e.id); done {
+		return nil
+	}
+	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Size: int64(e.size)}
+	h, stream := j.parse(e)
+	if e.depth == 0 {
+		if e.isDelta {
+			stream = j.workers[e.worker].notes[e.whole.start:e.whole.end]
+		}
+		return w.AddCompressed(o, o.Size, stream)
+	}
+	base := pack.Object{ID: h.BaseID, Depth: int(e.depth) - 1}
+	if e.base != 0 {
+		b := j.entry(e.base)
+		base.ID = b.id
+		if !b.live {
+			if err := j.writeEntry(w, j.pushed(b.id)); err != nil {
+				return err
+			}
+		}
+	}
+	return w.AddDelta(o, base, h.Size, stream)
+}
+
+// writeRescued goes from shallow to deep, so that bases come before deltas.
+func (j *job) writeRescued(w *pack.Writer, count int) error {
+	slices.SortStableFunc(j.rescued, func(a, b pack.Object) int { return cmp.Compare(a.Depth, b.Depth) })
+	for n, o := range j.rescued {
+		if err := j.step("Storing objects", j.ids.Len()+n, count); err != nil {
+			return err
+		}
+		// With no packs before it, the copy has no outside bases to keep track of.
+		if err := w.Copy(o, j.stored, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
