@@ -85,3 +85,18 @@ func unseal(magic string, data []byte, v any) error {
 	}
 	return nil
 }
+
+// AppendField appends field after its length.
+func AppendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+// CutField is the inverse of [AppendField]. Its results alias data.
+func CutField(data []byte) (field, rest []byte, err error) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size > uint64(len(data)-n) {
+		return nil, nil, fmt.Errorf("%w: field is cut short", ErrFormat)
+	}
+	end := n + int(size)
+	return data[n:end:end], data[end:], nil
+}

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -56,7 +55,7 @@ func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
-	data := appendField(appendField(nil, must(encoding.Marshal(e))), e.Inline)
+	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
 	}
@@ -124,32 +123,18 @@ func DecodeRecord(key string, data []byte) ([]*Entry, error) {
 
 func cutEntry(data []byte) (*Entry, []byte, error) {
 	e := new(Entry)
-	body, rest, ok := cutField(data)
-	if ok {
-		e.Inline, rest, ok = cutField(rest)
+	body, rest, err := CutField(data)
+	if err != nil {
+		return nil, nil, err
 	}
-	if !ok {
-		return nil, nil, fmt.Errorf("%w: entry is cut short", ErrFormat)
+	if e.Inline, rest, err = CutField(rest); err != nil {
+		return nil, nil, err
 	}
-	err := decoding.Unmarshal(body, e)
-	if err == nil {
+	if err = decoding.Unmarshal(body, e); err == nil {
 		err = e.validate()
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: entry: %w", ErrFormat, err)
 	}
 	return e, rest, nil
-}
-
-func appendField(dst, field []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
-}
-
-func cutField(data []byte) (field, rest []byte, ok bool) {
-	size, n := binary.Uvarint(data)
-	if n <= 0 || size > uint64(len(data)-n) {
-		return nil, nil, false
-	}
-	end := n + int(size)
-	return data[n:end:end], data[end:], true
 }

@@ -1,0 +1,165 @@
+package commit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// A busy committer lists markers every listGap, and without a pause for
+	// eagerTime after it has found one.
+	listGap   = 250 * time.Millisecond
+	eagerTime = 5 * time.Second
+	// maxListedMarkers bounds the markers that are adopted at once.
+	maxListedMarkers = 1000
+	// adoptedTime is how long a marker is not adopted again.
+	adoptedTime = 10 * time.Second
+)
+
+// A marker is an object that holds proposals for anyone to commit. Its key
+// starts with their latest stamp, so a listing can skip those that are void.
+//
+// Whoever adopts it copies the proposals into a record of its own. The log thus
+// never names a marker, and when hundreds of servers announce, each copy still
+// reads one record for a batch and not one for a push.
+type marker struct {
+	key string
+	// open counts the proposals that are not known to be in the log.
+	open int
+}
+
+func markerKey(repo wal.Repo, stamp wal.Position) string {
+	return fmt.Sprintf("%s%020d-", repo.MarkerPrefix(), stamp)
+}
+
+// announce leaves the waiting proposals in the bucket. The committer goes on
+// racing for them, in case nobody is there to adopt them.
+func (c *committer) announce() {
+	if c.losses == 0 {
+		return // The store is failing. There is no winner.
+	}
+	var (
+		m     marker
+		body  []byte
+		stamp wal.Position
+	)
+	add := func(requests []*request) {
+		for _, r := range requests {
+			if r.marker == nil && (len(body) == 0 || len(body)+len(r.proposal.Bytes) <= maxRecordBytes) {
+				r.marker = &m
+				m.open++
+				body, stamp = append(body, r.proposal.Bytes...), max(stamp, r.proposal.ID.Stamp)
+			}
+		}
+	}
+	for _, b := range c.ready {
+		add(b.requests)
+	}
+	if add(c.queue); m.open == 0 {
+		return
+	}
+	m.key = markerKey(c.repo, stamp) + wal.NewNonce().String()
+	c.metrics.announced.Add(float64(m.open))
+	c.start(func(ctx context.Context) func() {
+		if err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body))); err != nil {
+			c.config.Log.Warn("cannot announce", "repo", c.repo, "error", err)
+		}
+		return func() {}
+	})
+}
+
+// adoption is the winner's side of announcing.
+type adoption struct {
+	listing, deleting   bool
+	lastList, lastFound time.Time
+	// seen holds the markers that were lately adopted.
+	seen map[string]time.Time
+	// spent holds the markers whose proposals are all in the log.
+	spent []string
+}
+
+func (c *committer) settleMarker(r *request, logged bool) {
+	if r.marker == nil || !logged {
+		return
+	}
+	if r.marker.open--; r.marker.open == 0 {
+		c.spent = append(c.spent, r.marker.key)
+	}
+}
+
+// adopt looks for markers while this server is the one to which others lose.
+// It runs beside the swaps and never delays one.
+func (c *committer) adopt() {
+	c.deleteSpent()
+	contested := c.wins > 0 && time.Since(c.lastWin) < busyGap && time.Since(c.lastLoss) < linger
+	eager := contested || time.Since(c.lastFound) < eagerTime
+	if c.listing || !c.busy() && !contested || !eager && !c.due(c.lastList.Add(listGap)) ||
+		!c.due(c.lastList.Add(c.writeTime/recordsPerWrite)) {
+		return
+	}
+	c.listing, c.lastList = true, time.Now()
+	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
+	c.start(func(ctx context.Context) func() {
+		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), maxListedMarkers)
+		if err != nil {
+			c.config.Log.Warn("cannot list markers", "repo", c.repo, "error", err)
+		}
+		return func() {
+			c.listing = false
+			maps.DeleteFunc(c.seen, func(_ string, at time.Time) bool { return time.Since(at) > adoptedTime })
+			for _, info := range markers {
+				c.adoptMarker(info.Key)
+			}
+		}
+	})
+}
+
+func (c *committer) adoptMarker(key string) {
+	if _, ok := c.seen[key]; ok || c.retired.Load() {
+		return
+	}
+	if c.seen == nil {
+		c.seen = map[string]time.Time{}
+	}
+	c.seen[key], c.lastFound = time.Now(), time.Now()
+	c.start(func(ctx context.Context) func() {
+		var proposals []wal.Proposal
+		body, _, err := c.config.Bucket.Get(ctx, key, bucket.Absent)
+		if err == nil {
+			proposals, err = wal.ParseProposals(body)
+		}
+		if err != nil {
+			c.config.Log.Debug("cannot adopt", "marker", key, "error", err)
+		}
+		return func() {
+			m := &marker{key: key, open: len(proposals)}
+			for _, p := range proposals {
+				ctx, cancel := context.WithTimeout(c.ctx, c.writeTime*yieldWrites+busyGap)
+				c.enqueue(&request{ctx: ctx, proposal: p, origin: adopted, marker: m, finish: func(result) { cancel() }})
+			}
+			c.metrics.adopted.Add(float64(len(proposals)))
+		}
+	})
+}
+
+// deleteSpent removes markers. One that is left behind is only adopted again,
+// or skipped as void and in the end swept.
+func (c *committer) deleteSpent() {
+	if c.deleting || len(c.spent) == 0 {
+		return
+	}
+	keys := c.spent
+	c.deleting, c.spent = true, nil
+	c.start(func(ctx context.Context) func() {
+		if err := c.config.Bucket.Delete(ctx, keys...); err != nil {
+			c.config.Log.Warn("cannot delete markers", "repo", c.repo, "error", err)
+		}
+		return func() { c.deleting = false }
+	})
+}

@@ -1,0 +1,77 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A Head is one version of a repository's index. The zero Head is "not known".
+// A log that does not exist yet has an empty Index and the version Absent.
+type Head struct {
+	Index   *wal.Index
+	Version bucket.Version
+	// Modified is by the bucket's clock. It is zero unless the head came from a
+	// read of the bucket.
+	Modified time.Time
+
+	encoded []byte
+}
+
+// Known reports whether h is a head at all.
+func (h Head) Known() bool { return h.Index != nil }
+
+// After reports whether h is a later version than other.
+func (h Head) After(other Head) bool {
+	return h.Known() && (!other.Known() || h.Index.Swaps > other.Index.Swaps)
+}
+
+// ReadHead reads a repository's index. If known is still the present version,
+// nothing is downloaded and known is returned.
+func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (Head, error) {
+	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version)
+	switch {
+	case errors.Is(err, bucket.ErrUnchanged):
+		return known, nil
+	case errors.Is(err, bucket.ErrNotFound):
+		return Head{Index: new(wal.Index)}, nil
+	case err != nil:
+		return Head{}, fmt.Errorf("read index: %w", err)
+	}
+	index, err := wal.DecodeIndex(data)
+	if err != nil {
+		return Head{}, fmt.Errorf("index of %s: %w", repo, err)
+	}
+	return Head{Index: index, Version: info.Version, Modified: info.Modified, encoded: data}, nil
+}
+
+// AppendTo appends the head in the form that peers exchange.
+func (h Head) AppendTo(dst []byte) []byte {
+	if !h.Known() {
+		return dst
+	}
+	return append(wal.AppendField(dst, []byte(h.Version)), h.encoded...)
+}
+
+// ParseHead is the inverse of [Head.AppendTo].
+func ParseHead(data []byte) (Head, error) {
+	if len(data) == 0 {
+		return Head{}, nil
+	}
+	version, encoded, err := wal.CutField(data)
+	if err != nil {
+		return Head{}, err
+	}
+	if len(version) == 0 {
+		return Head{Index: new(wal.Index)}, nil
+	}
+	index, err := wal.DecodeIndex(encoded)
+	if err != nil {
+		return Head{}, err
+	}
+	return Head{Index: index, Version: bucket.Version(version), encoded: encoded}, nil
+}
