@@ -1,6 +1,9 @@
 package control
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // A Duration is written in JSON as Go writes it, such as "30ms".
 type Duration time.Duration
@@ -33,4 +36,12 @@ var Tiers = map[string]Latency{
 	"fast":     {Write: 5 * millisecond, Read: 2 * millisecond},
 	"standard": {Write: 30 * millisecond, Read: 10 * millisecond},
 	"slow":     {Write: 65 * millisecond, Read: 20 * millisecond, TailFraction: 0.01, TailFactor: 4},
+}
+
+// Validate catches a latency that makes no sense.
+func (l Latency) Validate() error {
+	if l.Write < 0 || l.Read < 0 || l.TailFraction < 0 || l.TailFraction > 1 || l.TailFraction > 0 && l.TailFactor < 1 {
+		return errors.New("latencies must not be negative, and a tail needs a fraction up to 1 and a factor of 1 or more")
+	}
+	return nil
 }

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"kedge.dev/kedge/internal/standin"
+	"kedge.dev/kedge/internal/standin/control"
+)
+
+type storeCommand struct {
+	Dir          string         `required:"" type:"path" help:"Folder for the data."`
+	Listen       string         `default:"127.0.0.1:7400" help:"Address to listen on. Anyone who can reach it may read, write and inject faults."`
+	Tier         string         `default:"none" enum:"none,fast,standard,slow" help:"Latencies of writes and reads: none, fast (5 and 2 ms), standard (30 and 10) or slow (65 and 20, with a tail)."`
+	WriteLatency *time.Duration `placeholder:"30ms" help:"Time a write takes, in place of the tier's."`
+	ReadLatency  *time.Duration `placeholder:"10ms" help:"Time a read takes, in place of the tier's."`
+	TailFraction *float64       `placeholder:"0.01" help:"Fraction of requests that are slower."`
+	TailFactor   *float64       `placeholder:"4" help:"How many times slower they are."`
+	Fault        []string       `sep:"none" placeholder:"KIND,..." help:"A fault to start with, such as late,ops=put+swap,probability=0.01,delay=2s. See docs/store.md."`
+}
+
+func (c *storeCommand) Run(ctx context.Context) error {
+	config := standin.Config{Dir: c.Dir, Latency: c.latency()}
+	for _, text := range c.Fault {
+		fault, err := control.ParseFault(text)
+		if err != nil {
+			return err
+		}
+		config.Faults = append(config.Faults, fault)
+	}
+	store, err := standin.Open(config)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+	fmt.Printf("listening on http://%s\n", listener.Addr())
+
+	failed := make(chan error, 1)
+	go func() { failed <- store.Serve(listener) }()
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+	return errors.Join(err, store.Close())
+}
+
+func (c *storeCommand) latency() control.Latency {
+	l := control.Tiers[c.Tier]
+	if c.WriteLatency != nil {
+		l.Write = control.Duration(*c.WriteLatency)
+	}
+	if c.ReadLatency != nil {
+		l.Read = control.Duration(*c.ReadLatency)
+	}
+	if c.TailFraction != nil {
+		l.TailFraction = *c.TailFraction
+	}
+	if c.TailFactor != nil {
+		l.TailFactor = *c.TailFactor
+	}
+	return l
+}

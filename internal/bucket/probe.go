@@ -1,0 +1,143 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	probePrefix = "cluster/probe/"
+	probeRacers = 8
+	// The first race creates the object, and the rest replace it.
+	probeRaces = 4
+	// A race that nobody is known to have won shows nothing, and is run again.
+	maxProbeRaces  = 4 * probeRaces
+	raceTimeout    = 5 * time.Second
+	cleanupTimeout = 2 * time.Second
+)
+
+// ErrUnsafe means that a store breaks the promises that the log rests on.
+var ErrUnsafe = errors.New("this store would lose pushes: its conditional requests are not atomic")
+
+// Probe races conditional writes against each other and checks what reads then
+// see. Some stores pass every sequential check, yet let two racers win.
+//
+// It returns ErrUnsafe only on proof: no failure, delay or lost reply can cause
+// that. Any other error means that the probe could not finish, and may be run
+// again. Each probe has a key of its own, so any number can run at once.
+func Probe(ctx context.Context, b Bucket) error {
+	p := probe{bucket: b, key: probePrefix + rand.Text()}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		_ = b.Delete(ctx, p.key) // a few bytes left behind do no harm
+	}()
+	if err := p.run(ctx); err != nil {
+		return fmt.Errorf("probe storage: %w", err)
+	}
+	return nil
+}
+
+type probe struct {
+	bucket  Bucket
+	key     string
+	version Version // the latest that was read
+}
+
+// An entrant is one racer's write, and what came of it.
+type entrant struct {
+	body    []byte
+	version Version
+	err     error
+}
+
+func (p *probe) run(ctx context.Context) error {
+	var undecided error
+	decided := 0
+	for range maxProbeRaces {
+		entrants := p.race(ctx)
+		winner, err := p.judge(ctx, entrants)
+		switch {
+		case err != nil:
+			return err
+		case !winner:
+			undecided = entrants[0].err
+		case decided+1 == probeRaces:
+			return p.checkAtRest(ctx)
+		default:
+			decided++
+		}
+	}
+	return fmt.Errorf("too few swaps succeed: %w", undecided)
+}
+
+func (p *probe) race(ctx context.Context) []entrant {
+	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
+	defer cancel()
+	entrants := make([]entrant, probeRacers)
+	start := make(chan struct{})
+	var racers sync.WaitGroup
+	for i := range entrants {
+		e := &entrants[i]
+		e.body = []byte(rand.Text())
+		racers.Go(func() {
+			<-start
+			e.version, e.err = p.bucket.Swap(ctx, p.key, p.version, e.body)
+		})
+	}
+	close(start)
+	racers.Wait()
+	return entrants
+}
+
+// judge reads the object after a race, and reports whether a racer was told
+// that it had won. If one was, nothing else can have landed since: every write
+// still in flight expects an older version.
+func (p *probe) judge(ctx context.Context, entrants []entrant) (bool, error) {
+	var winner *entrant
+	for i := range entrants {
+		if entrants[i].err != nil {
+			continue
+		}
+		if winner != nil {
+			return false, fmt.Errorf("%w: two racing swaps both won", ErrUnsafe)
+		}
+		winner = &entrants[i]
+	}
+	body, info, err := p.bucket.Get(ctx, p.key, p.version)
+	if !isAnswer(err) {
+		return false, err
+	}
+	if winner != nil && (err != nil || !bytes.Equal(body, winner.body) || info.Version != winner.version) {
+		return false, fmt.Errorf("%w: a read missed the swap before it", ErrUnsafe)
+	}
+	for _, e := range entrants {
+		if errors.Is(e.err, ErrConflict) && bytes.Equal(body, e.body) {
+			return false, fmt.Errorf("%w: a refused swap was applied", ErrUnsafe)
+		}
+	}
+	if err == nil {
+		p.version = info.Version
+	}
+	return winner != nil, nil
+}
+
+// checkAtRest makes sure of the simple cases, in which nothing races.
+func (p *probe) checkAtRest(ctx context.Context) error {
+	if _, err := p.bucket.Swap(ctx, p.key, Absent, []byte(rand.Text())); err == nil {
+		return fmt.Errorf("%w: an object was created twice", ErrUnsafe)
+	}
+	_, _, err := p.bucket.Get(ctx, p.key, p.version)
+	switch {
+	case errors.Is(err, ErrUnchanged):
+		return nil
+	case isAnswer(err):
+		return fmt.Errorf("%w: a read did not recognize the current version", ErrUnsafe)
+	}
+	return err
+}

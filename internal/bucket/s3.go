@@ -1,0 +1,184 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+const (
+	// maxGetBytes bounds the memory that one Get takes.
+	maxGetBytes = 256 << 20
+	// maxPageKeys is the most that S3 lists or deletes in one request.
+	maxPageKeys = 1000
+)
+
+// S3 is a Bucket in S3, or in a store that speaks its protocol.
+type S3 struct {
+	location
+	client    *s3.Client
+	transport transport
+}
+
+var _ Bucket = (*S3)(nil)
+
+// Close drops idle connections.
+func (b *S3) Close() { b.transport.CloseIdleConnections() }
+
+func (b *S3) fullKey(key string) *string { return new(b.prefix + key) }
+
+func (b *S3) shortKey(full *string) string { return strings.TrimPrefix(aws.ToString(full), b.prefix) }
+
+func describe(verb, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s: %w", verb, key, err)
+}
+
+// read sends one GET. Only a missing key is ErrNotFound: a missing bucket must
+// not pass for an empty one.
+func (b *S3) read(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	out, err := b.client.GetObject(ctx, in)
+	switch {
+	case statusOf(err) == http.StatusNotModified:
+		return nil, finalError{ErrUnchanged}
+	case codeOf(err) == "NoSuchKey":
+		return nil, finalError{ErrNotFound}
+	}
+	return out, err
+}
+
+// Get implements Bucket.
+func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+	in := &s3.GetObjectInput{Bucket: &b.name, Key: b.fullKey(key)}
+	if known != Absent {
+		in.IfNoneMatch = new(string(known))
+	}
+	err = retry(ctx, briefPatience, func(ctx context.Context) error {
+		out, err := b.read(ctx, in)
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		info = Info{key, aws.ToInt64(out.ContentLength), Version(aws.ToString(out.ETag)), aws.ToTime(out.LastModified)}
+		if out.ContentLength == nil || info.Size > maxGetBytes || info.Version == Absent {
+			return finalError{fmt.Errorf("unusable reply: %d bytes, version %q", info.Size, info.Version)}
+		}
+		data = make([]byte, info.Size)
+		_, err = io.ReadFull(out.Body, data)
+		return err
+	})
+	if err != nil {
+		return nil, Info{}, describe("get", key, err)
+	}
+	return data, info, nil
+}
+
+// ReadAt implements Bucket.
+func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	if len(dst) == 0 {
+		return nil
+	}
+	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
+	in := &s3.GetObjectInput{Bucket: &b.name, Key: b.fullKey(key), Range: new("bytes=" + span)}
+	return describe("read", key, retry(ctx, briefPatience, func(ctx context.Context) error {
+		out, err := b.read(ctx, in)
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, "bytes "+span+"/") {
+			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
+		}
+		_, err = io.ReadFull(out.Body, dst)
+		return err
+	}))
+}
+
+// Swap implements Bucket. Only ctx limits how long it waits.
+func (b *S3) Swap(ctx context.Context, key string, old Version, body []byte) (Version, error) {
+	in := &s3.PutObjectInput{Bucket: &b.name, Key: b.fullKey(key), Body: bytes.NewReader(body)}
+	if old == Absent {
+		in.IfNoneMatch = new("*")
+	} else {
+		in.IfMatch = new(string(old))
+	}
+	out, err := b.client.PutObject(ctx, in)
+	switch status := statusOf(err); {
+	case status == http.StatusPreconditionFailed, status == http.StatusConflict, codeOf(err) == "NoSuchKey":
+		return Absent, describe("swap", key, ErrConflict)
+	case err != nil:
+		return Absent, describe("swap", key, err)
+	case aws.ToString(out.ETag) == "":
+		return Absent, fmt.Errorf("swap %s: reply has no version", key)
+	}
+	return Version(*out.ETag), nil
+}
+
+// List implements Bucket.
+func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info, error) {
+	in := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.fullKey(prefix)}
+	if after != "" {
+		in.StartAfter = b.fullKey(after)
+	}
+	var found []Info
+	for more := true; more && len(found) < limit; {
+		in.MaxKeys = new(int32(min(limit-len(found), maxPageKeys)))
+		var page *s3.ListObjectsV2Output
+		err := retry(ctx, briefPatience, func(ctx context.Context) (err error) {
+			page, err = b.client.ListObjectsV2(ctx, in)
+			return err
+		})
+		if err != nil {
+			return nil, describe("list", prefix, err)
+		}
+		for _, o := range page.Contents {
+			modified := aws.ToTime(o.LastModified).Truncate(time.Second)
+			found = append(found, Info{b.shortKey(o.Key), aws.ToInt64(o.Size), Version(aws.ToString(o.ETag)), modified})
+		}
+		more, in.ContinuationToken = aws.ToBool(page.IsTruncated), page.NextContinuationToken
+	}
+	return found, nil
+}
+
+// Delete implements Bucket.
+func (b *S3) Delete(ctx context.Context, keys ...string) error {
+	for batch := range slices.Chunk(keys, maxPageKeys) {
+		err := retry(ctx, bulkPatience, func(ctx context.Context) error { return b.deleteBatch(ctx, batch) })
+		if err != nil {
+			return describe("delete", batch[0], err)
+		}
+	}
+	return nil
+}
+
+func (b *S3) deleteBatch(ctx context.Context, keys []string) error {
+	if len(keys) == 1 {
+		_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.fullKey(keys[0])})
+		return err
+	}
+	batch := &types.Delete{Quiet: new(true)}
+	for _, key := range keys {
+		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: b.fullKey(key)})
+	}
+	out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: batch})
+	if err != nil {
+		return err
+	}
+	for _, failure := range out.Errors {
+		if code := aws.ToString(failure.Code); code != "NoSuchKey" {
+			return fmt.Errorf("%s: %s: %s", b.shortKey(failure.Key), code, aws.ToString(failure.Message))
+		}
+	}
+	return nil
+}

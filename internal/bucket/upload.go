@@ -1,0 +1,151 @@
+package bucket
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// PartBytes is the most that Put sends in one request, unless the object
+	// would then have too many parts. It is a whole number of chunks, so a
+	// chunk is read from one part.
+	PartBytes = 2 * ChunkBytes
+
+	maxParts         = 10000
+	maxParallelParts = 8
+	maxUploads       = 3
+	// A body up to this size should be answered as quickly as a read.
+	briefPutBytes = 1 << 20
+	abortTimeout  = 2 * time.Second
+)
+
+// Put implements Bucket.
+func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
+	if size <= PartBytes {
+		return describe("put", key, b.putWhole(ctx, key, body, size))
+	}
+	// An upload vanishes if it is aborted, and also if it is completed by a
+	// request whose reply was lost. Only starting over is right in both cases.
+	for range maxUploads {
+		if err = b.putParts(ctx, key, body, size); codeOf(err) != "NoSuchUpload" {
+			break
+		}
+	}
+	return describe("put", key, err)
+}
+
+func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+	patience := briefPatience
+	if size > briefPutBytes {
+		patience = bulkPatience
+	}
+	return retry(ctx, patience, func(ctx context.Context) error {
+		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &b.name, Key: b.fullKey(key), Body: io.NewSectionReader(body, 0, size),
+		})
+		return err
+	})
+}
+
+func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+	upload := Upload{Key: key}
+	err := retry(ctx, bulkPatience, func(ctx context.Context) error {
+		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(key)})
+		if err == nil {
+			upload.ID = aws.ToString(out.UploadId)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	parts, err := b.sendParts(ctx, upload, body, size)
+	if err == nil {
+		err = b.complete(ctx, upload, parts)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		_ = b.Abort(ctx, upload) // if this fails too, Uploads finds what is left
+	}
+	return err
+}
+
+func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, size int64) ([]types.CompletedPart, error) {
+	partBytes := ((size-1)/(maxParts*PartBytes) + 1) * PartBytes
+	parts := make([]types.CompletedPart, (size-1)/partBytes+1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelParts)
+	for i := range parts {
+		number, start := new(int32(i+1)), int64(i)*partBytes
+		send := func(ctx context.Context) error {
+			out, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID, PartNumber: number,
+				Body: io.NewSectionReader(body, start, min(partBytes, size-start)),
+			})
+			if err == nil {
+				parts[i] = types.CompletedPart{PartNumber: number, ETag: out.ETag}
+			}
+			return err
+		}
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return retry(ctx, bulkPatience, send)
+		})
+	}
+	return parts, group.Wait()
+}
+
+func (b *S3) complete(ctx context.Context, upload Upload, parts []types.CompletedPart) error {
+	// Some stores copy every part before they say a word.
+	patience := bulkPatience + time.Duration(len(parts))*briefPatience/4
+	return retry(ctx, patience, func(ctx context.Context) error {
+		_, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		return err
+	})
+}
+
+// Uploads implements Bucket.
+func (b *S3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
+	in := &s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: b.fullKey(prefix)}
+	var found []Upload
+	for {
+		var page *s3.ListMultipartUploadsOutput
+		err := retry(ctx, bulkPatience, func(ctx context.Context) (err error) {
+			page, err = b.client.ListMultipartUploads(ctx, in)
+			return err
+		})
+		if err != nil {
+			return nil, describe("list uploads of", prefix, err)
+		}
+		for _, u := range page.Uploads {
+			found = append(found, Upload{b.shortKey(u.Key), aws.ToString(u.UploadId), aws.ToTime(u.Initiated)})
+		}
+		if !aws.ToBool(page.IsTruncated) {
+			return found, nil
+		}
+		in.KeyMarker, in.UploadIdMarker = page.NextKeyMarker, page.NextUploadIdMarker
+	}
+}
+
+// Abort implements Bucket. An upload that is gone already is not an error.
+func (b *S3) Abort(ctx context.Context, upload Upload) error {
+	in := &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID}
+	return describe("abort upload of", upload.Key, retry(ctx, bulkPatience, func(ctx context.Context) error {
+		if _, err := b.client.AbortMultipartUpload(ctx, in); codeOf(err) != "NoSuchUpload" {
+			return err
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,73 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	reclaimInterval = time.Second
+	// The database is compacted when one part in this many of it is deleted,
+	// which bounds both the space wasted and the bytes rewritten for each one.
+	deadShare = 5
+)
+
+// reclaim gives back the space of deleted objects until ctx ends. Pebble by
+// itself compacts only as new writes arrive.
+func (d *disk) reclaim(ctx context.Context) {
+	if err := d.sweepFiles(ctx); err != nil {
+		slog.Warn("cannot sweep unused files", "error", err)
+	}
+	for sleep(ctx, reclaimInterval) {
+		if err := d.compactIfSparse(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot compact", "error", err)
+		}
+	}
+}
+
+func (d *disk) compactIfSparse(ctx context.Context) error {
+	dead := d.deadBytes.Load()
+	if dead == 0 {
+		return nil
+	}
+	first, last := []byte{0}, []byte{0xff}
+	size, err := d.db.EstimateDiskUsage(first, last)
+	if err != nil || uint64(dead)*deadShare < size {
+		return err
+	}
+	d.deadBytes.Add(-dead)
+	return d.db.Compact(ctx, first, last, false)
+}
+
+// sweepFiles removes the files that earlier runs made and never stored, or
+// dropped and never removed.
+func (d *disk) sweepFiles(ctx context.Context) error {
+	names, err := d.fs.List(d.filesDir)
+	if err != nil {
+		return err
+	}
+	var unused []piece
+	for _, name := range names {
+		if strings.HasPrefix(name, d.run) || ctx.Err() != nil {
+			continue
+		}
+		_, closer, err := d.db.Get([]byte(fileSpace + name))
+		switch {
+		case errors.Is(err, pebble.ErrNotFound):
+			unused = append(unused, piece{File: name})
+		case err != nil:
+			return err
+		default:
+			_ = closer.Close() // only unpins memory
+		}
+	}
+	// A file may look unused by a write that is not yet durable.
+	d.awaitClaims("")
+	d.removeFiles(unused)
+	return nil
+}

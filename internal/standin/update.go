@@ -1,0 +1,92 @@
+package standin
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+)
+
+// objects maps keys to their values; nil is an object that does not exist.
+type objects map[string]*object
+
+// update changes some keys atomically and durably. It calls change with their
+// values and stores what change leaves in the map, unless change fails.
+// Concurrent updates of other keys share one fsync.
+func (d *disk) update(keys []string, change func(objects) error) error {
+	dropped, err := d.commit(keys, change)
+	d.removeFiles(dropped)
+	return err
+}
+
+// commit is update, but returns the files that fell out of use. They must
+// outlast the claims, which show them to readers.
+func (d *disk) commit(keys []string, change func(objects) error) (dropped []piece, err error) {
+	before := make(objects, len(keys))
+	// Claiming in order avoids deadlock.
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		before[key], err = d.claim(key)
+		defer d.release(key)
+		if err != nil {
+			return nil, err
+		}
+	}
+	after := maps.Clone(before)
+	if err := change(after); err != nil {
+		return nil, err
+	}
+
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	for key, o := range after {
+		err = errors.Join(err, d.record(batch, key, before[key], o))
+	}
+	for _, p := range after.filesNotIn(before) {
+		err = errors.Join(err, batch.Set([]byte(fileSpace+p.File), nil, nil))
+	}
+	dropped = before.filesNotIn(after)
+	for _, p := range dropped {
+		err = errors.Join(err, batch.Delete([]byte(fileSpace+p.File), nil))
+	}
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return dropped, nil
+}
+
+func (d *disk) record(batch *pebble.Batch, key string, before, after *object) error {
+	if after == before {
+		return nil
+	}
+	if after == nil {
+		d.deadBytes.Add(int64(len(key) + len(before.ETag) + len(before.Data)))
+		return batch.Delete([]byte(key), nil)
+	}
+	value, err := cbor.Marshal(after)
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte(key), value, nil)
+}
+
+func (m objects) filesNotIn(other objects) (only []piece) {
+	shared := map[string]bool{}
+	for _, o := range other {
+		for _, p := range o.pieces() {
+			shared[p.File] = true
+		}
+	}
+	for _, o := range m {
+		for _, p := range o.pieces() {
+			if !shared[p.File] {
+				only = append(only, p)
+			}
+		}
+	}
+	return only
+}
