@@ -1,0 +1,111 @@
+package bucket_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// checkThenWrite passes every sequential test, and loses every race.
+type checkThenWrite struct{ bucket.Bucket }
+
+func (b checkThenWrite) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+	if _, info, _ := b.Get(ctx, key, bucket.Absent); info.Version != old {
+		return bucket.Absent, bucket.ErrConflict
+	}
+	time.Sleep(time.Millisecond)
+	for {
+		_, info, _ := b.Get(ctx, key, bucket.Absent)
+		if version, err := b.Bucket.Swap(ctx, key, info.Version, body); err == nil {
+			return version, nil
+		}
+	}
+}
+
+// staleReads vouches for any version that a reader knows.
+type staleReads struct{ bucket.Bucket }
+
+func (b staleReads) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+	if known != bucket.Absent {
+		return nil, bucket.Info{}, bucket.ErrUnchanged
+	}
+	return b.Bucket.Get(ctx, key, known)
+}
+
+// refusesButWrites is how a store looks through a proxy that repeats requests.
+type refusesButWrites struct{ bucket.Bucket }
+
+func (b refusesButWrites) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+	_, _ = b.Bucket.Swap(ctx, key, old, body)
+	return b.Bucket.Swap(ctx, key, old, body)
+}
+
+func TestProbeCatchesUnsafeStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := buckettest.NewMemory()
+		for _, b := range []bucket.Bucket{checkThenWrite{m}, staleReads{m}, refusesButWrites{m}} {
+			if err := bucket.Probe(t.Context(), b); !errors.Is(err, bucket.ErrUnsafe) {
+				t.Errorf("%T: got error %v", b, err)
+			}
+		}
+		wantKeys(t, m, "", "", 1)
+	})
+}
+
+// Release 1.7.0 of versitygw has the flaw of checkThenWrite. To try it:
+//
+//	GOBIN=/tmp/racy go install github.com/versity/versitygw/cmd/versitygw@v1.7.0
+//	KEDGE_TEST_RACY_VERSITY=/tmp/racy/versitygw go test ./internal/bucket -run Racy
+func TestProbeCatchesRacyVersity(t *testing.T) {
+	program := os.Getenv("KEDGE_TEST_RACY_VERSITY")
+	if program == "" {
+		t.Skip("KEDGE_TEST_RACY_VERSITY is not set")
+	}
+	b := buckettest.Open(t, buckettest.StartVersityProgram(t, program), buckettest.Name)
+	checkSwap(t, b)
+	wantError(t, bucket.Probe(t.Context(), b), bucket.ErrUnsafe)
+}
+
+func TestProbeNeverSlandersAFlakyStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var late, probes sync.WaitGroup
+		m, lost := buckettest.NewMemory(), errors.New("lost")
+		m.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			time.Sleep(rand.N(time.Second))
+			switch n := rand.N(10); {
+			case call.Op != buckettest.Swap || n > 2:
+				return apply()
+			case n == 0:
+				return bucket.ErrConflict
+			}
+			late.Go(func() {
+				time.Sleep(rand.N(3 * time.Second))
+				_ = apply()
+			})
+			return lost
+		})
+		for range 400 {
+			probes.Go(func() {
+				if err := bucket.Probe(t.Context(), m); errors.Is(err, bucket.ErrUnsafe) {
+					t.Error(err)
+				}
+			})
+		}
+		probes.Wait()
+		late.Wait()
+	})
+}
+
+func TestProbeReportsAnOutage(t *testing.T) {
+	m, down := buckettest.NewMemory(), errors.New("down")
+	m.Intercept(func(context.Context, buckettest.Call, func() error) error { return down })
+	wantError(t, bucket.Probe(t.Context(), m), down)
+}

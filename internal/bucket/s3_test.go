@@ -1,0 +1,183 @@
+package bucket_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/standin/control"
+)
+
+func startFaulty(t *testing.T, faults ...control.Fault) (*bucket.S3, *control.Client) {
+	t.Helper()
+	url, store := buckettest.StartStandin(t)
+	for _, f := range faults {
+		_, err := store.AddFault(t.Context(), f)
+		must(t, err)
+	}
+	return buckettest.Open(t, url, "a"), store
+}
+
+func wantRequests(t *testing.T, store *control.Client, op control.Op, want int64) {
+	t.Helper()
+	stats, err := store.Stats(t.Context())
+	must(t, err)
+	if got := stats.ByOp[op].Requests; got != want {
+		t.Errorf("%d %s requests, want %d", got, op, want)
+	}
+}
+
+func TestSwapIsOneRequest(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_MAX_ATTEMPTS", "5")
+	for _, kind := range []control.Kind{control.Error, control.Throttle, control.Conflict, control.Cut, control.LoseReply, control.Late} {
+		for _, body := range []string{"", "body"} {
+			t.Run(string(kind), func(t *testing.T) {
+				b, store := startFaulty(t, control.Fault{Kind: kind, Ops: []control.Op{control.Swap}, Count: 1})
+				// net/http repeats requests only on a connection that it has used before.
+				put(t, b, "other", nil)
+				_, err := b.Swap(t.Context(), "k", bucket.Absent, []byte(body))
+				if err == nil || errors.Is(err, bucket.ErrConflict) != (kind == control.Conflict) {
+					t.Errorf("got error %v", err)
+				}
+				wantRequests(t, store, control.Swap, 1)
+			})
+		}
+	}
+}
+
+func TestOtherCallsOutlastFaults(t *testing.T) {
+	small, large := randomBytes(100), randomBytes(bucket.PartBytes+1)
+	for _, kind := range []control.Kind{control.Error, control.Throttle, control.Cut, control.LoseReply} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			var faults []control.Fault
+			for _, op := range append(control.Writes, control.Reads...) {
+				faults = append(faults, control.Fault{Kind: kind, Ops: []control.Op{op}, Count: 2})
+			}
+			b, _ := startFaulty(t, faults...)
+			put(t, b, "small", small)
+			put(t, b, "large", large)
+			wantContent(t, b, "small", small)
+			wantContent(t, b, "large", large)
+			must(t, b.Delete(t.Context(), "small", "large"))
+			wantKeys(t, b, "", "", 1)
+		})
+	}
+}
+
+func TestHungRequestIsAbandoned(t *testing.T) {
+	t.Parallel()
+	b, store := startFaulty(t, control.Fault{Kind: control.Hang, Ops: []control.Op{control.Get}, Count: 1})
+	put(t, b, "k", []byte("x"))
+	wantContent(t, b, "k", []byte("x"))
+	if faults, err := store.Faults(t.Context()); err != nil || faults[0].Struck != 1 {
+		t.Errorf("faults: %+v, %v", faults, err)
+	}
+}
+
+func TestRetriesEnd(t *testing.T) {
+	t.Parallel()
+	b, store := startFaulty(t, control.Fault{Kind: control.Error})
+	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("got error %v", err)
+	}
+	wantRequests(t, store, control.Get, 6)
+}
+
+func TestAbandonedUploads(t *testing.T) {
+	t.Parallel()
+	b, _ := startFaulty(t, control.Fault{Kind: control.LoseReply, Ops: []control.Op{control.Begin}, Count: 2})
+	put(t, b, "dir/k", make([]byte, bucket.PartBytes+1))
+	uploads, err := b.Uploads(t.Context(), "dir/")
+	if err != nil || len(uploads) != 2 || uploads[0].Key != "dir/k" || uploads[0].Begun.IsZero() {
+		t.Fatalf("uploads: %v, %v", uploads, err)
+	}
+	for _, upload := range append(uploads, uploads[0]) {
+		must(t, b.Abort(t.Context(), upload))
+	}
+	if uploads, err = b.Uploads(t.Context(), ""); err != nil || len(uploads) > 0 {
+		t.Errorf("uploads after aborting: %v, %v", uploads, err)
+	}
+}
+
+func TestCanceledPutLeavesNothing(t *testing.T) {
+	t.Parallel()
+	b, store := startFaulty(t, control.Fault{Kind: control.Hang, Ops: []control.Op{control.Part}, Count: 1})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		if _, err := store.AwaitFault(ctx, 1, 1); err != nil {
+			t.Error(err)
+		}
+	}()
+	wantError(t, b.Put(ctx, "k", bytes.NewReader(make([]byte, bucket.PartBytes+1)), bucket.PartBytes+1), context.Canceled)
+	if usage, err := store.Usage(t.Context(), ""); err != nil || usage != (control.Usage{}) {
+		t.Errorf("left behind: %+v, %v", usage, err)
+	}
+}
+
+// serve returns a client of a store that answers its nth request as told.
+func serve(t *testing.T, answer func(n int32, w http.ResponseWriter, r *http.Request)) *bucket.S3 {
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { answer(requests.Add(1), w, r) }))
+	t.Cleanup(server.Close)
+	return buckettest.Open(t, server.URL+"/name", "a")
+}
+
+func TestBodyThatStopsIsReadAgain(t *testing.T) {
+	t.Parallel()
+	b := serve(t, func(n int32, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v"`)
+		w.Header().Set("Content-Length", "2")
+		fmt.Fprint(w, "a")
+		switch n {
+		case 1: // cut short
+		case 2:
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		default:
+			fmt.Fprint(w, "b")
+		}
+	})
+	wantContent(t, b, "k", []byte("ab"))
+}
+
+func TestMissingBucketIsNotEmpty(t *testing.T) {
+	b := serve(t, func(n int32, w http.ResponseWriter, _ *http.Request) {
+		if n > 2 {
+			t.Error("a refused request was repeated")
+		}
+		w.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(w, "<Error><Code>NoSuchBucket</Code></Error>")
+	})
+	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("Get: %v", err)
+	}
+	if _, err := b.Swap(t.Context(), "k", `"v"`, nil); err == nil || errors.Is(err, bucket.ErrConflict) {
+		t.Errorf("Swap: %v", err)
+	}
+}
+
+func TestIgnoredRangeIsAnError(t *testing.T) {
+	b := serve(t, func(_ int32, w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "whole") })
+	if b.ReadAt(t.Context(), "k", make([]byte, 2), 1) == nil {
+		t.Error("took the start of the object for the range")
+	}
+}
+
+func TestOpenRefusesBadURLs(t *testing.T) {
+	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
+		if _, err := bucket.Open(t.Context(), bucket.Config{URL: url}); err == nil {
+			t.Errorf("opened %q", url)
+		}
+	}
+}
