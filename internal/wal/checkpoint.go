@@ -42,18 +42,20 @@ type memory struct {
 	Verdicts []remembered `cbor:"1,keyasint,omitempty"`
 	Recent   []*RecentRef `cbor:"2,keyasint,omitempty"`
 	Trunk    []git.ID     `cbor:"3,keyasint,omitempty"`
+	Timeline Timeline     `cbor:"4,keyasint,omitzero"`
 }
 
-// EncodeMemory returns the state's remembered verdicts and recent refs, or nil
-// if it has none.
+// EncodeMemory returns the state's remembered verdicts, recent refs and
+// timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
-	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 {
+	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
 		Verdicts: slices.Collect(s.verdicts.Scan),
 		Recent:   slices.Collect(s.Recent.ByName()),
 		Trunk:    s.Recent.Trunk,
+		Timeline: s.Timeline,
 	})
 }
 
@@ -106,7 +108,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s := NewState(repo)
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
-	s.Recent.Trunk = mem.Trunk
+	s.Recent.Trunk, s.Timeline = mem.Trunk, mem.Timeline
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
 	}

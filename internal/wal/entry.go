@@ -29,6 +29,8 @@ type Entry struct {
 	// UnixMillis is by the proposer's clock. No promise rests on it.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
+	// Seen is the proposer's latest reading of the index from the bucket.
+	Seen Sighting `cbor:"5,keyasint,omitzero"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Notice    *Notice    `cbor:"11,keyasint,omitempty"`

@@ -31,14 +31,11 @@ func (s *State) record(e *Entry, event Event) {
 	s.Changed = s.Position
 }
 
-// A Segment is the stored events of the positions from First to Last.
+// A Segment is a stored run of events, the first at First and the last at Last.
 type Segment struct {
 	Link  bucket.Link `cbor:"1,keyasint"`
 	First Position    `cbor:"2,keyasint"`
 	Last  Position    `cbor:"3,keyasint"`
-	// CommittedByUnix is a time, by the bucket's clock, at which all of the
-	// events had been committed. Retention is counted from it.
-	CommittedByUnix int64 `cbor:"4,keyasint"`
 }
 
 // EncodeEvents returns the content of a segment.

@@ -48,13 +48,15 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 // Purge lets go of all that a deleted repository held. The collector proposes
 // it when the retention window has passed. It closes the generation. A purge
 // that is accepted forgets its own verdict with all the others.
+//
+// A log that holds no repository can be purged too, as if deleted at position 0.
 type Purge struct {
 	// Deleted is the position of the deletion that is meant.
 	Deleted Position `cbor:"1,keyasint"`
 }
 
 func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
-	if s.Life != Deleted || s.Changed != p.Deleted {
+	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
 	s.erase()
@@ -72,5 +74,5 @@ func (s *State) erase() {
 	}
 	s.Refs, s.Tables = refs.NewMap(), nil
 	s.History, s.Events = nil, nil
-	s.Recent = newRecent()
+	s.Recent, s.Timeline = newRecent(), Timeline{}
 }

@@ -17,6 +17,9 @@ type Pack struct {
 	// Condemned packs are still served, but no new push may depend on them.
 	// They are always one unbroken run of the list.
 	Condemned bool `cbor:"3,keyasint,omitempty"`
+	// Newest is, for a repack's output, a position by which all of its objects
+	// had been pushed. It tells the collector where garbage is likely.
+	Newest Position `cbor:"4,keyasint,omitempty"`
 }
 
 func (p *Pack) valid() bool { return p != nil && p.Link.Valid() && !p.Condemned }
@@ -62,18 +65,24 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 // With no packs it only closes the generation, which lets orphans be swept.
 type Condemn struct {
 	Packs []string `cbor:"1,keyasint,omitempty"`
+	// Expire ends the retention of the events up to this position.
+	Expire Position `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
-	if len(c.Packs) == 0 {
-		return verdict(Accepted)
-	}
-	if e.Generation != s.Generation {
-		return verdict(Stale)
-	}
-	start, end, ok := s.findRun(c.Packs)
-	if from, to := s.Condemned(); !ok || from < to {
+func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
+	if len(c.Packs) > 0 && !s.condemn(c.Packs) {
 		return verdict(Outdated)
+	}
+	s.Closed, s.Expired = s.Position, max(s.Expired, min(c.Expire, s.Position))
+	return verdict(Accepted)
+}
+
+// condemn fails if the packs are not a run, or if a collection is open. It needs
+// no other check, because the rescue is worked out afterwards.
+func (s *State) condemn(names []string) bool {
+	start, end, ok := s.findRun(names)
+	if from, to := s.Condemned(); !ok || from < to {
+		return false
 	}
 	s.Packs = slices.Clone(s.Packs)
 	for i := start; i < end; i++ {
@@ -81,7 +90,7 @@ func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
 		condemned.Condemned = true
 		s.Packs[i] = &condemned
 	}
-	return verdict(Accepted)
+	return true
 }
 
 // Condemned returns the bounds of the condemned run, which are equal if there

@@ -22,11 +22,12 @@ type State struct {
 	// Refs is Tables, opened, with the changes since.
 	Refs   *refs.Map
 	Tables []bucket.Link
-	// History and then Events tell of every retained change, oldest first.
+	// History and then Events tell of every change after Expired, oldest first.
 	History []Segment
 	Events  []Event
 
-	Recent Recent
+	Recent   Recent
+	Timeline Timeline
 
 	verdicts *btree.BTreeG[remembered]
 }
@@ -54,6 +55,10 @@ type Facts struct {
 	// Purged is the position of the last purge. No verdict from before it is
 	// remembered, so a tombstone needs nothing beside its index.
 	Purged Position `cbor:"11,keyasint,omitempty"`
+	// Expired is the position up to which events are no longer retained.
+	Expired Position `cbor:"12,keyasint,omitempty"`
+	// Closed is the position of the last accepted [Condemn].
+	Closed Position `cbor:"13,keyasint,omitempty"`
 }
 
 // NewState returns the state of an empty log.
@@ -91,6 +96,9 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	s.Position++
 	switch outcome {
 	case Pending:
+		if e.Seen.Position < s.Position {
+			s.Timeline.note(e.Seen)
+		}
 		var err error
 		if verdict, err = e.operations()[0].apply(s, e); err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
