@@ -1,0 +1,220 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// inAllWeathers runs a test with good gossip, bad gossip and none.
+func inAllWeathers(t *testing.T, test func(*testing.T, option)) {
+	t.Parallel()
+	for name, gossip := range map[string]GossipConfig{
+		"gossip":     {},
+		"bad gossip": {Loss: 0.01, Duplicate: 0.3, Delay: 50 * time.Millisecond},
+		"no gossip":  {Loss: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(c *Config, _ *httptest.Server) { c.Gossip = gossip })
+		})
+	}
+}
+
+func hasEntry(t *testing.T, b bucket.Bucket, n *node) bool {
+	_, _, err := b.Get(t.Context(), entryKey(n.Self().Name), bucket.Absent)
+	return err == nil
+}
+
+func TestServersMeetAndAgreeOnHolders(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		nodes := startNodes(t, buckettest.NewMemory(), 6, weather)
+		for _, n := range nodes[:3] {
+			n.Hold(testRepo, true)
+		}
+		nodes[0].Hold(testRepo, false)
+		nodes[3].Hold("acme/other", true)
+		want := slices.DeleteFunc(slices.Clone(nodes[0].Rank(testRepo)), func(m Member) bool {
+			return m != nodes[1].Self() && m != nodes[2].Self()
+		})
+		for _, n := range nodes {
+			eventually(t, "the holders are known", func() bool { return slices.Equal(n.Holders(testRepo), want) })
+		}
+	})
+}
+
+func TestRestartUnderTheSameName(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		b := buckettest.NewMemory()
+		nodes := startNodes(t, b, 3, weather)
+		nodes[2].crash()
+		nodes[0].Suspect(nodes[2].Self())
+		nodes[2] = startNode(t, b, nodes[2].Self().Name, weather)
+		awaitAgreement(t, nodes...)
+	})
+}
+
+func TestDeadServerIsNoticedWithoutCalls(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		nodes := startNodes(t, buckettest.NewMemory(), 3, weather)
+		nodes[2].crash()
+		awaitAgreement(t, nodes[:2]...)
+	})
+}
+
+func TestDrainIsKnownWhenItReturns(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		b := buckettest.NewMemory()
+		nodes := startNodes(t, b, 3, weather)
+		leaver := nodes[2]
+		leaver.Drain(t.Context())
+		for _, n := range nodes {
+			if n.ranks(leaver) {
+				t.Errorf("%s still ranks the draining server", n.Self().Name)
+			}
+		}
+		if err := leaver.Leave(t.Context()); err != nil || hasEntry(t, b, leaver) {
+			t.Errorf("the entry was not removed: %v", err)
+		}
+	})
+}
+
+func TestUnreadyServerIsNotRanked(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		a, b := startPair(t, weather)
+		b.SetReady(false)
+		eventually(t, "both prefer the other", func() bool { return !a.ranks(b) && !b.ranks(b) })
+		if a.SetReady(false); len(a.Rank(testRepo)) == 0 {
+			t.Error("an empty ranking")
+		}
+		a.SetReady(true)
+		b.SetReady(true)
+		awaitAgreement(t, a, b)
+	})
+}
+
+func TestSuspectIsBackOnceItAnswers(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t)
+	var probes atomic.Int32
+	b.intercept(func(http.ResponseWriter, *http.Request, http.Handler) {
+		probes.Add(1)
+		panic(http.ErrAbortHandler)
+	})
+	a.Suspect(b.Self())
+	b.Hold(testRepo, true) // gossip from it is no answer
+	eventually(t, "it is probed patiently", func() bool {
+		if a.ranks(b) || !a.Isolated() {
+			t.Fatal("a silent peer is ranked")
+		}
+		return probes.Load() > eagerProbes+1
+	})
+	b.heal()
+	awaitAgreement(t, a, b)
+}
+
+func TestIsolationEndsWhenAnyPeerAnswers(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, buckettest.NewMemory(), 3+isolationFailures)
+	self, alive, dead := nodes[0], nodes[1:3], nodes[3:]
+	eventually(t, "gossip vouches for all", func() bool {
+		return !slices.ContainsFunc(nodes[1:], func(n *node) bool {
+			_, gossiped := self.roster.lookup(n.Self().Name)
+			return !gossiped
+		})
+	})
+	for _, n := range nodes[1:] {
+		n.cutOff()
+	}
+	eventually(t, "a few failures isolate it", func() bool {
+		for _, n := range dead {
+			if _, err := self.Call(t.Context(), n.Self(), "any", nil); !errors.Is(err, ErrUnreachable) {
+				t.Fatal(err)
+			}
+		}
+		return self.Isolated()
+	})
+	if got := self.Rank(testRepo); !slices.Equal(got, []Member{self.Self()}) {
+		t.Errorf("an isolated server ranks %v", got)
+	}
+	for _, n := range alive {
+		n.heal()
+	}
+	eventually(t, "it ranks those that answer", func() bool {
+		return !self.Isolated() && self.ranks(alive[0]) && self.ranks(alive[1])
+	})
+}
+
+func TestStaleEntriesAreRemovedAndLiveOnesRestored(t *testing.T) {
+	t.Parallel()
+	b := buckettest.NewMemory()
+	if err := b.Put(t.Context(), entryKey("junk"), strings.NewReader("junk"), 4); err != nil {
+		t.Fatal(err)
+	}
+	var dead []*node
+	for i := range strangersAtOnce + 1 {
+		dead = append(dead, startNode(t, b, fmt.Sprint("dead", i)))
+		dead[i].crash()
+	}
+	nodes := startNodes(t, b, 2, func(c *Config, _ *httptest.Server) { c.ForgetAfter = time.Millisecond })
+	if err := b.Delete(t.Context(), entryKey(nodes[0].Self().Name)); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "only live servers have entries", func() bool {
+		return hasEntry(t, b, nodes[0]) && hasEntry(t, b, nodes[1]) &&
+			!slices.ContainsFunc(dead, func(n *node) bool { return hasEntry(t, b, n) })
+	})
+}
+
+func TestHintsReachHolders(t *testing.T) {
+	t.Parallel()
+	var heard atomic.Uint64
+	a, b := startPair(t, func(c *Config, _ *httptest.Server) {
+		c.OnHint = func(repo string, position uint64) {
+			if repo != testRepo {
+				t.Errorf("a hint about %s, which nobody holds", repo)
+			}
+			heard.Store(position)
+		}
+	})
+	b.Hold(testRepo, true)
+	eventually(t, "the hint arrives", func() bool {
+		a.Hint("acme/other", 1)
+		a.Hint(testRepo, 7)
+		return heard.Load() == 7
+	})
+}
+
+func TestServersOneRotationStepApartWorkTogether(t *testing.T) {
+	t.Parallel()
+	const next = "the next secret of the test cluster"
+	store := buckettest.NewMemory()
+	a := startNode(t, store, "a", withSecret(testSecret+","+next))
+	b := startNode(t, store, "b", withSecret(next+","+testSecret))
+	if err := errors.Join(a.ping(t.Context(), b.Self()), b.ping(t.Context(), a.Self()), a.gossip.join(b.roster.ownStatus())); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStrangersAreKeptOut(t *testing.T) {
+	t.Parallel()
+	store := buckettest.NewMemory()
+	a := startNode(t, store, "a")
+	for _, stranger := range []*node{
+		startNode(t, store, "another secret", withSecret("not the secret of the test cluster")),
+		startNode(t, buckettest.NewMemory(), "another bucket"),
+	} {
+		if stranger.ping(t.Context(), a.Self()) == nil || stranger.gossip.join(a.roster.ownStatus()) == nil || a.ranks(stranger) {
+			t.Errorf("a server with %s got in", stranger.Self().Name)
+		}
+	}
+}

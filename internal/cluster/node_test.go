@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+const (
+	testSecret = "the secret of the test cluster"
+	testRepo   = "acme/web"
+)
+
+// A node is a server with nothing but a Cluster in it.
+type node struct {
+	*Cluster
+	server *httptest.Server
+	// middleware, if set, stands between the network and the Cluster.
+	middleware atomic.Pointer[middleware]
+}
+
+type middleware func(w http.ResponseWriter, r *http.Request, next http.Handler)
+
+func (n *node) intercept(m middleware) { n.middleware.Store(&m) }
+func (n *node) heal()                  { n.middleware.Store(nil) }
+
+func (n *node) cutOff() {
+	n.intercept(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+}
+
+// crash stops the node without a word to its peers or the bucket.
+func (n *node) crash() {
+	n.leave.Do(func() {
+		n.halt()
+		_ = n.gossip.close()
+	})
+	n.server.CloseClientConnections()
+	n.server.Close()
+}
+
+type option func(*Config, *httptest.Server)
+
+func withLoss(loss float64) option {
+	return func(c *Config, _ *httptest.Server) { c.Gossip.Loss = loss }
+}
+
+func withSecret(secret string) option {
+	return func(c *Config, _ *httptest.Server) { c.Keys, _ = auth.ParseKeys(secret) }
+}
+
+func withTLS(c *Config, server *httptest.Server) {
+	server.StartTLS()
+	c.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *node {
+	n, joined := new(node), make(chan struct{})
+	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		<-joined
+		if m := n.middleware.Load(); m != nil {
+			(*m)(w, r, n.Handler())
+		} else {
+			n.Handler().ServeHTTP(w, r)
+		}
+	}))
+	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler)}
+	for _, option := range append([]option{withSecret(testSecret)}, options...) {
+		option(&config, n.server)
+	}
+	if n.server.URL == "" {
+		n.server.Start()
+	}
+	config.Self = Member{Name: name, URL: n.server.URL}
+	var err error
+	if n.Cluster, err = Join(context.Background(), config); err != nil {
+		panic(err)
+	}
+	close(joined)
+	t.Cleanup(n.crash)
+	return n
+}
+
+// startNodes starts nodes all at once, and waits until they rank each other.
+func startNodes(t testing.TB, b bucket.Bucket, count int, options ...option) []*node {
+	t.Helper()
+	nodes := make([]*node, count)
+	var starts sync.WaitGroup
+	for i := range nodes {
+		starts.Go(func() { nodes[i] = startNode(t, b, fmt.Sprint("node/", i), options...) })
+	}
+	starts.Wait()
+	awaitAgreement(t, nodes...)
+	return nodes
+}
+
+func startPair(t testing.TB, options ...option) (a, b *node) {
+	t.Helper()
+	nodes := startNodes(t, buckettest.NewMemory(), 2, options...)
+	return nodes[0], nodes[1]
+}
+
+// awaitAgreement waits until the nodes rank each other, alike, and nobody else.
+func awaitAgreement(t testing.TB, nodes ...*node) {
+	t.Helper()
+	eventually(t, "the nodes agree on a ranking", func() bool {
+		want := nodes[0].Rank(testRepo)
+		return len(want) == len(nodes) && !slices.ContainsFunc(nodes, func(n *node) bool {
+			return !slices.Equal(n.Rank(testRepo), want) || !slices.Contains(want, n.Self())
+		})
+	})
+}
+
+func (n *node) ranks(other *node) bool { return slices.Contains(n.Rank(testRepo), other.Self()) }
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hashicorp/memberlist"
+)
+
+func rosterOf(peers int) *roster {
+	r := newRoster(Member{Name: "self", URL: "http://self"}, slog.New(slog.DiscardHandler))
+	for i := range peers {
+		r.gossipAlive(status{Name: fmt.Sprint("10.0.0.", i, ":7401"), Life: 1})
+	}
+	return r
+}
+
+func TestRankingIsEvenAndStable(t *testing.T) {
+	const servers, repos = 10, 10_000
+	whole, reduced := rosterOf(servers-1), rosterOf(servers-1)
+	gone := whole.ranking().members[0]
+	reduced.suspect(gone.Name)
+	firsts := make(map[Member]int)
+	for i := range repos {
+		repo := fmt.Sprint("acme/", i)
+		all := whole.ranking().order(repo).all
+		firsts[all[0]]++
+		want := slices.DeleteFunc(slices.Clone(all), func(m Member) bool { return m == gone })
+		if got := reduced.ranking().order(repo).all; !slices.Equal(got, want) {
+			t.Fatalf("without %s the order is %v, want %v", gone.Name, got, want)
+		}
+	}
+	for _, member := range whole.ranking().members {
+		if n := firsts[member]; n < repos/servers*9/10 || n > repos/servers*11/10 {
+			t.Errorf("%s is first for %d of %d repositories", member.Name, n, repos)
+		}
+	}
+	if n := len(whole.ranking().orders); n > maxCachedOrders {
+		t.Errorf("%d orders are cached", n)
+	}
+}
+
+func TestOldNewsDoesNotUndoNew(t *testing.T) {
+	r := rosterOf(0)
+	first, second := status{Name: "a", URL: "first", Life: 1}, status{Name: "a", URL: "second", Life: 2}
+	r.gossipAlive(second)
+	r.gossipAlive(first)
+	r.heardOf(first)
+	r.gossipDead(first)
+	if got, gossiped := r.lookup("a"); got.URL != "second" || !gossiped || len(r.claimDoubts()) > 0 {
+		t.Errorf("got %+v, gossiped %v", got, gossiped)
+	}
+}
+
+func TestRestartWithTheClockSetBack(t *testing.T) {
+	before, after := status{Name: "a", URL: "before", Life: 2}, status{Name: "a", URL: "after", Life: 1}
+	for name, settle := range map[string]func(*roster){
+		"a ping": func(r *roster) { r.pinged(after) },
+		"gossip": func(r *roster) { r.gossipDead(before) },
+	} {
+		r := rosterOf(0)
+		r.gossipAlive(before)
+		r.gossipAlive(after)
+		settle(r)
+		if got := r.ranking().members[0]; got != after.member() {
+			t.Errorf("after %s: %v", name, got)
+		}
+	}
+}
+
+func TestOnlyFailuresInARowIsolate(t *testing.T) {
+	r := rosterOf(300)
+	peers := r.ranking().members
+	for i := range 2 * isolationFailures {
+		r.suspect(peers[i].Name)
+		r.answered(peers[100].Name)
+	}
+	for i := range isolationFailures {
+		if r.ranking().isolated {
+			t.Fatalf("isolated after %d failures in a row", i)
+		}
+		r.suspect(peers[200+i].Name)
+		r.suspect(peers[200+i].Name)
+	}
+	if got := r.ranking(); !got.isolated || len(got.members) != 1 {
+		t.Errorf("isolated: %v, with %d members", got.isolated, len(got.members))
+	}
+	if rosterOf(0).ranking().isolated {
+		t.Error("a cluster of one is isolated")
+	}
+}
+
+func TestLargestStatusFitsInGossip(t *testing.T) {
+	r := rosterOf(0)
+	for i := range 2 * maxHolds {
+		r.hold(fmt.Sprint("acme/", i), true)
+	}
+	r.hold("acme/0", false)
+	s := r.ownStatus()
+	if !slices.Contains(s.Holds, tagOf(fmt.Sprint("acme/", maxHolds))) {
+		t.Error("a waiting hold did not take the free place")
+	}
+	s.URL, s.GossipAddr = "https://"+strings.Repeat("u", 50), strings.Repeat("g", 50)
+	s.Name = strings.Repeat("n", maxIdentityBytes-len(s.URL)-len(s.GossipAddr))
+	s.Life, s.Revision, s.Unready, s.Draining = math.MaxUint64, math.MaxUint64, true, true
+	if _, err := decodeStatus(encode(s)); err != nil || len(encode(s)) > memberlist.MetaMaxSize {
+		t.Errorf("%d bytes: %v", len(encode(s)), err)
+	}
+}
+
+func FuzzGossipMessages(f *testing.F) {
+	f.Add(encode(status{Name: "a", URL: "http://a:1", Life: 1, Holds: []holdTag{1}}))
+	f.Add(encode(hint{Repo: testRepo, Position: 1}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		newHints(func(string, uint64) {}).receive(data)
+		if s, err := decodeStatus(data); err == nil {
+			r := rosterOf(1)
+			r.gossipAlive(s)
+			if len(r.ranking().order(testRepo).all) < 2 {
+				t.Errorf("%+v displaced a server", s)
+			}
+		}
+	})
+}
+
+func BenchmarkRank400(b *testing.B) {
+	for _, repos := range []int{1, 1_000_000} {
+		b.Run(fmt.Sprint(repos, " repositories"), func(b *testing.B) {
+			r := rosterOf(399)
+			for i := 0; b.Loop(); i++ {
+				r.ranking().order(fmt.Sprint("acme/", i%repos))
+			}
+		})
+	}
+}
