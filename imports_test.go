@@ -1,0 +1,110 @@
+// Package kedge_test holds the tests that are about the tree as a whole.
+package kedge_test
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "kedge.dev/kedge/"
+
+// layers lists the parts of Kedge from the top down. A part is a folder with all
+// that is below it. It may import itself and the layers under its own, but not
+// its neighbours.
+var layers = [][]string{
+	{"cmd/kedge", "cmd/kedge-lab"},
+	{"internal/dev", "internal/lab"},
+	{"internal/server"},
+	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/admin", "internal/webhook"},
+	{"internal/push", "internal/maintain"},
+	{"internal/replica"},
+	{"internal/commit"},
+	{"internal/cluster"},
+	{"internal/wal"},
+	{"internal/refs", "internal/cache", "internal/auth"},
+	{"internal/git"},
+	{"internal/bucket/buckettest"},
+	{"internal/bucket", "internal/standin"},
+}
+
+// partOf returns the innermost part that holds a package, and its layer.
+func partOf(pkg string) (part string, layer int) {
+	for i, parts := range layers {
+		for _, p := range parts {
+			if strings.HasPrefix(pkg+"/", p+"/") && len(p) > len(part) {
+				part, layer = p, i
+			}
+		}
+	}
+	return part, layer
+}
+
+// objection says why one package may not import another, or nothing if it may.
+func objection(importer, imported string) string {
+	from, fromLayer := partOf(importer)
+	to, toLayer := partOf(imported)
+	switch {
+	case from == to:
+		return ""
+	case toLayer <= fromLayer:
+		return "imports must point down the layers"
+	case from == "internal/git":
+		return "the Git packages know nothing of the rest"
+	case to == "internal/lab" && from != "cmd/kedge-lab":
+		return "the lab is not linked into the product"
+	}
+	return ""
+}
+
+func TestImportsPointDown(t *testing.T) {
+	files := 0
+	check := func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		files++
+		pkg := filepath.ToSlash(filepath.Dir(path))
+		if part, _ := partOf(pkg); part == "" {
+			t.Errorf("%s belongs to no layer; add it to the list", pkg)
+			return fs.SkipDir
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		for _, spec := range file.Imports {
+			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
+			if why := objection(pkg, imported); ours && why != "" {
+				t.Errorf("%s imports %s: %s", path, imported, why)
+			}
+		}
+		return nil
+	}
+	for _, root := range []string{"cmd", "internal"} {
+		if err := filepath.WalkDir(root, check); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if files == 0 {
+		t.Error("no files were checked")
+	}
+}
+
+func TestObjections(t *testing.T) {
+	forbidden := [][2]string{
+		{"internal/wal", "internal/cluster"},
+		{"internal/standin/control", "internal/bucket"},
+		{"internal/bucket", "internal/standin"},
+		{"internal/git/pack", "internal/bucket"},
+		{"cmd/kedge", "internal/lab/gen"},
+		{"internal/dev", "internal/lab/gen"},
+	}
+	if i := slices.IndexFunc(forbidden, func(pair [2]string) bool { return objection(pair[0], pair[1]) == "" }); i >= 0 {
+		t.Errorf("%s may import %s", forbidden[i][0], forbidden[i][1])
+	}
+}
