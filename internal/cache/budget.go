@@ -22,22 +22,22 @@ const (
 
 var chunkBuffers = sync.Pool{New: func() any { return new([bucket.ChunkBytes]byte) }}
 
-// A budget hands out buffers for chunks, to the smallest file first. A cold
-// server thus has a repository's refs long before its packs, and servers that
-// want the same files take them in the same order.
+// A budget hands out buffers for chunks, to the smallest file first, so a cold
+// server has a repository's refs long before its packs. Large files take turns
+// instead, because a file system serializes the writes to any one file.
 type budget struct {
 	mu         sync.Mutex
 	takenBytes int64
-	queue      []*claim // smallest file first; at most one for each download
+	queue      []*claim // by rank, then by arrival; at most one for each download
 }
 
 type claim struct {
-	fileBytes, costBytes, ceilingBytes int64
-	granted                            chan struct{}
+	rank, costBytes, ceilingBytes int64
+	granted                       chan struct{}
 }
 
 func newClaim(fileBytes int64) *claim {
-	c := &claim{fileBytes, bucket.ChunkBytes, largeCeilingBytes, make(chan struct{})}
+	c := &claim{min(fileBytes, mediumFileBytes+1), bucket.ChunkBytes, largeCeilingBytes, make(chan struct{})}
 	if fileBytes <= smallFileBytes {
 		c.costBytes, c.ceilingBytes = smallFileBytes, smallCeilingBytes
 	} else if fileBytes <= mediumFileBytes {
@@ -69,7 +69,7 @@ func (b *budget) enqueue(c *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	at := len(b.queue)
-	for at > 0 && b.queue[at-1].fileBytes > c.fileBytes {
+	for at > 0 && b.queue[at-1].rank > c.rank {
 		at--
 	}
 	b.queue = slices.Insert(b.queue, at, c)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"syscall"
 )
@@ -94,34 +93,40 @@ func (c *Cache) reserve(s *space, sizeBytes int64) error {
 }
 
 // Prune removes the spares: files from an earlier run, and unfinished downloads.
-func (c *Cache) Prune() { c.evict(math.MaxInt64) }
+func (c *Cache) Prune() {
+	c.removeSpares(func(int64) bool { return false })
+}
 
 // evict removes spares until needBytes are free under the limit, and reports
 // whether they are.
 func (c *Cache) evict(needBytes int64) bool {
-	c.evicting.Lock()
-	defer c.evicting.Unlock()
-	for _, s := range c.takeSpares(needBytes) {
-		c.remove(s)
-	}
-	return needBytes <= c.limitBytes-c.Usage()
+	enough := func(usedBytes int64) bool { return needBytes <= c.limitBytes-usedBytes }
+	c.removeSpares(enough)
+	return enough(c.Usage())
 }
 
-func (c *Cache) takeSpares(needBytes int64) (taken []*space) {
+func (c *Cache) removeSpares(enough func(usedBytes int64) bool) {
+	c.evicting.Lock()
+	defer c.evicting.Unlock()
+
+	var taken []*space
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	freeBytes := c.limitBytes - c.usedBytes
+	usedBytes := c.usedBytes
 	for n, s := range c.spares {
-		if freeBytes >= needBytes || c.closing.Err() != nil {
+		if enough(usedBytes) || c.closing.Err() != nil {
 			break
 		}
 		if s.occupants == 0 {
 			delete(c.spares, n)
 			taken = append(taken, s)
-			freeBytes += s.sizeBytes
+			usedBytes -= s.sizeBytes
 		}
 	}
-	return taken
+	c.mu.Unlock()
+
+	for _, s := range taken {
+		c.remove(s)
+	}
 }
 
 // withRoom runs write, and once more without the spares if the disk is full.

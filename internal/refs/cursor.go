@@ -1,6 +1,11 @@
 package refs
 
-import "github.com/tidwall/btree"
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+)
 
 // A cursor walks one layer of a Map in order of name, tombstones included.
 type cursor interface {
@@ -18,8 +23,24 @@ type tableCursor struct {
 	path  []block // from the current leaf up to the root
 }
 
+var tableCursors = sync.Pool{New: func() any { return new(tableCursor) }}
+
+// newCursor returns a cursor with recycled buffers, which the caller must close.
+func (t *Table) newCursor() *tableCursor {
+	c := tableCursors.Get().(*tableCursor)
+	c.table, c.path = t, slices.Grow(c.path[:0], t.height)[:t.height]
+	for level := range c.path {
+		c.path[level].at = extent{}
+	}
+	return c
+}
+
+func (c *tableCursor) close() {
+	c.table = nil
+	tableCursors.Put(c)
+}
+
 func (c *tableCursor) seek(start string) (*entry, error) {
-	c.path = make([]block, c.table.height)
 	root := &c.path[len(c.path)-1]
 	if !root.load(c.table, c.table.root) || !root.seek(start) {
 		return nil, root.err(c.table)

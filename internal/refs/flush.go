@@ -17,6 +17,7 @@ func (m *Map) Flush(w io.Writer) (keep int, err error) {
 	keep = m.tablesToKeep()
 	out := newTableWriter(w)
 	g, err := m.merge(m.tables[keep:], "")
+	defer g.close()
 	for ; err == nil; err = g.next() {
 		e := g.current()
 		if e == nil {

@@ -113,6 +113,7 @@ func (m *Map) Scan(prefix, after string) iter.Seq2[Ref, error] {
 		var names arena
 		var ref Ref
 		g, err := m.merge(m.tables, start)
+		defer g.close()
 		for ; err == nil; err = g.next() {
 			e := g.current()
 			if e == nil || len(e.name) < len(prefix) || string(e.name[:len(prefix)]) != prefix {

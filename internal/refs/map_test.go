@@ -19,18 +19,21 @@ type fataler interface {
 	Fatalf(format string, args ...any)
 }
 
+func must(t fataler, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+}
+
 // flush returns the bytes of the table that m writes, and m's next base.
 func flush(t fataler, m *Map) ([]byte, []*Table) {
 	t.Helper()
 	var buf bytes.Buffer
 	keep, err := m.Flush(&buf)
-	if err != nil {
-		t.Fatalf("flush: %v", err)
-	}
+	must(t, err)
 	table, err := OpenTable(buf.Bytes())
-	if err != nil {
-		t.Fatalf("open: %v", err)
-	}
+	must(t, err)
 	return buf.Bytes(), append(m.tables[:keep:keep], table)
 }
 
@@ -116,7 +119,7 @@ func (s *model) Write(t *rapid.T) { s.write(anyName.Draw(t, "name"), rapid.Bool(
 func (s *model) WriteMany(t *rapid.T) {
 	prefix, remove := rapid.SampledFrom([]string{"a", "a/", "b"}).Draw(t, "prefix"), rapid.Bool().Draw(t, "remove")
 	step := rapid.IntRange(1, 3).Draw(t, "step")
-	for i := range rapid.SampledFrom([]int{30, 200, 1100, 6000}).Draw(t, "count") {
+	for i := range rapid.SampledFrom([]int{20, 50, 100, 200, smallTableEntries + 1}).Draw(t, "count") {
 		s.write(fmt.Sprint(prefix, i*step), remove)
 	}
 }
@@ -134,6 +137,21 @@ func (s *model) Checkpoint(t *rapid.T) {
 	if n := s.m.Changes(); n != 0 {
 		t.Fatalf("%d changes are left", n)
 	}
+}
+
+// Stack makes the overlay a table as it is, which gives many layers cheaply.
+func (s *model) Stack(t *rapid.T) {
+	var buf bytes.Buffer
+	out := newTableWriter(&buf)
+	overlay := overlayCursor{iter: s.m.overlay.Iter()}
+	for e, _ := overlay.seek(""); e != nil; e, _ = overlay.next() {
+		must(t, out.add(e.name, e.value))
+	}
+	must(t, out.finish())
+	table, err := OpenTable(buf.Bytes())
+	must(t, err)
+	s.pending, s.pendingSeq = append(slices.Clone(s.m.tables), table), s.seq
+	s.Rebase(t)
 }
 
 func (s *model) Clone(*rapid.T) { s.frozen, s.frozenWant, s.m = s.m, maps.Clone(s.want), s.m.Clone() }
@@ -158,7 +176,6 @@ func (s *model) Conflict(t *rapid.T) {
 func (s *model) Check(t *rapid.T) { agree(t, s.m, s.want, anyName.Draw(t, "name")) }
 
 func agree(t fataler, m *Map, want twin, name string) {
-	t.Helper()
 	if ref, ok, err := m.Get(name); err != nil || ref != want[name] || ok != (want[name] != Ref{}) {
 		t.Fatalf("Get(%q) = %v, %v, %v; want %v", name, ref, ok, err, want[name])
 	}
@@ -175,7 +192,6 @@ func agreeWholly(t fataler, m *Map, want twin) {
 }
 
 func TestMapAgreesWithTwin(t *testing.T) {
-	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s := &model{m: NewMap(), want: twin{}, frozen: NewMap()}
 		t.Repeat(rapid.StateMachineActions(s))

@@ -12,6 +12,8 @@ type merger struct {
 	// names, no two of which are equal. One layer usually supplies a long run
 	// of names, and then a step costs one comparison.
 	heads []head
+	// borrowed has the cursors that close gives back.
+	borrowed []*tableCursor
 }
 
 type head struct {
@@ -21,15 +23,24 @@ type head struct {
 }
 
 // merge returns a merger of the overlay and tables, at the first name that is
-// start or later.
+// start or later. The caller must close it, even after an error.
 func (m *Map) merge(tables []*Table, start string) (*merger, error) {
-	g := &merger{heads: make([]head, 0, len(tables)+1)}
+	g := &merger{heads: make([]head, 0, len(tables)+1), borrowed: make([]*tableCursor, len(tables))}
 	for layer, t := range tables {
-		if err := g.add(&tableCursor{table: t}, layer, start); err != nil {
-			return nil, err
+		g.borrowed[layer] = t.newCursor()
+	}
+	for layer, c := range g.borrowed {
+		if err := g.add(c, layer, start); err != nil {
+			return g, err
 		}
 	}
 	return g, g.add(&overlayCursor{iter: m.overlay.Iter()}, len(tables), start)
+}
+
+func (g *merger) close() {
+	for _, c := range g.borrowed {
+		c.close()
+	}
 }
 
 func (g *merger) add(c cursor, layer int, start string) error {

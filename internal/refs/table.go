@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"runtime/debug"
 	"slices"
-	"sync"
 )
 
 // A table is a B-tree of blocks, written bottom up, and then a footer:
@@ -111,28 +110,17 @@ func checksum(body []byte, offset int) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, body)
 }
 
-var lookupBlocks = sync.Pool{New: func() any { return new(block) }}
-
 // get returns t's entry for name, if it has one.
 func (t *Table) get(name string) (c change, found bool, err error) {
-	b := lookupBlocks.Get().(*block)
-	defer lookupBlocks.Put(b)
-	at := t.root
-	for level := t.height - 1; ; level-- {
-		if !b.load(t, at) || !b.seek(name) {
-			return change{}, false, b.err(t)
-		}
-		if level == 0 {
-			break
-		}
-		if at = b.child(); b.corrupt {
-			return change{}, false, b.err(t)
-		}
+	cursor := t.newCursor()
+	defer cursor.close()
+	e, err := cursor.seek(name)
+	if e == nil || string(e.name) != name {
+		return change{}, false, err
 	}
-	if string(b.name) != name {
-		return change{}, false, nil
+	c.Name, c.deleted = name, len(e.value) == 0
+	if !c.deleted && !parseValue(&c.Ref, e.value) {
+		return change{}, false, cursor.reject()
 	}
-	c.Name, c.deleted = name, len(b.value) == 0
-	b.corrupt = !c.deleted && !parseValue(&c.Ref, b.value)
-	return c, !b.corrupt, b.err(t)
+	return c, true, nil
 }
