@@ -107,6 +107,9 @@ func (it *TreeIter) Next() bool {
 	return true
 }
 
+// Rest returns the part of the body that follows Entry.
+func (it *TreeIter) Rest() []byte { return it.rest }
+
 // Err returns the reason why Next stopped before the end of the tree, if any.
 func (it *TreeIter) Err() error { return it.err }
 

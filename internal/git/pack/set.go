@@ -17,7 +17,8 @@ const anyDepth = math.MaxInt
 type Set struct {
 	cache *Cache
 	last  *fileList
-	count int
+	count int // of files
+	forms int // in all files
 	// Each file is either in one of the groups or searched by itself.
 	groups []*group
 	single []member
@@ -51,6 +52,7 @@ func (s *Set) With(files ...*File) *Set {
 	var small []member
 	keys := make([]groupKey, 0, 64)
 	for i, f := range files {
+		next.forms += f.count
 		grouped := false
 		if f.count <= maxGroupedRows {
 			keys, grouped = appendKeys(keys, f, len(small))
@@ -79,6 +81,9 @@ func (s *Set) Files() []*File {
 	return files
 }
 
+// Len returns the number of stored forms in Files.
+func (s *Set) Len() int { return s.forms }
+
 // Cache returns the Cache that the Set reads through.
 func (s *Set) Cache() *Cache { return s.cache }
 
@@ -102,6 +107,22 @@ func (s *Set) Awaiting(more func() (*Set, error)) *Set {
 	next := *s
 	next.pending = &pending{more: more}
 	return &next
+}
+
+// Settled waits until no pack is still arriving, and returns the fullest Set.
+func (s *Set) Settled() (*Set, error) {
+	for s.pending != nil {
+		seen := s.pending.fuller.Load()
+		switch grew, err := s.pending.wait(seen); {
+		case err != nil:
+			return nil, err
+		case !grew && seen == nil:
+			return s, nil
+		case !grew:
+			return seen, nil
+		}
+	}
+	return s, nil
 }
 
 type pending struct {

@@ -1,0 +1,211 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
+)
+
+// A fetch is one round of a fetch: the steps that both protocols share.
+type fetch struct {
+	*Request
+	ctx     context.Context
+	out     *response
+	repo    Repository
+	objects *pack.Set
+	graph   *history.Graph
+	cache   *Cache
+	memos   *packer.Memos
+
+	resolved bool
+	named    []packer.Named // the wanted tags, trees and blobs
+	span     history.Span
+	boundary history.Boundary
+}
+
+// resolveWants sorts the wants into commits and the rest. It may wait for packs
+// to arrive, so it is put off, where it can be, until keep-alives may be sent.
+func (f *fetch) resolveWants() error {
+	if f.resolved {
+		return nil
+	}
+	f.resolved = true
+	for _, id := range f.wants {
+		object, err := f.objects.Get(id)
+		if errors.Is(err, pack.ErrMissing) {
+			return refusef("upload-pack: not our ref %s", id)
+		}
+		for ; err == nil && object.Type == git.TypeTag; object, err = f.tagged(object.ID) {
+			f.named = append(f.named, packer.Named{ID: object.ID, Type: object.Type})
+		}
+		switch {
+		case err != nil:
+			return err
+		case object.Type == git.TypeCommit:
+			f.span.Wants = append(f.span.Wants, object.ID)
+		default:
+			f.named = append(f.named, packer.Named{ID: object.ID, Type: object.Type})
+		}
+	}
+	return nil
+}
+
+// tagged returns the object that a tag points at.
+func (f *fetch) tagged(id git.ID) (pack.Object, error) {
+	_, body, err := f.objects.Read(id)
+	if err != nil {
+		return pack.Object{}, err
+	}
+	tag, err := git.ParseTag(body)
+	if err != nil {
+		return pack.Object{}, fmt.Errorf("tag %s: %w", id, err)
+	}
+	return f.objects.Get(tag.Object)
+}
+
+// findCommons keeps the haves that are commits of this repository.
+func (f *fetch) findCommons() error {
+	for _, id := range f.haves {
+		object, found, err := f.objects.Find(id)
+		if err != nil {
+			return err
+		}
+		if found && object.Type == git.TypeCommit {
+			f.span.Haves = append(f.span.Haves, id)
+		}
+	}
+	return nil
+}
+
+func (f *fetch) ready() (bool, error) {
+	if err := f.resolveWants(); err != nil {
+		return false, err
+	}
+	return f.graph.Ready(f.span)
+}
+
+// findBoundary works out where the client's history ends, now and afterwards.
+func (f *fetch) findBoundary() (err error) {
+	f.span.Shallow = setOf(f.shallows)
+	if !f.deepens() {
+		return nil
+	}
+	if err := f.resolveWants(); err != nil {
+		return err
+	}
+	deepen, shallows := f.deepen, f.shallows
+	if deepen.Not, err = f.excludedCommits(); err != nil {
+		return err
+	}
+	if deepen.Relative || deepen.Depth == history.AllHistory {
+		if shallows, err = f.storedCommits(shallows); err != nil {
+			return err
+		}
+	}
+	f.boundary, err = f.graph.Boundary(f.span.Wants, shallows, deepen)
+	if errors.Is(err, history.ErrNoCommits) {
+		return refusal{err}
+	}
+	f.span.Cut = setOf(f.boundary.Shallow)
+	return err
+}
+
+// storedCommits keeps those of ids that are commits of this repository.
+func (f *fetch) storedCommits(ids []git.ID) (commits []git.ID, err error) {
+	for _, id := range ids {
+		object, err := f.objects.Get(id)
+		if err != nil && !errors.Is(err, pack.ErrMissing) {
+			return nil, err
+		}
+		if err == nil && object.Type == git.TypeCommit {
+			commits = append(commits, id)
+		}
+	}
+	return commits, nil
+}
+
+// excludedCommits resolves the names in deepen-not lines.
+func (f *fetch) excludedCommits() ([]git.ID, error) {
+	var ids []git.ID
+	for _, name := range f.excludedRefs {
+		ref, err := f.expand(name)
+		if err != nil {
+			return nil, err
+		}
+		if !ref.Peeled.IsZero() {
+			ref.ID = ref.Peeled
+		}
+		ids = append(ids, ref.ID)
+	}
+	return f.storedCommits(ids)
+}
+
+// expand finds the one ref that a short name can mean.
+func (f *fetch) expand(name string) (git.Ref, error) {
+	if name == "HEAD" {
+		name = f.repo.Head()
+	}
+	var matches []git.Ref
+	for _, prefix := range []string{"", "refs/", "refs/tags/", "refs/heads/", "refs/remotes/"} {
+		ref, found, err := f.repo.Ref(prefix + name)
+		if err != nil {
+			return git.Ref{}, err
+		}
+		if found {
+			matches = append(matches, ref)
+		}
+	}
+	if len(matches) != 1 {
+		return git.Ref{}, refusef("deepen-not: %.100q names %d refs; it must name one", name, len(matches))
+	}
+	return matches[0], nil
+}
+
+func (f *fetch) writeBoundary() {
+	for _, id := range f.boundary.Shallow {
+		if !f.span.Shallow[id] {
+			f.out.idLine("shallow ", id)
+		}
+	}
+	for _, commit := range f.boundary.Unshallow {
+		f.out.idLine("unshallow ", commit.ID)
+	}
+}
+
+func (f *fetch) sendPack() (err error) {
+	f.out.beginPack(f.packetBytes, f.quiet)
+	if err := f.resolveWants(); err != nil {
+		return err
+	}
+	order := packer.Order{
+		Objects: f.objects, Graph: f.graph, Ladder: &f.cache.ladder,
+		Span: f.span, Named: f.named, Filter: f.filter,
+		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
+	}
+	for _, commit := range f.boundary.Unshallow {
+		order.Span.Haves = append(order.Span.Haves, commit.ID)
+		order.Span.Wants = append(order.Span.Wants, commit.Parents...)
+	}
+	if f.includeTags {
+		if order.Tags, err = f.cache.tags.of(f.repo); err != nil {
+			return err
+		}
+	}
+	return f.memos.Write(f.ctx, f.out, order)
+}
+
+func setOf(ids []git.ID) map[git.ID]bool {
+	if len(ids) == 0 {
+		return nil
+	}
+	set := make(map[git.ID]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}

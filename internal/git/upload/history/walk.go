@@ -1,0 +1,117 @@
+package history
+
+import (
+	"errors"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A Span is the commits that a fetch sends: those behind Wants and not behind
+// Haves. Both must be commits of the repository.
+type Span struct {
+	Wants, Haves []git.ID
+	// Shallow holds the commits whose parents the client lacks.
+	Shallow map[git.ID]bool
+	// Cut holds the commits whose parents the client does not want.
+	Cut map[git.ID]bool
+}
+
+// IsRoot reports whether the span leaves out all the parents of commit.
+func (s Span) IsRoot(commit *Commit) bool {
+	return len(commit.Parents) == 0 || s.Shallow[commit.ID] || s.Cut[commit.ID]
+}
+
+// A Step is one commit of a walk.
+type Step struct {
+	*Commit
+	// Child is a child of the commit that was visited earlier; nil for a want.
+	Child *Commit
+	// Held means that the client has the commit: it is an edge of the span.
+	Held bool
+}
+
+// Results of a visit that steer a walk and are not returned by it.
+var (
+	ErrSkipParents = errors.New("skip this commit's parents")
+	ErrStop        = errors.New("stop the walk")
+)
+
+type paint struct {
+	wanted, held bool
+	child        *Commit
+}
+
+// Walk visits each commit of span, and each edge, once, children first.
+func (g *Graph) Walk(span Span, visit func(Step) error) error {
+	w := walk{frontier: newFrontier[paint](g), span: span}
+	err := errors.Join(w.want(span.Wants, nil), w.hold(span.Haves))
+	for err == nil && w.missing > 0 {
+		err = w.step(visit)
+	}
+	for err == nil && !w.empty() {
+		if commit, p := w.take(); p.wanted {
+			err = visit(Step{commit, p.child, true})
+		}
+	}
+	if errors.Is(err, ErrStop) {
+		return nil
+	}
+	return err
+}
+
+type walk struct {
+	*frontier[paint]
+	span    Span
+	missing int // commits in the frontier that are wanted and not held
+}
+
+func (w *walk) step(visit func(Step) error) (err error) {
+	commit, p := w.take()
+	if p.wanted {
+		err = visit(Step{commit, p.child, p.held})
+	}
+	if !p.held {
+		w.missing--
+	}
+	switch {
+	case errors.Is(err, ErrSkipParents):
+		return nil
+	case err != nil:
+		return err
+	case p.held && !w.span.Shallow[commit.ID]:
+		return w.hold(commit.Parents)
+	case !p.held && !w.span.IsRoot(commit):
+		return w.want(commit.Parents, commit)
+	}
+	return nil
+}
+
+func (w *walk) want(ids []git.ID, child *Commit) error {
+	return w.update(ids, func(p *paint) {
+		if !p.wanted && !p.held {
+			w.missing++
+		}
+		p.wanted, p.child = true, child
+	})
+}
+
+func (w *walk) hold(ids []git.ID) error {
+	return w.update(ids, func(p *paint) {
+		if p.wanted && !p.held {
+			w.missing--
+		}
+		p.held = true
+	})
+}
+
+// Reaches reports whether target is tip or one of its ancestors. target may be
+// a commit that the repository no longer holds.
+func (g *Graph) Reaches(tip git.ID, target *Commit) (found bool, err error) {
+	err = g.Walk(Span{Wants: []git.ID{tip}}, func(s Step) error {
+		if found = s.ID == target.ID; found || s.Level < target.Level {
+			return ErrStop
+		}
+		return nil
+	})
+	return found, err
+}

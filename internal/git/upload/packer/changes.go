@@ -1,0 +1,85 @@
+package packer
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A change is an object that a tree has and its old versions lack.
+type change struct {
+	id git.ID
+	// previous is the object that had its place in an old version, or zero.
+	previous git.ID
+	kind     git.Type
+}
+
+const changeBytes = 2*git.IDBytes + 1
+
+// changesOf returns at least every object under c.tree that is not under one of
+// c.olds. The caller must not change the result.
+func (j *job) changesOf(c comparison) ([]change, error) {
+	if c.unchanged() {
+		return nil, nil
+	}
+	if changes, ok := j.changes.Get(c); ok {
+		return changes, nil
+	}
+	d := &differ{job: j}
+	if err := d.descend(git.TypeTree, c, 0); err != nil {
+		return nil, err
+	}
+	if err := d.dropMoved(); err != nil {
+		return nil, err
+	}
+	changes := slices.Clone(d.found)
+	j.changes.Put(c, changes)
+	return changes, nil
+}
+
+type differ struct {
+	*job
+	found   []change
+	seen    idList
+	removed []Named
+}
+
+func (d *differ) descend(t git.Type, c comparison, depth int) error {
+	if !d.seen.add(c.tree) {
+		return nil
+	}
+	if len(d.found) == maxPlanChanges {
+		return errTooLarge
+	}
+	previous := c.olds[0]
+	if previous.IsZero() {
+		previous = c.olds[1]
+	}
+	d.found = append(d.found, change{c.tree, previous, t})
+	if t == git.TypeBlob {
+		return nil
+	}
+	return d.compare(c, depth,
+		func(t git.Type, c comparison) error { return d.descend(t, c, depth+1) },
+		func(e git.TreeEntry) { d.removed = append(d.removed, Named{e.ID, e.Mode.Type()}) })
+}
+
+// dropMoved takes out of the changes whatever left one place as it appeared in
+// another, so that renaming a large file or folder does not send it again.
+func (d *differ) dropMoved() error {
+	if len(d.removed) == 0 || !slices.ContainsFunc(d.found, func(c change) bool { return c.previous.IsZero() }) {
+		return nil
+	}
+	gone := snapshot{job: d.job, idList: &idList{}}
+	for _, object := range d.removed {
+		if object.Type == git.TypeBlob {
+			gone.add(object.ID)
+		} else if object.Type == git.TypeTree {
+			if err := gone.addTree(object.ID, Filter{}); err != nil {
+				return err
+			}
+		}
+	}
+	d.found = slices.DeleteFunc(d.found, func(c change) bool { return gone.has(c.id) })
+	return nil
+}

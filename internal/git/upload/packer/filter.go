@@ -1,0 +1,94 @@
+package packer
+
+import (
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// maxFilterBytes bounds a filter's text, and with it the nesting of "combine".
+const maxFilterBytes = 1024
+
+// A Filter leaves objects out of a partial clone. It does not apply to objects
+// that the client names. The zero Filter leaves out nothing.
+type Filter struct {
+	omitted typeSet
+	// blobBytes, unless 0, is the size from which blobs are left out.
+	blobBytes int64
+	// depth, unless 0, is the depth from which trees and blobs are left out. A
+	// commit's tree has depth 0.
+	depth int64
+}
+
+type typeSet uint8
+
+func setOf(t git.Type) typeSet { return 1 << t }
+
+// ParseFilter reads a filter as `git clone --filter` takes it.
+func ParseFilter(spec string) (Filter, error) {
+	var f Filter
+	if len(spec) > maxFilterBytes || !f.add(spec) {
+		return Filter{}, fmt.Errorf("%.64q is not one of blob:none, blob:limit=N, tree:N, object:type=T and combine:A+B", spec)
+	}
+	return f, nil
+}
+
+func (f *Filter) add(spec string) bool {
+	if spec == "blob:none" {
+		spec = "blob:limit=0"
+	}
+	if text, ok := strings.CutPrefix(spec, "blob:limit="); ok {
+		return f.addLimit(&f.blobBytes, text, setOf(git.TypeBlob))
+	}
+	if text, ok := strings.CutPrefix(spec, "tree:"); ok {
+		return f.addLimit(&f.depth, text, setOf(git.TypeTree)|setOf(git.TypeBlob))
+	}
+	for t := git.TypeCommit; t <= git.TypeTag; t++ {
+		if spec == "object:type="+t.String() {
+			f.omitted |= ^setOf(t)
+			return true
+		}
+	}
+	parts, ok := strings.CutPrefix(spec, "combine:")
+	if !ok {
+		return false
+	}
+	for part := range strings.SplitSeq(parts, "+") {
+		if part, err := url.PathUnescape(part); err != nil || !f.add(part) {
+			return false
+		}
+	}
+	return true
+}
+
+// addLimit lowers limit to a number with an optional k, m or g. A limit of zero
+// omits whole types.
+func (f *Filter) addLimit(limit *int64, text string, types typeSet) bool {
+	shift := 0
+	if i := strings.IndexAny(text, "kmgKMG"); i >= 0 && i == len(text)-1 {
+		text, shift = text[:i], 10*(1+strings.IndexByte("kmgKMG", text[i])%3)
+	}
+	n, err := strconv.ParseUint(text, 10, 63-shift)
+	switch value := int64(n) << shift; {
+	case err != nil:
+		return false
+	case value == 0:
+		f.omitted |= types
+	case *limit == 0 || value < *limit:
+		*limit = value
+	}
+	return true
+}
+
+func (f Filter) omits(t git.Type) bool { return f.omitted&setOf(t) != 0 }
+
+// needsTrees reports whether anything at all under a commit is sent.
+func (f Filter) needsTrees() bool { return !f.omits(git.TypeTree) || !f.omits(git.TypeBlob) }
+
+// passes applies everything but the limit on depth.
+func (f Filter) passes(t git.Type, size int64) bool {
+	return !f.omits(t) && (t != git.TypeBlob || f.blobBytes == 0 || size < f.blobBytes)
+}

@@ -1,0 +1,122 @@
+package packer
+
+import (
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// minRedeltaBytes is the least that a whole object must take for a delta to be
+// sought.
+const minRedeltaBytes = 256
+
+// A listWriter writes the part of a plan that follows the snapshot.
+type listWriter struct {
+	*plan
+	out          *stream
+	offsetDeltas bool
+	// offsets holds, for each entry of previous, where its object was written,
+	// or else unwritten or underway.
+	offsets []int64
+	// replaced is plan.previous as a set. It is made when first needed.
+	replaced *idList
+}
+
+const (
+	unwritten = 0
+	underway  = -1 // waiting for its base to be written
+)
+
+func (w *listWriter) writeAll() error {
+	w.offsets = make([]int64, len(w.previous))
+	for i := range w.previous {
+		if err := w.writeOne(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeOne writes the i'th object after the snapshot, unless that is done.
+func (w *listWriter) writeOne(i int) error {
+	if w.offsets[i] != unwritten {
+		return nil
+	}
+	w.offsets[i] = underway
+	object, err := w.Objects.Get(w.ids[w.snapshotLen+i])
+	if err != nil {
+		return err
+	}
+	entry, err := object.Entry()
+	if err != nil {
+		return err
+	}
+	previous := w.previous[i]
+	var from base
+	if entry.IsDelta() {
+		if at := w.index(entry.BaseID) - w.snapshotLen; at >= 0 {
+			if err := w.writeOne(at); err != nil {
+				return err
+			}
+		}
+		from = w.base(entry.BaseID, previous)
+	}
+	offset := w.out.offset
+	if from.usable() {
+		err = w.out.writeDelta(from, entry.Size, entry.Data)
+	} else {
+		err = w.writeAfresh(object, entry, previous)
+	}
+	w.offsets[i] = offset
+	return err
+}
+
+// writeAfresh writes an object whose stored form is whole, or is a delta that
+// the client cannot apply, as a new delta on its previous version if that pays.
+func (w *listWriter) writeAfresh(object pack.Object, entry pack.Entry, previous git.ID) error {
+	// A whole object that follows others of this pack is what ends their chain.
+	worthTrying := !previous.IsZero() &&
+		(entry.IsDelta() || object.Length >= minRedeltaBytes && w.index(previous) < w.snapshotLen)
+	if worthTrying {
+		if from := w.base(previous, previous); from.usable() {
+			delta, err := w.makeDelta(object, previous)
+			if err != nil {
+				return err
+			}
+			if delta.stream != nil {
+				return w.out.writeDelta(from, delta.size, delta.stream)
+			}
+		}
+	}
+	return w.writeWhole(w.out, object, entry)
+}
+
+// base says how a delta written now can refer to id, if it can. previous is one
+// entry of plan.previous, and the likeliest to match.
+func (w *listWriter) base(id, previous git.ID) base {
+	at := w.index(id)
+	switch {
+	case at < 0 && w.Thin && (id == previous || w.wasReplaced(id)):
+		return base{id: id}
+	case at < 0:
+		return base{}
+	case at < w.snapshotLen:
+		return base{id: id}
+	}
+	switch offset := w.offsets[at-w.snapshotLen]; {
+	case offset == unwritten || offset == underway:
+		return base{}
+	case w.offsetDeltas:
+		return base{id, offset}
+	}
+	return base{id: id}
+}
+
+func (w *listWriter) wasReplaced(id git.ID) bool {
+	if w.replaced == nil {
+		w.replaced = &idList{}
+		for _, id := range w.previous {
+			w.replaced.add(id)
+		}
+	}
+	return w.replaced.has(id)
+}

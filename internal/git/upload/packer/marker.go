@@ -1,0 +1,82 @@
+package packer
+
+import (
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// A marker marks objects and all that they lead to. It never looks behind an
+// object that is marked already.
+type marker struct {
+	*job
+	shelf *shelf
+	marks marks
+	// depthLimit, unless 0, is the depth from which nothing is marked. Then a
+	// marked tree is not known to be done with, and depths stands in: it holds
+	// the least depth at which each tree was met.
+	depthLimit int
+	depths     map[git.ID]int
+	skipTrees  bool
+}
+
+// mark marks one object and reports whether that is news.
+func (m *marker) mark(id git.ID) (bool, error) {
+	at, err := m.shelf.find(id)
+	if err != nil || m.marks.has(at) {
+		return false, err
+	}
+	m.marks.set(at)
+	return true, nil
+}
+
+// markSpan marks the commits of span, and returns its edges. Each tree is
+// compared with that of a child, which is marked in full, so that only what
+// differs has to be looked up.
+func (m *marker) markSpan(span history.Span) (edges []*history.Commit, err error) {
+	var last git.ID
+	err = m.Graph.Walk(span, func(s history.Step) error {
+		if s.Held {
+			edges = append(edges, s.Commit)
+			return nil
+		}
+		news, err := m.mark(s.ID)
+		if err != nil {
+			return err
+		}
+		if !news {
+			return history.ErrSkipParents
+		}
+		if s.Child != nil {
+			last = s.Child.Tree
+		}
+		err = m.markTree(s.Tree, last)
+		last = s.Tree
+		return err
+	})
+	return edges, err
+}
+
+// markTree marks a commit's tree, given another that is marked already or zero.
+func (m *marker) markTree(tree, like git.ID) error {
+	if m.skipTrees || tree == like {
+		return nil
+	}
+	return m.descend(git.TypeTree, comparison{tree, [2]git.ID{like}}, 0)
+}
+
+func (m *marker) descend(t git.Type, c comparison, depth int) error {
+	news, err := m.mark(c.tree)
+	if err != nil || t == git.TypeBlob {
+		return err
+	}
+	if m.depthLimit > 0 {
+		least, met := m.depths[c.tree]
+		if news = depth+1 < m.depthLimit && (!met || depth < least); news {
+			m.depths[c.tree] = depth
+		}
+	}
+	if !news {
+		return nil
+	}
+	return m.compare(c, depth, func(t git.Type, c comparison) error { return m.descend(t, c, depth+1) }, nil)
+}

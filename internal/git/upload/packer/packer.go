@@ -1,0 +1,143 @@
+// Package packer chooses the objects of a fetch and writes them as a pack,
+// copying compressed bytes from stored packs wherever the client can use them.
+//
+// There are two ways to choose. A plan is a list of ids: what each commit
+// changed, and before that, for a shallow clone, one whole snapshot. It costs
+// in proportion to what is sent, and is built from memos keyed by content, which
+// no repack can outdate. A sweep marks one bit for each stored object, so it
+// fits in memory whatever the size of the history. It serves full clones, which
+// start from the marks of an earlier one, and anything too large for a plan.
+//
+// Both keep one rule for deltas: a base is either earlier in the pack, or not in
+// the pack and certainly held by the client. So no pack has a cycle, and none
+// makes the client store an object twice.
+package packer
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/memo"
+)
+
+// The heap given to each memo.
+const (
+	listingMemoBytes = 20 << 20
+	changeMemoBytes  = 10 << 20
+	deltaMemoBytes   = 8 << 20
+	sightingBytes    = 4 << 20
+)
+
+// An Order says what a pack must hold, and what the client can read.
+type Order struct {
+	Objects *pack.Set
+	Graph   *history.Graph
+	Ladder  *Ladder
+
+	Span  history.Span
+	Named []Named
+	// Tags, in order of Target, are sent if their targets are.
+	Tags   []Tag
+	Filter Filter
+	// Backfills means that the span holds ancestors of what the client has.
+	Backfills          bool
+	Thin, OffsetDeltas bool
+}
+
+// A Named is a tag, tree or blob that is wanted by its id. What a tag points at
+// must be wanted too.
+type Named struct {
+	ID   git.ID
+	Type git.Type
+}
+
+// A Tag is an annotated tag and what it finally points at.
+type Tag struct{ ID, Target git.ID }
+
+// Memos holds what is remembered between packs, for all repositories. The zero
+// Memos remembers nothing.
+type Memos struct {
+	listings  *memo.Map[git.ID, *listing]
+	changes   *memo.Map[comparison, []change]
+	deltas    *memo.Map[change, madeDelta]
+	sightings *memo.Map[memo.Key, struct{}] // chunks that were asked for and not kept
+	disk      *memo.Disk                    // chunks, and objects that were made whole
+}
+
+// NewMemos returns Memos that use up to diskLimitBytes under tempDir.
+func NewMemos(tempDir string, diskLimitBytes int64) *Memos {
+	return &Memos{
+		listings:  memo.NewMap[git.ID](listingMemoBytes, (*listing).size),
+		changes:   memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
+		deltas:    memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
+		sightings: memo.NewMap[memo.Key](sightingBytes, func(struct{}) int { return 0 }),
+		disk:      memo.NewDisk(tempDir, diskLimitBytes),
+	}
+}
+
+// Close frees the disk space.
+func (m *Memos) Close() { m.disk.Close() }
+
+// A job is the making of one pack.
+type job struct {
+	Order
+	*Memos
+	ctx context.Context
+}
+
+// Write writes the pack that order asks for.
+func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
+	// The filter shows a partial client, which may lack any tree or blob.
+	order.Thin = order.Thin && order.Filter == Filter{}
+	j := &job{order, m, ctx}
+	if j.suitsPlan() {
+		p, err := j.plan()
+		if err == nil {
+			return writePack(w, len(p.ids), p.write)
+		}
+		if !errors.Is(err, errTooLarge) {
+			return err
+		}
+	}
+	s, err := j.sweep()
+	if err != nil {
+		return err
+	}
+	return writePack(w, s.send.count(), s.write)
+}
+
+// isFullClone reports whether the span is everything behind its wants.
+func (o *Order) isFullClone() bool {
+	return len(o.Span.Wants) > 0 && len(o.Span.Haves)+len(o.Span.Shallow)+len(o.Span.Cut) == 0
+}
+
+// suitsPlan rules out what a plan would do badly: filters that look through
+// objects that they leave out, and history that leads up to what the client
+// has, most of whose changes the client therefore holds.
+func (o *Order) suitsPlan() bool {
+	f := o.Filter
+	return !o.isFullClone() && !o.Backfills && f.depth == 0 &&
+		!f.omits(git.TypeCommit) && (!f.omits(git.TypeTree) || f.omits(git.TypeBlob))
+}
+
+// followTag passes to add each tag on the way from a tag to its target.
+func (j *job) followTag(id git.ID, add func(git.ID) error) error {
+	for {
+		if err := add(id); err != nil {
+			return err
+		}
+		_, body, err := j.Objects.Read(id)
+		if err != nil {
+			return err
+		}
+		tag, err := git.ParseTag(body)
+		if err != nil || tag.Type != git.TypeTag {
+			return err
+		}
+		id = tag.Object
+	}
+}

@@ -1,0 +1,202 @@
+package packer
+
+import (
+	"errors"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// The bounds on a plan, which keep it to a few tens of megabytes.
+const (
+	maxPlanCommits = 10_000
+	maxPlanChanges = 100_000
+	maxPlanObjects = 1 << 20
+)
+
+var errTooLarge = errors.New("too large for a plan")
+
+// A plan lists the objects of a pack: first the snapshot, if there is one, and
+// then each commit, oldest first, followed by what it changed.
+type plan struct {
+	*job
+	idList
+	snapshotLen int
+	// previous holds, for each id after the snapshot, the object that it
+	// replaced or zero. Each is under a commit that the client has or is sent.
+	previous []git.ID
+}
+
+func (j *job) plan() (*plan, error) {
+	commits, err := j.spanCommits()
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{job: j}
+	if err := p.addSnapshot(commits); err != nil {
+		return nil, err
+	}
+	p.reserve(min(16*len(commits), maxPlanChanges))
+	var lastRoot git.ID // the tree of the last commit that had no parent to go by
+	for _, commit := range commits {
+		olds, err := p.oldTrees(commit, lastRoot)
+		if err == nil {
+			err = p.addCommit(commit, olds)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if j.Span.IsRoot(commit) {
+			lastRoot = commit.Tree
+		}
+	}
+	for _, object := range j.Named {
+		p.append(object.ID, git.ID{})
+	}
+	return p, p.addTags()
+}
+
+// spanCommits returns the commits to send, parents first.
+func (j *job) spanCommits() (commits []*history.Commit, err error) {
+	err = j.Graph.Walk(j.Span, func(s history.Step) error {
+		if len(commits) == maxPlanCommits {
+			return errTooLarge
+		}
+		if !s.Held {
+			commits = append(commits, s.Commit)
+		}
+		return nil
+	})
+	slices.Reverse(commits)
+	return commits, err
+}
+
+// addSnapshot adds the trees that there is nothing to compare with.
+func (p *plan) addSnapshot(commits []*history.Commit) error {
+	s := snapshot{job: p.job, idList: &p.idList}
+	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
+		if err := s.addTree(commits[0].Tree, p.Filter); err != nil {
+			return err
+		}
+	}
+	for _, object := range p.Named {
+		if object.Type != git.TypeTree {
+			continue
+		}
+		if err := s.addTree(object.ID, p.Filter); err != nil {
+			return err
+		}
+	}
+	p.snapshotLen = len(p.ids)
+	return nil
+}
+
+// oldTrees returns trees much like that of commit, which the client has or which
+// are in the plan already.
+func (p *plan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID, err error) {
+	if !p.Span.IsRoot(commit) {
+		for i, id := range commit.Parents[:min(len(olds), len(commit.Parents))] {
+			parent, err := p.Graph.Commit(id)
+			if err != nil {
+				return olds, err
+			}
+			olds[i] = parent.Tree
+		}
+		return olds, nil
+	}
+	if len(p.Span.Haves) == 0 && lastRoot.IsZero() {
+		return [2]git.ID{commit.Tree}, nil // It is the snapshot.
+	}
+	if olds, err = p.nearestHaves(commit); !lastRoot.IsZero() {
+		olds[1] = lastRoot
+	}
+	return olds, err
+}
+
+// nearestHaves returns the trees of the client's two commits that are nearest to
+// commit: one of its parents if there is one, and otherwise by level.
+func (p *plan) nearestHaves(commit *history.Commit) (trees [2]git.ID, err error) {
+	var distances [2]uint32
+	for _, id := range p.Span.Haves {
+		have, err := p.Graph.Commit(id)
+		if err != nil {
+			return trees, err
+		}
+		distance := 1 + max(have.Level, commit.Level) - min(have.Level, commit.Level)
+		if slices.Contains(commit.Parents, id) {
+			return [2]git.ID{have.Tree}, nil
+		}
+		if trees[0].IsZero() || distance < distances[0] {
+			trees, distances = [2]git.ID{have.Tree, trees[0]}, [2]uint32{distance, distances[0]}
+		} else if trees[1].IsZero() || distance < distances[1] {
+			trees[1], distances[1] = have.Tree, distance
+		}
+	}
+	return trees, nil
+}
+
+func (p *plan) addCommit(commit *history.Commit, olds [2]git.ID) error {
+	p.append(commit.ID, git.ID{})
+	if !p.Filter.needsTrees() {
+		return nil
+	}
+	changes, err := p.changesOf(comparison{commit.Tree, olds})
+	if err != nil {
+		return err
+	}
+	if len(p.previous)+len(changes) > maxPlanChanges {
+		return errTooLarge
+	}
+	for _, c := range changes {
+		passes := true
+		if c.kind == git.TypeBlob {
+			if passes, err = p.passesBlob(c.id, p.Filter); err != nil {
+				return err
+			}
+		}
+		if passes {
+			p.append(c.id, c.previous)
+		}
+	}
+	return nil
+}
+
+func (p *plan) append(id, previous git.ID) {
+	if p.add(id) {
+		p.previous = append(p.previous, previous)
+	}
+}
+
+// addTags adds the tags that point into the plan, going through the plan or
+// the tags, whichever is quicker.
+func (p *plan) addTags() error {
+	const searchCost = 16 // of one binary search, in lookups in the plan
+	tags := p.Tags
+	if len(p.ids)*searchCost < len(tags) {
+		tags = nil
+		for _, id := range p.ids {
+			i, _ := slices.BinarySearchFunc(p.Tags, id, func(t Tag, id git.ID) int { return t.Target.Compare(id) })
+			for ; i < len(p.Tags) && p.Tags[i].Target == id; i++ {
+				tags = append(tags, p.Tags[i])
+			}
+		}
+	}
+	for _, tag := range tags {
+		if !p.has(tag.Target) || p.has(tag.ID) {
+			continue
+		}
+		if err := p.followTag(tag.ID, func(id git.ID) error { p.append(id, git.ID{}); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *plan) write(out *stream) error {
+	if err := p.writeChunks(out, p.ids[:p.snapshotLen]); err != nil {
+		return err
+	}
+	w := listWriter{plan: p, out: out, offsetDeltas: p.OffsetDeltas}
+	return w.writeAll()
+}

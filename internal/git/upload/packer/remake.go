@@ -1,0 +1,94 @@
+package packer
+
+import (
+	"bytes"
+	"sync"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/memo"
+)
+
+const (
+	// maxRedeltaBytes bounds the objects that new deltas are made between.
+	maxRedeltaBytes = 2 << 20
+	// maxPooledBytes bounds the buffers that are kept for reuse.
+	maxPooledBytes = 1 << 20
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func takeBuffer() *[]byte { return buffers.Get().(*[]byte) }
+
+func returnBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBytes {
+		buffers.Put(buffer)
+	}
+}
+
+// writeWhole writes an object so that it needs no base. Compressing costs a
+// hundred times as much as copying, so the result is remembered.
+func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) error {
+	if !entry.IsDelta() {
+		_, err := out.Write(entry.Raw)
+		return err
+	}
+	buffer := takeBuffer()
+	defer returnBuffer(buffer)
+	var known bool
+	if *buffer, known = j.disk.Get(memo.Key(object.ID), *buffer); !known {
+		body, err := j.Objects.Body(object)
+		if err != nil {
+			return err
+		}
+		header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}
+		whole := bytes.NewBuffer(header.Append((*buffer)[:0]))
+		if err := pack.Deflate(whole, body); err != nil {
+			return err
+		}
+		*buffer = whole.Bytes()
+		j.disk.Put(memo.Key(object.ID), *buffer)
+	}
+	if _, err := out.Write(*buffer); err != nil {
+		return err
+	}
+	return j.ctx.Err()
+}
+
+// A madeDelta is a compressed delta. Its stream is nil if no delta pays.
+type madeDelta struct {
+	size   int64
+	stream []byte
+}
+
+// makeDelta returns a delta that builds object from previous.
+func (j *job) makeDelta(object pack.Object, previous git.ID) (madeDelta, error) {
+	key := change{object.ID, previous, object.Type}
+	made, known := j.deltas.Get(key)
+	if known || object.Size > maxRedeltaBytes {
+		return made, nil
+	}
+	old, err := j.Objects.Get(previous)
+	if err != nil || old.Size > maxRedeltaBytes {
+		return made, err
+	}
+	from, err := j.Objects.Body(old)
+	if err != nil {
+		return made, err
+	}
+	to, err := j.Objects.Body(object)
+	if err != nil {
+		return made, err
+	}
+	if delta := pack.Delta(from, to); len(delta)+git.IDBytes < len(to)*3/4 {
+		var stream bytes.Buffer
+		if err := pack.Deflate(&stream, delta); err != nil {
+			return made, err
+		}
+		if object.Depth > 0 || int64(stream.Len()) < object.Length {
+			made = madeDelta{int64(len(delta)), stream.Bytes()}
+		}
+	}
+	j.deltas.Put(key, made)
+	return made, j.ctx.Err()
+}

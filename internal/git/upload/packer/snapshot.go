@@ -1,0 +1,68 @@
+package packer
+
+import "kedge.dev/kedge/internal/git"
+
+// A snapshot adds whole trees to a list, from their remembered listings.
+type snapshot struct {
+	*job
+	*idList
+	blobs     [][]git.ID // of the trees that were just added
+	blobCount int
+}
+
+// addTree adds a tree and whatever under it passes filter: first the trees and
+// then the blobs, so that clones with and without blobs begin alike. A tree that
+// is in the list already is taken to have been added in this way.
+func (s *snapshot) addTree(tree git.ID, filter Filter) error {
+	if !filter.needsTrees() {
+		s.add(tree)
+		return nil
+	}
+	s.blobs, s.blobCount = s.blobs[:0], 0
+	if err := s.descend(tree, 0); err != nil || filter.omits(git.TypeBlob) {
+		return err
+	}
+	if len(s.ids)+s.blobCount > maxPlanObjects {
+		return errTooLarge
+	}
+	s.reserve(s.blobCount)
+	for _, blobs := range s.blobs {
+		for _, id := range blobs {
+			if passes, err := s.passesBlob(id, filter); err != nil {
+				return err
+			} else if passes {
+				s.add(id)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) descend(tree git.ID, depth int) error {
+	if !s.add(tree) {
+		return nil
+	}
+	if len(s.ids) > maxPlanObjects {
+		return errTooLarge
+	}
+	l, err := s.listing(tree, depth)
+	if err != nil {
+		return err
+	}
+	s.blobs, s.blobCount = append(s.blobs, l.blobs), s.blobCount+len(l.blobs)
+	for _, id := range l.trees {
+		if err := s.descend(id, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passesBlob applies filter, looking the blob up only if its size matters.
+func (j *job) passesBlob(id git.ID, filter Filter) (bool, error) {
+	if filter.blobBytes == 0 || filter.omits(git.TypeBlob) {
+		return !filter.omits(git.TypeBlob), nil
+	}
+	object, err := j.Objects.Get(id)
+	return object.Size < filter.blobBytes, err
+}

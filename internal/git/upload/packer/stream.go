@@ -1,0 +1,71 @@
+package packer
+
+import (
+	"bufio"
+	"crypto/sha1"
+	"io"
+	"sync"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// hashBytes is how much is gathered for SHA-1, which is slow on small pieces.
+const hashBytes = 32 << 10
+
+var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, hashBytes) }}
+
+// writePack frames the count entries that write produces as a pack.
+func writePack(w io.Writer, count int, write func(*stream) error) error {
+	sum := sha1.New()
+	buffer := hashBuffers.Get().(*bufio.Writer)
+	buffer.Reset(io.MultiWriter(sum, w))
+	defer hashBuffers.Put(buffer)
+	defer buffer.Reset(nil)
+
+	out := &stream{w: buffer}
+	_, err := out.Write(pack.AppendPackHeader(out.header[:0], count))
+	if err == nil {
+		err = write(out)
+	}
+	if err == nil {
+		err = buffer.Flush()
+	}
+	if err == nil {
+		_, err = w.Write(sum.Sum(out.header[:0]))
+	}
+	return err
+}
+
+// A stream takes the entries of a pack, and knows how far it has come.
+type stream struct {
+	w      io.Writer
+	offset int64
+	header [32]byte
+}
+
+func (s *stream) Write(data []byte) (int, error) {
+	s.offset += int64(len(data))
+	return s.w.Write(data)
+}
+
+// A base is how a delta may refer to an object. The zero base is "not at all".
+type base struct {
+	id     git.ID
+	offset int64 // where the object is in this pack, or 0 to refer to it by id
+}
+
+func (b base) usable() bool { return !b.id.IsZero() }
+
+// writeDelta writes a delta whose zlib stream inflates to size bytes.
+func (s *stream) writeDelta(from base, size int64, data []byte) error {
+	h := pack.Header{Kind: pack.KindRefDelta, Size: size, BaseID: from.id}
+	if from.offset != 0 {
+		h = pack.Header{Kind: pack.KindOffsetDelta, Size: size, BaseDistance: s.offset - from.offset}
+	}
+	if _, err := s.Write(h.Append(s.header[:0])); err != nil {
+		return err
+	}
+	_, err := s.Write(data)
+	return err
+}

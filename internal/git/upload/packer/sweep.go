@@ -1,0 +1,136 @@
+package packer
+
+import (
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// A sweep is the objects of a pack, as marks on the stored packs.
+type sweep struct {
+	*job
+	shelf *shelf
+	send  marks
+	held  marks // trees and blobs that the client has; disjoint from send
+}
+
+func (j *job) sweep() (*sweep, error) {
+	var err error
+	if j.Objects, err = j.Objects.Settled(); err != nil {
+		return nil, err
+	}
+	shelf := newShelf(j.Objects)
+	s := &sweep{job: j, shelf: shelf, send: shelf.newMarks(), held: shelf.newMarks()}
+	edges, err := s.markWanted()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.markHeld(edges); err != nil {
+		return nil, err
+	}
+	s.send.subtract(s.held)
+	if err := s.applyFilter(); err != nil {
+		return nil, err
+	}
+	return s, s.addNamed()
+}
+
+func (s *sweep) marker(into marks) *marker {
+	return &marker{job: s.job, shelf: s.shelf, marks: into, skipTrees: !s.Filter.needsTrees()}
+}
+
+func (s *sweep) markWanted() (edges []*history.Commit, err error) {
+	m := s.marker(s.send)
+	if s.Filter.depth > 0 {
+		m.depthLimit, m.depths = int(min(s.Filter.depth, maxTreeDepth+1)), map[git.ID]int{}
+	}
+	if s.isFullClone() && m.depthLimit == 0 && !m.skipTrees {
+		if err := s.Ladder.climb(m); err != nil {
+			return nil, err
+		}
+	}
+	if edges, err = m.markSpan(s.Span); err != nil {
+		return nil, err
+	}
+	for _, object := range s.Named {
+		if object.Type != git.TypeTree || m.skipTrees {
+			continue
+		}
+		// As in Git, depth is counted from the entries of a named tree.
+		if err := m.descend(git.TypeTree, comparison{tree: object.ID}, -1); err != nil {
+			return nil, err
+		}
+	}
+	return edges, nil
+}
+
+// markHeld marks the trees of the client's commits that are next to the span.
+// Where the span is cut off from them, the haves stand in.
+func (s *sweep) markHeld(edges []*history.Commit) error {
+	if len(s.Span.Shallow)+len(s.Span.Cut) > 0 {
+		for _, id := range s.Span.Haves {
+			commit, err := s.Graph.Commit(id)
+			if err != nil {
+				return err
+			}
+			edges = append(edges, commit)
+		}
+	}
+	m := s.marker(s.held)
+	var last git.ID
+	for _, commit := range edges {
+		if err := m.markTree(commit.Tree, last); err != nil {
+			return err
+		}
+		last = commit.Tree
+	}
+	return nil
+}
+
+// applyFilter unmarks what the filter leaves out, wanted commits aside.
+func (s *sweep) applyFilter() error {
+	if s.Filter.omitted == 0 && s.Filter.blobBytes == 0 {
+		return nil
+	}
+	var wants idList
+	for _, id := range s.Span.Wants {
+		wants.add(id)
+	}
+	for at := range s.send.all() {
+		object, err := s.shelf.at(at)
+		if err != nil {
+			return err
+		}
+		if !s.Filter.passes(object.Type, object.Size) && (object.Type != git.TypeCommit || !wants.has(object.ID)) {
+			s.send.clear(at)
+		}
+	}
+	return nil
+}
+
+// addNamed adds what is sent whatever the filter says: the objects wanted by id,
+// and the tags that point into the pack.
+func (s *sweep) addNamed() error {
+	add := func(id git.ID) error {
+		at, err := s.shelf.find(id)
+		if err == nil {
+			s.send.set(at)
+			s.held.clear(at)
+		}
+		return err
+	}
+	for _, object := range s.Named {
+		if err := add(object.ID); err != nil {
+			return err
+		}
+	}
+	for _, tag := range s.Tags {
+		at, err := s.shelf.find(tag.Target)
+		if err == nil && s.send.has(at) {
+			err = s.followTag(tag.ID, add)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

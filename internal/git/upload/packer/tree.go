@@ -1,0 +1,142 @@
+package packer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// maxTreeDepth is as deep as Git itself will go.
+const maxTreeDepth = 4096
+
+// A listing is the ids that one tree names, submodules aside.
+type listing struct{ trees, blobs []git.ID }
+
+func (l *listing) size() int { return 48 + git.IDBytes*(len(l.trees)+len(l.blobs)) }
+
+func (j *job) listing(tree git.ID, depth int) (*listing, error) {
+	if l, ok := j.listings.Get(tree); ok && depth < maxTreeDepth {
+		return l, nil
+	}
+	body, err := j.readTree(tree, depth)
+	if err != nil {
+		return nil, err
+	}
+	var trees, blobs []git.ID
+	it := git.IterTree(body)
+	for it.Next() {
+		if t := it.Entry.Mode.Type(); t == git.TypeTree {
+			trees = append(trees, it.Entry.ID)
+		} else if t == git.TypeBlob {
+			blobs = append(blobs, it.Entry.ID)
+		}
+	}
+	if it.Err() != nil {
+		return nil, fmt.Errorf("tree %s: %w", tree, it.Err())
+	}
+	ids := slices.Concat(trees, blobs)
+	l := &listing{trees: ids[:len(trees)], blobs: ids[len(trees):]}
+	j.listings.Put(tree, l)
+	return l, nil
+}
+
+// readTree returns the body of a tree. The zero id reads as an empty one.
+func (j *job) readTree(id git.ID, depth int) ([]byte, error) {
+	if err := j.ctx.Err(); err != nil || id.IsZero() {
+		return nil, err
+	}
+	if depth >= maxTreeDepth {
+		return nil, fmt.Errorf("tree %s: nested over %d deep", id, maxTreeDepth)
+	}
+	_, body, err := j.Objects.Read(id)
+	return body, err
+}
+
+// A comparison is a tree and up to two other versions of it.
+type comparison struct {
+	tree git.ID
+	olds [2]git.ID // zero where there is none
+}
+
+func (c comparison) unchanged() bool { return c.tree == c.olds[0] || c.tree == c.olds[1] }
+
+// compare looks at one level of a tree. It calls changed for each tree or blob
+// that no old version has under the same name, giving it the versions that they
+// do have. If removed is not nil, it is called for what the old versions have
+// under names that are gone.
+func (j *job) compare(c comparison, depth int, changed func(git.Type, comparison) error, removed func(git.TreeEntry)) error {
+	body, err := j.readTree(c.tree, depth)
+	if err != nil {
+		return err
+	}
+	var olds [2]cursor
+	for i, id := range c.olds {
+		if olds[i].rest, err = j.readTree(id, depth); err != nil {
+			return err
+		}
+		olds[i].removed = removed
+	}
+	for it := (cursor{rest: body}); len(it.rest) > 0; {
+		entry, raw := it.peek()
+		if raw == nil {
+			return fmt.Errorf("tree %s is malformed", c.tree)
+		}
+		it.rest = it.rest[len(raw):]
+		next := comparison{entry.ID, [2]git.ID{olds[0].seek(entry, raw), olds[1].seek(entry, raw)}}
+		if t := entry.Mode.Type(); t != git.TypeCommit && !next.unchanged() {
+			if err := changed(t, next); err != nil {
+				return err
+			}
+		}
+	}
+	olds[0].finish()
+	olds[1].finish()
+	return nil
+}
+
+// A cursor is a place in the body of a tree.
+type cursor struct {
+	rest    []byte
+	removed func(git.TreeEntry)
+}
+
+// peek returns the next entry and its bytes, which are nil if there is none.
+func (c *cursor) peek() (git.TreeEntry, []byte) {
+	it := git.IterTree(c.rest)
+	if !it.Next() {
+		return git.TreeEntry{}, nil
+	}
+	return it.Entry, c.rest[:len(c.rest)-len(it.Rest())]
+}
+
+// seek moves past the name of entry, whose bytes are raw, and returns the id of
+// the object of that name and type, or zero.
+func (c *cursor) seek(entry git.TreeEntry, raw []byte) git.ID {
+	for len(c.rest) > 0 {
+		if bytes.HasPrefix(c.rest, raw) {
+			c.rest = c.rest[len(raw):]
+			return entry.ID
+		}
+		old, oldRaw := c.peek()
+		order := old.Compare(entry)
+		if oldRaw == nil || order > 0 {
+			break
+		}
+		c.rest = c.rest[len(oldRaw):]
+		if order == 0 && old.Mode.Type() == entry.Mode.Type() {
+			return old.ID
+		}
+		if c.removed != nil {
+			c.removed(old)
+		}
+	}
+	return git.ID{}
+}
+
+func (c *cursor) finish() {
+	for it := git.IterTree(c.rest); c.removed != nil && it.Next(); {
+		c.removed(it.Entry)
+	}
+}

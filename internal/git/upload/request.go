@@ -1,0 +1,189 @@
+package upload
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
+)
+
+const (
+	// maxRequestBytes leaves room for a mirror that wants a million refs.
+	maxRequestBytes = 64 << 20
+	// maxPrefixBytes bounds the prefixes of a listing, each counted with
+	// prefixOverheadBytes. Past it everything is listed, as the protocol allows.
+	maxPrefixBytes      = 4 << 20
+	prefixOverheadBytes = 16
+	// maxExcludedRefs bounds the deepen-not lines of a fetch.
+	maxExcludedRefs = 1024
+	// maxLightWants is the most objects that a light request may want.
+	maxLightWants = 1024
+)
+
+// A Command is what a request asks for.
+type Command string
+
+// The commands. Protocol v0 has only CommandFetch.
+const (
+	// CommandNone is a lone flush, which Git sends to try its credentials
+	// before a large request. The answer is empty.
+	CommandNone     Command = ""
+	CommandListRefs Command = "ls-refs"
+	CommandFetch    Command = "fetch"
+)
+
+// A Request is the parsed body of one POST. Serving does not change it, so it
+// can be served again after a failure.
+type Request struct {
+	Command Command
+	// Prefixes limits CommandListRefs to names that start with one of them.
+	// Nil means all refs.
+	Prefixes []string
+
+	version               int
+	symrefs, peel, unborn bool
+
+	wants, haves, shallows []git.ID
+	deepen                 history.Deepen // its Not is filled in from excludedRefs
+	excludedRefs           []string
+	filter                 packer.Filter
+	thin, offsetDeltas     bool
+	includeTags, quiet     bool
+	done, waitForDone      bool
+	packetBytes            int // the size of side-band packets; 0 for no side band
+
+	// Protocol v0 only.
+	multiAck, multiAckDetailed, noDone bool
+	negotiates                         bool // a flush or "done" follows the wants
+}
+
+// Heavy reports whether the request is a fetch that looks like a clone: one
+// whose cost follows the size of the repository, not that of a change.
+func (r *Request) Heavy() bool {
+	return r.Command == CommandFetch &&
+		(r.done && len(r.haves) == 0 || r.deepen.Depth == history.AllHistory || len(r.wants) > maxLightWants)
+}
+
+func (r *Request) deepens() bool {
+	return r.deepen.Depth > 0 || r.deepen.Since > 0 || len(r.excludedRefs) > 0
+}
+
+// ReadRequest parses a request in protocol version 2, or else version 0. Any
+// error is the client's, and its text is fit to send back.
+func ReadRequest(body io.Reader, version int) (*Request, error) {
+	limited := &io.LimitedReader{R: body, N: maxRequestBytes + 1}
+	lines := pktline.NewReader(bufio.NewReaderSize(limited, 1024))
+	r, read := &Request{}, (*Request).readV0
+	if version == 2 {
+		r.version, read = 2, (*Request).readV2
+	}
+	err := read(r, lines)
+	switch {
+	case limited.N == 0:
+		err = fmt.Errorf("it is over %d MiB; fetch fewer refs at a time", maxRequestBytes>>20)
+	case errors.Is(err, io.EOF):
+		err = io.ErrUnexpectedEOF
+	case err == nil:
+		err = r.check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("bad fetch request: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Request) check() error {
+	if r.deepen.Depth > 0 && (r.deepen.Since > 0 || len(r.excludedRefs) > 0) {
+		return errors.New("deepen cannot be used with deepen-since or deepen-not")
+	}
+	if len(r.excludedRefs) > maxExcludedRefs {
+		return fmt.Errorf("more than %d deepen-not lines", maxExcludedRefs)
+	}
+	return nil
+}
+
+// readSection passes each line, split at its first space, to use, and returns
+// the kind of packet that ended the section.
+func readSection(lines *pktline.Reader, use func(key, value []byte) error) (pktline.Kind, error) {
+	for {
+		kind, line, err := lines.Line()
+		if err != nil || kind != pktline.KindData {
+			return kind, err
+		}
+		key, value, _ := bytes.Cut(line, []byte(" "))
+		if err := use(key, value); err != nil {
+			return kind, err
+		}
+	}
+}
+
+// readWish takes a line that says what the client wants, in the words that
+// both versions of the protocol share.
+func (r *Request) readWish(key, value []byte) (err error) {
+	switch string(key) {
+	case "want":
+		r.wants, err = appendID(r.wants, value)
+	case "shallow":
+		r.shallows, err = appendID(r.shallows, value)
+	case "deepen":
+		var depth uint64
+		depth, err = strconv.ParseUint(string(value), 10, 31)
+		r.deepen.Depth = int(depth)
+	case "deepen-since":
+		var since uint64
+		since, err = strconv.ParseUint(string(value), 10, 63)
+		r.deepen.Since = int64(since)
+	case "deepen-not":
+		r.excludedRefs = append(r.excludedRefs, string(value))
+		err = r.check()
+	case "filter":
+		r.filter, err = packer.ParseFilter(string(value))
+	default:
+		return unexpected(key)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+// readOption takes an option that is an argument in v2 and a capability in v0,
+// and reports whether it is one.
+func (r *Request) readOption(name []byte) bool {
+	switch string(name) {
+	case "thin-pack":
+		r.thin = true
+	case "ofs-delta":
+		r.offsetDeltas = true
+	case "include-tag":
+		r.includeTags = true
+	case "no-progress":
+		r.quiet = true
+	case "deepen-relative":
+		r.deepen.Relative = true
+	default:
+		return false
+	}
+	return true
+}
+
+func checkObjectFormat(capability []byte) error {
+	if format, ok := bytes.CutPrefix(capability, []byte("object-format=")); ok && string(format) != "sha1" {
+		return fmt.Errorf("object format %.16q is not supported, only sha1", format)
+	}
+	return nil
+}
+
+func appendID(ids []git.ID, text []byte) ([]git.ID, error) {
+	id, err := git.ParseID(text)
+	return append(ids, id), err
+}
+
+func unexpected(word []byte) error { return fmt.Errorf("unexpected %.64q", word) }

@@ -1,0 +1,99 @@
+// Package upload is Git's upload-pack for stateless HTTP, in protocols v0 and
+// v2. It knows nothing of HTTP or of the log: it turns the body of a request
+// and a snapshot of a repository into the body of an answer.
+//
+// This package speaks the protocol. Beneath it, history walks commits, packer
+// chooses objects and writes the pack, and memo holds what both remember.
+//
+// Any stored object may be wanted, whether or not a ref leads to it now. That
+// is what lets a client fetch what it was shown after the refs have moved.
+package upload
+
+import (
+	"context"
+	"io"
+	"iter"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
+)
+
+const (
+	agent = "agent=kedge"
+
+	// commitMemoBytes is the heap given to parsed commits.
+	commitMemoBytes = 12 << 20
+	// minMemoObjects is the size below which a repository is served without
+	// memos, so that a crowd of small ones leaves nothing behind.
+	minMemoObjects = 512
+)
+
+// A Repository is one snapshot, already narrowed to the caller's view.
+type Repository interface {
+	// Head returns the full name of the default branch, which may be unborn.
+	Head() string
+	// Ref looks up a ref by its full name.
+	Ref(name string) (git.Ref, bool, error)
+	// Refs yields the refs whose names start with prefix, in order.
+	Refs(prefix string) iter.Seq2[git.Ref, error]
+	// TagsVersion stands for the refs under refs/tags/: snapshots that share a
+	// Cache and a version show the same tags. Zero means that there are none.
+	TagsVersion() uint64
+	// Objects returns the stored objects. Once the Set has settled, every
+	// prefix of its Files must be closed: it holds whatever its objects name.
+	Objects() *pack.Set
+}
+
+// A Server answers requests for any number of repositories, and holds the memos
+// that they share: about 60 MiB of heap at most. It is safe for concurrent use.
+type Server struct {
+	commits *history.Memo
+	packs   *packer.Memos
+}
+
+// NewServer returns a Server that uses up to diskLimitBytes under tempDir.
+// Clones of a snapshot are fastest with room for four of them.
+func NewServer(tempDir string, diskLimitBytes int64) *Server {
+	return &Server{history.NewMemo(commitMemoBytes), packer.NewMemos(tempDir, diskLimitBytes)}
+}
+
+// Close frees the Server's disk space.
+func (s *Server) Close() { s.packs.Close() }
+
+// A Cache holds what is remembered about one repository. The zero Cache is
+// ready for concurrent use, and holds only heap.
+type Cache struct {
+	tags   tagCache
+	ladder packer.Ladder
+}
+
+// Serve answers req. A client's mistake is explained to the client and is not
+// an error. If Serve fails before the answer has begun to leave, nothing is
+// written, so the caller may repair its copy and call again. If w has a Flush
+// method, keep-alives are flushed.
+func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *Request, cache *Cache) error {
+	out := newResponse(w)
+	switch req.Command {
+	case CommandListRefs:
+		return out.close(listRefs(ctx, out, repo, req))
+	case CommandFetch:
+		return out.close(s.fetch(ctx, out, repo, req, cache))
+	default:
+		return out.close(nil)
+	}
+}
+
+func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
+	f := &fetch{Request: req, ctx: ctx, out: out, repo: repo, objects: repo.Objects(), cache: cache, memos: s.packs}
+	commits := s.commits
+	if f.objects.Len() < minMemoObjects {
+		commits, f.memos = nil, &packer.Memos{}
+	}
+	f.graph = history.NewGraph(ctx, f.objects, commits)
+	if req.version == 2 {
+		return f.answerV2()
+	}
+	return f.answerV0()
+}

@@ -1,0 +1,143 @@
+package upload
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"kedge.dev/kedge/internal/git/pktline"
+)
+
+// AdvertiseV2 writes the capabilities that open a conversation in protocol v2.
+func AdvertiseV2(w io.Writer) error {
+	var out []byte
+	for _, line := range []string{
+		"version 2\n",
+		agent + "\n",
+		"ls-refs=unborn\n",
+		"fetch=shallow wait-for-done filter\n",
+		"server-option\n",
+		"object-format=sha1\n",
+	} {
+		out = pktline.Append(out, line)
+	}
+	_, err := w.Write(append(out, pktline.Flush...))
+	return err
+}
+
+func (r *Request) readV2(lines *pktline.Reader) error {
+	r.packetBytes = pktline.MaxPacketBytes
+	end, err := readSection(lines, func(capability, _ []byte) error {
+		if command, ok := bytes.CutPrefix(capability, []byte("command=")); ok {
+			r.Command = Command(command)
+		}
+		return checkObjectFormat(capability)
+	})
+	if err != nil {
+		return err
+	}
+	var argument func(key, value []byte) error
+	switch {
+	case r.Command == CommandListRefs:
+		argument = r.listingArguments()
+	case r.Command == CommandFetch:
+		argument = r.fetchArgument
+	case r.Command != CommandNone || end != pktline.KindFlush:
+		return fmt.Errorf("unknown command %.64q", r.Command)
+	}
+	if end == pktline.KindDelim {
+		end, err = readSection(lines, argument)
+	}
+	if err == nil && end != pktline.KindFlush {
+		return errors.New("no flush after the arguments")
+	}
+	return err
+}
+
+func (r *Request) listingArguments() func(key, value []byte) error {
+	prefixBytes := 0
+	return func(key, value []byte) error {
+		switch string(key) {
+		case "symrefs":
+			r.symrefs = true
+		case "peel":
+			r.peel = true
+		case "unborn":
+			r.unborn = true
+		case "ref-prefix":
+			if prefixBytes += len(value) + prefixOverheadBytes; prefixBytes > maxPrefixBytes {
+				r.Prefixes = nil
+			} else {
+				r.Prefixes = append(r.Prefixes, string(value))
+			}
+		default:
+			return unexpected(key)
+		}
+		return nil
+	}
+}
+
+func (r *Request) fetchArgument(key, value []byte) (err error) {
+	switch string(key) {
+	case "have":
+		r.haves, err = appendID(r.haves, value)
+	case "done":
+		r.done = true
+	case "wait-for-done":
+		r.waitForDone = true
+	default:
+		if !r.readOption(key) {
+			err = r.readWish(key, value)
+		}
+	}
+	return err
+}
+
+// answerV2 answers one round of a fetch in protocol v2.
+func (f *fetch) answerV2() error {
+	if len(f.wants) == 0 && !f.waitForDone {
+		return nil
+	}
+	if err := f.findCommons(); err != nil {
+		return err
+	}
+	if err := f.findBoundary(); err != nil {
+		return err
+	}
+	if !f.done && (len(f.haves) > 0 || f.waitForDone) {
+		if ready, err := f.acknowledgeV2(); err != nil || !ready {
+			return err
+		}
+	}
+	if f.deepens() || len(f.shallows) > 0 {
+		f.out.line("shallow-info\n")
+		f.writeBoundary()
+		f.out.punctuate(pktline.Delim)
+	}
+	f.out.line("packfile\n")
+	return f.sendPack()
+}
+
+// acknowledgeV2 says which commits are common, and whether a pack follows.
+func (f *fetch) acknowledgeV2() (ready bool, err error) {
+	if !f.waitForDone {
+		if ready, err = f.ready(); err != nil {
+			return false, err
+		}
+	}
+	f.out.line("acknowledgments\n")
+	if len(f.span.Haves) == 0 {
+		f.out.line("NAK\n")
+	}
+	for _, id := range f.span.Haves {
+		f.out.idLine("ACK ", id)
+	}
+	if ready {
+		f.out.line("ready\n")
+		f.out.punctuate(pktline.Delim)
+	} else {
+		f.out.punctuate(pktline.Flush)
+	}
+	return ready, nil
+}
