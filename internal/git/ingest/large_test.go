@@ -1,0 +1,99 @@
+package ingest_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+func TestLargeObjectsStayOffTheHeap(t *testing.T) {
+	huge := blob(strings.Repeat("0123456789abcdef", pack.MaxDeltaBytes/16+1))
+	edited, again := blob(huge.body+"edited"), blob("again"+huge.body)
+	noise := make([]byte, 3<<20)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	set := pack.NewSet(nil)
+	for _, objects := range [][]object{{edited.on(huge), huge, blob(string(noise))}, {again.on(huge)}} {
+		data := craft(objects...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		file := receive(t, data, ingest.Options{Live: set, TempDir: t.TempDir()}).File
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > uint64(len(huge.body)) {
+			t.Errorf("allocated %d bytes", allocated)
+		}
+		checkHolds(t, set, file, objects...)
+		set = set.With(file)
+	}
+}
+
+// BenchmarkOneCommit pushes three changed files under five trees, of which one
+// has the given number of entries and the others 30.
+func BenchmarkOneCommit(b *testing.B) {
+	for _, width := range []int{30, 1000} {
+		b.Run(fmt.Sprint(width), func(b *testing.B) {
+			repo, files := gittest.New(b), map[string]string{}
+			text := func() (s string) {
+				for range 60 {
+					s += fmt.Sprintf("\tvalue%d := compute(%d)\n", rand.IntN(100), rand.Uint32())
+				}
+				return s
+			}
+			for dir, count := range map[string]int{"": 30, "a/": 30, "a/b/": 30, "a/b/c/": width, "a/d/": 30} {
+				for n := range count {
+					files[fmt.Sprintf("%sfile%d.go", dir, n)] = text()
+				}
+			}
+			repo.Commit(files)
+			live := repo.Set()
+			tip := repo.Commit(map[string]string{"a/b/c/file1.go": files["a/b/c/file1.go"] + "x", "a/d/file2.go": files["a/d/file2.go"] + "y", "a/d/new.go": text()})
+			data := repo.Pack("main", "^main~")
+			b.ReportAllocs()
+			var stored int
+			for b.Loop() {
+				result, err := ingest.Receive(b.Context(), bytes.NewReader(data), ingest.Options{Live: live, Tips: []git.ID{tip}})
+				if err != nil {
+					b.Fatal(err)
+				}
+				stored = len(result.Bytes())
+				result.Close()
+			}
+			b.ReportMetric(float64(len(data)), "sent-bytes")
+			b.ReportMetric(float64(stored), "stored-bytes")
+		})
+	}
+}
+
+// BenchmarkImport compares with stock Git, on the self-contained pack that
+// $KEDGE_TEST_PACK names or else on a generated one.
+func BenchmarkImport(b *testing.B) {
+	repo := gittest.New(b)
+	data, err := os.ReadFile(os.Getenv("KEDGE_TEST_PACK"))
+	if err != nil {
+		repo.Grow(1, 30_000, 20_000)
+		data = repo.Pipe(nil, "pack-objects", "-q", "--all", "--no-reuse-delta", "--delta-base-offset", "--stdout")
+	}
+	b.Run("kedge", func(b *testing.B) {
+		b.SetBytes(int64(len(data)))
+		b.ReportAllocs()
+		for b.Loop() {
+			result := receive(b, data, ingest.Options{TempDir: b.TempDir()})
+			b.ReportMetric(float64(result.File.Len()), "objects")
+			b.ReportMetric(float64(len(data)), "sent-bytes")
+		}
+	})
+	b.Run("git", func(b *testing.B) {
+		b.SetBytes(int64(len(data)))
+		for b.Loop() {
+			gittest.New(b).Pipe(data, "index-pack", "--stdin", "--strict", "--threads=8")
+		}
+	})
+}

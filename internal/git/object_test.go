@@ -1,0 +1,70 @@
+package git_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+func TestParse(t *testing.T) {
+	c, err := git.ParseCommit([]byte(commitText[:46] + "parent " + emptyBlob.String() + "\n" + commitText[46:]))
+	name, email, date := c.Committer.Split()
+	if err != nil || c.Tree != emptyTree || !slices.Equal(c.Parents, []git.ID{emptyBlob}) || c.Time != 20 ||
+		string(c.Message) != "hi\n" || string(name) != "C" || string(email) != "c@d" || string(date) != "20 -0130" {
+		t.Errorf("ParseCommit = %+v, %v", c, err)
+	}
+	tag, err := git.ParseTag([]byte(tagText))
+	if err != nil || tag.Object != emptyTree || tag.Type != git.TypeTree || string(tag.Name) != "v1" || tag.Tagger.Time() != 30 {
+		t.Errorf("ParseTag = %+v, %v", tag, err)
+	}
+}
+
+func FuzzObject(f *testing.F) {
+	f.Add([]byte(commitText))
+	f.Add([]byte(tagText))
+	f.Add([]byte(entry("100644", "gi7eba~1", emptyBlob) + entry("40000", "z", emptyTree)))
+	f.Add([]byte("[submodule \"a\"]\n\turl = \"https://a:1/b\" # c\n"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, _, _, _ = git.Check(git.TypeCommit, body), git.Check(git.TypeTag, body), git.Gitmodules.Check(body), git.CheckRefName(string(body))
+		if git.Check(git.TypeTree, body) != nil {
+			return
+		}
+		var again []byte
+		for it := git.IterTree(body); it.Next(); it.Entry.Special() {
+			again = it.Entry.Append(again)
+		}
+		if !bytes.Equal(again, body) {
+			t.Errorf("tree is written back as %q", again)
+		}
+	})
+}
+
+// FuzzChangedEntries compares with a naive twin. Each input byte is the state
+// of one name.
+func FuzzChangedEntries(f *testing.F) {
+	f.Add([]byte{1, 2, 0, 3, 4, 1}, []byte{1, 0, 2, 4, 4, 2, 1})
+	build := func(states []byte) (body []byte, entries []string) {
+		for i, state := range states[:min(len(states), 26)] {
+			if state%5 != 0 {
+				e := entry([]string{"100644", "40000"}[state%2], string(rune('a'+i)), git.ID{state % 3})
+				body, entries = append(body, e...), append(entries, e)
+			}
+		}
+		return body, entries
+	}
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		base, old := build(a)
+		tree, want := build(b)
+		want = slices.DeleteFunc(want, func(e string) bool { return slices.Contains(old, e) })
+		var got []string
+		err := git.ChangedEntries(base, tree, func(e git.TreeEntry) error {
+			got = append(got, string(e.Append(nil)))
+			return nil
+		})
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
+	})
+}
