@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,17 +14,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
-const (
-	// maxGetBytes bounds the memory that one Get takes.
-	maxGetBytes = 256 << 20
-	// maxPageKeys is the most that S3 lists or deletes in one request.
-	maxPageKeys = 1000
-)
+// maxPageKeys is the most that S3 lists or deletes in one request.
+const maxPageKeys = 1000
 
 // S3 is a Bucket in S3, or in a store that speaks its protocol.
 type S3 struct {
 	location
 	client    *s3.Client
+	reader    *reader
 	transport transport
 }
 
@@ -43,66 +39,6 @@ func describe(verb, key string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s %s: %w", verb, key, err)
-}
-
-// read sends one GET. Only a missing key is ErrNotFound: a missing bucket must
-// not pass for an empty one.
-func (b *S3) read(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	out, err := b.client.GetObject(ctx, in)
-	switch {
-	case statusOf(err) == http.StatusNotModified:
-		return nil, finalError{ErrUnchanged}
-	case codeOf(err) == "NoSuchKey":
-		return nil, finalError{ErrNotFound}
-	}
-	return out, err
-}
-
-// Get implements Bucket.
-func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
-	in := &s3.GetObjectInput{Bucket: &b.name, Key: b.fullKey(key)}
-	if known != Absent {
-		in.IfNoneMatch = new(string(known))
-	}
-	err = retry(ctx, briefPatience, func(ctx context.Context) error {
-		out, err := b.read(ctx, in)
-		if err != nil {
-			return err
-		}
-		defer out.Body.Close()
-		info = Info{key, aws.ToInt64(out.ContentLength), Version(aws.ToString(out.ETag)), aws.ToTime(out.LastModified)}
-		if out.ContentLength == nil || info.Size > maxGetBytes || info.Version == Absent {
-			return finalError{fmt.Errorf("unusable reply: %d bytes, version %q", info.Size, info.Version)}
-		}
-		data = make([]byte, info.Size)
-		_, err = io.ReadFull(out.Body, data)
-		return err
-	})
-	if err != nil {
-		return nil, Info{}, describe("get", key, err)
-	}
-	return data, info, nil
-}
-
-// ReadAt implements Bucket.
-func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	if len(dst) == 0 {
-		return nil
-	}
-	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
-	in := &s3.GetObjectInput{Bucket: &b.name, Key: b.fullKey(key), Range: new("bytes=" + span)}
-	return describe("read", key, retry(ctx, briefPatience, func(ctx context.Context) error {
-		out, err := b.read(ctx, in)
-		if err != nil {
-			return err
-		}
-		defer out.Body.Close()
-		if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, "bytes "+span+"/") {
-			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
-		}
-		_, err = io.ReadFull(out.Body, dst)
-		return err
-	}))
 }
 
 // Swap implements Bucket. Only ctx limits how long it waits.

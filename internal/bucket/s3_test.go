@@ -137,6 +137,7 @@ func TestBodyThatStopsIsReadAgain(t *testing.T) {
 	t.Parallel()
 	b := serve(t, func(n int32, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v"`)
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
 		w.Header().Set("Content-Length", "2")
 		fmt.Fprint(w, "a")
 		switch n {

@@ -1,0 +1,136 @@
+package bucket
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+const (
+	// maxGetBytes bounds the memory that one Get takes.
+	maxGetBytes   = 256 << 20
+	maxErrorBytes = 16 << 10
+	emptySHA256   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+)
+
+// A reader sends GETs with the SDK's endpoint, credentials and signer, but not
+// through its middleware, which is built anew for each call and costs more
+// than the request itself. Every Git request waits for such a GET.
+type reader struct {
+	baseURL     string // ends in a slash
+	region      string
+	credentials aws.CredentialsProvider
+	signer      *v4.Signer
+	http        s3.HTTPClient
+}
+
+func newReader(ctx context.Context, o s3.Options, name string) (*reader, error) {
+	endpoint, err := o.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
+		Bucket: &name, Region: &o.Region, Endpoint: o.BaseEndpoint, ForcePathStyle: &o.UsePathStyle,
+		UseFIPS:      new(o.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
+		UseDualStack: new(o.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &reader{
+		baseURL: strings.TrimSuffix(endpoint.URI.String(), "/") + "/",
+		region:  o.Region, credentials: o.Credentials, http: o.HTTPClient,
+		// S3, unlike other services, signs a path just as it is sent.
+		signer: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
+	}, nil
+}
+
+// get sends one GET, with one header unless its value is empty.
+func (r *reader) get(ctx context.Context, key, header, value string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.baseURL+httpbinding.EscapePath(key, false), nil)
+	if err != nil {
+		return nil, finalError{err}
+	}
+	if value != "" {
+		req.Header.Set(header, value)
+	}
+	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
+	credentials, err := r.credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.signer.SignHTTP(ctx, credentials, req, emptySHA256, "s3", r.region, time.Now()); err != nil {
+		return nil, err
+	}
+	resp, err := r.http.Do(req)
+	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	return nil, readFailure(resp)
+}
+
+// readFailure returns the error in resp as the SDK would. Only a missing key is
+// ErrNotFound: a missing bucket must not pass for an empty one.
+func readFailure(resp *http.Response) error {
+	if resp.StatusCode == http.StatusNotModified {
+		return finalError{ErrUnchanged}
+	}
+	var api smithy.GenericAPIError
+	// A proxy may answer with anything. The status is then all there is to go on.
+	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&api)
+	if api.Code == "NoSuchKey" {
+		return finalError{ErrNotFound}
+	}
+	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: resp}, Err: &api}
+}
+
+// Get implements Bucket.
+func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+	err = retry(ctx, briefPatience, func(ctx context.Context) error {
+		resp, err := b.reader.get(ctx, b.prefix+key, "If-None-Match", string(known))
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		info = Info{Key: key, Size: resp.ContentLength, Version: Version(resp.Header.Get("Etag"))}
+		info.Modified, err = http.ParseTime(resp.Header.Get("Last-Modified"))
+		if err != nil || info.Size < 0 || info.Size > maxGetBytes || info.Version == Absent {
+			return finalError{fmt.Errorf("unusable reply: %+v", info)}
+		}
+		data = make([]byte, info.Size)
+		_, err = io.ReadFull(resp.Body, data)
+		return err
+	})
+	if err != nil {
+		return nil, Info{}, describe("get", key, err)
+	}
+	return data, info, nil
+}
+
+// ReadAt implements Bucket.
+func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	if len(dst) == 0 {
+		return nil
+	}
+	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
+	return describe("read", key, retry(ctx, briefPatience, func(ctx context.Context) error {
+		resp, err := b.reader.get(ctx, b.prefix+key, "Range", "bytes="+span)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if got := resp.Header.Get("Content-Range"); !strings.HasPrefix(got, "bytes "+span+"/") {
+			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
+		}
+		_, err = io.ReadFull(resp.Body, dst)
+		return err
+	}))
+}
