@@ -13,10 +13,14 @@ import (
 const (
 	probePrefix = "cluster/probe/"
 	probeRacers = 8
-	// The first race creates the object, and the rest replace it.
-	probeRaces = 4
-	// A race that nobody is known to have won shows nothing, and is run again.
-	maxProbeRaces  = 4 * probeRaces
+	// A flawed store loses only some races, so the probe runs as many as fit
+	// in probeBudget, within these bounds. The first race creates the object,
+	// and the rest replace it. One that nobody is known to have won shows
+	// nothing, and does not count toward the minimum.
+	minProbeRaces = 4
+	maxProbeRaces = 32
+	probeBudget   = 300 * time.Millisecond
+
 	raceTimeout    = 5 * time.Second
 	cleanupTimeout = 2 * time.Second
 )
@@ -57,23 +61,24 @@ type entrant struct {
 }
 
 func (p *probe) run(ctx context.Context) error {
-	var undecided error
-	decided := 0
+	var failure error
+	start, decided := time.Now(), 0
 	for range maxProbeRaces {
 		entrants := p.race(ctx)
-		winner, err := p.judge(ctx, entrants)
-		switch {
-		case err != nil:
+		won, err := p.judge(ctx, entrants)
+		if err != nil {
 			return err
-		case !winner:
-			undecided = entrants[0].err
-		case decided+1 == probeRaces:
-			return p.checkAtRest(ctx)
-		default:
-			decided++
+		}
+		if !won {
+			failure = entrants[0].err
+		} else if decided++; decided >= minProbeRaces && time.Since(start) > probeBudget {
+			break
 		}
 	}
-	return fmt.Errorf("too few swaps succeed: %w", undecided)
+	if decided < minProbeRaces {
+		return fmt.Errorf("too few swaps succeed: %w", failure)
+	}
+	return p.checkAtRest(ctx)
 }
 
 func (p *probe) race(ctx context.Context) []entrant {
