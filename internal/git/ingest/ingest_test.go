@@ -87,7 +87,7 @@ func TestThinPushesStayThin(t *testing.T) {
 	}
 
 	var merged bytes.Buffer
-	if _, err := pack.Rewrite(t.Context(), &merged, pack.Plan{Inputs: set.Files(), Source: set}); err != nil {
+	if err := pack.Merge(t.Context(), &merged, set.Files(), nil); err != nil {
 		t.Fatal(err)
 	}
 	file, err := pack.Open(merged.Bytes())

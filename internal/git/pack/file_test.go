@@ -177,7 +177,7 @@ func FuzzStoredPack(f *testing.F) {
 				_ = s.Stream(io.Discard, o)
 			}
 		}
-		_, _ = Rewrite(t.Context(), io.Discard, Plan{Inputs: s.Files(), Source: s})
+		_ = Merge(t.Context(), io.Discard, s.Files(), nil)
 	})
 }
 

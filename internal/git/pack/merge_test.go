@@ -2,10 +2,7 @@ package pack
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -47,10 +44,12 @@ func TestMergingAdjacentPacksKeepsEveryPrefixReadable(t *testing.T) {
 		from := r.IntN(len(files))
 		to := from + 1 + r.IntN(len(files)-from)
 		var out bytes.Buffer
-		plan := Plan{Inputs: files[from:to], Source: NewSet(nil, files...), Before: NewSet(nil, files[:from]...)}
-		must(Rewrite(t.Context(), &out, plan))
+		before, inputs := NewSet(nil, files[:from]...), files[from:to]
+		if err := Merge(t.Context(), &out, inputs, nil); err != nil {
+			t.Fatal(err)
+		}
 		merged := must(Open(out.Bytes()))
-		for _, f := range plan.Inputs {
+		for _, f := range inputs {
 			for old := range f.All() {
 				if o, ok, _ := merged.Find(old.ID); !ok || o.Depth > old.Depth {
 					t.Fatalf("%+v became %+v", old, o)
@@ -58,35 +57,11 @@ func TestMergingAdjacentPacksKeepsEveryPrefixReadable(t *testing.T) {
 			}
 		}
 		for o := range merged.All() {
-			if old, _, _ := NewSet(nil, plan.Inputs...).Shallowest(o.ID); (o.Depth == 0) != (old.Depth == 0) {
+			if old, _, _ := NewSet(nil, inputs...).Shallowest(o.ID); (o.Depth == 0) != (old.Depth == 0) {
 				t.Fatalf("%+v was inflated though no base was dropped", old)
 			}
 		}
-		checkAllReadable(t, plan.Before.With(merged))
-		checkAllReadable(t, plan.Before.With(merged).With(files[to:]...))
-	}
-}
-
-func keep(ids ...git.ID) func(func(git.ID, error) bool) {
-	return func(yield func(git.ID, error) bool) {
-		_ = slices.ContainsFunc(ids, func(id git.ID) bool { return !yield(id, nil) })
-	}
-}
-
-func TestRewriteDropsBases(t *testing.T) {
-	file := store(t, form{n: 0}, form{1, 0, 1}, form{2, 1, 2})
-	plan := Plan{Inputs: []*File{file}, Source: NewSet(nil, file), Keep: keep(blobID(2), blobID(1), blobID(2))}
-	var out bytes.Buffer
-	must(Rewrite(t.Context(), &out, plan))
-	kept := must(Open(out.Bytes()))
-	if first, second := must(kept.At(0)), must(kept.At(1)); kept.Len() != 2 || first.Depth != 0 || second.Depth != 1 {
-		t.Errorf("kept %+v and %+v", first, second)
-	}
-	checkAllReadable(t, NewSet(nil, kept))
-
-	for _, plan.Keep = range []func(func(git.ID, error) bool){keep(blobID(9)), keep(blobID(0), blobID(1), blobID(2), blobID(9))} {
-		if _, err := Rewrite(t.Context(), io.Discard, plan); !errors.Is(err, ErrMissing) {
-			t.Errorf("keeping what is not there: %v", err)
-		}
+		checkAllReadable(t, before.With(merged))
+		checkAllReadable(t, before.With(merged).With(files[to:]...))
 	}
 }
