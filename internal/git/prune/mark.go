@@ -1,0 +1,212 @@
+// Package prune finds which objects of a run of packs are still needed, and
+// writes those into new packs.
+//
+// It relies on every prefix of the pack list being closed. An object of the
+// packs before the run then leads nowhere into it, so a walk stops there, and
+// its cost follows the run and not the repository. A mark is one bit, at the
+// object's row in the oldest pack of the run that holds it.
+package prune
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// anyDepth is a bound that every form's depth is below.
+const anyDepth = math.MaxInt
+
+// A Marker marks the objects of a run that are needed and that the packs before
+// it cannot supply. Between calls, those packs and the marked objects are
+// closed. After an error the marks are useless.
+type Marker struct {
+	before, source *pack.Set
+	marks          Selection
+	// unvisited is the marked objects whose links have yet to be followed.
+	unvisited []place
+}
+
+type place struct{ file, row uint32 }
+
+// NewMarker returns a Marker for run, which follows the packs before. Source
+// resolves the deltas of every pack that the Marker is shown.
+func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
+	m := &Marker{before: before, source: source, marks: Selection{files: run, forms: pack.NewSet(nil, run...)}}
+	for range run {
+		m.marks.rows = append(m.marks.rows, roaring.New())
+	}
+	return m
+}
+
+// Marked returns the objects marked so far.
+func (m *Marker) Marked() Selection {
+	return m.marks.mapRows(func(_ int, rows *roaring.Bitmap) *roaring.Bitmap { return rows.Clone() })
+}
+
+// Reach marks the roots and all that they lead to. It does not look into later
+// packs, so a root that is only there marks nothing.
+func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) error {
+	for id, err := range roots {
+		if err == nil {
+			err = m.need(id, anyDepth)
+		}
+		if err == nil {
+			err = m.drain(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Support marks all that the packs after the run need from it: whatever any of
+// their objects names, reachable or not, and the bases of their deltas. It must
+// be given all of those packs.
+func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
+	for _, f := range later {
+		for o, err := range f.All() {
+			if err == nil {
+				err = m.support(o)
+			}
+			if err == nil {
+				err = m.drain(ctx)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Marker) support(o pack.Object) error {
+	if o.Depth == 0 {
+		return m.follow(o, git.ID{})
+	}
+	e, err := o.Entry()
+	if err != nil {
+		return err
+	}
+	if e.Kind == pack.KindRefDelta {
+		if err := m.need(e.BaseID, o.Depth); err != nil {
+			return err
+		}
+	}
+	// A shallower form of the base is now marked, or before the run, or in a
+	// later pack. In each case its own links are seen to.
+	return m.follow(o, e.BaseID)
+}
+
+// need marks id, unless the run lacks it or the packs before have a form whose
+// depth is below the given one.
+func (m *Marker) need(id git.ID, below int) error {
+	at, inRun, err := m.marks.locate(id)
+	if !inRun || m.marks.holds(at) {
+		return err
+	}
+	if _, supplied, err := m.before.FindBelow(id, below); supplied || err != nil {
+		return err
+	}
+	m.marks.rows[at.file].Add(at.row)
+	m.unvisited = append(m.unvisited, at)
+	return nil
+}
+
+func (m *Marker) drain(ctx context.Context) error {
+	for len(m.unvisited) > 0 && ctx.Err() == nil {
+		at := m.unvisited[len(m.unvisited)-1]
+		m.unvisited = m.unvisited[:len(m.unvisited)-1]
+		o, err := m.marks.files[at.file].At(int(at.row))
+		if err != nil {
+			return err
+		}
+		like, err := m.coveredBase(o)
+		if err != nil {
+			return err
+		}
+		if err := m.follow(o, like); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// coveredBase returns the base of a tree of the run, if the base's links are
+// seen to without it. Two trees cannot each count on the other: o is the oldest
+// form, so its base's oldest form is in an earlier pack or is shallower.
+func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
+	if o.Type != git.TypeTree || o.Depth == 0 {
+		return git.ID{}, nil
+	}
+	e, err := o.Entry()
+	if err != nil {
+		return git.ID{}, err
+	}
+	at, inRun, err := m.marks.locate(e.BaseID)
+	if err != nil || inRun && !m.marks.holds(at) {
+		return git.ID{}, err
+	}
+	return e.BaseID, nil
+}
+
+// follow needs what o names. If o is a tree, it passes over the entries that it
+// shares with the tree like, which may be zero.
+func (m *Marker) follow(o pack.Object, like git.ID) error {
+	if o.Type == git.TypeBlob {
+		return nil
+	}
+	body, err := m.source.Body(o)
+	if err != nil {
+		return err
+	}
+	var shared []byte
+	if o.Type == git.TypeTree && !like.IsZero() {
+		if _, shared, err = m.source.Read(like); err != nil {
+			return err
+		}
+	}
+	if err := Links(o.Type, shared, body, func(id git.ID) error { return m.need(id, anyDepth) }); err != nil {
+		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
+	}
+	return nil
+}
+
+// Links calls fn for each object that a body names, submodules aside. For a
+// tree, it leaves out the entries that are also in the tree shared.
+//
+// A commit's tree comes before its parents, so that a walk with a stack reads
+// old trees first, which is the order in which their deltas resolve.
+func Links(t git.Type, shared, body []byte, fn func(git.ID) error) error {
+	switch t {
+	case git.TypeTree:
+		return git.ChangedEntries(shared, body, func(e git.TreeEntry) error {
+			if e.Mode.Type() == git.TypeCommit {
+				return nil
+			}
+			return fn(e.ID)
+		})
+	case git.TypeTag:
+		tag, err := git.ParseTag(body)
+		if err != nil {
+			return err
+		}
+		return fn(tag.Object)
+	case git.TypeCommit:
+		commit, err := git.ParseCommit(body)
+		if err == nil {
+			err = fn(commit.Tree)
+		}
+		for i := 0; err == nil && i < len(commit.Parents); i++ {
+			err = fn(commit.Parents[i])
+		}
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package prune
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+// maxHeirs bounds the memory of dropped bases, to about 10 MiB.
+const maxHeirs = 1 << 17
+
+// Write stores the selected objects as one pack, which is to follow the packs
+// before. Source resolves their deltas. No object ends up deeper than its
+// shallowest form in the run.
+//
+// Compressed bytes are copied, unless a delta's base is being dropped. That
+// delta is made anew, against the nearest relative that stays.
+func (s Selection) Write(ctx context.Context, out io.Writer, before, source *pack.Set, space *scratch.Space) error {
+	packed, err := pack.NewWriter(out, s.Len(), space)
+	if err != nil {
+		return err
+	}
+	w := writer{keep: s, before: before, source: source, out: packed, heirs: make(map[git.ID]git.ID)}
+	for o, err := range s.all() {
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err == nil {
+			err = w.write(o.ID, anyDepth)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return packed.Close()
+}
+
+type writer struct {
+	keep           Selection
+	before, source *pack.Set
+	out            *pack.Writer
+	// heirs maps a dropped base to the first survivor that descended from it.
+	// Without it, each survivor of a dropped family would be stored whole.
+	heirs map[git.ID]git.ID
+}
+
+// write stores a selected object, unless that is done or the run has no form of
+// it with a depth below the given one.
+func (w *writer) write(id git.ID, below int) error {
+	if _, done := w.out.Depth(id); done {
+		return nil
+	}
+	o, ok, err := w.keep.forms.Shallowest(id)
+	if !ok || o.Depth >= below {
+		return err
+	}
+	if o.Depth == 0 {
+		return w.out.Copy(o, w.source, w.before)
+	}
+	e, err := o.Entry()
+	if err != nil {
+		return err
+	}
+	base, ok, err := w.stays(e.BaseID, o.Depth)
+	if err != nil {
+		return err
+	}
+	if ok {
+		return w.out.AddDelta(o, base, e.Size, e.Data)
+	}
+	return w.rebase(o)
+}
+
+// stays returns a form of id, with a depth below the given one, that the new
+// pack can use as a base. If id is selected it is written first.
+func (w *writer) stays(id git.ID, below int) (pack.Object, bool, error) {
+	at, inRun, err := w.keep.locate(id)
+	if inRun && w.keep.holds(at) {
+		err = w.write(id, below)
+	}
+	if err != nil {
+		return pack.Object{}, false, err
+	}
+	if depth, ok := w.out.Depth(id); ok && depth < below {
+		return pack.Object{ID: id, Depth: depth}, true, nil
+	}
+	return w.before.FindBelow(id, below)
+}
+
+// relative follows the chain of o's bases to the first that stays or has an heir.
+func (w *writer) relative(o pack.Object) (base pack.Object, ok bool, err error) {
+	for link := o; link.Depth > 0 && !ok && err == nil; {
+		var e pack.Entry
+		if e, err = link.Entry(); err != nil {
+			break
+		}
+		if link, err = w.source.Base(link, e); err != nil {
+			break
+		}
+		if base, ok, err = w.stays(link.ID, o.Depth); ok || err != nil {
+			break
+		}
+		if heir, known := w.heirs[link.ID]; known {
+			base, ok, err = w.stays(heir, o.Depth)
+			continue
+		}
+		if len(w.heirs) == maxHeirs {
+			clear(w.heirs)
+		}
+		w.heirs[link.ID] = o.ID
+	}
+	return base, ok, err
+}
+
+// rebase stores a delta whose base is dropped.
+func (w *writer) rebase(o pack.Object) error {
+	base, ok, err := w.relative(o)
+	if err != nil {
+		return err
+	}
+	body, err := w.source.Body(o)
+	if err != nil {
+		return err
+	}
+	if git.Hash(o.Type, body) != o.ID {
+		return fmt.Errorf("%v resolves to another object", o.ID)
+	}
+	if !ok {
+		return w.out.Add(o, body)
+	}
+	_, baseBody, err := w.source.Read(base.ID)
+	if err != nil {
+		return err
+	}
+	delta := pack.Delta(baseBody, body)
+	if len(delta) > len(body)/2 || len(baseBody) > pack.MaxDeltaBytes {
+		return w.out.Add(o, body)
+	}
+	// The old form is about to be deleted, so the new one is not taken on trust.
+	rebuilt := make([]byte, len(body))
+	if pack.ApplyDelta(rebuilt, baseBody, delta) != nil || !bytes.Equal(rebuilt, body) {
+		return fmt.Errorf("the new delta for %v does not yield it", o.ID)
+	}
+	var stream bytes.Buffer
+	if err := pack.Deflate(&stream, delta); err != nil {
+		return err
+	}
+	return w.out.AddDelta(o, base, int64(len(delta)), stream.Bytes())
+}
