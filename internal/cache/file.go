@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -22,6 +23,9 @@ type File struct {
 	// settled is closed once filling has ended, and err says how.
 	settled chan struct{}
 	err     error
+	// writing lets writers sleep here, rather than spin on the kernel's lock for
+	// the file, which admits one at a time anyway.
+	writing sync.Mutex
 
 	// These need cache.mu.
 	filling bool
@@ -129,6 +133,8 @@ func (f *File) open() (disk *os.File, err error) {
 
 func (f *File) write(disk *os.File, data []byte, offset int64) error {
 	return f.cache.withRoom(func() error {
+		f.writing.Lock()
+		defer f.writing.Unlock()
 		_, err := disk.WriteAt(data, offset)
 		return err
 	})
