@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	// Pebble keeps a few logs of this size for reuse, which is all the space
-	// that an emptied store goes on using.
-	memtableBytes   = 4 << 20
+	memtableBytes   = 16 << 20
 	blockCacheBytes = 256 << 20
 	maxOpenTables   = 4096
 	maxCompactions  = 4
@@ -66,6 +64,7 @@ func openDisk(fs vfs.FS, dir string) (*disk, error) {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactions },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	keepNoSpareSpace(options)
 	db, err := pebble.Open(fs.PathJoin(dir, "db"), options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s (is another store using it?): %w", dir, err)

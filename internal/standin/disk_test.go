@@ -134,9 +134,9 @@ func TestRestartSweepsFilesThatWereNeverStored(t *testing.T) {
 }
 
 func TestDeletedSmallObjectsLeaveTheDisk(t *testing.T) {
-	d, err := openDisk(vfs.NewMem(), "/store")
+	fs := vfs.NewMem()
+	d, err := openDisk(fs, "/store")
 	must(t, err)
-	defer d.close()
 	keys, data := make([]string, 1000), make([]byte, 10_000)
 	for i := range keys {
 		keys[i] = rand.Text()
@@ -150,8 +150,17 @@ func TestDeletedSmallObjectsLeaveTheDisk(t *testing.T) {
 		}
 		return nil
 	}))
-	must(t, d.compactIfSparse(t.Context()))
-	if size := d.db.Metrics().Total().TablesSize; size > 5_500_000 {
+	must(t, errors.Join(d.compactIfSparse(t.Context()), d.close()))
+
+	names, err := fs.List("/store/db")
+	must(t, err)
+	var size int64
+	for _, name := range names {
+		info, err := fs.Stat("/store/db/" + name)
+		must(t, err)
+		size += info.Size()
+	}
+	if size > 5_500_000 {
 		t.Errorf("5 MB of objects take %d bytes", size)
 	}
 }

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -105,7 +104,7 @@ func (s *Store) perform(req *request, latency time.Duration) reply {
 	if err != nil {
 		answer = errorReply(err)
 	}
-	sleep(s.running, time.Until(due))
+	sleepUntil(s.running, due)
 	return answer
 }
 
@@ -138,20 +137,5 @@ func (d *disk) execute(req *request) (reply, error) {
 func hangUp(w http.ResponseWriter) {
 	if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
 		_ = conn.Close() // there is no one to tell
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return true
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

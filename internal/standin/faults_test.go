@@ -97,16 +97,18 @@ func TestHeldWriteLandsBeforeItsReleaseReturns(t *testing.T) {
 func TestLatencyIncludesFsync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := watchSyncs(func() { time.Sleep(10 * time.Millisecond) })
-		s, err := open(fs, Config{Dir: "/store", Latency: control.Tiers["slow"]})
+		latency := control.Tiers["slow"]
+		latency.TailFraction = 0.2
+		s, err := open(fs, Config{Dir: "/store", Latency: latency})
 		must(t, err)
 		defer s.Close()
 		taken := map[time.Duration]int{}
-		for range 3000 {
+		for range 200 {
 			begun := time.Now()
 			s.perform(&request{op: control.Put, paths: []string{"b/k"}, content: inlineDraft(nil)}, s.drawLatency(control.Put))
 			taken[time.Since(begun)]++
 		}
-		if tail := taken[260*time.Millisecond]; len(taken) != 2 || tail == 0 || tail > 100 || taken[65*time.Millisecond] == 0 {
+		if tail := taken[260*time.Millisecond]; len(taken) != 2 || tail == 0 || tail > 100 || taken[65*time.Millisecond] != 200-tail {
 			t.Errorf("writes took %v", taken)
 		}
 	})

@@ -38,40 +38,40 @@ func (d *disk) commit(keys []string, change func(objects) error) (dropped []piec
 		return nil, err
 	}
 
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	for key, o := range after {
-		err = errors.Join(err, d.record(batch, key, before[key], o))
-	}
-	for _, p := range after.filesNotIn(before) {
-		err = errors.Join(err, batch.Set([]byte(fileSpace+p.File), nil, nil))
-	}
 	dropped = before.filesNotIn(after)
-	for _, p := range dropped {
-		err = errors.Join(err, batch.Delete([]byte(fileSpace+p.File), nil))
-	}
-	if err == nil {
-		err = batch.Commit(pebble.Sync)
-	}
-	if err != nil {
+	if err := d.write(before, after, dropped); err != nil {
 		return nil, err
 	}
 	return dropped, nil
 }
 
-func (d *disk) record(batch *pebble.Batch, key string, before, after *object) error {
-	if after == before {
-		return nil
+// write stores the difference between before and after, and syncs it.
+func (d *disk) write(before, after objects, dropped []piece) (err error) {
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	dead := 0
+	for key, o := range after {
+		switch old := before[key]; o {
+		case old:
+		case nil:
+			dead += len(key) + len(old.ETag) + len(old.Data)
+			err = errors.Join(err, batch.Delete([]byte(key), nil))
+		default:
+			value, encodeErr := cbor.Marshal(o)
+			err = errors.Join(err, encodeErr, batch.Set([]byte(key), value, nil))
+		}
 	}
-	if after == nil {
-		d.deadBytes.Add(int64(len(key) + len(before.ETag) + len(before.Data)))
-		return batch.Delete([]byte(key), nil)
+	for _, p := range after.filesNotIn(before) {
+		err = errors.Join(err, batch.Set([]byte(fileSpace+p.File), nil, nil))
 	}
-	value, err := cbor.Marshal(after)
+	for _, p := range dropped {
+		err = errors.Join(err, batch.Delete([]byte(fileSpace+p.File), nil))
+	}
 	if err != nil {
 		return err
 	}
-	return batch.Set([]byte(key), value, nil)
+	defer d.deadBytes.Add(int64(dead))
+	return batch.Commit(pebble.Sync)
 }
 
 func (m objects) filesNotIn(other objects) (only []piece) {
