@@ -1,0 +1,21 @@
+package main
+
+import "kedge.dev/kedge/internal/lab/report"
+
+type mergeCommand struct {
+	Files []string `arg:"" type:"existingfile" help:"The JSON results of the shards of one run."`
+	JSON  string   `type:"path" help:"Write the merged result to this file." placeholder:"FILE"`
+}
+
+func (c *mergeCommand) Run() error {
+	shards, err := report.ReadFiles(c.Files)
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards[1:] {
+		if err := shards[0].Merge(shard); err != nil {
+			return err
+		}
+	}
+	return publish(shards[:1], c.JSON)
+}

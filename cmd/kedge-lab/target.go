@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/lab/target"
+)
+
+// targetFlags name the Kedge cluster to measure, in one of three ways.
+type targetFlags struct {
+	URL     []string `group:"Target" xor:"target" help:"Servers to use, such as http://host:7401."`
+	Token   string   `group:"Target" help:"The token for --url."`
+	Store   string   `group:"Target" help:"The stand-in store behind --url, for its latency and size." placeholder:"URL"`
+	Cluster string   `group:"Target" xor:"target" type:"existingfile" help:"Use the cluster of this cluster.json." placeholder:"FILE"`
+	Start   string   `group:"Target" xor:"target" help:"Run this kedge binary as 'kedge dev', and stop it afterwards." placeholder:"BINARY"`
+	Servers int      `group:"Target" default:"8" help:"How many servers --start runs."`
+	DevArg  []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev', as in --dev-arg=--retain=1m."`
+	Tier    string   `group:"Target" enum:",reference,fast,slow,none" default:"" help:"Set the stand-in's latency: reference, fast, slow or none."`
+	Dir     string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
+	Label   string   `group:"Target" default:"kedge" help:"The target's name in results and plots."`
+}
+
+var errNoTarget = errors.New("say what to measure: --url, --cluster or --start")
+
+func (f *targetFlags) given() bool { return len(f.URL) > 0 || f.Cluster != "" || f.Start != "" }
+
+// makeDir makes sure of f.Dir, and returns a function that removes it if it is
+// temporary.
+func (f *targetFlags) makeDir() (remove func(), err error) {
+	if f.Dir != "" {
+		return func() {}, os.MkdirAll(f.Dir, 0o755)
+	}
+	f.Dir, err = os.MkdirTemp("", "kedge-lab")
+	return func() { _ = os.RemoveAll(f.Dir) }, err
+}
+
+// use calls do with the cluster, which it starts and stops if so asked.
+func (f *targetFlags) use(ctx context.Context, do func(*target.Cluster) error) (err error) {
+	cluster := &target.Cluster{Token: f.Token, Store: target.Process{URL: f.Store}}
+	for _, url := range f.URL {
+		cluster.Servers = append(cluster.Servers, target.Process{URL: strings.TrimSuffix(url, "/")})
+	}
+	switch {
+	case !f.given():
+		return errNoTarget
+	case f.Cluster != "":
+		if cluster, err = target.ReadCluster(f.Cluster); err != nil {
+			return err
+		}
+	case f.Start != "":
+		var stop func()
+		if cluster, stop, err = target.StartDev(ctx, f.Start, filepath.Join(f.Dir, "kedge"), f.Servers, f.DevArg); err != nil {
+			return err
+		}
+		defer stop()
+	}
+	if f.Tier != "" {
+		if err := cluster.SetTier(ctx, strings.Replace(f.Tier, "reference", "standard", 1)); err != nil {
+			return err
+		}
+	}
+	return do(cluster)
+}
+
+var launched = time.Now()
+
+// progressOf returns a function that tells the user what a target is doing.
+func progressOf(label string) func(string) {
+	return func(text string) {
+		fmt.Fprintf(os.Stderr, "%6.1f s  %s: %s\n", time.Since(launched).Seconds(), label, text)
+	}
+}

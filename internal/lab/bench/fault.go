@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"kedge.dev/kedge/internal/lab/target"
+)
+
+// committerWatch is how long swaps are counted to find the committer.
+const committerWatch = time.Second
+
+// An Action is a way to take servers out.
+type Action string
+
+// The actions. With External, someone else takes the servers out at the given
+// time, which serves for clusters on other machines.
+const (
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	External Action = "external"
+)
+
+// A Fault takes servers out At some time into the measured run, For a while.
+type Fault struct {
+	Action    Action        `json:"action,omitempty"`
+	Servers   []int         `json:"servers,omitempty"`
+	Committer bool          `json:"committer,omitempty"`
+	At        time.Duration `json:"at_ns,omitempty"`
+	For       time.Duration `json:"for_ns,omitempty"`
+}
+
+func (f Fault) validate(cluster *target.Cluster) error {
+	for _, server := range f.Servers {
+		if server < 0 || server >= len(cluster.Servers) {
+			return fmt.Errorf("there is no server %d", server)
+		}
+	}
+	unknown := slices.ContainsFunc(cluster.Servers, func(p target.Process) bool { return p.PID <= 0 })
+	if unknown && (f.Action == Kill || f.Action == Pause) {
+		return errors.New("killing or pausing needs the servers' process ids, from a cluster.json on this machine")
+	}
+	return nil
+}
+
+// strike carries out the load's fault.
+func (r *run) strike(ctx context.Context) {
+	f := r.load.Fault
+	if f.Action == "" {
+		return
+	}
+	victims, err := r.awaitVictims(ctx)
+	if err != nil {
+		r.blame("fault", err)
+		return
+	}
+	for _, server := range victims {
+		r.servers.struck[server].Store(true)
+		r.servers.down[server].Store(true)
+	}
+	r.servers.anyStruck.Store(true)
+	if r.leads() {
+		r.note("%s: servers %v at %.1f s, for %v", f.Action, victims, time.Since(r.start).Seconds(), f.For)
+		switch f.Action {
+		case Kill:
+			r.signal(victims, syscall.SIGKILL)
+		case Pause:
+			r.signal(victims, syscall.SIGSTOP)
+			defer r.signal(victims, syscall.SIGCONT)
+		}
+	}
+	sleepUntil(ctx, r.start.Add(f.At+f.For))
+	for _, server := range victims {
+		r.servers.down[server].Store(false)
+	}
+}
+
+// awaitVictims returns the servers to strike, when it is time.
+func (r *run) awaitVictims(ctx context.Context) ([]int, error) {
+	f := r.load.Fault
+	if !f.Committer {
+		sleepUntil(ctx, r.start.Add(f.At))
+		return f.Servers, ctx.Err()
+	}
+	sleepUntil(ctx, r.start.Add(f.At-committerWatch))
+	meter := r.Cluster.NewMeter(ctx)
+	sleepUntil(ctx, r.start.Add(f.At))
+	committer, err := meter.Committer(ctx)
+	if err != nil || slices.Contains(f.Servers, committer) {
+		return f.Servers, err
+	}
+	return append([]int{committer}, f.Servers...), nil
+}
+
+func (r *run) signal(victims []int, signal syscall.Signal) {
+	for _, server := range victims {
+		if err := syscall.Kill(r.Cluster.Servers[server].PID, signal); err != nil {
+			r.blame("fault", fmt.Errorf("signal server %d: %w", server, err))
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+)
+
+const mebibyte = 1 << 20
+
+// Print writes the result for people, and then one line for scripts.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "\n%s: %d servers, %.0f s\n", r.Label, r.Servers, r.Seconds)
+	r.printLatencies(w)
+	if r.FloorMillis > 0 && r.Latency[Loop] != nil {
+		fmt.Fprintf(w, "floor      %.0f ms; the loop's p50 is %.2f times that, its p99 %.2f times\n",
+			r.FloorMillis, r.Latency.Millis(Loop, 0.5)/r.FloorMillis, r.Latency.Millis(Loop, 0.99)/r.FloorMillis)
+	}
+	r.printFairness(w)
+	r.printUsage(w)
+	for _, note := range r.Notes {
+		fmt.Fprintf(w, "note       %s\n", note)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Failures)) {
+		fmt.Fprintf(w, "FAILED     %d, %s; the first: %s\n", r.Failures[cause].Count, cause, r.Failures[cause].First)
+	}
+	r.printSummary(w)
+}
+
+func (r *Result) printLatencies(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\tcount\tper second\tp50 ms\tp99 ms\tmax ms\tfailed\t")
+	for _, kind := range kindOrder {
+		if h := r.Latency[kind]; h != nil {
+			fmt.Fprintf(table, "%s\t%d\t%.1f\t%s\t%s\t%s\t%d\t\n", kind, h.Count(), r.rate(kind),
+				number(h.Millis(0.5)), number(h.Millis(0.99)), number(h.Millis(1)), h.Failed)
+		}
+	}
+	_ = table.Flush()
+}
+
+// printFairness shows whether some server's pushes fare worse than others'.
+func (r *Result) printFairness(w io.Writer) {
+	if len(r.PushByServer) < 2 {
+		return
+	}
+	p99 := func(server int) float64 { return r.PushByServer.Millis(server, 0.99) }
+	var all []float64
+	worst := -1
+	for server := range r.PushByServer {
+		if all = append(all, p99(server)); worst < 0 || p99(server) > p99(worst) {
+			worst = server
+		}
+	}
+	slices.Sort(all)
+	fmt.Fprintf(w, "push p99   %s ms on the median server, %s ms on the worst (server %d, %d pushes)\n",
+		number(all[len(all)/2]), number(p99(worst)), worst, r.PushByServer[worst].Count())
+}
+
+func (r *Result) printUsage(w io.Writer) {
+	u := r.Usage
+	fmt.Fprintf(w, "CPU        %.2f cores in the servers, %.2f in the generator\n", u.CPUSeconds/r.Seconds, r.GeneratorCores)
+	if u.HeapBytes > 0 {
+		fmt.Fprintf(w, "peaks      %.0f MiB of heap, %.0f goroutines, an index of %.0f bytes, %.0f packs\n",
+			u.HeapBytes/mebibyte, u.Goroutines, u.IndexBytes, u.Packs)
+		fmt.Fprintf(w, "storage    %.0f requests/s, %.1f MiB/s, $%.2f an hour for requests at S3's prices\n",
+			u.StorageRequests/r.Seconds, u.StorageBytes/mebibyte/r.Seconds, u.StorageDollars/r.Seconds*3600)
+	}
+	for _, interval := range slices.Backward(r.Timeline) {
+		if s := interval.Stored; s != nil {
+			fmt.Fprintf(w, "bucket     %d objects, %d MiB\n", s.Objects, s.Bytes/mebibyte)
+			break
+		}
+	}
+}
+
+func (r *Result) printSummary(w io.Writer) {
+	fmt.Fprintf(w, "target=%s", r.Label)
+	for _, field := range []struct {
+		name string
+		kind Kind
+	}{{"loop", Loop}, {"others", OthersLoop}, {"push", Push}, {"fetch", Fetch}, {"create", Create}, {"cold_clone", ColdClone}} {
+		if h := r.Latency[field.kind]; h != nil {
+			fmt.Fprintf(w, " %[1]s_p50_ms=%[2]s %[1]s_p99_ms=%[3]s %[1]s_per_s=%.1[4]f",
+				field.name, number(h.Millis(0.5)), number(h.Millis(0.99)), r.rate(field.kind))
+		}
+	}
+	var failed int64
+	for _, f := range r.Failures {
+		failed += f.Count
+	}
+	fmt.Fprintf(w, " server_cores=%.2f heap_mib=%.0f storage_per_s=%.0f failed=%d wrong=%d\n", r.Usage.CPUSeconds/r.Seconds,
+		r.Usage.HeapBytes/mebibyte, r.Usage.StorageRequests/r.Seconds, failed, r.Failures[WrongAnswer].Count)
+}
+
+func (r *Result) rate(kind Kind) float64 { return float64(r.Finished[kind]) / r.Seconds }
+
+func number(x float64) string {
+	if math.IsInf(x, 1) {
+		return "inf"
+	}
+	return strconv.FormatFloat(x, 'f', 1, 64)
+}
+
+// A Cost is what one kind of request costs a target, each.
+type Cost struct {
+	Label           string     `json:"label"`
+	Kind            Kind       `json:"kind"`
+	Latency         *Histogram `json:"latency"`
+	CPUMillis       float64    `json:"server_cpu_ms"`
+	SentBytes       int64      `json:"sent_bytes"`
+	ReceivedBytes   int64      `json:"received_bytes"`
+	StorageRequests float64    `json:"storage_requests"`
+}
+
+// PrintCosts writes costs with each kind's targets side by side.
+func PrintCosts(w io.Writer, costs []Cost) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\ttarget\tcount\tserver CPU ms\tp50 ms\tbytes sent\tbytes received\tstorage requests\t")
+	for _, kind := range kindOrder {
+		for _, c := range costs {
+			if c.Kind == kind {
+				fmt.Fprintf(table, "%s\t%s\t%d\t%.2f\t%s\t%d\t%d\t%.1f\t\n", kind, c.Label, c.Latency.Count(),
+					c.CPUMillis, number(c.Latency.Millis(0.5)), c.SentBytes, c.ReceivedBytes, c.StorageRequests)
+			}
+		}
+	}
+	_ = table.Flush()
+}

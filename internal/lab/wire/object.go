@@ -1,0 +1,62 @@
+// Package wire is the lab's own reading and writing of Git's formats: object
+// ids, pkt-lines, deltas and packs.
+//
+// It repeats a little of what the server's Git packages do, on purpose. The
+// lab is the check, and a check that shared the server's parser would share
+// its mistakes.
+package wire
+
+import (
+	"crypto/sha1"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+)
+
+// ID names an object. The zero ID stands for "no such ref".
+type ID [sha1.Size]byte
+
+// hexIDBytes is the length of an ID in text.
+const hexIDBytes = 2 * sha1.Size
+
+// ParseID reads the 40 hexadecimal digits at the start of text.
+func ParseID(text []byte) (ID, error) {
+	var id ID
+	if len(text) < hexIDBytes {
+		return id, fmt.Errorf("short object id %q", text)
+	}
+	if _, err := hex.Decode(id[:], text[:hexIDBytes]); err != nil {
+		return id, fmt.Errorf("object id: %w", err)
+	}
+	return id, nil
+}
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Type is the type of an object or of a pack's entry, as packs number them.
+type Type uint8
+
+// The types of objects, and the two ways a pack names a delta's base.
+const (
+	Commit   Type = 1
+	Tree     Type = 2
+	Blob     Type = 3
+	Tag      Type = 4
+	ofsDelta Type = 6
+	refDelta Type = 7
+)
+
+var typeNames = [8]string{Commit: "commit", Tree: "tree", Blob: "blob", Tag: "tag"}
+
+// Hash returns the id of the object with the given type and body.
+func Hash(t Type, body []byte) ID {
+	var buffer [32]byte
+	header := append(append(buffer[:0], typeNames[t]...), ' ')
+	header = append(strconv.AppendInt(header, int64(len(body)), 10), 0)
+	h := sha1.New()
+	h.Write(header)
+	h.Write(body)
+	var id ID
+	h.Sum(id[:0])
+	return id
+}
