@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 // An answer reads the frames that a peer sends back.
@@ -12,6 +13,7 @@ type answer struct {
 	ctx     context.Context
 	cluster *Cluster
 	member  Member
+	sent    time.Time
 	body    io.ReadCloser
 	seal    *seal
 
@@ -32,7 +34,9 @@ func (a *answer) next(maxBytes int64) error {
 		}
 		return a.cluster.failed(a.ctx, a.member, err)
 	}
-	a.cluster.roster.answered(a.member.Name)
+	if a.seal.frames == 1 {
+		a.cluster.roster.answered(a.member.Name, a.sent)
+	}
 	if kind != frameMore {
 		a.ended = true
 		// A connection is reused only if its body was read to the end.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"time"
 )
 
 // PathPrefix is where Handler must be mounted.
@@ -76,6 +77,7 @@ func (c *Cluster) send(ctx context.Context, member Member, name string, body []b
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", name, err)
 	}
+	sent := time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, c.failed(ctx, member, err)
@@ -84,7 +86,7 @@ func (c *Cluster) send(ctx context.Context, member Member, name string, body []b
 		return nil, c.failed(ctx, member, errors.Join(fmt.Errorf("HTTP %s", response.Status), response.Body.Close()))
 	}
 	seal := answerSeal(callKey, response.Header.Get(nonceHeader))
-	return &answer{ctx: ctx, cluster: c, member: member, body: response.Body, seal: seal}, nil
+	return &answer{ctx: ctx, cluster: c, member: member, sent: sent, body: response.Body, seal: seal}, nil
 }
 
 func (c *Cluster) newRequest(ctx context.Context, to Member, name string, body []byte) (*http.Request, []byte, error) {

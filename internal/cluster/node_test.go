@@ -51,10 +51,6 @@ func (n *node) crash() {
 
 type option func(*Config, *httptest.Server)
 
-func withLoss(loss float64) option {
-	return func(c *Config, _ *httptest.Server) { c.Gossip.Loss = loss }
-}
-
 func withSecret(secret string) option {
 	return func(c *Config, _ *httptest.Server) { c.Keys, _ = auth.ParseKeys(secret) }
 }

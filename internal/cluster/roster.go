@@ -36,8 +36,10 @@ type roster struct {
 	self  status
 	holds []string // oldest first
 	peers map[string]*peer
-	// failures counts the peers that fell silent since anyone last answered.
-	failures int
+	// failures counts the peers that fell silent since anyone last answered,
+	// the first of them at failingSince.
+	failures     int
+	failingSince time.Time
 }
 
 type peer struct {
@@ -47,6 +49,8 @@ type peer struct {
 	lives map[uint64]status
 	// silentSince is zero while the peer counts as reachable.
 	silentSince time.Time
+	// failedLife is the latest life that failed to answer this server.
+	failedLife uint64
 	// probing is set while a goroutine probes the peer; wake hurries it.
 	probing bool
 	wake    signal
@@ -174,13 +178,12 @@ func (r *roster) heardOf(s status) {
 	})
 }
 
-// gossipAlive takes gossip's word that a server is up. Only a new life ends its
-// silence: gossip may get through where calls do not.
+// gossipAlive takes gossip's word that a server is up, unless this life of it has
+// failed to answer: gossip may get through where calls do not.
 func (r *roster) gossipAlive(s status) {
 	r.update(s, func(p *peer) {
-		_, known := p.lives[s.Life]
 		p.lives[s.Life] = s
-		if !known && s.Life == p.status.Life {
+		if s.Life == p.status.Life && s.Life != p.failedLife {
 			r.restore(p)
 		}
 	})
@@ -214,13 +217,17 @@ func (r *roster) pinged(s status) {
 	})
 }
 
-// answered notes that a peer has answered a call.
-func (r *roster) answered(name string) {
+// answered notes that a peer has answered a call. That counts only against the
+// failures from before the call was sent, since an answer may have been on its
+// way when the peer stopped.
+func (r *roster) answered(name string, sent time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	recovered := r.failures >= isolationFailures
-	r.failures = 0
-	if p := r.peers[name]; p != nil && r.restore(p) {
+	recovered := false
+	if !sent.Before(r.failingSince) {
+		recovered, r.failures = r.failures >= isolationFailures, 0
+	}
+	if p := r.peers[name]; p != nil && !sent.Before(p.silentSince) && r.restore(p) {
 		recovered = true
 	}
 	if !recovered {
@@ -256,7 +263,10 @@ func (r *roster) suspect(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.peers[name]
-	if p == nil || p.silent() {
+	if p == nil {
+		return
+	}
+	if p.failedLife = p.status.Life; p.silent() {
 		return
 	}
 	r.current.Store(nil)
@@ -268,7 +278,10 @@ func (r *roster) suspect(name string) {
 	p.silentSince = time.Now()
 	p.wake.raise()
 	r.doubted.raise()
-	if r.failures++; r.failures == isolationFailures {
+	switch r.failures++; r.failures {
+	case 1:
+		r.failingSince = p.silentSince
+	case isolationFailures:
 		r.cutOff.raise()
 	}
 }

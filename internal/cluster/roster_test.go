@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/memberlist"
 )
@@ -77,7 +78,7 @@ func TestOnlyFailuresInARowIsolate(t *testing.T) {
 	peers := r.ranking().members
 	for i := range 2 * isolationFailures {
 		r.suspect(peers[i].Name)
-		r.answered(peers[100].Name)
+		r.answered(peers[100].Name, time.Now())
 	}
 	for i := range isolationFailures {
 		if r.ranking().isolated {
@@ -91,6 +92,23 @@ func TestOnlyFailuresInARowIsolate(t *testing.T) {
 	}
 	if rosterOf(0).ranking().isolated {
 		t.Error("a cluster of one is isolated")
+	}
+}
+
+func TestOnlyALaterCallEndsSuspicion(t *testing.T) {
+	r, peer := rosterOf(0), status{Name: "a", Life: 1}
+	r.heardOf(peer)
+	r.answered(peer.Name, time.Now())
+	earlier := time.Now().Add(-time.Millisecond)
+	r.suspect(peer.Name)
+	if r.gossipAlive(peer); !r.ranking().isolated {
+		t.Error("gossip ended it")
+	}
+	if r.answered(peer.Name, earlier); !r.ranking().isolated {
+		t.Error("a late answer to an earlier call ended it")
+	}
+	if r.answered(peer.Name, time.Now()); r.ranking().isolated {
+		t.Error("an answer to a later call did not")
 	}
 }
 
