@@ -21,6 +21,7 @@ const (
 	maxProbeRaces = 32
 	probeBudget   = 300 * time.Millisecond
 
+	probeBackoff   = 100 * time.Millisecond
 	raceTimeout    = 5 * time.Second
 	cleanupTimeout = 2 * time.Second
 )
@@ -70,7 +71,9 @@ func (p *probe) run(ctx context.Context) error {
 			return err
 		}
 		if !won {
+			// A whole fleet may be starting, and be throttled for it.
 			failure = entrants[0].err
+			backOff(ctx, probeBackoff)
 		} else if decided++; decided >= minProbeRaces && time.Since(start) > probeBudget {
 			break
 		}

@@ -37,15 +37,23 @@ func retry(ctx context.Context, patience time.Duration, attempt func(context.Con
 		if errors.Is(err, errStalled) {
 			patience *= 2
 		}
-		backoff := firstBackoff << (n - 1)
-		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
-		case <-ctx.Done():
-			if errors.Is(err, ctx.Err()) {
-				return err
-			}
-			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		if backOff(ctx, firstBackoff<<(n-1)) {
+			continue
 		}
+		if errors.Is(err, ctx.Err()) {
+			return err
+		}
+		return fmt.Errorf("%w, after: %w", ctx.Err(), err)
+	}
+}
+
+// backOff waits for a random half or more of d, and reports whether ctx lasted.
+func backOff(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d/2 + rand.N(d/2)):
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
