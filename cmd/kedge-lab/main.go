@@ -18,6 +18,8 @@ type commands struct {
 	Cost  costCommand  `cmd:"" help:"Measure what each kind of request costs the servers."`
 	Load  loadCommand  `cmd:"" help:"Generate a repository and load it, for later runs."`
 	Merge mergeCommand `cmd:"" help:"Merge the results of load machines that ran together."`
+	Plot  plotCommand  `cmd:"" help:"Draw results as SVG."`
+	Tail  tailCommand  `cmd:"" help:"Create many small repositories, and clone a sample cold."`
 }
 
 func main() {

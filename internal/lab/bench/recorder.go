@@ -96,6 +96,12 @@ func (r *recorder) recordPush(server int, due time.Time, o outcome) {
 	}
 }
 
+func (r *recorder) finished(kind report.Kind) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.result.Finished[kind]
+}
+
 func (r *recorder) measures(t time.Time) bool { return !t.Before(r.start) && t.Before(r.end) }
 
 // blame counts err, if it is not nil, under its cause.

@@ -86,6 +86,14 @@ type Interval struct {
 	Stored  *Stored          `json:"stored,omitempty"`
 }
 
+func (i *Interval) merge(other Interval) {
+	i.Latency.merge(other.Latency)
+	i.Usage.Add(other.Usage)
+	if other.Stored != nil {
+		i.Stored = other.Stored
+	}
+}
+
 // Stored is what the bucket holds.
 type Stored struct {
 	Objects int64 `json:"objects"`
@@ -164,11 +172,7 @@ func (r *Result) Merge(shard *Result) error {
 		r.AddFailure(cause, f)
 	}
 	for i, interval := range shard.Timeline {
-		r.Timeline[i].Latency.merge(interval.Latency)
-		r.Timeline[i].Usage.Add(interval.Usage)
-		if interval.Stored != nil {
-			r.Timeline[i].Stored = interval.Stored
-		}
+		r.Timeline[i].merge(interval)
 	}
 	return nil
 }

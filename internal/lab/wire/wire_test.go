@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha1"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	first  = []byte(strings.Repeat("a line of the first version\n", 20))
+	second = slices.Concat(first[:100], []byte("an edit"), first[120:])
+	third  = slices.Concat(second, []byte("and one more"))
+)
+
+func makePack(count int, add func(*PackWriter)) []byte {
+	var pack bytes.Buffer
+	w := NewPackWriter(&pack, count)
+	add(w)
+	_ = w.Close()
+	return pack.Bytes()
+}
+
+// chain has a delta before its base, and one after.
+func chain() []byte {
+	return makePack(3, func(w *PackWriter) {
+		offset := w.Offset()
+		w.RefDelta(Hash(Blob, first), AppendDelta(nil, first, second))
+		w.Whole(Blob, first)
+		w.OfsDelta(offset, AppendDelta(nil, second, third))
+	})
+}
+
+func withTrailer(data []byte) []byte {
+	sum := sha1.Sum(data)
+	return slices.Concat(data, sum[:])
+}
+
+func TestHashOfTheEmptyTree(t *testing.T) {
+	if got := Hash(Tree, nil).String(); got != "4b825dc642cb6eb9a060e54bf8d69288fbee4904" {
+		t.Fatal(got)
+	}
+}
+
+func TestIndexPackResolvesDeltasWithAndWithoutTheMemo(t *testing.T) {
+	want, memo := []ID{Hash(Blob, second), Hash(Blob, first), Hash(Blob, third)}, new(Memo)
+	for _, memo := range []*Memo{nil, memo, memo} {
+		if ids, err := IndexPack(chain(), nil, memo); err != nil || !slices.Equal(ids, want) {
+			t.Fatalf("got %v, %v; want %v", ids, err, want)
+		}
+	}
+}
+
+// A server that sent damaged bytes under a correct trailer must not get past a
+// memo that has seen the sound ones.
+func TestMemoHidesNoFlippedBit(t *testing.T) {
+	pack, memo := chain(), new(Memo)
+	if _, err := IndexPack(pack, nil, memo); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * (len(pack) - sha1.Size) {
+		data := slices.Clone(pack[:len(pack)-sha1.Size])
+		data[bit/8] ^= 1 << (bit % 8)
+		slow, slowErr := IndexPack(withTrailer(data), nil, nil)
+		fast, fastErr := IndexPack(withTrailer(data), nil, memo)
+		if !slices.Equal(slow, fast) || (slowErr == nil) != (fastErr == nil) {
+			t.Fatalf("bit %d: %v, %v with the memo, but %v, %v without", bit, fast, fastErr, slow, slowErr)
+		}
+	}
+}
+
+func TestMemoTellsBasesApart(t *testing.T) {
+	memo, delta := new(Memo), AppendDelta(nil, first, second)
+	for _, base := range [][]byte{first, bytes.ToUpper(first)} {
+		want, _ := applyDelta(base, delta)
+		ids, err := IndexPack(makePack(2, func(w *PackWriter) {
+			offset := w.Offset()
+			w.Whole(Blob, base)
+			w.OfsDelta(offset, delta)
+		}), nil, memo)
+		if err != nil || ids[1] != Hash(Blob, want) {
+			t.Fatalf("got %v, %v", ids, err)
+		}
+	}
+}
+
+func TestIndexPackRejects(t *testing.T) {
+	wrongSum := chain()
+	wrongSum[len(wrongSum)-1]++
+	for name, pack := range map[string][]byte{
+		"a wrong trailer":  wrongSum,
+		"too few entries":  makePack(2, func(w *PackWriter) { w.Whole(Blob, first) }),
+		"too many entries": makePack(0, func(w *PackWriter) { w.Whole(Blob, first) }),
+		"a missing base":   makePack(1, func(w *PackWriter) { w.RefDelta(Hash(Blob, first), AppendDelta(nil, first, second)) }),
+		"a cycle": makePack(2, func(w *PackWriter) {
+			w.RefDelta(Hash(Blob, first), AppendDelta(nil, first, second))
+			w.RefDelta(Hash(Blob, second), AppendDelta(nil, second, first))
+		}),
+	} {
+		if _, err := IndexPack(pack, nil, nil); err == nil {
+			t.Errorf("accepted %s", name)
+		}
+	}
+}
+
+func FuzzIndexPack(f *testing.F) {
+	f.Add(chain()[:len(chain())-sha1.Size])
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		_, _ = IndexPack(withTrailer(data), func(ID) (Type, []byte, bool) { return Blob, first, true }, nil)
+	})
+}
+
+func FuzzDelta(f *testing.F) {
+	f.Add(first, second)
+	f.Add(first, AppendDelta(nil, first, second))
+	f.Fuzz(func(t *testing.T, base, target []byte) {
+		if got, err := applyDelta(base, AppendDelta(nil, base, target)); err != nil || !bytes.Equal(got, target) {
+			t.Fatalf("got %q, %v", got, err)
+		}
+		_, _ = applyDelta(base, target)
+	})
+}
+
+func FuzzReadPacket(f *testing.F) {
+	f.Add(append(AppendPacket(nil, "want\n"), Delim...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		payload, err := ReadPacket(bufio.NewReaderSize(bytes.NewReader(data), MaxPacketBytes))
+		if err == nil && !bytes.HasPrefix(data, AppendPacket(nil, string(payload))) {
+			t.Fatalf("read %q from %q", payload, data)
+		}
+	})
+}
