@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -96,4 +97,28 @@ func BenchmarkImport(b *testing.B) {
 			gittest.New(b).Pipe(data, "index-pack", "--stdin", "--strict", "--threads=8")
 		}
 	})
+}
+
+// TestEntriesSharedWithALiveBaseAreNotLookedUp uses a Set that breaks the
+// invariant, so that looking up a shared entry would fail.
+func TestEntriesSharedWithALiveBaseAreNotLookedUp(t *testing.T) {
+	var out bytes.Buffer
+	w, _ := pack.NewWriter(&out, 1, nil)
+	if err := errors.Join(w.Add(pack.Object{ID: root.id(), Type: root.typ}, []byte(root.body)), w.Close()); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := pack.Open(out.Bytes())
+	receive(t, craft(two, tree(root.body+two.as("100644", "b")).on(root)), ingest.Options{Live: pack.NewSet(nil, file)})
+}
+
+func TestDeeplyBranchingDeltasAreRefused(t *testing.T) {
+	objects := []object{one}
+	for n := range 2000 {
+		spine := objects[len(objects)-1]
+		objects = append(objects, blob(fmt.Sprint("leaf", n)).on(spine), blob(fmt.Sprint("spine", n)).on(spine))
+	}
+	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(objects...)), ingest.Options{})
+	if err == nil || !strings.Contains(err.Error(), "branch more than") {
+		t.Errorf("got %v", err)
+	}
 }
