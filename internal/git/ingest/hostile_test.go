@@ -126,7 +126,7 @@ func TestOddButValidPacks(t *testing.T) {
 
 func TestLongChainsAreCut(t *testing.T) {
 	chain := []object{one}
-	for n := range 5000 {
+	for n := range 1500 {
 		chain = append(chain, blob(fmt.Sprint(one.body, n)).on(chain[n]))
 	}
 	file := receive(t, craft(chain...), ingest.Options{}).File

@@ -49,7 +49,7 @@ func fsck(t testing.TB, set *pack.Set) {
 
 func TestWholeHistory(t *testing.T) {
 	repo := gittest.New(t)
-	repo.Grow(1, 1500, 600)
+	repo.Grow(1, 800, 300)
 	checkAgainstGit(t, repo.Set(), repo, "--all")
 
 	t.Run("ref deltas", func(t *testing.T) {

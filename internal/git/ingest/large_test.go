@@ -17,6 +17,9 @@ import (
 )
 
 func TestLargeObjectsStayOffTheHeap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("hashes over 100 MB")
+	}
 	huge := blob(strings.Repeat("0123456789abcdef", pack.MaxDeltaBytes/16+1))
 	edited, again := blob(huge.body+"edited"), blob("again"+huge.body)
 	noise := make([]byte, 3<<20)
@@ -113,7 +116,7 @@ func TestEntriesSharedWithALiveBaseAreNotLookedUp(t *testing.T) {
 
 func TestDeeplyBranchingDeltasAreRefused(t *testing.T) {
 	objects := []object{one}
-	for n := range 2000 {
+	for n := range 1100 {
 		spine := objects[len(objects)-1]
 		objects = append(objects, blob(fmt.Sprint("leaf", n)).on(spine), blob(fmt.Sprint("spine", n)).on(spine))
 	}

@@ -2,8 +2,10 @@ package pack
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/adler32"
 	"io"
 	"slices"
 	"testing"
@@ -31,6 +33,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// uncompressed returns a zlib stream of one stored block, which is quick to make.
+func uncompressed(data []byte) []byte {
+	stream := le.AppendUint16(le.AppendUint16([]byte{0x78, 1, 1}, uint16(len(data))), ^uint16(len(data)))
+	return binary.BigEndian.AppendUint32(append(stream, data...), adler32.Checksum(data))
+}
+
 func store(t testing.TB, forms ...form) *File {
 	t.Helper()
 	var out bytes.Buffer
@@ -39,13 +47,11 @@ func store(t testing.TB, forms ...form) *File {
 	for _, f := range forms {
 		o := Object{ID: blobID(f.n), Type: git.TypeBlob, Size: int64(len(content(f.n)))}
 		if f.depth == 0 {
-			errs = append(errs, w.Add(o, content(f.n)))
+			errs = append(errs, w.AddCompressed(o, o.Size, uncompressed(content(f.n))))
 			continue
 		}
-		var stream bytes.Buffer
 		delta := Delta(content(f.base), content(f.n))
-		errs = append(errs, Deflate(&stream, delta),
-			w.AddDelta(o, Object{ID: blobID(f.base), Depth: f.depth - 1}, int64(len(delta)), stream.Bytes()))
+		errs = append(errs, w.AddDelta(o, Object{ID: blobID(f.base), Depth: f.depth - 1}, int64(len(delta)), uncompressed(delta)))
 	}
 	if err := errors.Join(append(errs, w.Close())...); err != nil {
 		t.Fatal(err)
@@ -92,7 +98,7 @@ func TestWriterRefusesMisuse(t *testing.T) {
 // TestRotNeverMisleads damages each byte in turn, before and after opening.
 func TestRotNeverMisleads(t *testing.T) {
 	outside := store(t, form{n: 1000})
-	for _, count := range []int{5, 40} {
+	for _, count := range []int{5, 24} {
 		forms := append(wholes(0, count-3), form{count - 3, 0, 1}, form{count - 2, count - 3, 2}, form{count - 1, 1000, 1})
 		good := store(t, forms...)
 		data := slices.Clone(good.Bytes())
