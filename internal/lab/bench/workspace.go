@@ -101,13 +101,13 @@ func (w *workspace) resetMain(ctx context.Context) error {
 
 func (w *workspace) createBranches(ctx context.Context) error {
 	random := newRandom()
-	for count := range slices.Chunk(w.branches.all, setUpSliceRefs) {
+	for slice := range slices.Chunk(w.branches.all, setUpSliceRefs) {
 		var (
 			created []*branch
 			updates []client.Update
 			commits []*gen.Commit
 		)
-		for range count {
+		for range len(slice) {
 			b := w.branches.takeVacant()
 			b.base, b.tip = w.main.tip, w.Model.Edit(random, w.main.tip, 0)
 			created, commits = append(created, b), append(commits, b.tip)
@@ -124,13 +124,16 @@ func (w *workspace) createBranches(ctx context.Context) error {
 	return nil
 }
 
-// warm fetches through every server, so that each has a copy, and clones once,
-// so that the memo knows the tree.
+// warm fetches through every server, so that each has a copy, and makes one
+// clone of each size, so that the memo knows the tree and the history.
 func (w *workspace) warm(ctx context.Context) error {
 	b := w.branches.all[0]
 	err := w.onEveryServer(func(server int) error { return w.fetch(ctx, server, b, b.base, nil).err })
 	if err == nil && w.load.Reads > 0 {
 		err = w.cloneShallow(ctx, 0, b, report.Shallow, func() {}).err
+	}
+	if err == nil && w.load.FullCloneEvery > 0 && w.leads() {
+		err = w.cloneFull(ctx, 0).err
 	}
 	return err
 }

@@ -17,7 +17,7 @@ import (
 
 var spec = gen.Spec{Seed: 7, Files: 200, Commits: 120, Refs: 200, BulkBytes: 2 << 20}
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -103,5 +103,22 @@ func TestCheckPack(t *testing.T) {
 	}
 	if err := check(tip, tip); err == nil || !strings.Contains(err.Error(), "twice") {
 		t.Errorf("duplicates: %v", err)
+	}
+}
+
+// BenchmarkCheckClone checks a depth-1 clone of the reference tree.
+func BenchmarkCheckClone(b *testing.B) {
+	tip := gen.New(gen.Spec{Seed: 1, Files: 100_000, Commits: 1}).Tip()
+	var pack bytes.Buffer
+	must(b, gen.WriteHistoryPack(&pack, nil, tip))
+	for name, memo := range map[string]*wire.Memo{"inflating": nil, "remembering": {}} {
+		b.Run(name, func(b *testing.B) {
+			check := func() { must(b, gen.CheckPack(pack.Bytes(), gen.Snapshot(tip, true), nil, memo)) }
+			check()
+			for b.Loop() {
+				check()
+			}
+			b.ReportMetric(float64(pack.Len())/1e6, "MB/pack")
+		})
 	}
 }

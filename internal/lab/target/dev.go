@@ -46,16 +46,13 @@ func StartDev(ctx context.Context, binary, dir string, servers int, more []strin
 	cmd := exec.CommandContext(running, binary, append(arguments, more...)...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = log, log, stopTimeout
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	exited := make(chan error, 1)
-	go func() {
-		exited <- cmd.Run()
-		close(exited)
-	}()
+	alive, died := context.WithCancelCause(context.Background())
+	go func() { died(errors.Join(errors.New("it exited"), cmd.Run())) }()
 	stop = func() {
 		cancel()
-		<-exited
+		<-alive.Done()
 	}
-	if c, err = awaitCluster(description, exited); err != nil {
+	if c, err = awaitCluster(alive, description); err != nil {
 		stop()
 		output, _ := os.ReadFile(log.Name())
 		return nil, nil, fmt.Errorf("start %s dev: %w\n%s", binary, err, bytes.TrimSpace(output[max(0, len(output)-maxLogBytes):]))
@@ -63,11 +60,11 @@ func StartDev(ctx context.Context, binary, dir string, servers int, more []strin
 	return c, stop, nil
 }
 
-func awaitCluster(description string, exited <-chan error) (*Cluster, error) {
+func awaitCluster(alive context.Context, description string) (*Cluster, error) {
 	for deadline := time.After(startTimeout); ; {
 		select {
-		case err := <-exited:
-			return nil, errors.Join(errors.New("it exited"), err)
+		case <-alive.Done():
+			return nil, context.Cause(alive)
 		case <-deadline:
 			return nil, fmt.Errorf("not ready after %v", startTimeout)
 		case <-time.After(pollInterval):
