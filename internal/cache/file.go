@@ -4,12 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
 	"kedge.dev/kedge/internal/bucket"
 )
+
+// maxWriteBytes bounds one write. On a virtual machine whose memory had been
+// idle, writing whole chunks took about twice as long.
+const maxWriteBytes = 256 << 10
 
 // A File is the bytes of one link, mapped read-only.
 type File struct {
@@ -135,8 +141,13 @@ func (f *File) write(disk *os.File, data []byte, offset int64) error {
 	return f.cache.withRoom(func() error {
 		f.writing.Lock()
 		defer f.writing.Unlock()
-		_, err := disk.WriteAt(data, offset)
-		return err
+		w := io.NewOffsetWriter(disk, offset)
+		for piece := range slices.Chunk(data, maxWriteBytes) {
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
