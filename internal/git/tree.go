@@ -18,9 +18,10 @@ const (
 	ModeSymlink    Mode = 0o120000
 	ModeGitlink    Mode = 0o160000
 
-	modeKind      Mode = 0o170000
-	maxModeDigits      = 6
+	modeKind Mode = 0o170000
 )
+
+const maxModeDigits = 6
 
 // Type returns the type of object that an entry names. For a submodule that is
 // TypeCommit, and the commit belongs to another repository.
