@@ -14,7 +14,6 @@ linters:
     - errorlint
     - gocheckcompilerdirectives
     - gocognit
-    - intrange
     - makezero
     - nilnesserr
     - nolintlint

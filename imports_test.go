@@ -25,6 +25,7 @@ var layers = [][]string{
 	{"internal/replica"},
 	{"internal/commit"},
 	{"internal/cluster"},
+	{"internal/history"},
 	{"internal/wal"},
 	{"internal/refs", "internal/cache", "internal/auth"},
 	{"internal/git"},

@@ -6,11 +6,11 @@ import "kedge.dev/kedge/internal/refs"
 type Life uint8
 
 const (
-	// Unborn: nothing was ever accepted, or all of it has been purged.
+	// Unborn means nothing was ever accepted, or all of it has been purged.
 	Unborn Life = iota
-	// Alive: the repository exists.
+	// Alive means the repository exists.
 	Alive
-	// Deleted: clients cannot see the repository, but it can still be exported.
+	// Deleted means clients cannot see the repository, but it can still be exported.
 	Deleted
 )
 

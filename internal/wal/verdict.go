@@ -59,11 +59,11 @@ type Verdict struct {
 type Outcome uint8
 
 const (
-	// Pending: the entry has not landed, and still may.
+	// Pending means the entry has not landed, and still may.
 	Pending Outcome = iota
-	// Decided: the verdict is final.
+	// Decided means the verdict is final.
 	Decided
-	// Forgotten: the log has moved on so far that it may have applied the entry
+	// Forgotten means the log has moved on so far that it may have applied the entry
 	// and forgotten it. The proposer must claim neither success nor failure.
 	Forgotten
 )

@@ -116,7 +116,7 @@ func (p *process) spawn(args []string) error {
 		defer close(l.exited)
 		defer log.Close()
 		if err := cmd.Wait(); l.serving.Load() {
-			p.fail(fmt.Errorf("%s died at %v, see %s: %v", p.name, history.Now(), p.log, err))
+			p.fail(fmt.Errorf("%s died at %v, see %s: %w", p.name, history.Now(), p.log, err))
 		}
 	}()
 	return nil
