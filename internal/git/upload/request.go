@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"kedge.dev/kedge/internal/git"
@@ -15,8 +16,11 @@ import (
 )
 
 const (
-	// maxRequestBytes leaves room for a mirror that wants a million refs.
-	maxRequestBytes = 64 << 20
+	// maxRequestBytes leaves room for a mirror of five million refs, for which
+	// Git sends a line each, however few distinct ids they hold.
+	maxRequestBytes = 256 << 20
+	// maxRequestIDs bounds the ids that a request holds in memory.
+	maxRequestIDs = 1 << 20
 	// maxPrefixBytes bounds the prefixes of a listing, each counted with
 	// prefixOverheadBytes. Past it everything is listed, as the protocol allows.
 	maxPrefixBytes      = 4 << 20
@@ -91,6 +95,7 @@ func ReadRequest(body io.Reader, version int) (*Request, error) {
 	case errors.Is(err, io.EOF):
 		err = io.ErrUnexpectedEOF
 	case err == nil:
+		r.dropRepeatedWants()
 		err = r.check()
 	}
 	if err != nil {
@@ -129,9 +134,9 @@ func readSection(lines *pktline.Reader, use func(key, value []byte) error) (pktl
 func (r *Request) readWish(key, value []byte) (err error) {
 	switch string(key) {
 	case "want":
-		r.wants, err = appendID(r.wants, value)
+		err = r.addID(&r.wants, value)
 	case "shallow":
-		r.shallows, err = appendID(r.shallows, value)
+		err = r.addID(&r.shallows, value)
 	case "deepen":
 		var depth uint64
 		depth, err = strconv.ParseUint(string(value), 10, 31)
@@ -181,9 +186,26 @@ func checkObjectFormat(capability []byte) error {
 	return nil
 }
 
-func appendID(ids []git.ID, text []byte) ([]git.ID, error) {
+// addID adds an id to one of the request's lists.
+func (r *Request) addID(list *[]git.ID, text []byte) error {
 	id, err := git.ParseID(text)
-	return append(ids, id), err
+	if err != nil {
+		return err
+	}
+	if *list = append(*list, id); r.countIDs() == maxRequestIDs {
+		// Dropping repeats must free much room, or it would be done too often.
+		if r.dropRepeatedWants(); r.countIDs() > maxRequestIDs*3/4 {
+			return fmt.Errorf("more than %d objects are named; fetch fewer refs at a time", maxRequestIDs*3/4)
+		}
+	}
+	return nil
+}
+
+func (r *Request) countIDs() int { return len(r.wants) + len(r.haves) + len(r.shallows) }
+
+func (r *Request) dropRepeatedWants() {
+	slices.SortFunc(r.wants, git.ID.Compare)
+	r.wants = slices.Compact(r.wants)
 }
 
 func unexpected(word []byte) error { return fmt.Errorf("unexpected %.64q", word) }

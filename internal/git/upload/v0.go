@@ -112,7 +112,7 @@ func (r *Request) readHaves(lines *pktline.Reader) error {
 		case !isHave:
 			return unexpected(line)
 		default:
-			if r.haves, err = appendID(r.haves, id); err != nil {
+			if err := r.addID(&r.haves, id); err != nil {
 				return err
 			}
 		}

@@ -81,7 +81,7 @@ func (r *Request) listingArguments() func(key, value []byte) error {
 func (r *Request) fetchArgument(key, value []byte) (err error) {
 	switch string(key) {
 	case "have":
-		r.haves, err = appendID(r.haves, value)
+		err = r.addID(&r.haves, value)
 	case "done":
 		r.done = true
 	case "wait-for-done":

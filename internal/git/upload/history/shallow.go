@@ -2,7 +2,9 @@ package history
 
 import (
 	"errors"
+	"maps"
 	"math"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -93,34 +95,36 @@ func (b *survey) byDepth(tips []git.ID, depth int) error {
 
 // byExclusion makes shallow each selected commit that has a parent which is not.
 func (b *survey) byExclusion(wants []git.ID, deepen Deepen) error {
-	var selected []*Commit
-	isSelected := map[git.ID]bool{}
+	var (
+		children = map[git.ID][]git.ID{} // the selected children of commits not yet visited
+		cut      = map[git.ID]bool{}
+		shallows []*Commit // the client's, that are selected
+		selected bool
+	)
 	err := b.graph.Walk(Span{Wants: wants, Haves: deepen.Not}, func(s Step) error {
-		if s.Held {
-			return nil
-		}
-		if s.Time < deepen.Since {
+		defer delete(children, s.ID)
+		if s.Held || s.Time < deepen.Since {
+			for _, child := range children[s.ID] {
+				cut[child] = true
+			}
 			return ErrSkipParents
 		}
-		selected, isSelected[s.ID] = append(selected, s.Commit), true
+		for _, parent := range s.Parents {
+			children[parent] = append(children[parent], s.ID)
+		}
+		if selected = true; b.wasShallow[s.ID] {
+			shallows = append(shallows, s.Commit)
+		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	if len(selected) == 0 {
+	if err == nil && !selected {
 		return ErrNoCommits
 	}
-	for _, commit := range selected {
-		whole := true
-		for _, parent := range commit.Parents {
-			whole = whole && isSelected[parent]
-		}
-		if whole {
+	for _, commit := range shallows {
+		if !cut[commit.ID] {
 			b.open(commit)
-		} else {
-			b.Shallow = append(b.Shallow, commit.ID)
 		}
 	}
-	return nil
+	b.Shallow = slices.SortedFunc(maps.Keys(cut), git.ID.Compare)
+	return err
 }

@@ -30,7 +30,8 @@ type Step struct {
 	Held bool
 }
 
-// Results of a visit that steer a walk and are not returned by it.
+// Results of a visit that steer a walk and are not returned by it. Skipping the
+// parents of an edge has no effect.
 var (
 	ErrSkipParents = errors.New("skip this commit's parents")
 	ErrStop        = errors.New("stop the walk")
@@ -45,13 +46,8 @@ type paint struct {
 func (g *Graph) Walk(span Span, visit func(Step) error) error {
 	w := walk{frontier: newFrontier[paint](g), span: span}
 	err := errors.Join(w.want(span.Wants, nil), w.hold(span.Haves))
-	for err == nil && w.missing > 0 {
-		err = w.step(visit)
-	}
 	for err == nil && !w.empty() {
-		if commit, p := w.take(); p.wanted {
-			err = visit(Step{commit, p.child, true})
-		}
+		err = w.step(visit)
 	}
 	if errors.Is(err, ErrStop) {
 		return nil
@@ -70,18 +66,16 @@ func (w *walk) step(visit func(Step) error) (err error) {
 	if p.wanted {
 		err = visit(Step{commit, p.child, p.held})
 	}
-	if !p.held {
-		w.missing--
-	}
+	skip := errors.Is(err, ErrSkipParents)
 	switch {
-	case errors.Is(err, ErrSkipParents):
-		return nil
-	case err != nil:
+	case err != nil && !skip:
 		return err
-	case p.held && !w.span.Shallow[commit.ID]:
+	case !p.held:
+		if w.missing--; !skip && !w.span.IsRoot(commit) {
+			return w.want(commit.Parents, commit)
+		}
+	case w.missing > 0 && !w.span.Shallow[commit.ID]:
 		return w.hold(commit.Parents)
-	case !p.held && !w.span.IsRoot(commit):
-		return w.want(commit.Parents, commit)
 	}
 	return nil
 }

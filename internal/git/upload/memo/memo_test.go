@@ -1,0 +1,68 @@
+package memo
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestMapKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
+	const limitBytes, valueBytes = 100_000, 1000
+	m := NewMap[int](limitBytes, func(int) int { return valueBytes })
+	m.Put(0, 42)
+	for key := 1; key < 1000; key++ {
+		m.Put(key, key)
+		if value, _ := m.Get(0); value != 42 {
+			t.Fatalf("forgot a key in use after %d others", key)
+		}
+	}
+	if held := (len(m.young) + len(m.old)) * valueBytes; held > limitBytes {
+		t.Errorf("holds %d bytes", held)
+	}
+}
+
+func TestDiskKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
+	const limitBytes = 100_000
+	dir := t.TempDir()
+	d := NewDisk(dir, limitBytes)
+	defer d.Close()
+	d.Put(Key{}, []byte("used"))
+	for i := range 255 {
+		d.Put(Key{byte(i), 1}, bytes.Repeat([]byte{byte(i)}, 1000))
+		if err := os.RemoveAll(dir); err != nil {
+			t.Fatal(err)
+		}
+		if value, ok := d.Get(Key{}, nil); !ok || string(value) != "used" {
+			t.Fatalf("after %d others, got %q", i, value)
+		}
+	}
+	if held := d.young.size + d.old.size; held > limitBytes {
+		t.Errorf("holds %d bytes", held)
+	}
+}
+
+func TestDiskMissesOnDamage(t *testing.T) {
+	d := NewDisk(t.TempDir(), 1<<20)
+	defer d.Close()
+	d.Put(Key{}, []byte("value"))
+	if _, err := d.young.file.WriteAt([]byte("V"), 0); err != nil {
+		t.Fatal(err)
+	}
+	if value, ok := d.Get(Key{}, nil); ok {
+		t.Errorf("got %q", value)
+	}
+	d.Put(Key{}, []byte("value"))
+	if value, ok := d.Get(Key{}, nil); !ok || string(value) != "value" {
+		t.Errorf("after a new Put, got %q", value)
+	}
+}
+
+func TestDiskThatCannotWriteOnlyMisses(t *testing.T) {
+	d := NewDisk(filepath.Join(os.DevNull, "folder"), 1<<20)
+	defer d.Close()
+	d.Put(Key{}, []byte("value"))
+	if value, ok := d.Get(Key{}, nil); ok {
+		t.Errorf("got %q", value)
+	}
+}

@@ -1,0 +1,155 @@
+package upload_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// merge rewrites the packs from index first up to last as one.
+func (h *host) merge(first, last int) {
+	old := h.snapshot()
+	files := old.objects.Files()
+	var out bytes.Buffer
+	plan := pack.Plan{Inputs: files[first : last+1], Source: old.objects, Before: pack.NewSet(nil, files[:first]...)}
+	if _, err := pack.Rewrite(h.t.Context(), &out, plan); err != nil {
+		h.t.Fatal(err)
+	}
+	merged, err := pack.Open(out.Bytes())
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	h.replace(old.refs, pack.NewSet(nil, slices.Replace(files, first, last+1, merged)...))
+}
+
+// checkPack asks for a pack, and checks that it stands alone and holds exactly
+// what `git rev-list --objects` lists for revs.
+func (h *host) checkPack(revs string, arguments ...string) {
+	h.t.Helper()
+	client := gittest.New(h.t)
+	client.Pipe(h.ask(2, v2Request("fetch", append(arguments, "ofs-delta", "done")...)).bands[1], "index-pack", "--stdin")
+	checkNoDuplicates(h.t, client)
+	got := strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
+	want := strings.Fields(h.origin.Git(strings.Fields("rev-list --objects --no-object-names " + revs)...))
+	if slices.Sort(want); !slices.Equal(got, want) {
+		h.t.Fatalf("%s: got %d objects, want %d", revs, len(got), len(want))
+	}
+}
+
+// Clones of both kinds reuse what earlier ones left, while the history goes
+// forward and back and the packs are merged beneath them.
+func TestClonesSurviveRepacking(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	origin.Grow(7, 300, 900)
+	h := newHost(t, origin)
+	random := rand.New(rand.NewPCG(7, 7))
+	for back := 600; back >= 0; back -= 50 {
+		h.store(fmt.Sprint("main~", back+25))
+		h.store(fmt.Sprint("main~", back))
+		if files := len(h.snapshot().objects.Files()); back%100 == 0 {
+			first := random.IntN(files - 1)
+			h.merge(first, first+1+random.IntN(files-1-first))
+		}
+		for _, rev := range []int{back, back + random.IntN(200)} {
+			tip := origin.Git("rev-parse", fmt.Sprint("main~", rev))
+			h.checkPack(tip, "want "+tip)
+			h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
+		}
+	}
+}
+
+// Each pack defines a version of the file by the other one.
+func TestStoredFormsThatPointAtEachOther(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	h := newHost(t, origin)
+	text := noise(4000)
+	for _, version := range []string{"a", "b", "a", "b", "c", "a"} {
+		origin.Commit(map[string]string{"file": text + version})
+		h.publish()
+	}
+	tip := origin.Git("rev-parse", "main")
+	h.checkPack(tip, "want "+tip)
+	h.checkPack("-4 "+tip, "want "+tip, "deepen 4")
+	p := newPair(t, h, "2")
+	origin.Git("branch", "old", "main~4")
+	h.publish()
+	p.do("clone --single-branch -b old")
+	p.do("fetch origin main:main")
+}
+
+func TestPartialClientGetsNoThinPack(t *testing.T) {
+	t.Parallel()
+	origin := newOrigin(t, 1, 60)
+	h := pushedHost(t, origin)
+	want, have := "want "+origin.Git("rev-parse", "main"), "have "+origin.Git("rev-parse", "main~2")
+	h.checkPack("main ^main~2", want, have, "thin-pack", "filter blob:limit=1m")
+	h.checkPack("--filter=blob:limit=950 main ^main~2", want, have, "thin-pack", "filter blob:limit=950")
+}
+
+// The span is too long for a plan, and the client is not new.
+func TestLongFetch(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	origin.Grow(3, 20, 40)
+	var script bytes.Buffer
+	for i := range 10_100 {
+		fmt.Fprintf(&script, "commit refs/heads/long\ncommitter Ann <ann@example.com> %d +0000\ndata 0\n", 1800000000+i)
+		if i == 0 {
+			script.WriteString("from main\n")
+		} else if i%1000 == 0 {
+			fmt.Fprintf(&script, "M 100644 inline src/d0/new\ndata 5\n%05d\n", i)
+		}
+	}
+	origin.Pipe(script.Bytes(), "fast-import", "--quiet")
+	h := newHost(t, origin)
+	h.publish()
+	h.checkPack("long ^main", "want "+origin.Git("rev-parse", "long"), "have "+origin.Git("rev-parse", "main"))
+}
+
+func TestSmallChangesMakeSmallFetches(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	h := newHost(t, origin)
+	large := noise(200_000)
+	origin.Commit(map[string]string{"a/b/large": large, "a/other": "other"})
+	h.publish()
+	full, shallow := newPair(t, h, "2"), newPair(t, h, "2")
+	full.do("clone")
+	shallow.do("clone --depth 1")
+	for _, change := range []func(){
+		func() { origin.Git("mv", "a/b", "moved"); origin.Commit(nil) },
+		func() { origin.Commit(map[string]string{"moved/large": large + "one"}) },
+		func() { // The shallow client never gets the base of the stored delta.
+			origin.Commit(map[string]string{"moved/large": large + "two"})
+			h.publish()
+			origin.Commit(map[string]string{"moved/large": large + "three"})
+		},
+	} {
+		change()
+		h.publish()
+		for p, command := range map[*pair]string{full: "fetch", shallow: "fetch --depth 1"} {
+			h.sent.Store(0)
+			h.rounds.Store(0)
+			if p.do(command); h.sent.Load() > 2000 || h.rounds.Load() != 1 {
+				t.Errorf("%s took %d bytes and %d rounds", command, h.sent.Load(), h.rounds.Load())
+			}
+		}
+	}
+}
+
+// noise returns text that hardly compresses.
+func noise(size int) string {
+	random, text := rand.New(rand.NewPCG(1, 2)), make([]byte, size)
+	for i := range text {
+		text[i] = byte('!' + random.IntN(90))
+	}
+	return string(text)
+}
