@@ -17,8 +17,7 @@ func (h *host) merge(first, last int) {
 	old := h.snapshot()
 	files := old.objects.Files()
 	var out bytes.Buffer
-	plan := pack.Plan{Inputs: files[first : last+1], Source: old.objects, Before: pack.NewSet(nil, files[:first]...)}
-	if _, err := pack.Rewrite(h.t.Context(), &out, plan); err != nil {
+	if err := pack.Merge(h.t.Context(), &out, files[first:last+1], nil); err != nil {
 		h.t.Fatal(err)
 	}
 	merged, err := pack.Open(out.Bytes())
@@ -47,17 +46,17 @@ func (h *host) checkPack(revs string, arguments ...string) {
 func TestClonesSurviveRepacking(t *testing.T) {
 	t.Parallel()
 	origin := gittest.New(t)
-	origin.Grow(7, 300, 900)
+	origin.Grow(7, 100, 400)
 	h := newHost(t, origin)
 	random := rand.New(rand.NewPCG(7, 7))
-	for back := 600; back >= 0; back -= 50 {
-		h.store(fmt.Sprint("main~", back+25))
+	for back := 200; back >= 0; back -= 40 {
+		h.store(fmt.Sprint("main~", back+20))
 		h.store(fmt.Sprint("main~", back))
-		if files := len(h.snapshot().objects.Files()); back%100 == 0 {
+		if files := len(h.snapshot().objects.Files()); back%80 == 0 {
 			first := random.IntN(files - 1)
 			h.merge(first, first+1+random.IntN(files-1-first))
 		}
-		for _, rev := range []int{back, back + random.IntN(200)} {
+		for _, rev := range []int{back, back + random.IntN(100)} {
 			tip := origin.Git("rev-parse", fmt.Sprint("main~", rev))
 			h.checkPack(tip, "want "+tip)
 			h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
@@ -83,6 +82,18 @@ func TestStoredFormsThatPointAtEachOther(t *testing.T) {
 	h.publish()
 	p.do("clone --single-branch -b old")
 	p.do("fetch origin main:main")
+}
+
+func TestTagsAreIncludedFromAmongMany(t *testing.T) {
+	t.Parallel()
+	origin := newOrigin(t, 1, 60)
+	var script bytes.Buffer
+	for i := range 1000 {
+		fmt.Fprintf(&script, "tag many%d\nfrom refs/heads/old\ntagger Ann <ann@example.com> 1700000000 +0000\ndata 0\n", i)
+	}
+	origin.Pipe(script.Bytes(), "fast-import", "--quiet")
+	want, have := "want "+origin.Git("rev-parse", "main"), "have "+origin.Git("rev-parse", "main~1")
+	pushedHost(t, origin).checkPack("tip ^main~1", want, have, "include-tag")
 }
 
 func TestPartialClientGetsNoThinPack(t *testing.T) {

@@ -158,7 +158,21 @@ func TestMistakesAreExplained(t *testing.T) {
 	}
 }
 
+func TestOnlyClonesAreHeavy(t *testing.T) {
+	id := strings.Repeat("1", 40)
+	for arguments, heavy := range map[string]bool{
+		"done": true, "deepen 1,done": true, "deepen 2147483647,have " + id: true,
+		"have " + id: false, "deepen 1,have " + id + ",done": false,
+	} {
+		body := v2Request("fetch", strings.Split("want "+id+","+arguments, ",")...)
+		if req, err := upload.ReadRequest(bytes.NewReader(body), 2); err != nil || req.Heavy() != heavy {
+			t.Errorf("%s: want heavy = %v; error %v", arguments, heavy, err)
+		}
+	}
+}
+
 func TestRequestsAreBounded(t *testing.T) {
+	t.Parallel()
 	const lines = 1<<20 + 1
 	for line, refused := range map[string]bool{"want ": false, "have ": true} {
 		many := bytes.Repeat(packets(line+strings.Repeat("1", 40)), lines)

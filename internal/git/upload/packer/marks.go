@@ -13,6 +13,10 @@ import (
 // A place is a row of one of a shelf's files.
 type place struct{ file, row uint32 }
 
+func (p place) before(other place) bool {
+	return p.file < other.file || p.file == other.file && p.row < other.row
+}
+
 // A shelf gives each object one place: its row in the oldest pack that holds it.
 // Whatever an object names then has its place in the same pack or an older one,
 // and no place depends on a younger pack.

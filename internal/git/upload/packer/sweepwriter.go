@@ -1,23 +1,17 @@
 package packer
 
-import (
-	"slices"
-
-	"kedge.dev/kedge/internal/git/pack"
-)
+import "kedge.dev/kedge/internal/git/pack"
 
 // maxRecentOffsets bounds the objects whose offsets are kept. A delta on any
 // other names its base by id, which takes some 17 bytes more.
 const maxRecentOffsets = 1 << 18
 
 // A sweepWriter writes marked objects in the order in which they are stored,
-// which reads each pack from front to back and nearly always meets a delta's
-// base before the delta.
+// which reads each pack from front to back and, since bases are stored first,
+// meets each delta's base before the delta.
 type sweepWriter struct {
 	*sweep
-	out      *stream
-	written  marks
-	underway []place // each is waiting for the next, its base
+	out *stream
 	// recent is a direct-mapped table, indexed by an object's number among the
 	// rows of all files, which for each file start at firstRow.
 	recent   []recentOffset
@@ -30,7 +24,7 @@ type recentOffset struct {
 }
 
 func (s *sweep) write(out *stream) error {
-	w := &sweepWriter{sweep: s, out: out, written: s.shelf.newMarks()}
+	w := &sweepWriter{sweep: s, out: out}
 	rows := 0
 	for _, file := range s.shelf.files {
 		w.firstRow, rows = append(w.firstRow, rows), rows+file.Len()
@@ -49,7 +43,7 @@ func (w *sweepWriter) slot(at place) *recentOffset {
 }
 
 func (w *sweepWriter) writeOne(at place) error {
-	if err := w.ctx.Err(); err != nil || w.written.has(at) {
+	if err := w.ctx.Err(); err != nil {
 		return err
 	}
 	object, err := w.shelf.at(at)
@@ -62,39 +56,32 @@ func (w *sweepWriter) writeOne(at place) error {
 	}
 	var from base
 	if entry.IsDelta() {
-		if from, err = w.prepareBase(at, entry); err != nil {
+		if from, err = w.base(at, entry); err != nil {
 			return err
 		}
 	}
 	*w.slot(at) = recentOffset{at, w.out.offset}
-	w.written.set(at)
 	if from.usable() {
 		return w.out.writeDelta(from, entry.Size, entry.Data)
 	}
 	return w.writeWhole(w.out, object, entry)
 }
 
-// prepareBase writes the base of the delta at a place, if that is due, and says
-// how the delta can refer to it.
-func (w *sweepWriter) prepareBase(delta place, entry pack.Entry) (_ base, err error) {
+// base says how the delta at a place can refer to its base, if it can.
+func (w *sweepWriter) base(delta place, entry pack.Entry) (_ base, err error) {
 	at := place{delta.file, entry.BaseRow}
 	if entry.Kind != pack.KindOffsetDelta || !w.send.has(at) {
 		if at, err = w.shelf.find(entry.BaseID); err != nil {
 			return base{}, err
 		}
 	}
-	switch {
+	switch recent := w.slot(at); {
 	case w.Thin && w.held.has(at):
 		return base{id: entry.BaseID}, nil
-	case !w.send.has(at) || slices.Contains(w.underway, at) || len(w.underway) > pack.MaxDepth:
+	case !w.send.has(at) || !at.before(delta):
 		return base{}, nil
-	case !w.written.has(at):
-		w.underway = append(w.underway, delta)
-		err = w.writeOne(at)
-		w.underway = w.underway[:len(w.underway)-1]
+	case w.OffsetDeltas && recent.at == at:
+		return base{entry.BaseID, recent.offset}, nil
 	}
-	if recent := w.slot(at); w.OffsetDeltas && recent.at == at {
-		return base{entry.BaseID, recent.offset}, err
-	}
-	return base{id: entry.BaseID}, err
+	return base{id: entry.BaseID}, nil
 }
