@@ -37,6 +37,7 @@ type benchCommand struct {
 	FullCloneEvery time.Duration `group:"Load" default:"1m" help:"Time between full clones; 0 for none."`
 	GitLoops       float64       `group:"Load" default:"2" help:"Loops a second run by the real git program."`
 	EvenServers    bool          `group:"Load" help:"Draw servers evenly, not by Zipf."`
+	Followers      int           `group:"Load" help:"So many of the servers get a copy but no requests, to see what following costs."`
 	Timeout        time.Duration `group:"Load" default:"30s" help:"How long after it was due a request has failed."`
 
 	Shard   int   `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
@@ -59,7 +60,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.Pushes, load.Reads = *cmp.Or(c.Pushes, &preset.pushes), *cmp.Or(c.Reads, &preset.reads)
 	load.LargeShare, load.LargeBytes = c.LargeShare, int(c.LargeKiB)<<10
 	load.FullCloneEvery, load.GitLoops, load.EvenServers = c.FullCloneEvery, c.GitLoops, c.EvenServers
-	load.Shard, load.Shards = c.Shard, c.Shards
+	load.Shard, load.Shards, load.Followers = c.Shard, c.Shards, c.Followers
 	if c.StartAt != 0 {
 		load.StartAt = time.Unix(c.StartAt, 0)
 	}

@@ -2,13 +2,10 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"syscall"
 	"time"
-
-	"kedge.dev/kedge/internal/lab/target"
 )
 
 // committerWatch is how long swaps are counted to find the committer.
@@ -34,19 +31,6 @@ type Fault struct {
 	For       time.Duration `json:"for_ns,omitempty"`
 }
 
-func (f Fault) validate(cluster *target.Cluster) error {
-	for _, server := range f.Servers {
-		if server < 0 || server >= len(cluster.Servers) {
-			return fmt.Errorf("there is no server %d", server)
-		}
-	}
-	unknown := slices.ContainsFunc(cluster.Servers, func(p target.Process) bool { return p.PID <= 0 })
-	if unknown && (f.Action == Kill || f.Action == Pause) {
-		return errors.New("killing or pausing needs the servers' process ids, from a cluster.json on this machine")
-	}
-	return nil
-}
-
 // strike carries out the load's fault.
 func (r *run) strike(ctx context.Context) {
 	f := r.load.Fault
@@ -58,11 +42,7 @@ func (r *run) strike(ctx context.Context) {
 		r.blame("fault", err)
 		return
 	}
-	for _, server := range victims {
-		r.servers.struck[server].Store(true)
-		r.servers.down[server].Store(true)
-	}
-	r.servers.anyStruck.Store(true)
+	r.servers.setDown(victims, true)
 	if r.leads() {
 		r.note("%s: servers %v at %.1f s, for %v", f.Action, victims, time.Since(r.start).Seconds(), f.For)
 		switch f.Action {
@@ -74,9 +54,7 @@ func (r *run) strike(ctx context.Context) {
 		}
 	}
 	sleepUntil(ctx, r.start.Add(f.At+f.For))
-	for _, server := range victims {
-		r.servers.down[server].Store(false)
-	}
+	r.servers.setDown(victims, false)
 }
 
 // awaitVictims returns the servers to strike, when it is time.

@@ -10,7 +10,11 @@ package bench
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
+
+	"kedge.dev/kedge/internal/lab/target"
 )
 
 // The shares of pushes. Creating and deleting take turns, so that the number
@@ -57,6 +61,8 @@ type Load struct {
 	NoTags bool `json:"no_tags"`
 	// EvenServers draws servers uniformly instead of by Zipf.
 	EvenServers bool `json:"even_servers"`
+	// The last Followers of the servers hold a copy, but get no requests.
+	Followers int `json:"followers"`
 
 	// Shard 0 also moves the default branch, makes the full clones, runs real
 	// git and meters the servers. StartAt, if set, is when the warm-up begins.
@@ -78,6 +84,21 @@ func (l Load) Validate() error {
 		return errors.New("the run must last at least one interval")
 	case l.Fault.Action != "" && l.Fault.At >= l.Duration:
 		return errors.New("the fault must come before the run ends")
+	}
+	return nil
+}
+
+// fits catches a load that cannot be run on this cluster.
+func (l Load) fits(cluster *target.Cluster) error {
+	count, f := len(cluster.Servers), l.Fault
+	unknownPID := slices.ContainsFunc(cluster.Servers, func(p target.Process) bool { return p.PID <= 0 })
+	switch {
+	case l.Followers < 0 || l.Followers >= count:
+		return fmt.Errorf("of %d servers, %d cannot only follow", count, l.Followers)
+	case slices.ContainsFunc(f.Servers, func(server int) bool { return server < 0 || server >= count }):
+		return fmt.Errorf("victims must be from 0 to %d", count-1)
+	case unknownPID && (f.Action == Kill || f.Action == Pause):
+		return errors.New("killing or pausing needs the servers' process ids, from a cluster.json on this machine")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -138,14 +139,18 @@ func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
 			wg.Go(func() { interval.Stored = cluster.Stored(ctx) })
 		}
 	}
+	for _, seconds := range meter.CPUSeconds {
+		r.result.CoresByServer = append(r.result.CoresByServer, seconds/r.result.Seconds)
+	}
 }
 
-// meterSelf fills in the generator's own use of the processor.
-func (r *recorder) meterSelf(ctx context.Context) {
+// meterSelf fills in the generator's use of the processor, and what it pushed.
+func (r *recorder) meterSelf(ctx context.Context, pushedBytes *atomic.Int64) {
 	sleepUntil(ctx, r.start)
-	before := ownCPU()
+	cpu, pushed := ownCPU(), pushedBytes.Load()
 	sleepUntil(ctx, r.end)
-	r.result.GeneratorCores = (ownCPU() - before).Seconds() / r.result.Seconds
+	r.result.GeneratorCores = (ownCPU() - cpu).Seconds() / r.result.Seconds
+	r.result.PushedBytes = pushedBytes.Load() - pushed
 }
 
 func ownCPU() time.Duration {

@@ -60,6 +60,8 @@ func (w *workspace) push(ctx context.Context, server int, b *branch, next *gen.C
 		err = fmt.Errorf("%w: %w", errUnlisted, err)
 	case unlisted:
 		err = wrong("%s was created, though it existed", b.ref)
+	case err == nil:
+		w.pushed.Add(int64(pack.Len()))
 	}
 	return ended(err)
 }

@@ -24,7 +24,7 @@ type run struct {
 // Run sends the load and returns what it measured. Failed requests are part of
 // the result; an error means that there is none.
 func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error) {
-	if err := errors.Join(load.Validate(), load.Fault.validate(subject.Cluster)); err != nil {
+	if err := errors.Join(load.Validate(), load.fits(subject.Cluster)); err != nil {
 		return nil, err
 	}
 	w, err := setUp(ctx, subject, load)
@@ -35,7 +35,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	if err != nil {
 		return nil, fmt.Errorf("set up real git: %w", err)
 	}
-	r := &run{workspace: w, servers: newServers(len(subject.Cluster.Servers), load.EvenServers), begin: time.Now()}
+	r := &run{workspace: w, servers: newServers(len(subject.Cluster.Servers)-load.Followers, load.EvenServers), begin: time.Now()}
 	if !load.StartAt.IsZero() {
 		if r.begin.After(load.StartAt) {
 			return nil, fmt.Errorf("setting up ended %v after the start time", r.begin.Sub(load.StartAt).Round(time.Second))
@@ -59,7 +59,7 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 	r.stream(ctx, r.load.Reads*byIDShare, r.reader(report.FetchByID))
 	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Shallow))
 	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Blobless))
-	r.work.Go(func() { r.meterSelf(ctx) })
+	r.work.Go(func() { r.meterSelf(ctx, &r.pushed) })
 	r.work.Go(func() { r.strike(ctx) })
 	if !r.leads() {
 		return
@@ -254,7 +254,7 @@ func (r *run) finish(ctx context.Context) *report.Result {
 		}
 	}
 	result := &r.result
-	result.Label, result.Servers = r.Label, len(r.Cluster.Servers)
+	result.Label, result.Servers, result.Followers = r.Label, len(r.Cluster.Servers), r.load.Followers
 	result.Settings = map[string]any{"data": r.Model.Spec, "load": r.load}
 	result.OfferedPushes = r.load.Pushes / float64(r.load.Shards)
 	result.FloorMillis = r.Cluster.Floor(ctx).Seconds() * 1000

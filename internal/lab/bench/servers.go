@@ -22,6 +22,16 @@ func newServers(count int, even bool) *servers {
 	return &servers{even: even, zipf: gen.NewZipf(count), down: make([]atomic.Bool, count), struck: make([]atomic.Bool, count)}
 }
 
+func (s *servers) setDown(victims []int, down bool) {
+	for _, server := range victims {
+		if server < len(s.down) { // else it only follows
+			s.struck[server].Store(true)
+			s.down[server].Store(down)
+		}
+	}
+	s.anyStruck.Store(true)
+}
+
 func (s *servers) draw(random *rand.Rand) int { return s.drawExcept(random, -1) }
 
 // drawPair returns two servers, which differ unless only one is up.

@@ -46,9 +46,10 @@ type workspace struct {
 	main                    *branch
 	acknowledged, attempted atomic.Pointer[gen.Commit]
 
-	memo           wire.Memo
-	cloneBuffers   map[report.Kind]*buffers
-	sent, received atomic.Int64 // bytes
+	memo         wire.Memo
+	cloneBuffers map[report.Kind]*buffers
+	// Bytes on connections, and in the packs of acknowledged pushes.
+	sent, received, pushed atomic.Int64
 }
 
 // setUp puts the default branch back where it was loaded, creates the live

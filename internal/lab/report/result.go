@@ -64,7 +64,14 @@ type Result struct {
 	Failures map[string]Failure `json:"failures"`
 	Notes    []string           `json:"notes,omitempty"`
 
-	Usage           Usage      `json:"usage"`
+	Usage Usage `json:"usage"`
+	// CoresByServer is each server's mean use of the processor. The last
+	// Followers of them were sent no requests.
+	CoresByServer []float64 `json:"cores_by_server"`
+	Followers     int       `json:"followers"`
+	// PushedBytes is the size of the packs that were acknowledged.
+	PushedBytes int64 `json:"pushed_bytes"`
+
 	GeneratorCores  float64    `json:"generator_cores"`
 	IntervalSeconds float64    `json:"interval_seconds"`
 	Timeline        []Interval `json:"timeline"`
@@ -107,6 +114,7 @@ type Usage struct {
 	Swaps           float64 `json:"swaps"`
 	StorageRequests float64 `json:"storage_requests"`
 	StorageBytes    float64 `json:"storage_bytes"`
+	WrittenBytes    float64 `json:"storage_bytes_written"`
 	StorageDollars  float64 `json:"storage_dollars"`
 
 	// These are the highest seen on any server.
@@ -122,6 +130,7 @@ func (u *Usage) Add(v Usage) {
 	u.Swaps += v.Swaps
 	u.StorageRequests += v.StorageRequests
 	u.StorageBytes += v.StorageBytes
+	u.WrittenBytes += v.WrittenBytes
 	u.StorageDollars += v.StorageDollars
 	u.HeapBytes, u.Goroutines = max(u.HeapBytes, v.HeapBytes), max(u.Goroutines, v.Goroutines)
 	u.IndexBytes, u.Packs = max(u.IndexBytes, v.IndexBytes), max(u.Packs, v.Packs)
@@ -161,6 +170,10 @@ func (r *Result) Merge(shard *Result) error {
 	}
 	r.OfferedPushes += shard.OfferedPushes
 	r.GeneratorCores += shard.GeneratorCores
+	r.PushedBytes += shard.PushedBytes
+	if shard.CoresByServer != nil {
+		r.CoresByServer = shard.CoresByServer
+	}
 	r.Notes = append(r.Notes, shard.Notes...)
 	r.Usage.Add(shard.Usage)
 	r.Latency.merge(shard.Latency)

@@ -64,11 +64,20 @@ func (r *Result) printFairness(w io.Writer) {
 func (r *Result) printUsage(w io.Writer) {
 	u := r.Usage
 	fmt.Fprintf(w, "CPU        %.2f cores in the servers, %.2f in the generator\n", u.CPUSeconds/r.Seconds, r.GeneratorCores)
+	if busy := len(r.CoresByServer) - r.Followers; busy > 0 && len(r.CoresByServer) > 1 {
+		fmt.Fprintf(w, "           %.2f in the busiest server\n", slices.Max(r.CoresByServer))
+		if r.Followers > 0 {
+			fmt.Fprintf(w, "           %.3f in the busiest of %d that only follow\n", slices.Max(r.CoresByServer[busy:]), r.Followers)
+		}
+	}
 	if u.HeapBytes > 0 {
 		fmt.Fprintf(w, "peaks      %.0f MiB of heap, %.0f goroutines, an index of %.0f bytes, %.0f packs\n",
 			u.HeapBytes/mebibyte, u.Goroutines, u.IndexBytes, u.Packs)
 		fmt.Fprintf(w, "storage    %.0f requests/s, %.1f MiB/s, $%.2f an hour for requests at S3's prices\n",
 			u.StorageRequests/r.Seconds, u.StorageBytes/mebibyte/r.Seconds, u.StorageDollars/r.Seconds*3600)
+	}
+	if u.WrittenBytes > 0 && r.PushedBytes > 0 {
+		fmt.Fprintf(w, "written    %.0f MiB to storage, %.2f times the packs pushed\n", u.WrittenBytes/mebibyte, u.WrittenBytes/float64(r.PushedBytes))
 	}
 	for _, interval := range slices.Backward(r.Timeline) {
 		if s := interval.Stored; s != nil {

@@ -42,13 +42,16 @@ func parseMetrics(r io.Reader) (metrics, error) {
 
 // A Meter follows the servers' metrics. It is not concurrent.
 type Meter struct {
+	// CPUSeconds is what each server has used since the Meter was made.
+	CPUSeconds []float64
+
 	cluster *Cluster
 	last    []metrics // of each server; nil until it has answered
 }
 
 // NewMeter starts measuring from now.
 func (c *Cluster) NewMeter(ctx context.Context) *Meter {
-	m := &Meter{cluster: c, last: make([]metrics, len(c.Servers))}
+	m := &Meter{CPUSeconds: make([]float64, len(c.Servers)), cluster: c, last: make([]metrics, len(c.Servers))}
 	m.Read(ctx)
 	return m
 }
@@ -95,6 +98,7 @@ func (m *Meter) readEach(ctx context.Context) []report.Usage {
 				before = nil // it restarted, and counts from zero
 			}
 			each[i], m.last[i] = usageBetween(before, now), now
+			m.CPUSeconds[i] += each[i].CPUSeconds
 		})
 	}
 	wg.Wait()
@@ -133,6 +137,9 @@ func usageBetween(before, now metrics) report.Usage {
 			u.StorageDollars += rise * dollarsPerRequest(labels)
 		case "kedge_storage_bytes_total":
 			u.StorageBytes += rise
+			if strings.Contains(labels, `direction="sent"`) {
+				u.WrittenBytes += rise
+			}
 		case "go_memstats_heap_inuse_bytes":
 			u.HeapBytes = value
 		case "go_goroutines":
@@ -151,7 +158,7 @@ func dollarsPerRequest(labels string) float64 {
 	switch {
 	case strings.Contains(labels, `op="delete`):
 		return 0
-	case strings.Contains(labels, `op="get`), strings.Contains(labels, `op="head`), strings.Contains(labels, `op="read`):
+	case strings.Contains(labels, `op="get`), strings.Contains(labels, `op="read`):
 		return 0.0004 / 1000
 	}
 	return 0.005 / 1000
