@@ -30,6 +30,9 @@ func (h Head) After(other Head) bool {
 	return h.Known() && (!other.Known() || h.Index.Swaps > other.Index.Swaps)
 }
 
+// Size returns the length of the stored index.
+func (h Head) Size() int { return len(h.encoded) }
+
 // ReadHead reads a repository's index. If known is still the present version,
 // nothing is downloaded and known is returned.
 func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (Head, error) {

@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// maxReplayPositions is how far behind the checkpoint a copy may be and
+	// still replay the log, rather than start again from the checkpoint.
+	maxReplayPositions = 2 * wal.Window
+	// maxAdvanceAttempts bounds the restarts when files vanish under a reader.
+	maxAdvanceAttempts = 5
+)
+
+// advancing is the work of bringing the view up to the head. One goroutine at a
+// time does it, and only while there is some.
+type advancing struct {
+	// wanted says that someone has asked for a state, and not only for a head.
+	wanted  bool
+	running bool
+	// resets counts the times that the view was thrown away. Work that was
+	// begun before one is thrown away too.
+	resets int
+	rebasing
+}
+
+// A step is a new state and what came with it.
+type step struct {
+	head  commit.Head
+	state *wal.State
+	// tables, unless nil, are the state's ref tables, which are new.
+	tables []*localTable
+	// inline holds the packs that rode in the records, by name.
+	inline map[string][]byte
+}
+
+// Preload starts to build the copy, packs included, if its index is known to
+// exist, and reports whether it is. It says nothing of the present.
+func (c *Copy) Preload() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.head.Version == bucket.Absent || c.view != nil && c.view.state.Life != wal.Alive {
+		return false
+	}
+	c.wanted = true
+	c.startAdvance()
+	c.startDownloads()
+	return true
+}
+
+func (c *Copy) behind() bool {
+	return c.wanted && c.head.Known() && (c.view == nil || c.head.After(c.view.head) || c.rebase != nil)
+}
+
+// startAdvance is called, with the lock held, whenever there may be work.
+func (c *Copy) startAdvance() {
+	if !c.running && c.behind() {
+		c.running = true
+		c.spawn(c.advance)
+	}
+}
+
+func (c *Copy) advance() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer func() { c.running = false }()
+	for attempts := 0; c.behind() && c.ctx.Err() == nil; {
+		err := c.advanceOnce()
+		if err == nil {
+			attempts = 0
+			continue
+		}
+		c.mu.Unlock()
+		attempts++
+		again := attempts < maxAdvanceAttempts && c.worthRetrying(err)
+		c.mu.Lock()
+		if !again {
+			c.failure = fmt.Errorf("follow the log of %s: %w", c.repo, err)
+			c.failures++
+			c.notify()
+			return
+		}
+	}
+}
+
+// worthRetrying reports whether another attempt may fare better. A missing file has
+// been collected, so a newer index will name what replaced it.
+func (c *Copy) worthRetrying(err error) bool {
+	if errors.Is(err, bucket.ErrNotFound) {
+		_, err := c.ConfirmHead(c.ctx)
+		return err == nil
+	}
+	return c.Repair(err)
+}
+
+// advanceOnce is called with the lock held, and lets go of it while it works.
+func (c *Copy) advanceOnce() error {
+	if c.rebase != nil {
+		c.applyRebase()
+		return nil
+	}
+	var from *wal.State
+	if c.view != nil {
+		snapshot := c.snapshot()
+		defer snapshot.Release()
+		from = snapshot.State
+	}
+	head, resets := c.head, c.resets
+	c.mu.Unlock()
+	next, err := c.catchUp(from, head)
+	c.mu.Lock()
+	if err != nil {
+		return err
+	}
+	if c.resets != resets {
+		releaseTables(next.tables)
+		return nil
+	}
+	c.publish(next)
+	c.startRebase()
+	return nil
+}
+
+// catchUp computes the state at head, from an earlier one if that will do.
+func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	checkpoint := head.Index.Checkpoint.Position
+	if from != nil && from.Position+maxReplayPositions >= checkpoint {
+		next := step{head: head, state: from.Clone()}
+		err := c.replay(ctx, &next, from.Position, nil)
+		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint {
+			return next, err
+		}
+	}
+	c.copies.metrics.restores.Inc()
+	next := step{head: head}
+	err := c.replay(ctx, &next, checkpoint, func() error { return c.restore(ctx, &next) })
+	if err != nil {
+		releaseTables(next.tables)
+	}
+	return next, err
+}
+
+// restore gives next the state of its head's checkpoint.
+func (c *Copy) restore(ctx context.Context, next *step) error {
+	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, c.Fetch)
+	if err != nil {
+		return err
+	}
+	var (
+		group  errgroup.Group
+		memory []byte
+	)
+	if !manifest.Memory.IsZero() {
+		group.Go(func() (err error) {
+			memory, err = c.Fetch(ctx, manifest.Memory)
+			return err
+		})
+	}
+	next.tables, err = c.loadTables(ctx, manifest.Tables)
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	next.state, err = wal.Restore(c.repo, manifest, opened(next.tables), memory)
+	return err
+}
+
+// replay applies the records after a position to next.state. Prepare, if given,
+// provides that state while the first records are being read.
+func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepare func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := c.readRecords(ctx, next.head.Index, from)
+	if prepare != nil {
+		if err := prepare(); err != nil {
+			return err
+		}
+	}
+	for entries, err := range records {
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if _, err := next.state.Apply(e); err != nil {
+				return err
+			}
+			if len(e.Inline) > 0 {
+				if next.inline == nil {
+					next.inline = map[string][]byte{}
+				}
+				next.inline[e.Push.Pack.Link.Name()] = e.Inline
+			}
+		}
+	}
+	if s, index := next.state, next.head.Index; s.Position != index.Position || s.Generation != index.Generation {
+		return fmt.Errorf("%w: the records end at position %d of generation %d, but the index says %d of %d",
+			wal.ErrFormat, s.Position, s.Generation, index.Position, index.Generation)
+	}
+	return nil
+}

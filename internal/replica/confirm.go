@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// readGap is the least time between two reads of one index that are in
+	// flight together. It bounds their rate, and what sharing adds to a wait.
+	readGap = 3 * time.Millisecond
+	// confirmTimeout bounds a read of the index, retries included.
+	confirmTimeout = 10 * time.Second
+	// lately is how old a confirmation [Copy.Recent] accepts.
+	lately = time.Second
+)
+
+// ErrUnconfirmed means that the bucket did not say what the present state is.
+var ErrUnconfirmed = errors.New("storage is unreachable")
+
+// confirming is the reads of the index that requests are waiting for.
+//
+// A request may only rely on a read that is sent after it arrives. A read that
+// is already in flight may have been answered just before a push that the client
+// knows of. So requests share the next read, never the present one.
+type confirming struct {
+	// next has not been sent. It is nil if nobody is waiting for it.
+	next *indexRead
+	// sent is in flight, oldest first.
+	sent      []*indexRead
+	lastSent  time.Time
+	confirmed time.Time
+}
+
+type indexRead struct {
+	done chan struct{}
+	head commit.Head
+	err  error
+}
+
+// Confirm returns a snapshot that has every push that was acknowledged, by any
+// server, before the call. The caller must Release it.
+func (c *Copy) Confirm(ctx context.Context) (*Snapshot, error) {
+	begun := time.Now()
+	head, err := c.ConfirmHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { c.copies.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
+	return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+}
+
+// Recent returns a snapshot that was fresh a moment ago. It is for preparing an
+// entry, which the log will judge in any case. The caller must Release it.
+func (c *Copy) Recent(ctx context.Context) (*Snapshot, error) {
+	c.mu.Lock()
+	head, recent := c.head, time.Since(c.confirmed) < lately
+	c.mu.Unlock()
+	if !recent {
+		return c.Confirm(ctx)
+	}
+	return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+}
+
+// ConfirmHead is Confirm for a caller that needs only the index.
+func (c *Copy) ConfirmHead(ctx context.Context) (commit.Head, error) {
+	c.mu.Lock()
+	read := c.nextRead()
+	c.mu.Unlock()
+	select {
+	case <-read.done:
+		return read.head, read.err
+	case <-ctx.Done():
+		return commit.Head{}, ctx.Err()
+	case <-c.ctx.Done():
+		return commit.Head{}, c.ctx.Err()
+	}
+}
+
+// nextRead returns a read that has not yet been sent. The lock is held.
+func (c *Copy) nextRead() *indexRead {
+	if c.next != nil {
+		return c.next
+	}
+	read := &indexRead{done: make(chan struct{})}
+	var delay time.Duration
+	if len(c.sent) > 0 {
+		delay = readGap - time.Since(c.lastSent)
+	}
+	c.next = read
+	c.spawn(func() {
+		time.Sleep(delay)
+		c.send(read)
+	})
+	return read
+}
+
+func (c *Copy) send(read *indexRead) {
+	c.mu.Lock()
+	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
+	known := c.head
+	c.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
+	defer cancel()
+	head, err := commit.ReadHead(ctx, c.copies.config.Bucket, c.repo, known)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.Index(c.sent, read)
+	switch {
+	case i < 0: // A later read has answered for this one.
+	case err != nil:
+		read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		close(read.done)
+		c.sent = slices.Delete(c.sent, i, i+1)
+	default:
+		c.heard(known, head)
+		// This read was sent after all that came before it, so it serves their
+		// requests too. One slow read thus delays nobody on a busy server.
+		for _, earlier := range c.sent[:i+1] {
+			earlier.head = head
+			close(earlier.done)
+		}
+		c.sent = slices.Delete(c.sent, 0, i+1)
+	}
+}
+
+// heard takes in what the bucket answered when known was the latest head.
+func (c *Copy) heard(known, head commit.Head) {
+	c.confirmed = time.Now()
+	if head.Version != known.Version && !head.After(known) {
+		// Someone has replaced the bucket's content with an older one. The
+		// bucket is the truth, whatever this copy has seen.
+		c.copies.config.Log.Error("the index has gone backwards; rebuilding the copy", "repo", c.repo)
+		c.head = head
+		c.reset()
+		return
+	}
+	c.learn(head)
+}
+
+// learn takes in a head from any source. The lock is held.
+func (c *Copy) learn(head commit.Head) {
+	if !head.After(c.head) {
+		return
+	}
+	if c.head.Known() {
+		c.noteActivity()
+	}
+	c.head = head
+	c.startAdvance()
+}
+
+// Hinted hears gossip that a repository has reached a position. It can cause a
+// read of the index, and nothing else.
+func (s *Copies) Hinted(repo string, position uint64) {
+	c := s.peek(wal.Repo(repo))
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	behind := c.view != nil && uint64(c.head.Index.Position) < position
+	if behind && time.Since(c.lastSent) > lately && time.Since(c.lastActivity) > lately {
+		c.nextRead()
+	}
+}

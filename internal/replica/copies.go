@@ -1,0 +1,252 @@
+// Package replica keeps this server's copies of repositories.
+//
+// A copy is a cache of the log, and is trusted no further than that. Every
+// request first waits for a read of the index (confirm.go), brings the copy up
+// to it (advance.go), and then works on an immutable [Snapshot] with no lock
+// held. Every byte that a copy holds is pinned by a hash that chains from that
+// index, so it may come from a peer, an old disk or the bucket (fetch.go).
+//
+// A copy of a busy repository has records streamed to it as they are written
+// (feed.go), so the read usually finds nothing left to do. Applying a push
+// inflates nothing and makes no file: its pack comes with its own index. Large
+// packs arrive in the background, and only a request that needs one waits for
+// it (packs.go).
+//
+// A copy that nobody uses is dropped, and then nothing of it remains.
+package replica
+
+import (
+	"container/list"
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// Idle copies are dropped early, oldest first, while there are more than
+	// maxCopies or they hold more than maxHeapBytes of small files.
+	maxCopies    = 4096
+	maxHeapBytes = 96 << 20
+	// objectCacheBytes bounds the inflated objects of all copies together.
+	objectCacheBytes = 32 << 20
+	tendInterval     = time.Second
+)
+
+// Peers is what copies need of a [cluster.Cluster].
+type Peers interface {
+	commit.Peers
+	Holders(repo string) []cluster.Member
+	Hold(repo string, held bool)
+	Hint(repo string, position uint64)
+	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)
+	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
+}
+
+// Config is what Copies depends on. Only Bucket and Cache are required.
+type Config struct {
+	Bucket bucket.Bucket
+	Cache  *cache.Cache
+	// Peers is nil for a tool that uses the bucket alone.
+	Peers Peers
+	// IdleAfter is how long an unused copy is kept. The default is ten minutes.
+	IdleAfter time.Duration
+	// OnCommit hears of each swap that this server wins. It must not block.
+	OnCommit func(repo wal.Repo, head commit.Head, recordBytes int64)
+	// Now dates entries.
+	Now     func() time.Time
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Copies is all the copies on one server.
+type Copies struct {
+	config  Config
+	commits *commit.Service
+	objects *pack.Cache
+	recent  recentFiles
+	feeds   feeds
+	metrics metrics
+	// heapBytes is the size of the files that copies keep in memory.
+	heapBytes atomic.Int64
+
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mu     sync.Mutex
+	byRepo map[wal.Repo]*Copy
+	// The copies that nobody has open, the longest idle first. Dear ones stand
+	// apart, so that a flood of small repositories cannot push them out.
+	idle, idleDear list.List
+}
+
+// New returns an empty set of copies, which answers its peers' calls.
+func New(config Config) *Copies {
+	if config.Peers == nil {
+		config.Peers = alone{}
+	}
+	if config.IdleAfter == 0 {
+		config.IdleAfter = 10 * time.Minute
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Copies{config: config, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.metrics = newMetrics(s)
+	s.commits = commit.New(commit.Config{
+		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log, Metrics: config.Metrics,
+		OnRecord: s.spreadRecord, OnCommit: s.committed,
+	})
+	config.Peers.HandleStream(feedCall, s.serveFeed)
+	config.Peers.HandleStream(chunkCall, s.serveChunk)
+	s.work.Go(s.tend)
+	return s
+}
+
+// Close stops all background work and drops every copy.
+func (s *Copies) Close() {
+	s.stop()
+	s.commits.Close()
+	for _, c := range s.all() {
+		c.drop()
+	}
+	s.work.Wait()
+}
+
+// Leading reports whether this server is the repository's primary.
+func (s *Copies) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
+
+// Open returns the copy of a repository, which may be empty and of a repository
+// that does not exist. It does no I/O. The caller must Close it.
+func (s *Copies) Open(repo wal.Repo) *Copy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.byRepo[repo]
+	switch {
+	case c == nil:
+		c = newCopy(s, repo)
+		s.byRepo[repo] = c
+	case c.users == 0:
+		s.idle.Remove(c.idleElement)
+		s.idleDear.Remove(c.idleElement)
+	}
+	c.users++
+	return c
+}
+
+// Close ends a use of the copy.
+func (c *Copy) Close() {
+	s := c.copies
+	s.mu.Lock()
+	if c.users--; c.users == 0 {
+		idle := &s.idle
+		if c.dear.Load() {
+			idle = &s.idleDear
+		}
+		c.idleSince, c.idleElement = time.Now(), idle.PushBack(c)
+	}
+	s.mu.Unlock()
+	s.evict(&s.idle, func(oldest *Copy) bool {
+		return len(s.byRepo) > maxCopies || oldest != c && s.heapBytes.Load() > maxHeapBytes
+	})
+}
+
+// evict drops idle copies, oldest first, for as long as should says so. Should
+// runs with the lock held.
+func (s *Copies) evict(idle *list.List, should func(oldest *Copy) bool) {
+	for {
+		s.mu.Lock()
+		front := idle.Front()
+		if front == nil || !should(front.Value.(*Copy)) {
+			s.mu.Unlock()
+			return
+		}
+		c := idle.Remove(front).(*Copy)
+		delete(s.byRepo, c.repo)
+		if len(s.byRepo) == 0 {
+			s.byRepo = map[wal.Repo]*Copy{} // A map never shrinks by itself.
+		}
+		s.mu.Unlock()
+		c.drop()
+	}
+}
+
+// evictOldest makes room on the disk, and reports whether there was an idle
+// copy other than keep to take it from.
+func (s *Copies) evictOldest(keep *Copy) (evicted bool) {
+	first := func(oldest *Copy) bool {
+		should := !evicted && oldest != keep
+		evicted = evicted || should
+		return should
+	}
+	s.evict(&s.idle, first)
+	s.evict(&s.idleDear, first)
+	return evicted
+}
+
+// peek returns the copy of a repository if there is one, without using it.
+func (s *Copies) peek(repo wal.Repo) *Copy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byRepo[repo]
+}
+
+func (s *Copies) all() []*Copy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	copies := make([]*Copy, 0, len(s.byRepo))
+	for _, c := range s.byRepo {
+		copies = append(copies, c)
+	}
+	return copies
+}
+
+// tend is the one goroutine and timer that all copies share.
+func (s *Copies) tend() {
+	ticker := time.NewTicker(tendInterval)
+	defer ticker.Stop()
+	lastPrune := time.Now()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		expired := func(oldest *Copy) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
+		s.evict(&s.idle, expired)
+		s.evict(&s.idleDear, expired)
+		s.recent.expire()
+		for _, c := range s.all() {
+			c.tend()
+		}
+		if time.Since(lastPrune) >= s.config.IdleAfter {
+			lastPrune = time.Now()
+			s.config.Cache.Prune()
+		}
+	}
+}
+
+// committed hears of a swap that this server has won.
+func (s *Copies) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
+	s.spreadHead(repo, head)
+	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
+	if s.config.OnCommit != nil {
+		s.config.OnCommit(repo, head, recordBytes)
+	}
+}

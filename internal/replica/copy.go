@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/refs"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A Copy is one repository on this server.
+type Copy struct {
+	copies *Copies
+	repo   wal.Repo
+	// ctx ends when the copy is dropped.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// served is what fetches remember of each other's work.
+	served upload.Cache
+
+	// These three belong to copies.mu.
+	users       int
+	idleSince   time.Time
+	idleElement *list.Element
+	// dear says that the copy is large or busy, and costly to build again.
+	dear atomic.Bool
+
+	mu sync.Mutex
+	// head is the latest version of the index that is known to have existed.
+	head commit.Head
+	// view is the copy's content, or nil before it is built. Its head is never
+	// later than head.
+	view *view
+	// changed is closed and replaced when view or failure changes.
+	changed chan struct{}
+	// failure is why the copy last could not advance. Failures counts them.
+	failure  error
+	failures int
+
+	confirming
+	advancing
+	holdings
+	following
+}
+
+func newCopy(s *Copies, repo wal.Repo) *Copy {
+	c := &Copy{copies: s, repo: repo, changed: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancel(s.ctx)
+	return c
+}
+
+// Repo returns the name of the repository.
+func (c *Copy) Repo() wal.Repo { return c.repo }
+
+// Served returns the cache that belongs with fetches from this copy.
+func (c *Copy) Served() *upload.Cache { return &c.served }
+
+// TempDir returns a folder for scratch files.
+func (c *Copy) TempDir() string { return c.copies.config.Cache.TempDir() }
+
+// spawn runs background work, unless the copy has been dropped. The lock is held.
+func (c *Copy) spawn(work func()) {
+	if c.ctx.Err() == nil {
+		c.copies.work.Go(work)
+	}
+}
+
+// notify wakes all who wait. The lock is held.
+func (c *Copy) notify() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// wait returns with the lock held again, once something has changed.
+func (c *Copy) wait(ctx context.Context) error {
+	changed := c.changed
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
+}
+
+// Await returns a snapshot whose state satisfies ready, as soon as the copy has
+// one. It does not confirm that the snapshot is fresh. Ready must be quick.
+func (c *Copy) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
+	return c.await(ctx, func(v *view) bool { return ready(v.state) })
+}
+
+func (c *Copy) await(ctx context.Context, ready func(*view) bool) (*Snapshot, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wanted = true
+	c.startAdvance()
+	for failures := c.failures; c.view == nil || !ready(c.view); {
+		if c.failures != failures {
+			return nil, c.failure
+		}
+		if err := c.wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return c.snapshot(), nil
+}
+
+// Repair reports whether err means that local bytes are damaged. If so, they
+// are thrown away, and a new snapshot will have them afresh.
+func (c *Copy) Repair(err error) bool {
+	if !errors.Is(err, pack.ErrCorrupt) && !errors.Is(err, refs.ErrCorrupt) {
+		return false
+	}
+	c.copies.metrics.repairs.Inc()
+	c.copies.config.Log.Warn("local file is damaged, and will be fetched again", "repo", c.repo, "error", err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if damage, ok := errors.AsType[*pack.CorruptError](err); ok {
+		c.repairPack(damage.File)
+	}
+	if damage, ok := errors.AsType[*refs.CorruptError](err); ok {
+		for _, t := range c.tables {
+			if t.table == damage.Table {
+				t.discard()
+				c.reset()
+			}
+		}
+	}
+	return true
+}
+
+// reset forgets the state, so that it is built again from the checkpoint. Packs
+// are kept, to be used if the new state names them. The lock is held.
+func (c *Copy) reset() {
+	c.resets++
+	c.setTables(nil)
+	c.setRebase(nil)
+	c.setView(nil)
+	c.startAdvance()
+}
+
+// tend does what is due at most once a second.
+func (c *Copy) tend() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.releaseKept(keepTime)
+	c.tendFeed()
+}
+
+// drop frees all that the copy holds. Snapshots keep their own files.
+func (c *Copy) drop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cancel()
+	c.reset()
+	c.dropPacks()
+	c.releaseKept(0)
+	c.setHeld(false)
+}

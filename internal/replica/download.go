@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+const (
+	retryPause = 500 * time.Millisecond
+	// downloadPatience is how long a download may keep failing before those who
+	// wait for it are told.
+	downloadPatience = 8 * time.Second
+)
+
+// startDownloads makes the copy fetch its packs, from now on. One that is only
+// asked for refs never does. The lock is held.
+func (c *Copy) startDownloads() {
+	c.downloading = true
+	c.downloadPending()
+}
+
+func (c *Copy) downloadPending() {
+	for _, p := range c.pending {
+		if p.stopDownload == nil {
+			var ctx context.Context
+			ctx, p.stopDownload = context.WithCancel(c.ctx)
+			c.spawn(func() { c.download(ctx, p) })
+		}
+	}
+}
+
+// download tries until the pack is here or is no longer wanted.
+func (c *Copy) download(ctx context.Context, p *localPack) {
+	for {
+		var file *pack.File
+		local, err := c.load(ctx, p.link)
+		if err == nil {
+			if file, err = pack.Open(local.data); err == nil {
+				c.arrived(p, local, file)
+				return
+			}
+			local.discard()
+			local.release()
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		c.failed(p, err)
+		sleep(ctx, retryPause)
+	}
+}
+
+func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.dropped {
+		local.release()
+		return
+	}
+	p.stopDownload()
+	p.localFile, p.file = local, file
+	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(other *localPack) bool { return other == p })
+	c.arrivals++
+	c.filesChanged = c.filesChanged || local.mapped != nil
+	c.setsChanged = c.setsChanged || p.mayReplace() || p.condemned
+	c.added = append(c.added, file)
+	c.republish()
+}
+
+func (c *Copy) failed(p *localPack, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.failure == nil {
+		p.failingSince = time.Now()
+		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
+	}
+	p.failure = err
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		c.nextRead() // A newer index names what replaced it.
+	case errors.Is(err, cache.ErrFull):
+		c.dropLeftovers()
+		c.releaseKept(0)
+		c.republish()
+	}
+	c.notify()
+}
+
+// waitForPacks is [Copy.wait] for someone who needs a download to finish.
+func (c *Copy) waitForPacks(ctx context.Context) error {
+	failures := c.failures
+	c.startAdvance()
+	if err := c.wait(ctx); err != nil {
+		return err
+	}
+	if c.view == nil && c.failures != failures {
+		return c.failure
+	}
+	for _, p := range c.pending {
+		if p.failure != nil && time.Since(p.failingSince) > downloadPatience {
+			return fmt.Errorf("download a pack of %s: %w", c.repo, p.failure)
+		}
+	}
+	return nil
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

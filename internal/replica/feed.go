@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A feed is a stream of messages about one repository, from a server to one of
+// its children. Each message is a field whose first byte says what it holds.
+// Nothing rests on a feed: a record is only used if an index names its hash, and
+// a head is only served from once the bucket has confirmed it.
+const (
+	feedCall = "feed"
+
+	messageRecord = 'R'
+	messageHead   = 'H'
+
+	// maxQueuedMessages is how far a child may fall behind before it is cut off.
+	maxQueuedMessages = 256
+	maxMessageBytes   = maxRecentBytes
+)
+
+// feeds is the children that this server feeds.
+type feeds struct {
+	mu       sync.Mutex
+	children map[wal.Repo][]chan []byte
+}
+
+func (f *feeds) fed(repo wal.Repo) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.children[repo]) > 0
+}
+
+func (f *feeds) join(repo wal.Repo) chan []byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.children == nil {
+		f.children = map[wal.Repo][]chan []byte{}
+	}
+	child := make(chan []byte, maxQueuedMessages)
+	f.children[repo] = append(f.children[repo], child)
+	return child
+}
+
+func (f *feeds) leave(repo wal.Repo, child chan []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.keepIf(repo, func(other chan []byte) bool { return other != child })
+}
+
+// send never blocks. It calls build only if there is someone to send to.
+func (f *feeds) send(repo wal.Repo, build func() []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.children[repo]) == 0 {
+		return
+	}
+	message := wal.AppendField(nil, build())
+	f.keepIf(repo, func(child chan []byte) bool {
+		select {
+		case child <- message:
+			return true
+		default:
+			close(child)
+			return false
+		}
+	})
+}
+
+func (f *feeds) keepIf(repo wal.Repo, keep func(chan []byte) bool) {
+	f.children[repo] = slices.DeleteFunc(f.children[repo], func(child chan []byte) bool { return !keep(child) })
+	if len(f.children[repo]) == 0 {
+		delete(f.children, repo)
+	}
+}
+
+// spreadRecord passes on a record that may soon be committed.
+func (s *Copies) spreadRecord(repo wal.Repo, key string, data []byte) {
+	if s.recent.put(key, data) {
+		s.feeds.send(repo, func() []byte {
+			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
+		})
+	}
+}
+
+// spreadHead passes on a head that has been committed.
+func (s *Copies) spreadHead(repo wal.Repo, head commit.Head) {
+	s.feeds.send(repo, func() []byte { return head.AppendTo([]byte{messageHead}) })
+	if c := s.peek(repo); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.learn(head)
+	}
+}
+
+func (s *Copies) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
+	repo, err := wal.ParseRepo(string(body))
+	if err != nil {
+		return err
+	}
+	child := s.feeds.join(repo)
+	defer s.feeds.leave(repo, child)
+	for {
+		select {
+		case message, ok := <-child:
+			if !ok {
+				return errors.New("fell too far behind")
+			}
+			if _, err := w.Write(message); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		case <-s.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// readFeed takes in a parent's messages, and passes them on, until it fails.
+func (s *Copies) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member) error {
+	stream, err := s.config.Peers.Stream(ctx, parent, feedCall, []byte(repo))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for r := bufio.NewReader(stream); ; {
+		size, err := binary.ReadUvarint(r)
+		if err != nil {
+			return err
+		}
+		if size == 0 || size > maxMessageBytes {
+			return fmt.Errorf("message of %d bytes", size)
+		}
+		message := make([]byte, size)
+		if _, err := io.ReadFull(r, message); err != nil {
+			return err
+		}
+		if err := s.receive(repo, message[0], message[1:]); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Copies) receive(repo wal.Repo, kind byte, body []byte) error {
+	switch kind {
+	case messageRecord:
+		key, data, err := wal.CutField(body)
+		if err == nil {
+			s.spreadRecord(repo, string(key), data)
+		}
+		return err
+	case messageHead:
+		head, err := commit.ParseHead(body)
+		if err == nil {
+			s.spreadHead(repo, head)
+		}
+		return err
+	}
+	return fmt.Errorf("message of unknown kind %d", kind)
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+)
+
+const (
+	// Files up to smallFileBytes are kept in memory, so a small repository never
+	// touches the disk.
+	smallFileBytes = 256 << 10
+	// When the disk fails, larger files are kept in memory too, up to this total.
+	maxEmergencyHeapBytes = maxHeapBytes + 64<<20
+	// keepTime is how long a file that the state does not name yet is kept.
+	keepTime = 15 * time.Second
+)
+
+// A localFile is the bytes of a link, either mapped or in memory.
+type localFile struct {
+	name   string
+	data   []byte
+	mapped *cache.File
+	// heapBytes is the total that a file in memory counts toward.
+	heapBytes *atomic.Int64
+}
+
+func (s *Copies) inHeap(name string, data []byte) localFile {
+	f := localFile{name: name, data: data, heapBytes: &s.heapBytes}
+	f.retain()
+	return f
+}
+
+func onDisk(link bucket.Link, file *cache.File) localFile {
+	return localFile{name: link.Name(), data: file.Bytes(), mapped: file}
+}
+
+func (f localFile) retain() {
+	if f.mapped != nil {
+		f.mapped.Retain()
+	} else {
+		f.heapBytes.Add(int64(len(f.data)))
+	}
+}
+
+func (f localFile) release() {
+	if f.mapped != nil {
+		f.mapped.Release()
+	} else {
+		f.heapBytes.Add(-int64(len(f.data)))
+	}
+}
+
+func (f localFile) discard() {
+	if f.mapped != nil {
+		f.mapped.Discard()
+	}
+}
+
+// load brings the bytes of a link here. The caller must release them.
+func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
+	s := c.copies
+	if !link.Valid() {
+		return localFile{}, fmt.Errorf("malformed link to %q", link.Key)
+	}
+	if link.Size > smallFileBytes {
+		file, err := s.config.Cache.Get(ctx, link, c.fetchChunk)
+		for errors.Is(err, cache.ErrFull) && s.evictOldest(c) {
+			file, err = s.config.Cache.Get(ctx, link, c.fetchChunk)
+		}
+		if err == nil {
+			return onDisk(link, file), nil
+		}
+		if errors.Is(err, errFetch) || ctx.Err() != nil || s.heapBytes.Load()+link.Size > maxEmergencyHeapBytes {
+			return localFile{}, err
+		}
+	}
+	data, err := c.Fetch(ctx, link)
+	if err != nil {
+		return localFile{}, err
+	}
+	return s.inHeap(link.Name(), data), nil
+}
+
+// Upload stores data in the bucket, and keeps it here for long enough that an
+// entry which links it will not cause it to be downloaded again.
+func (c *Copy) Upload(ctx context.Context, key string, data []byte) (bucket.Link, error) {
+	var (
+		link  bucket.Link
+		file  *cache.File
+		local sync.WaitGroup
+	)
+	local.Go(func() {
+		if link = bucket.NewLink(key, data); link.Size <= smallFileBytes {
+			c.copies.recent.put(key, bytes.Clone(data))
+			return
+		}
+		file, _ = c.copies.config.Cache.Put(link, data) // Failing costs only a download.
+	})
+	err := c.copies.config.Bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data)))
+	local.Wait()
+	if file != nil {
+		defer file.Release()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err == nil {
+			c.keepAWhile(onDisk(link, file))
+		}
+	}
+	return link, err
+}
+
+type keptFile struct {
+	localFile
+	since time.Time
+}
+
+// keepAWhile holds a file for keepTime. The lock is held.
+func (c *Copy) keepAWhile(f localFile) {
+	if c.ctx.Err() == nil {
+		f.retain()
+		c.kept = append(c.kept, keptFile{f, time.Now()})
+	}
+}
+
+func (c *Copy) releaseKept(age time.Duration) {
+	c.kept = slices.DeleteFunc(c.kept, func(f keptFile) bool {
+		old := time.Since(f.since) >= age
+		if old {
+			f.release()
+		}
+		return old
+	})
+}

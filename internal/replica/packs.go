@@ -1,0 +1,271 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// ErrSuperseded means that a pack is no longer part of the repository.
+var ErrSuperseded = errors.New("pack has been replaced")
+
+// A localPack is one of the state's packs, here or on its way. Its fields belong
+// to the copy's lock, but file never changes once it is set.
+type localPack struct {
+	localFile
+	link bucket.Link
+	file *pack.File
+	// after is a position whose objects are all in other packs, if one is known.
+	after wal.Position
+	// liveIn is the generation in which the pack was last seen live.
+	liveIn    wal.Generation
+	condemned bool
+
+	stopDownload context.CancelFunc
+	dropped      bool
+	failure      error
+	failingSince time.Time
+}
+
+// mayReplace reports whether the pack may hold objects that were stored before.
+func (p *localPack) mayReplace() bool { return p.after == 0 }
+
+// objects is what a view knows of packs.
+type objects struct {
+	// listed is in step with the state's packs. Pending is those that are not here.
+	listed, pending []*localPack
+	// all has every pack that is here, and live those on which a push may depend.
+	all, live *pack.Set
+	// whole has the first wholePacks of listed, in order, up to the first that is
+	// pending. Unlike the others it is closed in every prefix.
+	whole      *pack.Set
+	wholePacks int
+	// allLive says that there is no condemned pack, and no doubtful leftover.
+	allLive bool
+	// arrivals counts the downloads that have finished.
+	arrivals int
+}
+
+// covers reports whether every object of a position has arrived.
+func (o *objects) covers(position wal.Position) bool {
+	return !slices.ContainsFunc(o.pending, func(p *localPack) bool { return p.after < position })
+}
+
+// holdings is the files that a copy holds.
+//
+// A repack must never make a request wait, so the packs that it replaces stay on
+// as leftovers until its outputs have arrived. Within a generation objects only
+// move between live packs, so a leftover stands in for them for pushes too. Once
+// the generation closes its objects may be condemned, and it is only served.
+type holdings struct {
+	objects
+	// of is the state for which objects was computed.
+	of        *wal.State
+	leftovers []*localPack
+	tables    []*localTable
+	kept      []keptFile
+
+	downloading bool
+	// added is the live packs that the sets do not have yet.
+	added []*pack.File
+	// filesChanged says that the next view needs a new pin, and setsChanged
+	// that it needs new sets.
+	filesChanged, setsChanged bool
+}
+
+// listPacks brings the holdings in step with a state. The lock is held.
+func (c *Copy) listPacks(state *wal.State, inline map[string][]byte) {
+	old := c.of
+	c.of = state
+	if old != nil && old.Generation == state.Generation && old.Born == state.Born &&
+		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
+		c.appendPacks(state.Packs[len(old.Packs):], old.Position, inline)
+	} else {
+		c.relistPacks(old == nil || old.Born != state.Born, inline)
+	}
+	if len(c.leftovers) > 0 && !slices.ContainsFunc(c.pending, (*localPack).mayReplace) {
+		c.dropLeftovers()
+	}
+	c.updateSets()
+	if c.downloading {
+		c.downloadPending()
+	}
+}
+
+// appendPacks is the path that nearly every batch of pushes takes. Its cost does
+// not depend on how many packs there are.
+func (c *Copy) appendPacks(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
+	for _, listed := range packs {
+		p := c.newPack(listed, inline)
+		p.after = after
+		c.listed = append(c.listed, p)
+		if p.file != nil {
+			c.added = append(c.added, p.file)
+		} else {
+			c.pending = append(slices.Clip(c.pending), p)
+		}
+	}
+}
+
+// relistPacks follows a repack, a collection or a restore.
+func (c *Copy) relistPacks(reborn bool, inline map[string][]byte) {
+	held := slices.Concat(c.listed, c.leftovers)
+	unlisted := make(map[string]*localPack, len(held))
+	for _, p := range held {
+		unlisted[p.name] = p
+	}
+	c.listed, c.pending, c.leftovers = nil, nil, nil
+	for _, listed := range c.of.Packs {
+		name := listed.Link.Name()
+		p := unlisted[name]
+		if delete(unlisted, name); p == nil {
+			p = c.newPack(listed, inline)
+		}
+		p.liveIn, p.condemned = c.of.Generation, listed.Condemned
+		c.listed = append(c.listed, p)
+		if p.file == nil {
+			c.pending = append(c.pending, p)
+		}
+	}
+	for _, p := range held {
+		switch {
+		case unlisted[p.name] == nil:
+		case p.file == nil || reborn:
+			c.dropPack(p)
+		default:
+			c.leftovers = append(c.leftovers, p)
+		}
+	}
+	c.setsChanged = true
+}
+
+func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
+	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, liveIn: c.of.Generation}
+	if data, ok := inline[p.name]; ok {
+		if file, err := pack.Open(data); err == nil {
+			p.localFile, p.file = c.copies.inHeap(p.name, data), file
+		}
+	}
+	return p
+}
+
+// updateSets extends the sets with what was added, or builds them anew.
+func (c *Copy) updateSets() {
+	all, live := c.added, c.added
+	if c.setsChanged {
+		empty := pack.NewSet(c.copies.objects)
+		c.all, c.live, c.whole, c.wholePacks = empty, empty, empty, 0
+		all, live = c.sortFiles()
+	}
+	c.added, c.setsChanged = nil, false
+
+	var whole []*pack.File
+	for ; c.wholePacks < len(c.listed) && c.listed[c.wholePacks].file != nil; c.wholePacks++ {
+		whole = append(whole, c.listed[c.wholePacks].file)
+	}
+	c.whole = extend(c.whole, whole)
+	if len(c.pending) == 0 {
+		c.all = c.whole
+	} else {
+		c.all = extend(c.all, all)
+	}
+	if c.allLive {
+		c.live = c.all
+	} else {
+		c.live = extend(c.live, live)
+	}
+}
+
+func extend(set *pack.Set, files []*pack.File) *pack.Set {
+	if len(files) == 0 {
+		return set
+	}
+	return set.With(files...)
+}
+
+// sortFiles returns the packs that are here, and those of them that are live.
+func (c *Copy) sortFiles() (all, live []*pack.File) {
+	c.allLive = true
+	for _, p := range slices.Concat(c.listed, c.leftovers) {
+		isLive := !p.condemned && p.liveIn == c.of.Generation
+		c.allLive = c.allLive && isLive
+		if p.file == nil {
+			continue
+		}
+		if all = append(all, p.file); isLive {
+			live = append(live, p.file)
+		}
+	}
+	return all, live
+}
+
+// pinFiles returns a pin on every mapped file that the copy holds.
+func (c *Copy) pinFiles() *pin {
+	if c.view != nil && !c.filesChanged {
+		return c.view.pin.retain()
+	}
+	c.filesChanged = false
+	p := new(pin)
+	add := func(f *cache.File) {
+		if f != nil {
+			f.Retain()
+			p.files = append(p.files, f)
+		}
+	}
+	for _, held := range slices.Concat(c.listed, c.leftovers) {
+		add(held.mapped)
+	}
+	for _, t := range c.tables {
+		add(t.mapped)
+	}
+	return p.retain()
+}
+
+func (c *Copy) dropPack(p *localPack) {
+	p.dropped = true
+	if p.stopDownload != nil {
+		p.stopDownload()
+	}
+	if p.file != nil {
+		p.release()
+	}
+	c.filesChanged, c.setsChanged = true, true
+}
+
+func (c *Copy) dropLeftovers() {
+	for _, p := range c.leftovers {
+		c.dropPack(p)
+	}
+	c.leftovers = nil
+}
+
+func (c *Copy) dropPacks() {
+	c.leftovers = slices.Concat(c.leftovers, c.listed)
+	c.dropLeftovers()
+	c.objects, c.of = objects{}, nil
+}
+
+// repairPack has a damaged pack downloaded again.
+func (c *Copy) repairPack(file *pack.File) {
+	damaged := func(p *localPack) bool { return file != nil && p.file == file }
+	if slices.ContainsFunc(c.leftovers, damaged) {
+		c.dropLeftovers()
+	}
+	if i := slices.IndexFunc(c.listed, damaged); i >= 0 {
+		old := c.listed[i]
+		old.discard()
+		c.keepAWhile(old.localFile) // So that only its bad chunks are fetched.
+		c.dropPack(old)
+		fresh := c.newPack(c.of.Packs[i], nil)
+		fresh.condemned = old.condemned
+		c.listed, c.pending = slices.Clone(c.listed), append(slices.Clip(c.pending), fresh)
+		c.listed[i] = fresh
+	}
+	c.republish()
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// decideTimeout is how long an entry is pursued, with more for its bytes.
+	decideTimeout      = 12 * time.Second
+	slowBytesPerSecond = 1 << 20
+	// The index is read after firstPoll, and then every pollGap, in case the
+	// entry was committed by someone who cannot say so.
+	firstPoll = 200 * time.Millisecond
+	pollGap   = 100 * time.Millisecond
+	// submitGrace lets a forwarded call finish after the verdict has overtaken
+	// it, because cancelling a call costs its connection.
+	submitGrace = 50 * time.Millisecond
+	// maxStamps bounds how often a void entry is stamped anew.
+	maxStamps = 4
+)
+
+// ErrUnknown means that an entry may or may not have been applied, and that it
+// may yet be. Whoever gets it must claim neither success nor failure.
+var ErrUnknown = errors.New("the outcome is unknown")
+
+// Propose puts an entry, which was prepared against base, into the log, and
+// returns its verdict. It fills in the entry's id, generation and time.
+//
+// The verdict is always read from this copy's own state, which holds committed
+// entries only. By the time Propose returns, snapshots include the entry.
+func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdict wal.Verdict, err error) {
+	begun := time.Now()
+	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
+	e.Generation, e.UnixMillis = base.Generation, c.copies.config.Now().UnixMilli()
+	for range maxStamps {
+		c.mu.Lock()
+		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+		c.mu.Unlock()
+		proposal, err := wal.Propose(&e)
+		if err != nil {
+			return wal.Verdict{}, err
+		}
+		if verdict, err = c.decide(ctx, proposal); err != nil {
+			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
+		}
+		if verdict.Code != wal.Void {
+			break
+		}
+	}
+	return verdict, nil
+}
+
+// decide submits a proposal and watches the log for its verdict.
+func (c *Copy) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
+	timeout := decideTimeout + time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	submitting, stopSubmitting := context.WithCancel(c.ctx)
+	defer time.AfterFunc(submitGrace, stopSubmitting)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known := c.head
+	c.spawn(func() { c.submit(submitting, p, known) })
+	stopPolling := c.poll()
+	defer stopPolling()
+	for {
+		if c.view != nil {
+			switch outcome, verdict := c.view.state.Outcome(p.ID); outcome {
+			case wal.Decided:
+				return verdict, nil
+			case wal.Forgotten:
+				return wal.Verdict{}, errors.New("the log has moved too far to tell")
+			case wal.Pending:
+			}
+		}
+		if err := c.wait(ctx); err != nil {
+			return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
+		}
+	}
+}
+
+func (c *Copy) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
+	head, committer, err := c.copies.commits.Submit(ctx, c.repo, p, known)
+	if err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if committer != c.copies.config.Peers.Self() {
+		c.committer, c.committerSeen = committer, time.Now()
+	}
+	c.learn(head)
+}
+
+// poll reads the index now and then until it is stopped. Both calls are made
+// with the lock held.
+func (c *Copy) poll() (stop func()) {
+	var (
+		timer   *time.Timer
+		stopped bool
+	)
+	timer = time.AfterFunc(firstPoll, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if stopped {
+			return
+		}
+		if time.Since(c.lastSent) >= pollGap/2 {
+			c.nextRead()
+		}
+		c.startAdvance()
+		timer.Reset(pollGap)
+	})
+	return func() {
+		stopped = true
+		timer.Stop()
+	}
+}
+
+// Install makes a checkpoint the repository's. It reports whether the repository
+// now has that one, or a rival's that is as new.
+func (c *Copy) Install(ctx context.Context, checkpoint wal.Checkpoint) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
+	defer cancel()
+	c.mu.Lock()
+	known := c.head
+	c.mu.Unlock()
+	head, err := c.copies.commits.Install(ctx, c.repo, checkpoint, known)
+	if err != nil {
+		return false, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.learn(head)
+	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
+}

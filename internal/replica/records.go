@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A replay reads ahead by at most this many records, and bytes.
+const (
+	readAheadRecords = 64
+	readAheadBytes   = 32 << 20
+)
+
+// A recordRead is a record on its way. Its fields are set when done is closed.
+type recordRead struct {
+	done    chan struct{}
+	weight  int64
+	entries []*wal.Entry
+	err     error
+}
+
+// readRecords starts to read the records after a position, many at a time, and
+// yields their entries in order. The caller must end ctx when it has finished.
+func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Position) iter.Seq2[[]*wal.Entry, error] {
+	var (
+		reads  = make(chan *recordRead, readAheadRecords)
+		budget = semaphore.NewWeighted(readAheadBytes)
+		// failure is why reads was closed early, if it was.
+		failure error
+	)
+	go func() {
+		defer close(reads)
+		var records []wal.RecordRef
+		records, _, failure = index.RecordsAfter(ctx, from, c.Fetch)
+		for _, record := range records {
+			// The least weight keeps the channel from ever being full.
+			weight := min(readAheadBytes, max(record.Size, readAheadBytes/readAheadRecords))
+			if failure = budget.Acquire(ctx, weight); failure != nil {
+				return
+			}
+			read := &recordRead{done: make(chan struct{}), weight: weight}
+			reads <- read
+			go c.readRecord(ctx, record, read)
+		}
+	}()
+	return func(yield func([]*wal.Entry, error) bool) {
+		for read := range reads {
+			<-read.done
+			budget.Release(read.weight)
+			if !yield(read.entries, read.err) {
+				return
+			}
+		}
+		if failure != nil {
+			yield(nil, failure)
+		}
+	}
+}
+
+func (c *Copy) readRecord(ctx context.Context, record wal.RecordRef, read *recordRead) {
+	defer close(read.done)
+	link := record.Link(c.repo)
+	var data []byte
+	if data, read.err = c.Fetch(ctx, link); read.err == nil {
+		read.entries, read.err = wal.DecodeRecord(link.Key, data)
+	}
+}

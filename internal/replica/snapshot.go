@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A view is a state, the head that it was computed from, and the objects that
+// have arrived. The three are published together, and never change.
+type view struct {
+	head  commit.Head
+	state *wal.State
+	objects
+	pin *pin
+}
+
+// A pin keeps files mapped. Views that use the same files share one.
+type pin struct {
+	holders atomic.Int64
+	files   []*cache.File
+}
+
+func (p *pin) retain() *pin {
+	p.holders.Add(1)
+	return p
+}
+
+func (p *pin) release() {
+	if p.holders.Add(-1) == 0 {
+		for _, f := range p.files {
+			f.Release()
+		}
+	}
+}
+
+// publish makes a step the copy's view. The lock is held.
+func (c *Copy) publish(next step) {
+	if next.tables != nil {
+		c.setTables(next.tables)
+	}
+	c.listPacks(next.state, next.inline)
+	c.setView(&view{head: next.head, state: next.state, objects: c.objects, pin: c.pinFiles()})
+}
+
+// republish publishes a change in the local files alone. The lock is held.
+func (c *Copy) republish() {
+	if c.view != nil {
+		c.publish(step{head: c.view.head, state: c.view.state})
+	}
+}
+
+func (c *Copy) setView(v *view) {
+	if c.view != nil {
+		c.view.pin.release()
+	}
+	c.view = v
+	c.notify()
+}
+
+// A Snapshot is a repository at one position. Nothing that happens to the copy
+// or the log changes it, or takes its files away, until it is released.
+type Snapshot struct {
+	*wal.State
+	Head commit.Head
+
+	copy *Copy
+	view *view
+
+	mu   sync.Mutex
+	pins []*pin
+}
+
+// snapshot returns the present view. The lock is held.
+func (c *Copy) snapshot() *Snapshot {
+	v := c.view
+	return &Snapshot{State: v.state, Head: v.head, copy: c, view: v, pins: []*pin{v.pin.retain()}}
+}
+
+// Release ends the use of the snapshot, and of all that came from it.
+func (s *Snapshot) Release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.pins {
+		p.release()
+	}
+	s.pins = nil
+}
+
+// keep makes a later view's files part of the snapshot.
+func (s *Snapshot) keep(v *view) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(s.pins, v.pin) {
+		s.pins = append(s.pins, v.pin.retain())
+	}
+}
+
+// Complete reports whether all of the snapshot's packs are here.
+func (s *Snapshot) Complete() bool { return len(s.view.pending) == 0 }
+
+// Bytes returns the size of the snapshot's packs and ref tables.
+func (s *Snapshot) Bytes() int64 { return sizeOf(s.State) }
+
+// Objects returns every object that may be served. A lookup that needs a pack
+// which has not arrived waits for it, for as long as ctx allows.
+func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
+	return s.awaiting(ctx, func(v *view) *pack.Set {
+		if v.covers(s.Position) {
+			return v.whole
+		}
+		return v.all
+	})
+}
+
+// Live returns the objects on which a push may depend.
+func (s *Snapshot) Live(ctx context.Context) *pack.Set {
+	return s.awaiting(ctx, func(v *view) *pack.Set { return v.live })
+}
+
+// Spare returns objects that a push may copy, if it needs them and they are not
+// live. It is nil unless a collection is under way or has just been.
+func (s *Snapshot) Spare(ctx context.Context) *pack.Set {
+	if s.view.allLive {
+		return nil
+	}
+	return s.Objects(ctx)
+}
+
+func (s *Snapshot) awaiting(ctx context.Context, set func(*view) *pack.Set) *pack.Set {
+	if s.Life != wal.Alive {
+		return pack.NewSet(s.copy.copies.objects)
+	}
+	if s.Complete() {
+		return set(s.view)
+	}
+	c, seen := s.copy, s.view
+	c.mu.Lock()
+	c.startDownloads()
+	c.mu.Unlock()
+	return set(seen).Awaiting(func() (*pack.Set, error) {
+		if seen.covers(s.Position) {
+			return nil, nil
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for c.view == nil || c.view.arrivals == seen.arrivals && !c.view.covers(s.Position) {
+			if err := c.waitForPacks(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if seen = c.view; seen.state.Born != s.Born {
+			return nil, fmt.Errorf("%s was deleted", c.repo)
+		}
+		s.keep(seen)
+		return set(seen), nil
+	})
+}
+
+// Files returns the given packs of the snapshot, open, in order. If one has been
+// replaced before it ever arrived, Files fails with [ErrSuperseded].
+func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
+	c := s.copy
+	files := make([]*pack.File, len(packs))
+	local := make(map[string]*localPack, len(s.view.listed))
+	for _, p := range s.view.listed {
+		local[p.name] = p
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.startDownloads()
+	for i, wanted := range packs {
+		p := local[wanted.Link.Name()]
+		if p != nil && !slices.Contains(s.view.pending, p) {
+			files[i] = p.file
+			continue
+		}
+		for c.view == nil || p != nil && p.file == nil && !p.dropped {
+			if err := c.waitForPacks(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if p == nil || p.dropped {
+			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), ErrSuperseded)
+		}
+		files[i] = p.file
+		s.keep(c.view)
+	}
+	return files, nil
+}

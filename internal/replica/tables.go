@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/refs"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A localTable is an open ref table.
+type localTable struct {
+	localFile
+	table *refs.Table
+}
+
+// loadTables opens tables, and uses those that the copy has. The result is not
+// nil, and the caller must release it.
+func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
+	tables := make([]*localTable, len(links))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, link := range links {
+		if tables[i] = c.shareTable(link); tables[i] != nil {
+			continue
+		}
+		group.Go(func() error {
+			file, err := c.load(ctx, link)
+			if err != nil {
+				return err
+			}
+			tables[i] = &localTable{localFile: file}
+			if tables[i].table, err = refs.OpenTable(file.data); err != nil {
+				file.discard()
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		releaseTables(tables)
+		return nil, err
+	}
+	return tables, nil
+}
+
+func (c *Copy) shareTable(link bucket.Link) *localTable {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.IndexFunc(c.tables, func(t *localTable) bool { return t.name == link.Name() })
+	if i < 0 {
+		return nil
+	}
+	c.tables[i].retain()
+	return c.tables[i]
+}
+
+func opened(tables []*localTable) []*refs.Table {
+	result := make([]*refs.Table, len(tables))
+	for i, t := range tables {
+		result[i] = t.table
+	}
+	return result
+}
+
+func releaseTables(tables []*localTable) {
+	for _, t := range tables {
+		if t != nil {
+			t.release()
+		}
+	}
+}
+
+// setTables takes over the tables of the next view. The lock is held.
+func (c *Copy) setTables(tables []*localTable) {
+	releaseTables(c.tables)
+	c.tables, c.filesChanged = tables, true
+}
+
+// rebasing is the move to a newer checkpoint. It changes nothing that a client
+// can see, so the checkpoint is downloaded off to the side.
+type rebasing struct {
+	loadingRebase bool
+	// rebase is loaded, and waits for the goroutine that advances the copy.
+	rebase *rebase
+}
+
+type rebase struct {
+	manifest *wal.Manifest
+	tables   []*localTable
+}
+
+// startRebase is called, with the lock held, for each new view.
+func (c *Copy) startRebase() {
+	checkpoint := c.view.head.Index.Checkpoint
+	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.view.state.Base {
+		return
+	}
+	c.loadingRebase = true
+	resets := c.resets
+	c.spawn(func() {
+		var (
+			r   rebase
+			err error
+		)
+		if r.manifest, err = checkpoint.Manifest(c.ctx, c.Fetch); err == nil {
+			r.tables, err = c.loadTables(c.ctx, r.manifest.Tables)
+		}
+		if err != nil {
+			c.copies.config.Log.Debug("cannot load checkpoint", "repo", c.repo, "error", err)
+			sleep(c.ctx, retryPause)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.loadingRebase = false
+		if err == nil && c.resets == resets {
+			c.setRebase(&r)
+			c.startAdvance()
+			return
+		}
+		releaseTables(r.tables)
+		if c.view != nil {
+			c.nextRead() // A newer checkpoint may have replaced this one.
+			c.startRebase()
+		}
+	})
+}
+
+func (c *Copy) setRebase(r *rebase) {
+	if c.rebase != nil {
+		releaseTables(c.rebase.tables)
+	}
+	c.rebase = r
+}
+
+func (c *Copy) applyRebase() {
+	if r := c.rebase; r.manifest.Position > c.view.state.Base {
+		next := step{head: c.view.head, state: c.view.state.Clone(), tables: r.tables}
+		next.state.Rebase(r.manifest, opened(r.tables))
+		c.rebase = nil
+		c.publish(next)
+	}
+	c.setRebase(nil)
+	c.startRebase()
+}
