@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"internal/dev", "internal/lab"},
 	{"internal/server"},
 	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/admin", "internal/webhook"},
-	{"internal/push", "internal/maintain"},
+	{"internal/push", "internal/maintain", "internal/access", "internal/admit"},
 	{"internal/replica"},
 	{"internal/commit"},
 	{"internal/cluster"},

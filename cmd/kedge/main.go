@@ -14,6 +14,7 @@ import (
 // and a Run method that takes the process's context.
 type commands struct {
 	Dev   devCommand   `cmd:"" help:"Run a store and some servers on this machine."`
+	Serve serveCommand `cmd:"" help:"Run one server."`
 	Store storeCommand `cmd:"" help:"Run a stand-in for S3, with latency and faults on demand."`
 	Token tokenCommand `cmd:"" help:"Print a new token."`
 }

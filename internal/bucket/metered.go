@@ -74,6 +74,9 @@ func (m *Metered) Ready(ctx context.Context) error {
 	return nil
 }
 
+// InDoubt reports whether the latest call failed. It sends no request.
+func (m *Metered) InDoubt() bool { return m.answered.Load() == nil }
+
 // isAnswer reports whether err is what a working store may say.
 func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)

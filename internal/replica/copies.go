@@ -81,9 +81,9 @@ type Copies struct {
 	// heapBytes is the size of the files that copies keep in memory.
 	heapBytes atomic.Int64
 
-	ctx  context.Context
-	stop context.CancelFunc
-	work sync.WaitGroup
+	ctx, feeding      context.Context
+	stop, stopFeeding context.CancelFunc
+	work              sync.WaitGroup
 
 	mu     sync.Mutex
 	byRepo map[wal.Repo]*Copy
@@ -108,6 +108,7 @@ func New(config Config) *Copies {
 	}
 	s := &Copies{config: config, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
 	s.metrics = newMetrics(s)
 	s.commits = commit.New(commit.Config{
 		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log, Metrics: config.Metrics,

@@ -122,11 +122,14 @@ func (s *Copies) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w
 			}
 		case <-ctx.Done():
 			return nil
-		case <-s.ctx.Done():
+		case <-s.feeding.Done():
 			return nil
 		}
 	}
 }
+
+// StopFeeding ends the streams to peers, which would otherwise never end.
+func (s *Copies) StopFeeding() { s.stopFeeding() }
 
 // readFeed takes in a parent's messages, and passes them on, until it fails.
 func (s *Copies) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member) error {

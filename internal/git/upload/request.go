@@ -75,6 +75,9 @@ func (r *Request) Heavy() bool {
 		(r.done && len(r.haves) == 0 || r.deepen.Depth == history.AllHistory || len(r.wants) > maxLightWants)
 }
 
+// Wants returns the objects that a fetch asks for, which must not be changed.
+func (r *Request) Wants() []git.ID { return r.wants }
+
 func (r *Request) deepens() bool {
 	return r.deepen.Depth > 0 || r.deepen.Since > 0 || len(r.excludedRefs) > 0
 }

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"os"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/server"
+)
+
+// minRetention is the least time that a client is promised between listing a ref
+// and asking for its objects.
+const minRetention = 10 * time.Minute
+
+type serveCommand struct {
+	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, or http(s)://HOST/NAME/PREFIX for another store."`
+	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for copies. It may be wiped at any time."`
+	Secret string `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs and all verify."`
+
+	Listen    string `default:"127.0.0.1:7401" help:"Address for clients and peers."`
+	Advertise string `placeholder:"URL" help:"Where peers reach this server. Default: the address it listens on."`
+	Name      string `help:"A name that is unique in the cluster. Default: the advertised host and port."`
+	TLSCert   string `name:"tls-cert" type:"existingfile" help:"Certificate chain, in PEM. Turns TLS on."`
+	TLSKey    string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
+	TLSCA     string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
+
+	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that copies may use, such as 200GiB. Default: all there is."`
+	IdleAfter      time.Duration `default:"10m" help:"Drop the copy of a repository that nobody has used for this long."`
+	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
+	MaxPushBytes   byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
+	MaxObjectBytes byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
+	DrainGrace     time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
+	DrainTimeout   time.Duration `default:"10m" help:"Then wait this long for running requests."`
+
+	GossipListen    string        `placeholder:"HOST:PORT" help:"Address for gossip, UDP and TCP. Default: any free port."`
+	GossipAdvertise string        `placeholder:"HOST:PORT" help:"Where peers reach that address."`
+	GossipLoss      float64       `group:"Testing" help:"Fraction of gossip to drop."`
+	GossipDuplicate float64       `group:"Testing" help:"Fraction of gossip to send twice."`
+	GossipDelay     time.Duration `group:"Testing" help:"Hold gossip back for up to this long."`
+	ClockSkew       time.Duration `group:"Testing" help:"Set the server's clock wrong by this much. Needs --dev."`
+	Dev             bool          `group:"Testing" help:"Allow settings that are unsafe with real data."`
+	Pprof           string        `group:"Testing" placeholder:"HOST:PORT" help:"Serve Go's profiles here, to anyone."`
+
+	LogLevel  slog.Level `default:"info" help:"One of debug, which logs every request, info, warn and error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"One of text and json."`
+}
+
+func (*serveCommand) Help() string {
+	return `Example:
+
+    KEDGE_SECRET=... kedge serve --bucket s3://acme-git --cache /var/cache/kedge \
+        --listen :7401 --advertise http://10.0.0.7:7401 --gossip-listen :7402`
+}
+
+func (c *serveCommand) Validate() error {
+	switch {
+	case c.Retain < minRetention && !c.Dev:
+		return fmt.Errorf("--retain must be at least %v, or a slow client could lose objects that it was shown", minRetention)
+	case c.ClockSkew != 0 && !c.Dev:
+		return errors.New("--clock-skew needs --dev")
+	case c.Retain < 0 || c.IdleAfter <= 0:
+		return errors.New("--retain and --idle-after must be positive")
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("--tls-cert and --tls-key go together")
+	}
+	return nil
+}
+
+func (c *serveCommand) Run(ctx context.Context) (err error) {
+	config := server.Config{
+		Gossip: cluster.GossipConfig{
+			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
+			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,
+		},
+		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
+		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
+		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout,
+		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
+		Log: c.logger(),
+	}
+	if config.Keys, err = auth.ParseKeys(c.Secret); err != nil {
+		return err
+	}
+	config.Keys.Now = config.Now
+	if config.TLS, err = c.tlsConfig(); err != nil {
+		return err
+	}
+	if config.Listener, err = net.Listen("tcp", c.Listen); err != nil {
+		return err
+	}
+	if config.Self, err = c.member(config.Listener.Addr().(*net.TCPAddr)); err != nil {
+		return err
+	}
+	store, err := bucket.Open(ctx, bucket.Config{URL: c.Bucket, Name: config.Self.Name})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	config.Bucket = store
+	if err := c.serveProfiles(config.Log); err != nil {
+		return err
+	}
+	return server.Run(ctx, config)
+}
+
+func (c *serveCommand) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(server.WithRequestIDs(handler))
+}
+
+func (c *serveCommand) member(listening *net.TCPAddr) (cluster.Member, error) {
+	own := url.URL{Scheme: "http", Host: listening.String()}
+	if c.TLSCert != "" {
+		own.Scheme = "https"
+	}
+	if listening.IP.IsUnspecified() && c.Advertise == "" {
+		host, err := os.Hostname()
+		if err != nil {
+			return cluster.Member{}, fmt.Errorf("give --advertise: %w", err)
+		}
+		own.Host = fmt.Sprintf("%s:%d", host, listening.Port)
+	}
+	advertised, err := url.Parse(cmp.Or(c.Advertise, own.String()))
+	if err != nil || advertised.Host == "" || advertised.Scheme != "http" && advertised.Scheme != "https" {
+		return cluster.Member{}, fmt.Errorf("--advertise must be a URL such as %s", &own)
+	}
+	return cluster.Member{Name: cmp.Or(c.Name, advertised.Host), URL: advertised.Scheme + "://" + advertised.Host}, nil
+}
+
+func (c *serveCommand) tlsConfig() (*tls.Config, error) {
+	if c.TLSCert == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	if c.TLSCA != "" {
+		authorities, err := os.ReadFile(c.TLSCA)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(authorities) {
+			return nil, fmt.Errorf("%s holds no certificate", c.TLSCA)
+		}
+	}
+	return config, nil
+}
+
+func (c *serveCommand) serveProfiles(log *slog.Logger) error {
+	if c.Pprof == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", c.Pprof)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	log.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+	go func() { _ = (&http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}).Serve(listener) }()
+	return nil
+}

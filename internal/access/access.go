@@ -1,0 +1,127 @@
+// Package access decides whether an HTTP request may use a repository. Every
+// route that clients can reach asks it, and none of its answers to someone
+// without access depends on whether the repository exists.
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// publicTimeout bounds the look at whether a repository is public. Git tries
+// without its token first, and must have time left to try with it.
+const publicTimeout = 2 * time.Second
+
+// A Denial is a refusal of access, with its HTTP status.
+type Denial struct {
+	Status int
+	Reason string
+}
+
+func (d *Denial) Error() string { return d.Reason }
+
+// ErrNotFound is for a caller who may know that the repository does not exist.
+var ErrNotFound = &Denial{http.StatusNotFound, "repository not found"}
+
+// A Gate admits callers.
+type Gate struct {
+	Keys   *auth.Keys
+	Copies *replica.Copies
+}
+
+// A Caller has been admitted to one repository, and holds its copy open.
+type Caller struct {
+	*replica.Copy
+	// Grant is nil for someone who is there only because the repository is public.
+	Grant *auth.Grant
+	// denial is what such a caller is told if it turns out not to be.
+	denial error
+}
+
+// Identify returns the grant of the request's token.
+func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
+	grant, err := g.Keys.Verify(auth.FromRequest(r))
+	if errors.Is(err, auth.ErrNoToken) {
+		return nil, &Denial{http.StatusUnauthorized, "a token is needed: give it as the password, or as a bearer token"}
+	} else if err != nil {
+		return nil, &Denial{http.StatusUnauthorized, err.Error()}
+	}
+	return grant, nil
+}
+
+// Admit returns the caller of a request, who must be closed, or a [*Denial].
+func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+	grant, denial := g.Identify(r)
+	if denial == nil {
+		if grant.Allows(string(repo), need) {
+			return &Caller{Copy: g.Copies.Open(repo), Grant: grant}, nil
+		}
+		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
+	}
+	if need != auth.Read || grant == nil && auth.FromRequest(r) != "" {
+		return nil, denial
+	}
+	caller := &Caller{Copy: g.Copies.Open(repo), denial: denial}
+	if !caller.isPublic(r.Context()) {
+		caller.Close()
+		return nil, denial
+	}
+	return caller, nil
+}
+
+func (c *Caller) isPublic(ctx context.Context) bool {
+	brief, cancel := context.WithTimeout(ctx, publicTimeout)
+	defer cancel()
+	if head, err := c.ConfirmHead(brief); err != nil || !head.Index.MaybePublic {
+		return false
+	}
+	snapshot, err := c.Recent(ctx)
+	if err != nil {
+		return false
+	}
+	defer snapshot.Release()
+	return c.check(snapshot) == nil
+}
+
+// Read returns a fresh snapshot of a repository that exists, and that the caller
+// may read at that position. The caller must release it.
+func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
+	snapshot, err := c.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.check(snapshot); err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (c *Caller) check(s *replica.Snapshot) error {
+	switch {
+	case c.Grant == nil && (s.Life != wal.Alive || !s.Settings.PublicRead):
+		return c.denial
+	case s.Life != wal.Alive:
+		return ErrNotFound
+	}
+	return nil
+}
+
+// Actor names the caller in the log.
+func (c *Caller) Actor() string {
+	if c.Grant == nil {
+		return ""
+	}
+	return c.Grant.Subject
+}
+
+// Account is what the caller's share of a busy server is counted by. A token and
+// those narrowed from it by its holder share one, or minting would jump queues.
+func (c *Caller) Account() string { return c.Actor() }

@@ -1,0 +1,148 @@
+// Package admit keeps a saturated server useful. Work of each kind runs in a
+// lane of its own, so that heavy work can only ever delay other heavy work, and
+// waiting accounts take turns, so that a greedy one mostly delays itself.
+package admit
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// ErrBusy means that a request was turned away without being begun.
+var ErrBusy = errors.New("the server is too busy; try again shortly")
+
+// Limits describe a lane.
+type Limits struct {
+	// Running and Waiting bound the requests in the lane.
+	Running, Waiting int
+	// Patience is how long a request may wait.
+	Patience time.Duration
+	// Tenure, unless zero, is how long a request counts as running. One that
+	// takes longer is slow for a reason of its own, such as a stalled client, and
+	// carries on without keeping others out.
+	Tenure time.Duration
+}
+
+// A Lane admits requests. It is safe for concurrent use.
+type Lane struct {
+	limits Limits
+
+	mu               sync.Mutex
+	running, waiting int
+	// turns holds each *queue that has waiters, the next to be served first.
+	turns  list.List
+	queues map[string]*queue
+}
+
+// A queue is one account's waiters, each a *waiter.
+type queue struct {
+	account string
+	waiters list.List
+	turn    *list.Element
+}
+
+type waiter struct {
+	// answer gets nil when the waiter is given a place, or else ErrBusy.
+	answer chan error
+	queue  *queue
+	place  *list.Element
+}
+
+// NewLane returns an empty lane.
+func NewLane(limits Limits) *Lane { return &Lane{limits: limits, queues: map[string]*queue{}} }
+
+// Enter waits for a place in the lane. The caller must call leave.
+func (l *Lane) Enter(ctx context.Context, account string) (leave func(), err error) {
+	if w := l.join(account); w != nil {
+		if err := l.await(ctx, w); err != nil {
+			return nil, err
+		}
+	}
+	once := sync.OnceFunc(l.leave)
+	if l.limits.Tenure == 0 {
+		return once, nil
+	}
+	tenure := time.AfterFunc(l.limits.Tenure, once)
+	return func() {
+		tenure.Stop()
+		once()
+	}, nil
+}
+
+// Load returns the numbers of running and waiting requests.
+func (l *Lane) Load() (running, waiting int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.running, l.waiting
+}
+
+// join takes a place and returns nil, or else joins the account's queue.
+func (l *Lane) join(account string) *waiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.running < l.limits.Running {
+		l.running++
+		return nil
+	}
+	q := l.queues[account]
+	if q == nil {
+		q = &queue{account: account}
+		q.turn, l.queues[account] = l.turns.PushBack(q), q
+	}
+	w := &waiter{answer: make(chan error, 1), queue: q}
+	w.place = q.waiters.PushBack(w)
+	if l.waiting++; l.waiting > l.limits.Waiting {
+		// The account that has most waiting pays for the overflow.
+		for _, other := range l.queues {
+			if other.waiters.Len() > q.waiters.Len() {
+				q = other
+			}
+		}
+		l.answer(q.waiters.Back().Value.(*waiter), ErrBusy)
+	}
+	return w
+}
+
+func (l *Lane) await(ctx context.Context, w *waiter) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, l.limits.Patience, ErrBusy)
+	defer cancel()
+	select {
+	case err := <-w.answer:
+		return err
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.place != nil {
+		l.answer(w, context.Cause(ctx))
+	}
+	return <-w.answer
+}
+
+// leave hands a place to the account whose turn it is.
+func (l *Lane) leave() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	turn := l.turns.Front()
+	if turn == nil {
+		l.running--
+		return
+	}
+	l.turns.MoveToBack(turn)
+	l.answer(turn.Value.(*queue).waiters.Front().Value.(*waiter), nil)
+}
+
+func (l *Lane) answer(w *waiter, err error) {
+	q := w.queue
+	q.waiters.Remove(w.place)
+	if q.waiters.Len() == 0 {
+		l.turns.Remove(q.turn)
+		delete(l.queues, q.account)
+	}
+	l.waiting--
+	w.place = nil
+	w.answer <- err
+}

@@ -1,0 +1,184 @@
+// Package push checks a push and puts it into the log. Every change of a ref
+// comes this way, whether from a Git client, the API or an import.
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// A pack of intentBytes or more is uploaded under an intent. So is one that
+	// has already lost a race with a collection.
+	intentBytes = 32 << 20
+	// maxAttempts bounds the collections that may overtake one push.
+	maxAttempts = 8
+)
+
+// A Request is a push.
+type Request struct {
+	Actor string
+	// Updates needs only the names and the old and new values.
+	Updates []wal.Update
+	Options []string
+	// Pack is a Git pack, or nil. If it is a *bytes.Reader it can be read twice,
+	// which saves a read of the index.
+	Pack   io.Reader
+	Limits ingest.Limits
+	// Progress, if set, is given lines for a person who is waiting.
+	Progress func(string)
+}
+
+// Do applies a push and returns its position.
+//
+// If the error wraps [replica.ErrUnknown], the push may have been applied, or
+// may yet be. After any other error it has not been and never will be. A
+// [*Refusal] is the client's doing, and the rest are ours.
+func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
+	if err := checkForm(r); err != nil {
+		return 0, err
+	}
+	p := &pusher{Request: r, copy: c}
+	defer p.close()
+	if err := p.receive(ctx); err != nil {
+		return 0, explain(err)
+	}
+	for attempt := range maxAttempts {
+		verdict, err := p.propose(ctx, attempt > 0)
+		switch {
+		case err != nil:
+			return 0, explain(err)
+		case verdict.Code == wal.Accepted:
+			return verdict.Position, nil
+		case verdict.Code != wal.Stale:
+			return 0, refusalOf(verdict)
+		}
+		if err := p.recheck(ctx); err != nil {
+			return 0, explain(err)
+		}
+	}
+	return 0, errors.New("collections kept overtaking the push")
+}
+
+// A pusher is one push in progress.
+type pusher struct {
+	Request
+	copy *replica.Copy
+	// result has been checked against snapshot.
+	snapshot *replica.Snapshot
+	result   *ingest.Result
+	// uploaded is the result's pack, if that is in the bucket.
+	uploaded *wal.Pack
+}
+
+func (p *pusher) close() {
+	if p.result != nil {
+		p.result.Close()
+		p.result = nil
+	}
+	if p.snapshot != nil {
+		p.snapshot.Release()
+		p.snapshot = nil
+	}
+}
+
+// receive checks the pack. Whatever an old snapshot accepts, a fresh one would,
+// or the log will call the push stale. So a fresh one is needed only to refuse.
+func (p *pusher) receive(ctx context.Context) error {
+	small, repeatable := p.Pack.(*bytes.Reader)
+	if repeatable || p.Pack == nil {
+		err := p.receiveWith(ctx, p.copy.Recent)
+		if err == nil || errors.Is(err, replica.ErrUnconfirmed) {
+			return err
+		}
+		if p.close(); repeatable {
+			_, _ = small.Seek(0, io.SeekStart)
+		}
+	}
+	return p.receiveWith(ctx, p.copy.Confirm)
+}
+
+func (p *pusher) receiveWith(ctx context.Context, take func(context.Context) (*replica.Snapshot, error)) (err error) {
+	if p.snapshot, err = take(ctx); err != nil {
+		return err
+	}
+	tips := make([]git.ID, len(p.Updates))
+	for i, u := range p.Updates {
+		tips[i] = u.New
+	}
+	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
+		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
+		TempDir: p.copy.TempDir(), Limits: lower(p.Limits, p.snapshot.Settings), Progress: p.Progress,
+	})
+	if err == nil {
+		err = p.describeUpdates(ctx)
+	}
+	p.copy.Repair(err)
+	return err
+}
+
+// lower applies a repository's limits to the server's.
+func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
+	least := func(a, b int64) int64 {
+		if a == 0 || b == 0 {
+			return max(a, b)
+		}
+		return min(a, b)
+	}
+	limits.PackBytes = least(limits.PackBytes, settings.MaxPushBytes)
+	limits.ObjectBytes = least(limits.ObjectBytes, settings.MaxObjectBytes)
+	return limits
+}
+
+// recheck checks the push against the present generation.
+func (p *pusher) recheck(ctx context.Context) error {
+	snapshot, err := p.copy.Recent(ctx)
+	if err != nil {
+		return err
+	}
+	p.snapshot.Release()
+	p.snapshot = snapshot
+	changed, err := p.result.Check(ctx, snapshot.Live(ctx), snapshot.Spare(ctx))
+	if p.uploaded != nil && (changed || !snapshot.Intends(p.uploaded.Link.Key)) {
+		p.uploaded = nil
+	}
+	p.copy.Repair(err)
+	return err
+}
+
+func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
+	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options}}
+	data := p.result.Bytes()
+	if len(data) <= wal.MaxInlinePackBytes {
+		e.Inline = data
+		return p.copy.Propose(ctx, p.snapshot.State, e)
+	}
+	if p.uploaded == nil {
+		key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
+		if overtaken || len(data) >= intentBytes {
+			verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
+			if err != nil {
+				// Only the intent's outcome is unknown, so this must not wrap.
+				return verdict, errors.New("storage is unreachable")
+			}
+			if verdict.Code == wal.Stale {
+				return verdict, nil
+			}
+		}
+		link, err := p.copy.Upload(ctx, key, data)
+		if err != nil {
+			return wal.Verdict{}, fmt.Errorf("store the pack: %w", err)
+		}
+		p.uploaded = &wal.Pack{Link: link}
+	}
+	e.Push.Pack = p.uploaded
+	return p.copy.Propose(ctx, p.snapshot.State, e)
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	// startPatience is how long a starting server waits for the bucket.
+	startPatience = time.Minute
+	watchGap      = time.Second
+)
+
+// untilStorageAnswers repeats a step of starting up while the bucket is away.
+func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {
+	for deadline := time.Now().Add(startPatience); ; {
+		err := step()
+		if err == nil || errors.Is(err, bucket.ErrUnsafe) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("cannot start: %w", err)
+		}
+		s.Log.Warn("cannot start yet", "error", err)
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(watchGap):
+		}
+	}
+}
+
+// watchStorage keeps the server out of its peers' rankings while it cannot reach
+// the bucket. It returns when ctx ends or serving fails.
+func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
+	ticker := time.NewTicker(watchGap)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-failed:
+			return err
+		case <-ticker.C:
+		}
+		// Storage is only asked after it has failed, so an idle server is silent.
+		s.cluster.SetReady(!s.bucket.InDoubt() || s.bucket.Ready(ctx) == nil)
+	}
+}
+
+func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case s.draining.Load():
+		http.Error(w, "draining", http.StatusServiceUnavailable)
+	case s.bucket.Ready(r.Context()) != nil:
+		http.Error(w, "storage is unreachable", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// drain stops the server without failing a request. Committing moves on first,
+// then load balancers have time to notice, and then running requests finish.
+func (s *server) drain(web *http.Server) {
+	s.Log.Info("draining")
+	s.draining.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), s.DrainGrace+s.DrainTimeout)
+	defer cancel()
+	brief, cancelBrief := context.WithTimeout(ctx, leaveTimeout)
+	defer cancelBrief()
+	s.cluster.Drain(brief)
+	time.Sleep(s.DrainGrace)
+	s.copies.StopFeeding()
+	if err := web.Shutdown(ctx); err != nil {
+		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
+	}
+}

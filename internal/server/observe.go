@@ -1,0 +1,102 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/admit"
+)
+
+// maxRequests bounds the clients' requests in progress, in a lane or not.
+const maxRequests = 4096
+
+const requestIDHeader = "X-Request-Id"
+
+var validRequestID = regexp.MustCompile(`^[\w.-]{1,64}$`)
+
+// An observer counts, times, names and logs the requests of clients.
+type observer struct {
+	log      *slog.Logger
+	open     atomic.Int64
+	requests *prometheus.CounterVec
+	seconds  *prometheus.HistogramVec
+}
+
+func newObserver(r prometheus.Registerer, log *slog.Logger) *observer {
+	return &observer{
+		log: log,
+		requests: promauto.With(r).NewCounterVec(prometheus.CounterOpts{
+			Name: "kedge_requests_total", Help: `Requests, by kind and HTTP status, or "aborted".`,
+		}, []string{"kind", "status"}),
+		seconds: promauto.With(r).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "kedge_request_seconds", Help: "Time to answer a request, by kind.",
+			Buckets: prometheus.ExponentialBuckets(0.002, 2, 16),
+		}, []string{"kind"}),
+	}
+}
+
+func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, handler http.HandlerFunc) {
+	id := r.Header.Get(requestIDHeader)
+	if id == "" || !validRequestID.MatchString(id) {
+		id = strconv.FormatUint(rand.Uint64(), 36)
+		r.Header.Set(requestIDHeader, id)
+	}
+	w.Header().Set(requestIDHeader, id)
+	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+
+	begun, recorder, status := time.Now(), &statusRecorder{ResponseWriter: w}, "aborted"
+	defer func() {
+		o.open.Add(-1)
+		took := time.Since(begun)
+		o.requests.WithLabelValues(kind, status).Inc()
+		o.seconds.WithLabelValues(kind).Observe(took.Seconds())
+		o.log.DebugContext(ctx, "request", "kind", kind, "path", r.URL.Path, "status", status, "took", took)
+	}()
+	if o.open.Add(1) > maxRequests {
+		http.Error(recorder, admit.ErrBusy.Error(), http.StatusServiceUnavailable)
+	} else {
+		handler(recorder, r.WithContext(ctx))
+	}
+	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r *statusRecorder) WriteHeader(status int) {
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap lets an http.ResponseController reach the connection.
+func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+type requestIDKey struct{}
+
+// WithRequestIDs adds the request's id to each record that is logged for one.
+func WithRequestIDs(h slog.Handler) slog.Handler { return requestIDs{h} }
+
+type requestIDs struct{ slog.Handler }
+
+func (h requestIDs) Handle(ctx context.Context, record slog.Record) error {
+	if id, ok := ctx.Value(requestIDKey{}).(string); ok {
+		record.AddAttrs(slog.String("request", id))
+	}
+	return h.Handler.Handle(ctx, record)
+}
+
+func (h requestIDs) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return requestIDs{h.Handler.WithAttrs(attrs)}
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/smarthttp"
+)
+
+// routes returns the handler of the server's one port.
+func (s *server) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
+	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
+
+	observer := newObserver(s.metrics, s.Log)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.draining.Load() && !strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
+			w.Header().Set("Connection", "close")
+		}
+		if route, ok := smarthttp.Match(r); ok {
+			observer.serve(route.Kind(), w, r, func(w http.ResponseWriter, r *http.Request) { s.git.Serve(w, r, route) })
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}

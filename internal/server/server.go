@@ -1,0 +1,164 @@
+// Package server puts the parts of Kedge together into one process, routes
+// requests to them, and stops them in the right order.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"kedge.dev/kedge/internal/access"
+	"kedge.dev/kedge/internal/admit"
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/smarthttp"
+)
+
+const (
+	headerTimeout  = 15 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+	// maxMemoBytes bounds the disk that fetches use to remember their work.
+	maxMemoBytes = 2 << 30
+	leaveTimeout = 3 * time.Second
+)
+
+// Config describes one server.
+type Config struct {
+	Listener net.Listener
+	Self     cluster.Member
+	Gossip   cluster.GossipConfig
+	Keys     *auth.Keys
+	// TLS, unless nil, is used both to listen and to dial peers.
+	TLS    *tls.Config
+	Bucket bucket.Bucket
+
+	CacheDir string
+	// CacheBytes limits the cache, unless it is zero.
+	CacheBytes int64
+	IdleAfter  time.Duration
+	Retain     time.Duration
+	Limits     ingest.Limits
+	// DrainGrace is how long a stopping server goes on taking requests while it
+	// says that it is not ready. DrainTimeout is how long they then have to end.
+	DrainGrace, DrainTimeout time.Duration
+
+	Now func() time.Time
+	Log *slog.Logger
+}
+
+// A server is the running parts.
+type server struct {
+	Config
+	metrics *prometheus.Registry
+	bucket  *bucket.Metered
+	cache   *cache.Cache
+	cluster *cluster.Cluster
+	copies  *replica.Copies
+	uploads *upload.Server
+	gate    *access.Gate
+	lanes   *admit.Lanes
+	git     *smarthttp.Handler
+
+	draining atomic.Bool
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, config Config) error {
+	s := &server{Config: config, metrics: prometheus.NewRegistry()}
+	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.bucket = bucket.NewMetered(config.Bucket, s.metrics)
+	stop, err := s.start(ctx)
+	if err != nil {
+		return errors.Join(err, config.Listener.Close())
+	}
+	defer stop()
+
+	web := &http.Server{
+		Handler:           s.routes(),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	listener := s.Listener
+	if s.TLS != nil {
+		listener = tls.NewListener(listener, s.TLS)
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- web.Serve(listener) }()
+	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL)
+	defer web.Close()
+	if err := s.watchStorage(ctx, failed); err != nil {
+		return err
+	}
+	s.drain(web)
+	return nil
+}
+
+// start brings up everything behind the routes, and returns what takes it down.
+func (s *server) start(ctx context.Context) (stop func(), err error) {
+	if s.cache, err = cache.Open(s.CacheDir, s.CacheBytes); err != nil {
+		return nil, fmt.Errorf("open the cache: %w", err)
+	}
+	var copies atomic.Pointer[replica.Copies]
+	err = s.untilStorageAnswers(ctx, func() (err error) {
+		if err := bucket.Probe(ctx, s.bucket); err != nil {
+			return err
+		}
+		s.cluster, err = cluster.Join(ctx, cluster.Config{
+			Self: s.Self, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
+			OnHint: func(repo string, position uint64) {
+				if c := copies.Load(); c != nil {
+					c.Hinted(repo, position)
+				}
+			},
+		})
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.cache.Close())
+	}
+	s.copies = replica.New(replica.Config{
+		Bucket: s.bucket, Cache: s.cache, Peers: s.cluster, IdleAfter: s.IdleAfter,
+		Now: s.Now, Log: s.Log, Metrics: s.metrics,
+	})
+	copies.Store(s.copies)
+
+	memoBytes := int64(maxMemoBytes)
+	if s.CacheBytes > 0 {
+		memoBytes = min(memoBytes, s.CacheBytes/4)
+	}
+	s.uploads = upload.NewServer(s.cache.TempDir(), memoBytes)
+	s.gate = &access.Gate{Keys: s.Keys, Copies: s.copies}
+	s.lanes = admit.NewLanes(s.metrics)
+	s.git = &smarthttp.Handler{
+		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: s.cluster, Limits: s.Limits, Log: s.Log,
+	}
+	return s.stop, nil
+}
+
+func (s *server) stop() {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	// The cache closes before the copies let go, so its files stay for next time.
+	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {
+		s.Log.Warn("unclean stop", "error", err)
+	}
+	s.copies.Close()
+	s.uploads.Close()
+}

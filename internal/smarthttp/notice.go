@@ -1,0 +1,103 @@
+package smarthttp
+
+import (
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// A ref that was used in the last freshPositions will stay listed for a
+	// good while yet, and needs no notice.
+	freshPositions = maxListedRefs / 2
+	// maxNoticedRefs bounds the refs that one request brings into the listing.
+	maxNoticedRefs = 32
+	// A clone of at most maxCloneWants commits is taken to be of one branch.
+	maxCloneWants = 2
+	// freshTrunkValues is how many earlier values of the default branch a clone
+	// may want without being taken for a clone of some other branch.
+	freshTrunkValues = 64
+)
+
+// noticeFetched gets the branches that a writer fetches by name into the trimmed
+// push listing, on every server, before the fetch ends. The push that follows
+// then knows their old values.
+func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) error {
+	if !x.trims(s.State) || x.caller.Grant == nil || !x.caller.Grant.Allows(x.repo, auth.Write) {
+		return nil
+	}
+	names := request.Prefixes
+	if request.Heavy() {
+		var err error
+		if names, err = clonedBranches(s.State, request.Wants()); err != nil {
+			return err
+		}
+	}
+	return x.notice(s.State, names)
+}
+
+// clonedBranches finds the branches that a clone may be of. A clone lists every
+// branch and then asks for a commit, so it never names the one it wants. The
+// search costs less than that listing did.
+func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
+	if len(wants) > maxCloneWants {
+		return nil, nil
+	}
+	wants = slices.Clone(wants)
+	trunk := s.Recent.Trunk[max(0, len(s.Recent.Trunk)-freshTrunkValues):]
+	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(trunk, id) })
+	head, _, err := s.Refs.Get(s.Head)
+	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == head.ID })
+	for ref := range s.Recent.Newest() {
+		if len(wants) == 0 || ref.Used+freshPositions <= s.Position {
+			break
+		}
+		wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == ref.ID })
+	}
+	if len(wants) == 0 || err != nil {
+		return nil, err
+	}
+	for ref, err := range s.Refs.Scan("refs/heads/", "") {
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(wants, ref.ID) && len(names) < maxNoticedRefs {
+			names = append(names, ref.Name)
+		}
+	}
+	return names, nil
+}
+
+// notice logs those of the names that are refs, which the caller may write, and
+// which might not be listed.
+func (x *exchange) notice(s *wal.State, names []string) error {
+	var unlisted []string
+	for _, name := range names {
+		if name == s.Head || !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
+			continue
+		}
+		if ref, ok := s.Recent.Get(name); ok && ref.Used+freshPositions > s.Position {
+			continue
+		}
+		_, exists, err := s.Refs.Get(name)
+		if err != nil {
+			return err
+		}
+		if exists && len(unlisted) < maxNoticedRefs {
+			unlisted = append(unlisted, name)
+		}
+	}
+	if len(unlisted) == 0 {
+		return nil
+	}
+	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Notice: &wal.Notice{Names: unlisted}}); err != nil {
+		// The worst that follows is one refused push, which says what to do.
+		x.Log.WarnContext(x.ctx, "cannot log a notice", "repo", x.repo, "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package smarthttp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/push"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// maxLightPushBytes is the largest push that is read whole before it is
+	// given a place, so that a client which stalls in it holds none.
+	maxLightPushBytes = 256 << 10
+	// maxDrainBytes is how much of a refused push is read, and thrown away. A
+	// client that is cut off while it sends never sees the reason.
+	maxDrainBytes = 1 << 30
+)
+
+// receive answers the second request of a push.
+func (x *exchange) receive() error {
+	// If a connection closes before a byte of the answer, Git's HTTP library
+	// silently sends the push again, and it could apply twice. So the headers
+	// leave as soon as the request has ended, which is before its entry can.
+	raw, report := x.rawBody(), &report{w: x.w}
+	raw.atEnd = report.begin
+	defer report.stop()
+	body, err := x.decode(raw)
+	if err != nil {
+		return err
+	}
+	c, err := x.push(body, report)
+	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
+	switch {
+	case errors.Is(err, replica.ErrUnknown):
+		report.say("Storage did not confirm the push in time. It may or may not have been applied:\n" +
+			"fetch to find out, or push again.\n")
+		return err
+	case err == nil:
+		return report.accept(c)
+	case len(c.updates) == 0:
+		return x.refuseUnread(err)
+	}
+	return report.refuse(c, x.refusal(c, err, report))
+}
+
+// push reads and applies a push.
+func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
+	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
+	if err != nil {
+		return new(commands), badRequest("cannot read the push: %v", err)
+	}
+	lane, light := x.Lanes.Light, len(start) <= maxLightPushBytes
+	if light {
+		body = bytes.NewReader(start)
+	} else {
+		lane, body = x.Lanes.Upload, io.MultiReader(bytes.NewReader(start), body)
+	}
+	leave, busy := lane.Enter(x.ctx, x.caller.Account())
+	if busy == nil {
+		defer leave()
+	} else {
+		body = bytes.NewReader(start)
+	}
+	c, err := readCommands(body)
+	report.sideband = c.wants("side-band-64k")
+	if busy != nil {
+		return c, busy
+	}
+	if err != nil || len(c.updates) == 0 {
+		return c, err
+	}
+	if rest, ok := body.(*bytes.Reader); ok {
+		body = bytes.NewReader(start[len(start)-rest.Len():])
+	}
+	for i, u := range c.updates {
+		if !x.caller.Grant.MayWrite(u.Name) {
+			return c, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " +
+				strings.Join(x.caller.Grant.RefPrefixes, " or ")}
+		}
+	}
+	report.keepAlive()
+	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
+		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
+		Pack: body, Limits: x.Limits, Progress: report.progress(c),
+	})
+	return c, err
+}
+
+// refuseUnread answers a request of which not one command could be read.
+func (x *exchange) refuseUnread(err error) error {
+	if !x.w.begun {
+		return err
+	}
+	_, message := x.explain(err)
+	x.w.sendError(message)
+	return nil
+}
+
+// refusal puts any error that means "not applied" into words.
+func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal {
+	refusal, ok := errors.AsType[*push.Refusal](err)
+	if !ok {
+		status, message := x.explain(err)
+		return &push.Refusal{Update: push.Whole, Reason: message, BadPack: status == http.StatusBadRequest}
+	}
+	if refusal.Verdict.Code == wal.Moved && c.updates[refusal.Update].Old.IsZero() {
+		x.explainUnlisted(c.updates[refusal.Update:], report)
+	}
+	return refusal
+}
+
+// explainUnlisted helps a client that was refused for not knowing of a ref, if
+// that may be because it was not shown the ref.
+func (x *exchange) explainUnlisted(updates []wal.Update, report *report) {
+	s, err := x.caller.Recent(x.ctx)
+	if err != nil {
+		return
+	}
+	defer s.Release()
+	name := updates[0].Name
+	if _, shown, _ := x.show(s).Ref(name); !shown && x.view != "" {
+		report.say(fmt.Sprintf("%s exists, but is outside this view. Push through a view that shows it.\n", name))
+	}
+	if x.trims(s.State) {
+		names := make([]string, len(updates))
+		for i, u := range updates {
+			names[i] = u.Name
+		}
+		x.caller.Repair(x.notice(s.State, names))
+		report.say(fmt.Sprintf("%s already exists. This repository has too many refs to list them all\n"+
+			"for a push; that one is listed from now on, so push again.\n", name))
+	}
+}
