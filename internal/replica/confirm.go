@@ -36,6 +36,10 @@ type confirming struct {
 	sent      []*indexRead
 	lastSent  time.Time
 	confirmed time.Time
+	// seen is the latest position that the bucket has put a time to. Entries
+	// carry it into the log, where retention is counted from it.
+	seen   wal.Sighting
+	seenAt time.Time
 }
 
 type indexRead struct {
@@ -104,12 +108,16 @@ func (c *Copy) nextRead() *indexRead {
 func (c *Copy) send(read *indexRead) {
 	c.mu.Lock()
 	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
-	known := c.head
+	known, condition := c.head, c.head
+	if known.Known() && c.seen.Position < known.Index.Position && time.Since(c.seenAt) > lately {
+		// Only a full answer has a time, and the next swap will erase it.
+		condition, c.seenAt = commit.Head{}, time.Now()
+	}
 	c.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
 	defer cancel()
-	head, err := commit.ReadHead(ctx, c.copies.config.Bucket, c.repo, known)
+	head, err := commit.ReadHead(ctx, c.copies.config.Bucket, c.repo, condition)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -135,11 +143,14 @@ func (c *Copy) send(read *indexRead) {
 // heard takes in what the bucket answered when known was the latest head.
 func (c *Copy) heard(known, head commit.Head) {
 	c.confirmed = time.Now()
+	if !head.Modified.IsZero() && head.Index.Position > c.seen.Position {
+		c.seen, c.seenAt = wal.Sighting{Position: head.Index.Position, Unix: head.Modified.Unix()}, c.confirmed
+	}
 	if head.Version != known.Version && !head.After(known) {
 		// Someone has replaced the bucket's content with an older one. The
 		// bucket is the truth, whatever this copy has seen.
 		c.copies.config.Log.Error("the index has gone backwards; rebuilding the copy", "repo", c.repo)
-		c.head = head
+		c.head, c.seen = head, wal.Sighting{}
 		c.reset()
 		return
 	}

@@ -41,6 +41,7 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdi
 	for range maxStamps {
 		c.mu.Lock()
 		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+		e.Seen = c.seen
 		c.mu.Unlock()
 		proposal, err := wal.Propose(&e)
 		if err != nil {

@@ -22,10 +22,13 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/maintain"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/smarthttp"
+	"kedge.dev/kedge/internal/wal"
 )
 
 const (
@@ -69,6 +72,7 @@ type server struct {
 	cache   *cache.Cache
 	cluster *cluster.Cluster
 	copies  *replica.Copies
+	upkeep  *maintain.Service
 	uploads *upload.Server
 	gate    *access.Gate
 	lanes   *admit.Lanes
@@ -136,7 +140,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.copies = replica.New(replica.Config{
 		Bucket: s.bucket, Cache: s.cache, Peers: s.cluster, IdleAfter: s.IdleAfter,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		// Nothing is committed before the routes are served.
+		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) { s.upkeep.OnCommit(repo, head, recordBytes) },
 	})
+	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Copies: s.copies, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
 	copies.Store(s.copies)
 
 	memoBytes := int64(maxMemoBytes)
@@ -155,6 +162,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 func (s *server) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
+	s.upkeep.Close()
 	// The cache closes before the copies let go, so its files stay for next time.
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {
 		s.Log.Warn("unclean stop", "error", err)

@@ -39,7 +39,7 @@ type Repack struct {
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
-	if e.Generation != s.Generation || slices.ContainsFunc(r.Outputs, func(p *Pack) bool { return !s.mayLink(p) }) {
+	if e.Generation != s.Generation || slices.ContainsFunc(r.Outputs, func(p *Pack) bool { return !s.MayLink(p) }) {
 		return verdict(Stale)
 	}
 	start, end, ok := s.findRun(r.Inputs)
@@ -149,8 +149,8 @@ func (r *Revoke) apply(s *State, _ *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-// mayLink reports whether no sweep can have touched the pack.
-func (s *State) mayLink(p *Pack) bool { return s.isCurrent(p.Link.Key) || s.Intends(p.Link.Key) }
+// MayLink reports whether no sweep can have touched the pack.
+func (s *State) MayLink(p *Pack) bool { return s.isCurrent(p.Link.Key) || s.Intends(p.Link.Key) }
 
 func (s *State) isCurrent(key string) bool {
 	g, ok := s.Repo.GenerationOf(key)

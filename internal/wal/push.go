@@ -29,7 +29,7 @@ type Update struct {
 }
 
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
-	if e.Generation != s.Generation || p.Pack != nil && len(e.Inline) == 0 && !s.mayLink(p.Pack) {
+	if e.Generation != s.Generation || p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack) {
 		return verdict(Stale)
 	}
 	if s.Life == Deleted {
