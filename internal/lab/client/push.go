@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +21,9 @@ const (
 	// postBufferBytes is the size above which git streams a push.
 	postBufferBytes = 1 << 20
 )
+
+// ErrPartlyAccepted is a report that accepts some updates and refuses others.
+var ErrPartlyAccepted = errors.New("the push was partly accepted")
 
 // An Update moves a ref. A zero Old creates it; a zero New deletes it.
 type Update struct {
@@ -93,17 +97,23 @@ func (s *Session) send(updates []Update, body io.Reader) error {
 
 func checkReport(report *bufio.Reader, updates []Update) error {
 	accepted := make(map[string]bool, len(updates))
+	var reasons []string
 	err := readLines(report, func(line []byte) error {
 		switch word, rest, _ := strings.Cut(string(line), " "); {
 		case word == "ok":
 			accepted[rest] = true
 		case word == "ng", word == "unpack" && rest != "ok":
-			return &RefusedError{rest}
+			reasons = append(reasons, rest)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	if reason := strings.Join(reasons, "; "); reasons != nil && len(accepted) > 0 {
+		return fmt.Errorf("%w: %s", ErrPartlyAccepted, reason)
+	} else if reasons != nil {
+		return &RefusedError{Message: reason, Reported: true}
 	}
 	for _, u := range updates {
 		if !accepted[u.Ref] {

@@ -24,7 +24,7 @@ func readLine(r *bufio.Reader) ([]byte, error) {
 	line, err := wire.ReadPacket(r)
 	line = bytes.TrimSuffix(line, []byte("\n"))
 	if message, ok := bytes.CutPrefix(line, []byte("ERR ")); ok {
-		return nil, &RefusedError{string(message)}
+		return nil, &RefusedError{Message: string(message)}
 	}
 	return line, err
 }
@@ -66,7 +66,7 @@ func readBands(r *bufio.Reader, dst []byte) ([]byte, error) {
 			return dst, err
 		case len(packet) == 0 || packet[0] == bandProgress:
 		case packet[0] == bandError || bytes.HasPrefix(packet, []byte("ERR ")):
-			return dst, &RefusedError{string(bytes.Trim(packet, "\x03\n"))}
+			return dst, &RefusedError{Message: string(bytes.Trim(packet, "\x03\n"))}
 		case packet[0] != bandData:
 			return dst, fmt.Errorf("unknown side band %d", packet[0])
 		case int64(len(dst)) > maxAnswerBytes:

@@ -51,7 +51,12 @@ type StatusError struct {
 func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Message) }
 
 // A RefusedError is a refusal in Git's own protocol.
-type RefusedError struct{ Message string }
+type RefusedError struct {
+	Message string
+	// Reported is set if it came in a push's report. Any other error that
+	// breaks off a push leaves its outcome unknown.
+	Reported bool
+}
 
 func (e *RefusedError) Error() string { return "refused: " + e.Message }
 
