@@ -14,12 +14,13 @@ import (
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
-	Bench benchCommand `cmd:"" help:"Run the load of a busy monorepo, check every answer, and measure."`
-	Cost  costCommand  `cmd:"" help:"Measure what each kind of request costs the servers."`
-	Load  loadCommand  `cmd:"" help:"Generate a repository and load it, for later runs."`
-	Merge mergeCommand `cmd:"" help:"Merge the results of load machines that ran together."`
-	Plot  plotCommand  `cmd:"" help:"Draw results as SVG."`
-	Tail  tailCommand  `cmd:"" help:"Create many small repositories, and clone a sample cold."`
+	Bench   benchCommand   `cmd:"" help:"Run the load of a busy monorepo, check every answer, and measure."`
+	Cost    costCommand    `cmd:"" help:"Measure what each kind of request costs the servers."`
+	Load    loadCommand    `cmd:"" help:"Generate a repository and load it, for later runs."`
+	Merge   mergeCommand   `cmd:"" help:"Merge the results of load machines that ran together."`
+	Plot    plotCommand    `cmd:"" help:"Draw results as SVG."`
+	Tail    tailCommand    `cmd:"" help:"Create many small repositories, and clone a sample cold."`
+	Torture tortureCommand `cmd:"" help:"Check every promise while servers, disks, links and storage fail under load."`
 }
 
 func main() {

@@ -22,9 +22,9 @@ func (r *Rig) Collect(ctx context.Context, repo string) error {
 	return err
 }
 
-// KeepCollecting collects a repository again and again until the context ends,
+// keepCollecting collects a repository again and again until the context ends,
 // and returns how often that succeeded. Faults may rightly make it fail.
-func (r *Rig) KeepCollecting(ctx context.Context, repo string) (succeeded int) {
+func (r *Rig) keepCollecting(ctx context.Context, repo string) (succeeded int64) {
 	for ctx.Err() == nil {
 		sleep(ctx, rand.N(2*collectionGap))
 		if r.Collect(ctx, repo) == nil {

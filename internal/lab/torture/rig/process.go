@@ -115,8 +115,9 @@ func (p *process) spawn(args []string) error {
 	go func() {
 		defer close(l.exited)
 		defer log.Close()
-		if err := cmd.Wait(); l.serving.Load() {
-			p.fail(fmt.Errorf("%s died at %v, see %s: %w", p.name, history.Now(), p.log, err))
+		_ = cmd.Wait() // Any exit while serving is a crash, and ProcessState says how.
+		if l.serving.Load() {
+			p.fail(fmt.Errorf("%s died at %v, see %s: %v", p.name, history.Now(), p.log, cmd.ProcessState))
 		}
 	}()
 	return nil

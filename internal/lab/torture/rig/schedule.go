@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/standin/control"
@@ -95,17 +96,28 @@ func lookUp(names []string) ([]kind, error) {
 	return kinds, nil
 }
 
-// Torment injects faults until the context ends, and returns when all are
-// healed. It deals them from a shuffled deck, so that a run of a few minutes
-// has every kind.
-func (r *Rig) Torment(ctx context.Context, s Schedule) error {
+// Torment injects faults and collects the repositories until the context ends.
+// It returns when all faults are healed, with the number of collections that finished.
+func (r *Rig) Torment(ctx context.Context, s Schedule, repos []string) (collections int64, err error) {
 	kinds, err := lookUp(s.Only)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if kinds == nil {
 		kinds = catalogue
 	}
+	var finished atomic.Int64
+	var collectors sync.WaitGroup
+	for _, repo := range repos {
+		collectors.Go(func() { finished.Add(r.keepCollecting(ctx, repo)) })
+	}
+	r.deal(ctx, s, kinds)
+	collectors.Wait()
+	return finished.Load(), nil
+}
+
+// deal draws faults from a shuffled deck, so that a run of a few minutes has every kind.
+func (r *Rig) deal(ctx context.Context, s Schedule, kinds []kind) {
 	var deck []kind
 	for _, k := range kinds {
 		deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
@@ -118,7 +130,7 @@ func (r *Rig) Torment(ctx context.Context, s Schedule) error {
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
 		if sleep(ctx, time.Duration(random.Int64N(int64(2*s.Gap)))); ctx.Err() != nil {
-			return nil
+			return
 		}
 		card, seed := deck[n%len(deck)], random.Uint64()
 		strikes.Go(func() { r.fail(card.strike(r.newStrike(ctx, card.name, seed, s.Pause))) })

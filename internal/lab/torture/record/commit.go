@@ -1,0 +1,138 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/lab/torture/history"
+	"kedge.dev/kedge/internal/lab/wire"
+)
+
+// object holds a body, or for a large blob the seed of one.
+type object struct {
+	id        wire.ID
+	kind      wire.Type
+	small     []byte
+	seed      [32]byte
+	seedBytes int
+}
+
+func newObject(kind wire.Type, body []byte) object {
+	return object{id: wire.Hash(kind, body), kind: kind, small: body}
+}
+
+func (o object) body() []byte {
+	if o.seedBytes == 0 {
+		return o.small
+	}
+	body := make([]byte, o.seedBytes)
+	_, _ = rand.NewChaCha8(o.seed).Read(body) // It never fails.
+	return body
+}
+
+// commit is a commit that shares no object with any other, so that every
+// object that a server holds or lacks can be traced to one push.
+type commit struct {
+	id     wire.ID
+	parent *commit
+	depth  int
+	// text is the blob that a later commit's text may be a delta against.
+	text    object
+	objects []object
+	// seen is a time at or after which some ref reached the commit, or zero.
+	seen atomic.Int64
+}
+
+// newCommit makes a commit whose text extends that of like. Parent and like may be nil.
+func (a *actor) newCommit(parent, like *commit, largeBytes int) *commit {
+	unique := fmt.Sprintf("%s %016x\n", a.name, a.random.Uint64())
+	text := strings.Repeat(unique, 4)
+	if like != nil {
+		text = string(like.text.small[max(0, len(like.text.small)-1000):]) + unique
+	}
+	c := &commit{parent: parent, text: newObject(wire.Blob, []byte(text))}
+	c.objects = []object{c.text}
+	var tree []byte
+	if largeBytes > 0 {
+		large := object{kind: wire.Blob, seedBytes: largeBytes}
+		copy(large.seed[:], c.text.id[:])
+		large.id = wire.Hash(wire.Blob, large.body())
+		c.objects = append(c.objects, large)
+		tree = append([]byte("100644 large\x00"), large.id[:]...)
+	}
+	root := newObject(wire.Tree, slices.Concat(tree, []byte("100644 text\x00"), c.text.id[:]))
+	header := fmt.Sprintf("tree %v\n", root.id)
+	if parent != nil {
+		c.depth = parent.depth + 1
+		header += fmt.Sprintf("parent %v\n", parent.id)
+	}
+	who := fmt.Sprintf("Torture <torture@example.com> %d +0000", 1700000000+c.depth)
+	self := newObject(wire.Commit, fmt.Appendf(nil, "%sauthor %s\ncommitter %s\n\n%s", header, who, who, unique))
+	c.id, c.objects = self.id, append(c.objects, root, self)
+	return c
+}
+
+// since returns the objects that c reaches and its ancestor does not. The ancestor may be nil.
+func (c *commit) since(ancestor *commit) []object {
+	var objects []object
+	for ; c != ancestor; c = c.parent {
+		objects = append(objects, c.objects...)
+	}
+	return objects
+}
+
+// markSeen notes that a ref reached c at or after t.
+func (c *commit) markSeen(t history.Time) {
+	for ; c != nil; c = c.parent {
+		// A race can only leave an earlier time, which claims less.
+		c.seen.Store(max(c.seen.Load(), int64(t)))
+	}
+}
+
+func (c *commit) lastSeen() history.Time { return history.Time(c.seen.Load()) }
+
+// pack writes objects whole, but for those that bases gives a delta base.
+func pack(objects []object, bases map[wire.ID]object) []byte {
+	var out bytes.Buffer
+	w := wire.NewPackWriter(&out, len(objects))
+	for _, o := range objects {
+		if base, thin := bases[o.id]; thin {
+			w.RefDelta(base.id, wire.AppendDelta(nil, base.body(), o.body()))
+		} else {
+			w.Whole(o.kind, o.body())
+		}
+	}
+	_ = w.Close() // A bytes.Buffer does not fail.
+	return out.Bytes()
+}
+
+// checkPack verifies a pack for a client that holds some objects and needs others.
+func checkPack(pack []byte, holds, needs []object) error {
+	ids, err := wire.IndexPack(pack, func(id wire.ID) (wire.Type, []byte, bool) {
+		i := slices.IndexFunc(holds, func(o object) bool { return o.id == id })
+		if i < 0 {
+			return 0, nil, false
+		}
+		return holds[i].kind, holds[i].body(), true
+	}, nil)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errWrong, err)
+	}
+	sent := map[wire.ID]bool{}
+	for _, id := range ids {
+		if sent[id] {
+			return fmt.Errorf("%w: the pack has %v twice", errWrong, id)
+		}
+		sent[id] = true
+	}
+	for _, o := range needs {
+		if !sent[o.id] {
+			return fmt.Errorf("%w: the pack lacks %v", errWrong, o.id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/lab/client"
+	"kedge.dev/kedge/internal/lab/torture/history"
+)
+
+// cloneGap is the rest between clones by the git program.
+const cloneGap = 500 * time.Millisecond
+
+// What the git program says when it fails.
+var (
+	gitCutOff   = regexp.MustCompile(`early EOF|unexpected disconnect|RPC failed|hung up`)
+	gitDamaged  = regexp.MustCompile(`did not send all necessary|corrupt|bad object|inflate|appears twice|unresolved delta|protocol error`)
+	gitStatus   = regexp.MustCompile(`unable to access .*returned error: 5\d\d`)
+	gitNotFound = regexp.MustCompile(`fatal: repository '.*' not found`)
+	gitRefusal  = regexp.MustCompile(`remote error: (.*)`)
+	gitRejected = regexp.MustCompile(`\[remote rejected\] \((.*)\)`)
+	// gitUnsent is a push that git found needless or doomed from the listing.
+	gitUnsent = regexp.MustCompile(`\[up to date\]|\[rejected\]`)
+)
+
+func (a *actor) keepCloning(ctx context.Context) {
+	for rest(ctx, cloneGap) {
+		a.cloneWithGit(route{server: a.anyServer(), repo: a.Repos[a.random.IntN(len(a.Repos))]})
+	}
+}
+
+// cloneWithGit records a clone as a listing of the refs that arrived, once they pass fsck.
+func (a *actor) cloneWithGit(to route) *history.Event {
+	protocol := []string{"0", "2", "2"}[a.random.IntN(3)]
+	e := &history.Event{Kind: history.List, How: "git-clone-v" + protocol, Prefixes: []string{everything}, Seen: history.Now()}
+	a.perform(to, e, func() error {
+		return inScratch(func(ctx context.Context, git client.Git) error {
+			_, err := git.Run(ctx, "-c", "protocol.version="+protocol, "fetch", "--quiet", "--keep", a.remote(to).WithPassword(), "+refs/*:refs/*")
+			if err != nil {
+				return collect(e, func(client.Visitor) error { return readFailure(err) })
+			}
+			if _, err := git.Run(ctx, "fsck", "--strict", "--no-dangling"); err != nil {
+				return fmt.Errorf("%w: %w", errWrong, err)
+			}
+			return collect(e, func(visit client.Visitor) error { return visitLocalRefs(ctx, git, visit) })
+		})
+	})
+	return e
+}
+
+func visitLocalRefs(ctx context.Context, git client.Git, visit client.Visitor) error {
+	refs, err := git.Run(ctx, "for-each-ref", "--format=%(refname) %(objectname)")
+	for line := range strings.SplitSeq(refs, "\n") {
+		name, id, _ := strings.Cut(line, " ")
+		visit([]byte(name), []byte(id))
+	}
+	return err
+}
+
+// readFailure turns git's complaint into the error that the protocol client would have given.
+func readFailure(err error) error {
+	text := err.Error()
+	switch refusal := gitRefusal.FindStringSubmatch(text); {
+	case gitNotFound.MatchString(text):
+		return &client.StatusError{Code: http.StatusNotFound, Message: text}
+	case gitStatus.MatchString(text):
+		return &client.StatusError{Code: http.StatusServiceUnavailable, Message: text}
+	case refusal != nil:
+		return &client.RefusedError{Message: refusal[1]}
+	case gitDamaged.MatchString(text) && !gitCutOff.MatchString(text):
+		return fmt.Errorf("%w: %s", errWrong, text)
+	default:
+		return err
+	}
+}
+
+// errUnsent is a push that git never sent, so that there is nothing to record.
+var errUnsent = errors.New("not sent")
+
+// pushWithGit sends a push of one ref with the git program, which unlike the
+// protocol client may post it twice when a connection dies.
+func (a *actor) pushWithGit(to route, p *proposal) {
+	update, e := p.updates[0], p.event()
+	// Git leaves out what the server's listing says it has, so every object is promised.
+	e.How, e.Seen = "git-push", history.Now()
+	a.perform(to, e, func() error {
+		return inScratch(func(ctx context.Context, git client.Git) error {
+			objects := pack(p.family.commit(update.New).since(nil), nil)
+			if err := git.Feed(ctx, func(w io.Writer) error { _, err := w.Write(objects); return err }, "unpack-objects", "-q"); err != nil {
+				return err
+			}
+			lease := "--force-with-lease=" + update.Ref + ":" + formatID(update.Old)
+			cmd := exec.CommandContext(ctx, "git", "push", "--porcelain", lease, a.remote(to).WithPassword(), formatID(update.New)+":"+update.Ref)
+			cmd.Dir, cmd.Env, cmd.WaitDelay = git.Dir, client.GitEnv(), time.Second
+			out, err := cmd.CombinedOutput()
+			return pushFailure(string(out), err)
+		})
+	})
+	p.family.learn(e)
+}
+
+func pushFailure(output string, err error) error {
+	switch rejection := gitRejected.FindStringSubmatch(output); {
+	case gitUnsent.MatchString(output):
+		return errUnsent
+	case err == nil:
+		return nil
+	case rejection != nil:
+		return &client.RefusedError{Message: rejection[1], Reported: true}
+	default:
+		return readFailure(fmt.Errorf("git push: %w: %s", err, output))
+	}
+}
+
+// inScratch runs f in an empty repository.
+func inScratch(f func(context.Context, client.Git) error) error {
+	ctx, cancel := requestContext()
+	defer cancel()
+	dir, err := os.MkdirTemp("", "kedge-torture-git")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	git, err := client.InitBare(ctx, dir)
+	if err != nil {
+		return err
+	}
+	return f(ctx, git)
+}

@@ -1,0 +1,56 @@
+package record
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"regexp"
+
+	"kedge.dev/kedge/internal/lab/client"
+	"kedge.dev/kedge/internal/lab/torture/history"
+)
+
+// Git's protocol gives a refusal's reason only in words. A push's refusal that
+// matches neither of these is taken to be for a wrong old value, which is the
+// reading that the checker holds to the most.
+var (
+	saysMissing     = regexp.MustCompile(`(?i)missing|not our ref|does not have|no such object|unresolved delta`)
+	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error`)
+)
+
+// errWrong marks an answer that arrived whole and is not sound.
+var errWrong = errors.New("wrong answer")
+
+func outcome(kind history.Kind, err error) history.Outcome {
+	if err == nil {
+		return history.OK
+	}
+	if errors.Is(err, errWrong) || errors.Is(err, client.ErrPartlyAccepted) {
+		return history.Wrong
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return history.Refused
+	}
+	if status, ok := errors.AsType[*client.StatusError](err); ok {
+		if status.Code == http.StatusNotFound && kind == history.Fetch {
+			return history.Missing
+		}
+		return history.Refused
+	}
+	refusal, ok := errors.AsType[*client.RefusedError](err)
+	switch {
+	case !ok, kind == history.Push && !refusal.Reported:
+		return history.Unknown
+	case saysMissing.MatchString(refusal.Message):
+		return history.Missing
+	case kind != history.Push || saysUnavailable.MatchString(refusal.Message):
+		return history.Refused
+	default:
+		return history.Conflict
+	}
+}
+
+func notFound(err error) bool {
+	status, ok := errors.AsType[*client.StatusError](err)
+	return ok && status.Code == http.StatusNotFound
+}
