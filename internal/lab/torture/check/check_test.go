@@ -77,6 +77,7 @@ func TestRules(t *testing.T) {
 		"unknown push applied twice":   {events{push(2, 3, unknown, "f/b:>B"), push(4, 5, ok, "f/b:B>"), push(6, 7, ok, "f/b:B>"), fault(2, 3, history.Impaired, "s")}, []Rule{Linearizable, OneOrder}},
 		"listing of two positions":     {events{push(3, 4, ok, "f/a:A>B"), push(5, 6, ok, "g/a:>C"), list(2, 7, "f/a=A", "g/a=C")}, []Rule{OneOrder}},
 		"listed objects missing":       {events{fetch(2, 3, history.Missing, "A", 0)}, []Rule{Whole}},
+		"own objects missing":          {events{push(2, 3, history.Missing, "f/a:A>B")}, []Rule{Whole}},
 		"incomplete pack":              {events{fetch(2, 3, history.Wrong, "A", 0)}, []Rule{WellFormed}},
 		"listing without storage":      {events{fault(2, 9, history.CutOff, ""), list(3, 4, "f/a=A")}, []Rule{Confirmed}},
 		"failure for another's fault":  {events{fault(2, 9, history.Impaired, "other"), push(3, 4, refused, "f/a:A>B")}, []Rule{Available}},

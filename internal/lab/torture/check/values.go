@@ -51,6 +51,8 @@ func checkAnswers(repo []*history.Event, v values, retain time.Duration) []Viola
 		switch {
 		case e.Outcome == history.Wrong:
 			found = append(found, violation(WellFormed, "an answer claimed success and was wrong", e))
+		case e.Outcome == history.Missing && e.Kind == history.Push && e.Seen == 0:
+			found = append(found, violation(Whole, "objects were missing from a push that carried them all", e))
 		case e.Outcome == history.Missing && e.End.Sub(e.Seen) < retain:
 			sentence := fmt.Sprintf("objects were missing %v after a ref named them", e.End.Sub(e.Seen))
 			found = append(found, violation(Whole, sentence, e))

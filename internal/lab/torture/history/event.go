@@ -110,6 +110,7 @@ type Event struct {
 	Want string `json:"want,omitempty"`
 	// Seen is when the stored commits that a fetch or push relies on were last
 	// known to be a ref's value. They are promised for the retention from then.
+	// It is zero for a push that carries all that it needs.
 	Seen Time `json:"seen,omitempty"`
 
 	Effect Effect `json:"effect,omitempty"`

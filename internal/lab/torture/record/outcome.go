@@ -14,7 +14,7 @@ import (
 // matches neither of these is taken to be for a wrong old value, which is the
 // reading that the checker holds to the most.
 var (
-	saysMissing     = regexp.MustCompile(`(?i)missing|not our ref|does not have|no such object|unresolved delta`)
+	saysMissing     = regexp.MustCompile(`(?i)missing|not our ref|no such object|unresolved delta`)
 	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error`)
 )
 

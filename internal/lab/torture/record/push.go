@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -93,7 +94,7 @@ func (p *proposal) pack() []byte {
 }
 
 func (p *proposal) event() *history.Event {
-	e := &history.Event{Kind: history.Push, How: p.how, Seen: history.Now()}
+	e := &history.Event{Kind: history.Push, How: p.how}
 	if len(p.updates) > 1 {
 		e.How = "several-refs"
 	}
@@ -101,7 +102,7 @@ func (p *proposal) event() *history.Event {
 		e.Updates = append(e.Updates, history.Update{Ref: u.Ref, Old: formatID(u.Old), New: formatID(u.New)})
 	}
 	for _, c := range p.needs {
-		e.Seen = min(e.Seen, c.lastSeen())
+		e.Seen = min(cmp.Or(e.Seen, c.lastSeen()), c.lastSeen())
 	}
 	return e
 }
