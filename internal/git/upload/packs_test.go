@@ -62,6 +62,25 @@ func TestClonesSurviveRepacking(t *testing.T) {
 			h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
 		}
 	}
+	// This tip is behind what recent clones reached.
+	early := origin.Git("rev-parse", "main~220")
+	h.checkPack(early, "want "+early)
+	// This push stores a second time objects that they reached.
+	revert := origin.Git("commit-tree", "-m", "revert", "-p", "main", "main~300^{tree}")
+	h.storeAgain(pack.NewSet(nil), origin.Git("commit-tree", "-m", "again", "main~300^{tree}"))
+	h.store(revert)
+	h.checkPack(revert, "want "+revert)
+	// Another pack takes the first place.
+	files := h.snapshot().objects.Files()
+	h.replace(nil, pack.NewSet(nil, append(origin.Set().Files(), files...)...))
+	h.checkPack(revert, "want "+revert)
+}
+
+// storeAgain adds the pack of a push that was checked against known, and so
+// keeps whatever known lacks.
+func (h *host) storeAgain(known *pack.Set, revs ...string) {
+	files, old := gittest.Push(h.t, known, h.origin.Pack(revs...)).Files(), h.snapshot()
+	h.replace(old.refs, old.objects.With(files[len(files)-1]))
 }
 
 // Each pack defines a version of the file by the other one.
@@ -70,18 +89,18 @@ func TestStoredFormsThatPointAtEachOther(t *testing.T) {
 	origin := gittest.New(t)
 	h := newHost(t, origin)
 	text := noise(4000)
-	for _, version := range []string{"a", "b", "a", "b", "c", "a"} {
-		origin.Commit(map[string]string{"file": text + version})
-		h.publish()
-	}
-	tip := origin.Git("rev-parse", "main")
+	a := origin.Commit(map[string]string{"file": text + "a"}).String()
+	b := origin.Commit(map[string]string{"file": text + "b"}).String()
+	tip := origin.Commit(map[string]string{"file": text + "a"}).String()
+	h.store(a)
+	h.store(b)
+	h.store(tip)
+	onlyB := origin.Git("commit-tree", "-m", "b", b+"^{tree}")
+	backToA := origin.Git("commit-tree", "-m", "a", "-p", onlyB, a+"^{tree}")
+	h.storeAgain(gittest.Push(t, pack.NewSet(nil), origin.Pack(onlyB)), backToA, "^"+onlyB)
 	h.checkPack(tip, "want "+tip)
-	h.checkPack("-4 "+tip, "want "+tip, "deepen 4")
-	p := newPair(t, h, "2")
-	origin.Git("branch", "old", "main~4")
-	h.publish()
-	p.do("clone --single-branch -b old")
-	p.do("fetch origin main:main")
+	h.checkPack("-2 "+tip, "want "+tip, "deepen 2")
+	h.checkPack("-1 "+b, "want "+b, "deepen 1")
 }
 
 func TestTagsAreIncludedFromAmongMany(t *testing.T) {
