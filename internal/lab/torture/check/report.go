@@ -12,7 +12,7 @@ import (
 )
 
 // maxShownPerRule bounds how many violations a report prints.
-const maxShownPerRule = 8
+const maxShownPerRule = 4
 
 // Report is a verdict, with the counts that show how much it is worth.
 type Report struct {

@@ -23,12 +23,19 @@ const cloneGap = 500 * time.Millisecond
 var (
 	gitCutOff   = regexp.MustCompile(`early EOF|unexpected disconnect|RPC failed|hung up`)
 	gitDamaged  = regexp.MustCompile(`did not send all necessary|corrupt|bad object|inflate|appears twice|unresolved delta|protocol error`)
-	gitStatus   = regexp.MustCompile(`unable to access .*returned error: 5\d\d`)
+	gitUnlisted = regexp.MustCompile(`fatal: unable to access`)
 	gitNotFound = regexp.MustCompile(`fatal: repository '.*' not found`)
 	gitRefusal  = regexp.MustCompile(`remote error: (.*)`)
 	gitRejected = regexp.MustCompile(`\[remote rejected\] \((.*)\)`)
 	// gitUnsent is a push that git found needless or doomed from the listing.
 	gitUnsent = regexp.MustCompile(`\[up to date\]|\[rejected\]`)
+)
+
+var (
+	// errUnsent is a push that git chose not to send, so that there is nothing to record.
+	errUnsent = errors.New("not sent")
+	// errUnlisted is a command that failed at its first request, before it could push.
+	errUnlisted = errors.New("no listing")
 )
 
 func (a *actor) keepCloning(ctx context.Context) {
@@ -71,8 +78,8 @@ func readFailure(err error) error {
 	switch refusal := gitRefusal.FindStringSubmatch(text); {
 	case gitNotFound.MatchString(text):
 		return &client.StatusError{Code: http.StatusNotFound, Message: text}
-	case gitStatus.MatchString(text):
-		return &client.StatusError{Code: http.StatusServiceUnavailable, Message: text}
+	case gitUnlisted.MatchString(text):
+		return fmt.Errorf("%w: %s", errUnlisted, text)
 	case refusal != nil:
 		return &client.RefusedError{Message: refusal[1]}
 	case gitDamaged.MatchString(text) && !gitCutOff.MatchString(text):
@@ -81,9 +88,6 @@ func readFailure(err error) error {
 		return err
 	}
 }
-
-// errUnsent is a push that git never sent, so that there is nothing to record.
-var errUnsent = errors.New("not sent")
 
 // pushWithGit sends a push of one ref with the git program, which unlike the
 // protocol client may post it twice when a connection dies.

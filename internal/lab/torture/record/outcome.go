@@ -14,7 +14,7 @@ import (
 // matches neither of these is taken to be for a wrong old value, which is the
 // reading that the checker holds to the most.
 var (
-	saysMissing     = regexp.MustCompile(`(?i)missing|not our ref|no such object|unresolved delta`)
+	saysMissing     = regexp.MustCompile(`(?i)not our ref|neither in the pack nor|neither it nor the repository|missing`)
 	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error`)
 )
 
@@ -28,7 +28,7 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	if errors.Is(err, errWrong) || errors.Is(err, client.ErrPartlyAccepted) {
 		return history.Wrong
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" || errors.Is(err, errUnlisted) {
 		return history.Refused
 	}
 	if status, ok := errors.AsType[*client.StatusError](err); ok {
