@@ -18,7 +18,7 @@ const module = "kedge.dev/kedge/"
 // its neighbours.
 var layers = [][]string{
 	{"cmd/kedge", "cmd/kedge-lab"},
-	{"internal/dev", "internal/lab"},
+	{"internal/dev", "internal/lab", "internal/e2e"},
 	{"internal/server"},
 	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/admin", "internal/webhook"},
 	{"internal/push", "internal/maintain", "internal/access", "internal/admit"},

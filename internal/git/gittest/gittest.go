@@ -19,6 +19,8 @@ import (
 // user's configuration. Its methods fail the test on an error, except Try.
 type Repo struct {
 	Dir string
+	// Env is added to the environment of each command.
+	Env []string
 	t   testing.TB
 }
 
@@ -39,6 +41,7 @@ func (r *Repo) Try(stdin []byte, args ...string) ([]byte, error) {
 		"GIT_AUTHOR_NAME=Ann", "GIT_AUTHOR_EMAIL=ann@example.com", "GIT_AUTHOR_DATE=1700000000 +0000",
 		"GIT_COMMITTER_NAME=Ann", "GIT_COMMITTER_EMAIL=ann@example.com", "GIT_COMMITTER_DATE=1700000000 +0000",
 	}
+	cmd.Env = append(cmd.Env, r.Env...)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
