@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"time"
 
 	"kedge.dev/kedge/internal/lab/bench"
 	"kedge.dev/kedge/internal/lab/report"
 )
+
+// gcPercent trades memory for rare collections, each of which delays requests.
+const gcPercent = 300
 
 // clientFlags say how the clients behave.
 type clientFlags struct {
@@ -88,6 +92,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if c.Subject.Stock && c.Fault != "" {
 		return errors.New("--fault needs several servers, and --stock has one")
 	}
+	debug.SetGCPercent(gcPercent)
 	var results []*report.Result
 	err = c.Subject.each(ctx, func(s bench.Subject) error {
 		result, err := bench.Run(ctx, s, load)

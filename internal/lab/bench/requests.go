@@ -144,10 +144,10 @@ func (w *workspace) cloneShallow(ctx context.Context, server int, b *branch, kin
 		return ended(err)
 	}
 	want := client.Want{ID: tip.ID, Shallow: true, Blobless: kind == report.Blobless}
-	return w.cloneBuffers[kind].with(ctx, func(pack *[]byte) outcome {
-		*pack, err = s.Fetch(*pack, want)
+	return w.cloneBuffers[kind].with(ctx, func(buffer []byte) outcome {
+		pack, err := s.Fetch(buffer, want)
 		return ended(err).checked(tip, func() error {
-			return gen.CheckPack(*pack, gen.Snapshot(tip, !want.Blobless), nil, &w.memo)
+			return gen.CheckPack(pack, gen.Snapshot(tip, !want.Blobless), nil, &w.memo)
 		})
 	})
 }
@@ -166,9 +166,9 @@ func (w *workspace) cloneFull(ctx context.Context, server int) outcome {
 	if err != nil {
 		return ended(err)
 	}
-	return w.cloneBuffers[report.FullClone].with(ctx, func(pack *[]byte) outcome {
-		*pack, err = s.Fetch(*pack, client.Want{ID: tip.ID})
-		return ended(err).checked(tip, func() error { return gen.CheckPack(*pack, gen.History(nil, tip), nil, &w.memo) })
+	return w.cloneBuffers[report.FullClone].with(ctx, func(buffer []byte) outcome {
+		pack, err := s.Fetch(buffer, client.Want{ID: tip.ID})
+		return ended(err).checked(tip, func() error { return gen.CheckPack(pack, gen.History(nil, tip), nil, &w.memo) })
 	})
 }
 

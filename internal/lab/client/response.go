@@ -9,8 +9,8 @@ import (
 	"kedge.dev/kedge/internal/lab/wire"
 )
 
-// maxAnswerBytes bounds the data in one answer, which is held in memory.
-const maxAnswerBytes = 8 << 30
+// MaxAnswerBytes bounds the data in one answer, which is held in memory.
+const MaxAnswerBytes = 8 << 30
 
 // The channels of a side-band stream.
 const (
@@ -69,7 +69,7 @@ func readBands(r *bufio.Reader, dst []byte) ([]byte, error) {
 			return dst, &RefusedError{Message: string(bytes.Trim(packet, "\x03\n"))}
 		case packet[0] != bandData:
 			return dst, fmt.Errorf("unknown side band %d", packet[0])
-		case int64(len(dst)) > maxAnswerBytes:
+		case len(dst)+len(packet) > MaxAnswerBytes:
 			return dst, errors.New("the answer is too large to check")
 		default:
 			dst = append(dst, packet[1:]...)

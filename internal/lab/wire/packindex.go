@@ -39,13 +39,12 @@ type entry struct {
 }
 
 type packIndexer struct {
-	data    []byte // without the trailer
-	memo    *Memo
-	entries []entry
+	data []byte // without the trailer
+	memo *Memo
 	// The deltas that wait for each base, by its place in entries or its id.
 	byPlace map[int][]int
 	byID    map[ID][]int
-	*inflater
+	*workspace
 }
 
 // IndexPack does what git index-pack does: it checks the trailer, resolves
@@ -60,8 +59,8 @@ func IndexPack(pack []byte, held Held, memo *Memo) ([]ID, error) {
 		return nil, errors.New("wrong pack checksum")
 	}
 	p := &packIndexer{data: data, memo: cmp.Or(memo, &Memo{}), byPlace: map[int][]int{}, byID: map[ID][]int{}}
-	p.inflater = inflaters.Get().(*inflater)
-	defer inflaters.Put(p.inflater)
+	p.workspace = workspaces.Get().(*workspace)
+	defer workspaces.Put(p.workspace)
 	if err := p.scan(); err != nil {
 		return nil, err
 	}
@@ -99,7 +98,7 @@ func (p *packIndexer) scan() error {
 	}
 	p.memo.mu.RLock()
 	defer p.memo.mu.RUnlock()
-	p.entries = make([]entry, 0, count)
+	p.entries = slices.Grow(p.entries[:0], count)
 	offset := packHeaderBytes
 	for range count {
 		e, err := p.readHeader(offset)
@@ -244,9 +243,11 @@ func (p *packIndexer) build(l *link) error {
 	return err
 }
 
-var inflaters = sync.Pool{New: func() any { return new(inflater) }}
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-type inflater struct {
+// A workspace is the memory that one pack's indexing leaves to the next.
+type workspace struct {
+	entries []entry
 	source  bytes.Reader
 	zlib    io.ReadCloser
 	scratch []byte
@@ -254,7 +255,7 @@ type inflater struct {
 
 // inflate fills dst from the zlib stream at the start of data, which must hold
 // exactly that much, and returns the stream's length.
-func (f *inflater) inflate(dst, data []byte) (length int, err error) {
+func (f *workspace) inflate(dst, data []byte) (length int, err error) {
 	f.source.Reset(data)
 	defer f.source.Reset(nil)
 	if f.zlib == nil {
