@@ -41,7 +41,7 @@ func markerKey(repo wal.Repo, stamp wal.Position) string {
 // announce leaves the waiting proposals in the bucket. The committer goes on
 // racing for them, in case nobody is there to adopt them.
 func (c *committer) announce() {
-	if c.losses == 0 || design == "race" {
+	if c.losses == 0 {
 		return // The store is failing. There is no winner.
 	}
 	var (
@@ -96,9 +96,6 @@ func (c *committer) settleMarker(r *request, logged bool) {
 // adopt looks for markers while this server is the one to which others lose.
 // It runs beside the swaps and never delays one.
 func (c *committer) adopt() {
-	if design == "race" {
-		return
-	}
 	c.deleteSpent()
 	contested := c.wins > 0 && time.Since(c.lastWin) < busyGap && time.Since(c.lastLoss) < linger
 	eager := contested || time.Since(c.lastFound) < eagerTime

@@ -73,7 +73,7 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 }
 
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
-	if len(tried) < maxForwards && design == "" {
+	if len(tried) < maxForwards {
 		for _, m := range s.config.Peers.Rank(string(repo)) {
 			if !slices.Contains(tried, m) {
 				return m

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"math/rand/v2"
-	"os"
 	"time"
 )
 
@@ -46,16 +45,9 @@ func (c *committer) won() {
 	c.losses, c.unanswered, c.lastWin, c.yieldUntil = 0, 0, time.Now(), time.Time{}
 }
 
-// design selects a rival for comparison: "race" or "announce". Empty is forwarding.
-var design = os.Getenv("KEDGE_COMMIT_DESIGN")
-
 func (c *committer) lost() {
 	c.losses++
 	c.lastLoss = time.Now()
-	if design == "race" {
-		c.yieldUntil = time.Now().Add(rand.N(c.writeTime << min(c.losses-1, 4)))
-		return
-	}
 	rightful := c.busy() || time.Since(c.lastForward) < busyGap
 	if !rightful || c.losses > boldLosses {
 		c.yield()
@@ -73,7 +65,6 @@ func (c *committer) noAnswer() {
 // arrive notes a new proposal.
 func (c *committer) arrive(r *request) {
 	switch {
-	case design == "race":
 	case r.origin == forwarded:
 		c.lastForward = time.Now()
 		if time.Since(c.lastLoss) > busyGap {
