@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	// setUpSliceRefs are created or deleted by one push.
-	setUpSliceRefs = 500
-	// maxParallelServers are warmed or checked at once.
-	maxParallelServers = 16
+	// createSliceRefs are created by one push. A server may take many more for
+	// an import, and leave them out of the listings that it trims.
+	createSliceRefs = 100
+	deleteSliceRefs = 1000
+	// maxParallelSetUp bounds the pushes, or the servers, handled at once.
+	maxParallelSetUp = 16
 )
 
 // A Subject is a generated repository that a cluster holds.
@@ -101,28 +103,25 @@ func (w *workspace) resetMain(ctx context.Context) error {
 }
 
 func (w *workspace) createBranches(ctx context.Context) error {
-	random := newRandom()
-	for slice := range slices.Chunk(w.branches.all, setUpSliceRefs) {
-		var (
-			created []*branch
-			updates []client.Update
-			commits []*gen.Commit
-		)
-		for range len(slice) {
-			b := w.branches.takeVacant()
-			b.base, b.tip = w.main.tip, w.Model.Edit(random, w.main.tip, 0)
-			created, commits = append(created, b), append(commits, b.tip)
-			updates = append(updates, client.Update{Ref: b.ref, New: b.tip.ID})
-		}
-		writePack := func(out io.Writer) error { return gen.WriteThinPack(out, commits...) }
-		if err := w.Cluster.Remote(0, w.Repository).PushUnlisted(ctx, updates, writePack); err != nil {
-			return err
-		}
-		for _, b := range created {
-			w.branches.release(b)
-		}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelSetUp)
+	for slice := range slices.Chunk(w.branches.all, createSliceRefs) {
+		group.Go(func() error { return w.createSlice(ctx, len(slice)) })
 	}
-	return nil
+	return group.Wait()
+}
+
+func (w *workspace) createSlice(ctx context.Context, count int) error {
+	random := newRandom()
+	updates, commits := make([]client.Update, count), make([]*gen.Commit, count)
+	for i := range count {
+		b := w.branches.takeVacant()
+		b.base, b.tip = w.main.tip, w.Model.Edit(random, w.main.tip, 0)
+		updates[i], commits[i] = client.Update{Ref: b.ref, New: b.tip.ID}, b.tip
+		w.branches.release(b)
+	}
+	writePack := func(out io.Writer) error { return gen.WriteThinPack(out, commits...) }
+	return w.Cluster.Remote(0, w.Repository).PushUnlisted(ctx, updates, writePack)
 }
 
 // warm fetches through every server, so that each has a copy, and makes one
@@ -141,7 +140,7 @@ func (w *workspace) warm(ctx context.Context) error {
 
 func (w *workspace) onEveryServer(do func(server int) error) error {
 	var group errgroup.Group
-	group.SetLimit(maxParallelServers)
+	group.SetLimit(maxParallelSetUp)
 	for server := range w.Cluster.Servers {
 		group.Go(func() error {
 			if err := do(server); err != nil {
@@ -181,7 +180,7 @@ func (w *workspace) tearDown(ctx context.Context) error {
 	for ref, id := range listed {
 		updates = append(updates, client.Update{Ref: ref, Old: id})
 	}
-	for slice := range slices.Chunk(updates, setUpSliceRefs) {
+	for slice := range slices.Chunk(updates, deleteSliceRefs) {
 		if err := remote.PushUnlisted(ctx, slice, nil); err != nil {
 			return err
 		}

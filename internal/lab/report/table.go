@@ -17,8 +17,8 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "\n%s: %d servers, %.0f s\n", r.Label, r.Servers, r.Seconds)
 	r.printLatencies(w)
 	if r.FloorMillis > 0 && r.Latency[Loop] != nil {
-		fmt.Fprintf(w, "floor      %.0f ms; the loop's p50 is %.2f times that, its p99 %.2f times\n",
-			r.FloorMillis, r.Latency.Millis(Loop, 0.5)/r.FloorMillis, r.Latency.Millis(Loop, 0.99)/r.FloorMillis)
+		fmt.Fprintf(w, "floor      %.0f ms; the loop's p50 is %s times that, its p99 %s times\n",
+			r.FloorMillis, number(r.Latency.Millis(Loop, 0.5)/r.FloorMillis), number(r.Latency.Millis(Loop, 0.99)/r.FloorMillis))
 	}
 	r.printFairness(w)
 	r.printUsage(w)
