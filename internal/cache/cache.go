@@ -15,7 +15,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -112,12 +114,21 @@ func (c *Cache) Chunk(ctx context.Context, key string, offset int64, i int) (dat
 	case <-f.settled:
 	case <-ctx.Done():
 	}
-	if !isClosed(f.chunkReady[i]) {
+	start, end := f.link.Chunk(i)
+	if !isClosed(f.chunkReady[i]) || !isBacked(f.data[end-1:end]) {
 		f.Release()
 		return nil, nil, false
 	}
-	start, end := f.link.Chunk(i)
 	return f.data[start:end:end], f.Release, true
+}
+
+// isBacked reports whether mapped bytes can be read. Past the end of a file that
+// has been cut short they cannot, and trying would end the process.
+func isBacked(data []byte) bool {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	crc32.ChecksumIEEE(data)
+	return true
 }
 
 // find returns the file that stands for link, or nil. It needs c.mu.

@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"iter"
+	"runtime/debug"
 	"sort"
 
 	"kedge.dev/kedge/internal/git"
@@ -79,7 +80,8 @@ func (f *File) At(n int) (o Object, err error) {
 	return o, err
 }
 
-func (f *File) load(n int, o *Object) error {
+func (f *File) load(n int, o *Object) (err error) {
+	defer f.survive(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
 	}
@@ -120,7 +122,8 @@ func (f *File) Find(id git.ID) (Object, bool, error) {
 }
 
 // find may overwrite o even if it fails.
-func (f *File) find(id *git.ID, o *Object) (bool, error) {
+func (f *File) find(id *git.ID, o *Object) (found bool, err error) {
+	defer f.survive(debug.SetPanicOnFault(true), &err)
 	t := &f.table
 	if t.len() == 0 {
 		return f.scan(id, o)
@@ -184,13 +187,14 @@ type Entry struct {
 }
 
 // Entry checks the object's bytes and returns them, inflating nothing.
-func (o Object) Entry() (Entry, error) {
+func (o Object) Entry() (e Entry, err error) {
+	defer o.File.survive(debug.SetPanicOnFault(true), &err)
 	raw := o.File.pack[o.Offset : o.Offset+o.Length]
 	h, n, err := ParseHeader(raw)
 	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {
 		return Entry{}, o.corrupt()
 	}
-	e := Entry{Header: h, Raw: raw, Data: raw[n:]}
+	e = Entry{Header: h, Raw: raw, Data: raw[n:]}
 	if h.Kind == KindOffsetDelta {
 		base, err := o.File.before(int(o.Row), o.Offset-h.BaseDistance)
 		if err != nil {
