@@ -27,9 +27,8 @@ func (j *job) resolve() error {
 	if len(j.entries) == 0 {
 		return nil
 	}
-	for n := range min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers) {
-		j.workers = append(j.workers, newWorker(j, n))
-	}
+	j.hire(min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	defer j.dismiss()
 	if err := j.each(len(j.entries), (*worker).fromEntry); err != nil {
 		return err
 	}

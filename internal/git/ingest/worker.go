@@ -28,9 +28,10 @@ type worker struct {
 	spool *scratch.Spool
 	notes []byte
 
-	heapBytes int
-	spares    [][]byte
-	word      [32]byte
+	// heapBytes counts the buffers in use. Beyond ownHeapBytes it is borrowed.
+	heapBytes, borrowedBytes int
+	spares                   [][]byte
+	word                     [32]byte
 }
 
 func newWorker(j *job, number int) *worker {
@@ -50,7 +51,7 @@ type buffer struct {
 }
 
 func (w *worker) alloc(size int) (buffer, error) {
-	if w.heapBytes+size > workerHeapBytes {
+	if !w.mayHold(size) {
 		data, unmap, err := w.space.Map(size)
 		return buffer{data: data, unmap: unmap}, err
 	}
@@ -74,7 +75,7 @@ func (w *worker) release(b buffer) {
 	}
 	w.heapBytes -= len(b.data)
 	// The bodies of a small push may be in the cache, and cannot be reused.
-	if w.isSmall() || len(b.data) > maxSpareBytes {
+	if w.isSmall() || len(b.data) > maxSpareBytes || !w.mayHold(maxSpares*cap(b.data)) {
 		return
 	}
 	if len(w.spares) == maxSpares {
@@ -97,7 +98,7 @@ func (w *worker) inflate(ref entryRef) (buffer, error) {
 }
 
 func (w *worker) readStored(o pack.Object) (buffer, error) {
-	if o.Size <= workerHeapBytes {
+	if w.mayHold(int(o.Size)) {
 		data, err := w.stored.Body(o)
 		return buffer{data: data}, err
 	}

@@ -1,5 +1,8 @@
 package scratch
 
+// fileBufferBytes is all that a Spool holds once it has a file.
+const fileBufferBytes = 128 << 10
+
 // A Spool collects bytes whose total is not known beforehand.
 type Spool struct {
 	space *Space
@@ -24,11 +27,11 @@ func (s *Spool) Grow(n int) {
 
 func (s *Spool) Write(p []byte) (int, error) {
 	s.size += int64(len(p))
-	if len(s.buffer)+len(p) > HeapBytes {
+	if held := len(s.buffer) + len(p); held > HeapBytes || s.file != nil && held > fileBufferBytes {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
-		if len(p) > HeapBytes {
+		if len(p) > fileBufferBytes {
 			return s.file.Write(p)
 		}
 	}
@@ -43,7 +46,9 @@ func (s *Spool) flush() (err error) {
 		}
 	}
 	_, err = s.file.Write(s.buffer)
-	s.buffer = s.buffer[:0]
+	if s.buffer = s.buffer[:0]; cap(s.buffer) > fileBufferBytes {
+		s.buffer = make([]byte, 0, fileBufferBytes)
+	}
 	return err
 }
 
