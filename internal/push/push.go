@@ -167,7 +167,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 			verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
 			if err != nil {
 				// Only the intent's outcome is unknown, so this must not wrap.
-				return verdict, errors.New("storage is unreachable")
+				return verdict, replica.ErrUnconfirmed
 			}
 			if verdict.Code == wal.Stale {
 				return verdict, nil

@@ -15,8 +15,11 @@ const (
 	// readGap is the least time between two reads of one index that are in
 	// flight together. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
-	// confirmTimeout bounds a read of the index, retries included.
-	confirmTimeout = 10 * time.Second
+	// confirmTimeout bounds a read of the index, retries included. With what
+	// a request may spend before and after, a client hears within 15 seconds.
+	confirmTimeout = 8 * time.Second
+	// reachableGap is how often a long transfer asks whether the bucket is there.
+	reachableGap = 3 * time.Second
 	// lately is how old a confirmation [Copy.Recent] accepts.
 	lately = time.Second
 )
@@ -85,6 +88,20 @@ func (c *Copy) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	case <-c.ctx.Done():
 		return commit.Head{}, c.ctx.Err()
 	}
+}
+
+// whileReachable returns a context for a transfer, which may take any time for
+// as long as the bucket answers. Its cause wraps [ErrUnconfirmed] once it does not.
+func (c *Copy) whileReachable(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for sleep(ctx, reachableGap) {
+			if _, err := c.ConfirmHead(ctx); errors.Is(err, ErrUnconfirmed) {
+				cancel(err)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // nextRead returns a read that has not yet been sent. The lock is held.
