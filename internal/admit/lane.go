@@ -4,6 +4,7 @@
 package admit
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -18,6 +19,9 @@ var ErrBusy = errors.New("the server is too busy; try again shortly")
 type Limits struct {
 	// Running and Waiting bound the requests in the lane.
 	Running, Waiting int
+	// Share, unless zero, bounds the running requests of one account, so that
+	// the others find room even if all of its requests have stalled.
+	Share int
 	// Patience is how long a request may wait.
 	Patience time.Duration
 	// Tenure, unless zero, is how long a request counts as running. One that
@@ -35,6 +39,8 @@ type Lane struct {
 	// turns holds each *queue that has waiters, the next to be served first.
 	turns  list.List
 	queues map[string]*queue
+	// held counts the running requests of each account that has any.
+	held map[string]int
 }
 
 // A queue is one account's waiters, each a *waiter.
@@ -52,7 +58,10 @@ type waiter struct {
 }
 
 // NewLane returns an empty lane.
-func NewLane(limits Limits) *Lane { return &Lane{limits: limits, queues: map[string]*queue{}} }
+func NewLane(limits Limits) *Lane {
+	limits.Share = cmp.Or(limits.Share, limits.Running)
+	return &Lane{limits: limits, queues: map[string]*queue{}, held: map[string]int{}}
+}
 
 // Enter waits for a place in the lane. The caller must call leave.
 func (l *Lane) Enter(ctx context.Context, account string) (leave func(), err error) {
@@ -61,7 +70,7 @@ func (l *Lane) Enter(ctx context.Context, account string) (leave func(), err err
 			return nil, err
 		}
 	}
-	once := sync.OnceFunc(l.leave)
+	once := sync.OnceFunc(func() { l.leave(account) })
 	if l.limits.Tenure == 0 {
 		return once, nil
 	}
@@ -83,8 +92,9 @@ func (l *Lane) Load() (running, waiting int) {
 func (l *Lane) join(account string) *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.running < l.limits.Running {
+	if l.running < l.limits.Running && l.held[account] < l.limits.Share {
 		l.running++
+		l.held[account]++
 		return nil
 	}
 	q := l.queues[account]
@@ -123,16 +133,21 @@ func (l *Lane) await(ctx context.Context, w *waiter) error {
 }
 
 // leave hands a place to the account whose turn it is.
-func (l *Lane) leave() {
+func (l *Lane) leave(account string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	turn := l.turns.Front()
-	if turn == nil {
-		l.running--
-		return
+	if l.held[account]--; l.held[account] == 0 {
+		delete(l.held, account)
 	}
-	l.turns.MoveToBack(turn)
-	l.answer(turn.Value.(*queue).waiters.Front().Value.(*waiter), nil)
+	for turn := l.turns.Front(); turn != nil; turn = turn.Next() {
+		if q := turn.Value.(*queue); l.held[q.account] < l.limits.Share {
+			l.held[q.account]++
+			l.turns.MoveToBack(turn)
+			l.answer(q.waiters.Front().Value.(*waiter), nil)
+			return
+		}
+	}
+	l.running--
 }
 
 func (l *Lane) answer(w *waiter, err error) {

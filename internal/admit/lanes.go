@@ -10,6 +10,9 @@ import (
 
 // Lanes are a server's lanes.
 type Lanes struct {
+	// Open is for a whole request, whatever other lane it enters. It bounds what
+	// stalled clients hold in no other: a connection and the start of a body.
+	Open *Lane
 	// Light is for work in proportion to one change: the main job.
 	Light *Lane
 	// Bulk is for answers in proportion to a repository: clones and long listings.
@@ -32,9 +35,11 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 		gauge("waiting", func() int { _, waiting := l.Load(); return waiting })
 		return l
 	}
+	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
 	return &Lanes{
+		Open:   lane("open", Limits{Running: 3072, Share: 2048}),
 		Light:  lane("light", Limits{Running: 256, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
-		Bulk:   lane("bulk", Limits{Running: min(16, max(4, runtime.GOMAXPROCS(0))), Waiting: 512, Patience: time.Minute}),
-		Upload: lane("upload", Limits{Running: 64, Waiting: 256, Patience: time.Minute}),
+		Bulk:   lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
+		Upload: lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute}),
 	}
 }
