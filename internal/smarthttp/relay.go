@@ -39,7 +39,7 @@ func (x *exchange) relay() (bool, error) {
 		return false, nil
 	}
 	if x.Kind() == "push" {
-		return true, x.relayPush(peer)
+		return x.relayPush(peer)
 	}
 	raw := x.rawBody()
 	body, err := io.ReadAll(io.LimitReader(raw, maxRelayedFetchBytes+1))
@@ -58,43 +58,64 @@ func (x *exchange) relay() (bool, error) {
 	return false, nil
 }
 
-// relayPush never falls back, because the warm server may have begun to commit.
+// relayPush sends nothing until the warm server has asked for the body. Up to
+// then the push can still be handled here. After that it cannot, because the warm
+// server may have begun to commit.
+//
 // That server proposes nothing until the body has ended, and it is not told of
 // the end before our headers have left, just as if the push were handled here.
-func (x *exchange) relayPush(peer cluster.Member) error {
+func (x *exchange) relayPush(peer cluster.Member) (bool, error) {
 	r := x.newRelay(peer)
 	defer r.close()
-	r.expect(relayStallTime)
-	raw := x.rawBody()
-	raw.atEnd = func() error {
-		r.expect(relayPatience)
-		return x.w.flush()
+	r.expect(relayPatience)
+	body := &lentBody{relay: r, raw: x.rawBody()}
+	body.raw.atEnd = x.w.flush
+	response, err := r.send(body)
+	if touched := body.takeBack(); !touched {
+		if err == nil {
+			response.Body.Close()
+		}
+		return false, nil
 	}
-	// The transport reads the body on a goroutine of its own, and may still be
-	// doing so when it returns. A pipe lets this one wait for that.
-	reader, writer := io.Pipe()
-	var sending sync.WaitGroup
-	sending.Go(func() {
-		_, err := io.Copy(writerFunc(func(p []byte) (int, error) {
-			if raw.err == nil {
-				defer r.expect(stallTime + relayStallTime)
-			}
-			return writer.Write(p)
-		}), raw)
-		writer.CloseWithError(err)
-	})
-	response, err := r.send(reader)
-	reader.Close()
-	sending.Wait()
 	if err != nil {
-		return err
+		return true, err
 	}
-	return r.copyBack(response)
+	return true, r.copyBack(response)
 }
 
-type writerFunc func([]byte) (int, error)
+// A lentBody is a push's body in the hands of a transport, which reads it on a
+// goroutine of its own and may still be doing so when it returns.
+type lentBody struct {
+	relay *relay
+	raw   *requestBody
 
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+	mu             sync.Mutex
+	touched, taken bool
+}
+
+func (b *lentBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.taken {
+		return 0, io.ErrClosedPipe
+	}
+	b.touched = true
+	b.relay.watchdog.Stop() // A slow client is not the warm server's fault.
+	n, err := b.raw.Read(p)
+	if err == nil {
+		b.relay.expect(stallTime + relayStallTime) // It may have to wait in a lane.
+	} else {
+		b.relay.expect(relayStallTime)
+	}
+	return n, err
+}
+
+func (b *lentBody) takeBack() (touched bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.taken = true
+	return b.touched
+}
 
 // A relay is one request to a warm server, which is cut off if it falls silent.
 type relay struct {
@@ -139,6 +160,9 @@ func (r *relay) send(body io.Reader) (*http.Response, error) {
 		if value := r.r.Header.Get(name); value != "" {
 			request.Header.Set(name, value)
 		}
+	}
+	if r.Kind() == "push" {
+		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := r.Peers.Forward(r.peer).RoundTrip(request)
 	if err != nil {
