@@ -13,10 +13,12 @@ import (
 
 // A push has to be shown refs before it says which one it wants. A repository
 // with more than maxOrdinaryRefs shows only the default branch and up to
-// maxListedRefs that were lately used.
+// maxListedRefs that were lately used: the maxCommonRefs that anyone used last,
+// and then older ones that the caller did.
 const (
 	maxOrdinaryRefs = 10_000
 	maxListedRefs   = wal.MaxRecentRefs / 2
+	maxCommonRefs   = maxListedRefs * 3 / 4
 )
 
 const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options " +
@@ -45,8 +47,7 @@ func (x *exchange) listForPush() error {
 	})
 }
 
-// recentRefs yields the default branch and the recent refs that fit, the actor's
-// own before anyone else's.
+// recentRefs yields the default branch and the recent refs that fit.
 func recentRefs(repo shown, actor string) iter.Seq2[git.Ref, error] {
 	recent := repo.snapshot.Recent
 	ownSince, othersSince := recentCutoffs(recent, actor)
@@ -69,20 +70,18 @@ func recentCutoffs(recent wal.Recent, actor string) (own, others wal.Position) {
 	if recent.Len() <= maxListedRefs {
 		return 0, 0
 	}
-	room := maxListedRefs
-	fill := func(wantOwn bool) wal.Position {
-		for ref := range recent.Newest() {
-			if (ref.Actor == actor) == wantOwn {
-				if room == 0 {
-					return ref.Used + 1
-				}
-				room--
-			}
+	listed := 0
+	for ref := range recent.Newest() {
+		switch {
+		case listed == maxListedRefs:
+			return own, others
+		case listed < maxCommonRefs:
+			own, others, listed = ref.Used, ref.Used, listed+1
+		case ref.Actor == actor:
+			own, listed = ref.Used, listed+1
 		}
-		return 0
 	}
-	own = fill(true)
-	return own, max(own, fill(false))
+	return own, others
 }
 
 const listingBufferBytes = 64 << 10

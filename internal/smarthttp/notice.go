@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -12,9 +13,9 @@ import (
 )
 
 const (
-	// A ref that was used in the last freshPositions will stay listed for a
-	// good while yet, and needs no notice.
-	freshPositions = maxListedRefs / 2
+	// The maxFreshRefs that were used last are listed for everyone, will be for
+	// a good while yet, and need no notice.
+	maxFreshRefs = maxListedRefs / 2
 	// maxNoticedRefs bounds the refs that one request brings into the listing.
 	maxNoticedRefs = 32
 	// A clone of at most maxCloneWants commits is taken to be of one branch.
@@ -32,7 +33,7 @@ func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) e
 		return nil
 	}
 	names := request.Prefixes
-	if request.Heavy() {
+	if request.Heavy() || x.version() == 0 {
 		var err error
 		if names, err = clonedBranches(s.State, request.Wants()); err != nil {
 			return err
@@ -42,8 +43,8 @@ func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) e
 }
 
 // clonedBranches finds the branches that a clone may be of. A clone lists every
-// branch and then asks for a commit, so it never names the one it wants. The
-// search costs less than that listing did.
+// branch and then asks for a commit, so it never names the one it wants, and
+// nor does any fetch in protocol v0. The search costs less than that listing did.
 func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	if len(wants) > maxCloneWants {
 		return nil, nil
@@ -53,8 +54,8 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(trunk, id) })
 	head, _, err := s.Refs.Get(s.Head)
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == head.ID })
-	for ref := range s.Recent.Newest() {
-		if len(wants) == 0 || ref.Used+freshPositions <= s.Position {
+	for ref := range freshRefs(s) {
+		if len(wants) == 0 {
 			break
 		}
 		wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == ref.ID })
@@ -73,6 +74,30 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	return names, nil
 }
 
+// freshRefs yields the refs that need no notice. They are counted in refs, as the
+// listing is, and not in positions, since one push may bring in hundreds.
+func freshRefs(s *wal.State) iter.Seq[*wal.RecentRef] {
+	return func(yield func(*wal.RecentRef) bool) {
+		count := 0
+		for ref := range s.Recent.Newest() {
+			if count++; count > maxFreshRefs || !yield(ref) {
+				return
+			}
+		}
+	}
+}
+
+func isFresh(s *wal.State, name string) bool {
+	if wanted, ok := s.Recent.Get(name); ok {
+		for ref := range freshRefs(s) {
+			if ref == wanted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // notice logs those of the names that are refs, which the caller may write, and
 // which might not be listed.
 func (x *exchange) notice(s *wal.State, names []string) error {
@@ -81,7 +106,7 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 		if name == s.Head || !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
 			continue
 		}
-		if ref, ok := s.Recent.Get(name); ok && ref.Used+freshPositions > s.Position {
+		if isFresh(s, name) {
 			continue
 		}
 		_, exists, err := s.Refs.Get(name)
