@@ -53,9 +53,9 @@ func (c *commands) addUpdate(line []byte) error {
 	line, capabilities, _ := bytes.Cut(line, []byte{0})
 	if len(c.updates) == 0 {
 		c.capabilities = strings.Fields(string(capabilities))
-	}
-	if c.wants("object-format=sha256") {
-		return badRequest("only SHA-1 repositories are served")
+		if c.wants("object-format=sha256") {
+			return badRequest("only SHA-1 repositories are served")
+		}
 	}
 	old, rest, _ := bytes.Cut(line, []byte(" "))
 	next, name, _ := bytes.Cut(rest, []byte(" "))

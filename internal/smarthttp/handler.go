@@ -11,7 +11,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/admit"
@@ -42,46 +41,6 @@ type Handler struct {
 	Peers   Peers
 	Limits  ingest.Limits
 	Log     *slog.Logger
-}
-
-// A Route is what a request's URL asks for.
-type Route struct {
-	repo, view, service string
-	listing             bool
-}
-
-// Match reports whether a request is for Git: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX, then one of Git's endpoints.
-func Match(r *http.Request) (route Route, ok bool) {
-	path, listing := strings.CutSuffix(r.URL.Path, "/info/refs")
-	switch {
-	case listing:
-		route.listing, route.service = true, r.URL.Query().Get("service")
-	case strings.HasSuffix(path, "/"+uploadPack), strings.HasSuffix(path, "/"+receivePack):
-		slash := strings.LastIndexByte(path, '/')
-		path, route.service = path[:slash], path[slash+1:]
-	default:
-		return route, false
-	}
-	route.repo = strings.TrimPrefix(path, "/")
-	if parts := strings.SplitN(route.repo, "/", 4); len(parts) == 4 && parts[2] == "only" {
-		route.repo, route.view = parts[0]+"/"+parts[1], parts[3]
-	}
-	route.repo = strings.TrimSuffix(route.repo, ".git")
-	return route, true
-}
-
-// Kind names the route in metrics.
-func (r Route) Kind() string {
-	switch {
-	case r.service == receivePack && r.listing:
-		return "push-listing"
-	case r.service == receivePack:
-		return "push"
-	case r.listing:
-		return "fetch-listing"
-	}
-	return "fetch"
 }
 
 // An exchange is one request from a caller who has been admitted.
@@ -124,6 +83,11 @@ func (x *exchange) serve() error {
 		return err
 	}
 	defer x.caller.Close()
+	leave, err := x.Lanes.Open.Enter(x.ctx, x.caller.Account())
+	if err != nil {
+		return err
+	}
+	defer leave()
 	x.view = newView(x.Route.view, x.caller.Grant)
 
 	if relayed, err := x.relay(); relayed {

@@ -32,7 +32,7 @@ func (x *exchange) receive() error {
 	defer report.stop()
 	body, err := x.decode(raw)
 	if err != nil {
-		return err
+		return x.refuseUnread(err)
 	}
 	c, err := x.push(body, report)
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
@@ -109,8 +109,13 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 		status, message := x.explain(err)
 		return &push.Refusal{Update: push.Whole, Reason: message, BadPack: status == http.StatusBadRequest}
 	}
-	if refusal.Verdict.Code == wal.Moved && c.updates[refusal.Update].Old.IsZero() {
+	switch code := refusal.Verdict.Code; {
+	case code == wal.Moved && c.updates[refusal.Update].Old.IsZero():
 		x.explainUnlisted(c.updates[refusal.Update:], report)
+	case code == wal.Moved:
+		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
+	case code == wal.Clash:
+		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
 	}
 	return refusal
 }

@@ -1,0 +1,51 @@
+package smarthttp
+
+import (
+	"net/http"
+	"strings"
+)
+
+// A Route is what a request's URL asks for.
+type Route struct {
+	repo, view, service string
+	listing             bool
+}
+
+// Match reports whether a request is for Git: whether its path is
+// /OWNER/NAME.git, then perhaps /only/PREFIX, then one of Git's endpoints.
+//
+// Any other path that ends so may be that of a file, on some other route. It is
+// taken only if the rest of the request shows it to be from Git, whose user may
+// have left out ".git", or may need to be told what a name looks like.
+func Match(r *http.Request) (route Route, ok bool) {
+	path, listing := strings.CutSuffix(r.URL.Path, "/info/refs")
+	switch {
+	case listing:
+		route.listing, route.service = true, r.URL.Query().Get("service")
+	case strings.HasSuffix(path, "/"+uploadPack), strings.HasSuffix(path, "/"+receivePack):
+		slash := strings.LastIndexByte(path, '/')
+		path, route.service = path[:slash], path[slash+1:]
+	default:
+		return route, false
+	}
+	route.repo = strings.TrimPrefix(path, "/")
+	if parts := strings.SplitN(route.repo, "/", 4); len(parts) == 4 && parts[2] == "only" {
+		route.repo, route.view = parts[0]+"/"+parts[1], parts[3]
+	}
+	route.repo, ok = strings.CutSuffix(route.repo, ".git")
+	fromGit := listing && route.service != "" || strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-")
+	return route, ok && strings.Count(route.repo, "/") == 1 || fromGit
+}
+
+// Kind names the route in metrics.
+func (r Route) Kind() string {
+	switch {
+	case r.service == receivePack && r.listing:
+		return "push-listing"
+	case r.service == receivePack:
+		return "push"
+	case r.listing:
+		return "fetch-listing"
+	}
+	return "fetch"
+}
