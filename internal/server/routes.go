@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -21,6 +22,9 @@ func (s *server) routes() http.Handler {
 
 	observer := newObserver(s.metrics, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			defer boundUnreadBody(w)
+		}
 		if s.draining.Load() && !strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
 			w.Header().Set("Connection", "close")
 		}
@@ -30,4 +34,10 @@ func (s *server) routes() http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// boundUnreadBody runs after a handler. Package http then reads what the handler
+// left of the body, and would wait for ever for a stranger who sends none.
+func boundUnreadBody(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
 }
