@@ -18,7 +18,7 @@ const module = "kedge.dev/kedge/"
 // its neighbours.
 var layers = [][]string{
 	{"cmd/kedge", "cmd/kedge-lab"},
-	{"internal/dev", "internal/lab", "internal/e2e"},
+	{"internal/dev", "internal/sim", "internal/lab", "internal/e2e"},
 	{"internal/server"},
 	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/admin", "internal/webhook"},
 	{"internal/push", "internal/maintain", "internal/access", "internal/admit"},
@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/refs", "internal/cache", "internal/auth"},
 	{"internal/git"},
 	{"internal/bucket/buckettest"},
-	{"internal/bucket", "internal/standin"},
+	{"internal/bucket", "internal/chance", "internal/standin"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.
@@ -100,7 +100,7 @@ func TestObjections(t *testing.T) {
 	forbidden := [][2]string{
 		{"internal/wal", "internal/cluster"},
 		{"internal/standin/control", "internal/bucket"},
-		{"internal/bucket", "internal/standin"},
+		{"internal/bucket", "internal/chance", "internal/standin"},
 		{"internal/git/pack", "internal/bucket"},
 		{"cmd/kedge", "internal/lab/gen"},
 		{"internal/dev", "internal/lab/gen"},

@@ -1,8 +1,9 @@
 package commit
 
 import (
-	"math/rand/v2"
 	"time"
+
+	"kedge.dev/kedge/internal/chance"
 )
 
 const (
@@ -85,4 +86,4 @@ func (c *committer) yield() {
 func (c *committer) yielding() bool { return !c.due(c.yieldUntil) }
 
 // jitter returns between three and five quarters of d.
-func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
+func jitter(d time.Duration) time.Duration { return d*3/4 + chance.Below(d/2+1) }

@@ -3,10 +3,10 @@ package maintain
 import (
 	"context"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -74,7 +74,7 @@ func surveyStart(s *wal.State) int {
 		young += p.Link.Size
 	}
 	budget := max(2*young, minSurveyBytes)
-	for all := sum(sizes(packs)); budget < all && rand.IntN(deeperOdds) == 0; {
+	for all := sum(sizes(packs)); budget < all && chance.Below(deeperOdds) == 0; {
 		budget *= deeperFactor
 	}
 	start := len(packs)

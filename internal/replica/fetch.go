@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -90,7 +90,7 @@ func (c *Copy) source(link bucket.Link) (cluster.Member, bool) {
 		// A cold copy spreads its download over all who are warm.
 		holders := peers.Holders(string(c.repo))
 		if len(holders) > 0 {
-			peer := holders[rand.N(len(holders))]
+			peer := holders[chance.Below(len(holders))]
 			return peer, peer != peers.Self()
 		}
 	}

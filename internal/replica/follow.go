@@ -2,9 +2,9 @@ package replica
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
+	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -155,6 +155,6 @@ func (c *Copy) Relay() (cluster.Member, bool) {
 		c.startDownloads()
 		c.nextRead()
 	}
-	peer := holders[rand.N(len(holders))]
+	peer := holders[chance.Below(len(holders))]
 	return peer, peer != peers.Self()
 }
