@@ -23,8 +23,11 @@ const (
 // they reach, so that a full clone walks only the history since. The zero Ladder
 // is ready for concurrent use.
 type Ladder struct {
-	mu    sync.Mutex
-	rungs []*rung // most recently used first
+	// turn is held for a whole climb, so that clones which arrive together walk
+	// the history once. It guards rungs.
+	turn     chan struct{}
+	makeTurn sync.Once
+	rungs    []*rung // most recently used first
 }
 
 // A rung is immutable. It refers to its files weakly, and only to compare them.
@@ -40,6 +43,13 @@ func (l *Ladder) climb(m *marker) error {
 	top, err := m.rungCommit()
 	if err != nil || top == nil {
 		return err
+	}
+	l.makeTurn.Do(func() { l.turn = make(chan struct{}, 1) })
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-m.ctx.Done():
+		return m.ctx.Err()
 	}
 	start, err := l.highestBelow(m.Graph, top)
 	if err != nil {
@@ -87,9 +97,7 @@ func (j *job) rungCommit() (*history.Commit, error) {
 
 // highestBelow returns the highest rung that top reaches, or nil.
 func (l *Ladder) highestBelow(graph *history.Graph, top *history.Commit) (*rung, error) {
-	l.mu.Lock()
 	rungs := slices.Clone(l.rungs)
-	l.mu.Unlock()
 	slices.SortFunc(rungs, func(a, b *rung) int { return cmp.Compare(b.commit.Level, a.commit.Level) })
 	for _, r := range rungs {
 		if reached, err := graph.Reaches(top.ID, r.commit); err != nil || reached {
@@ -113,8 +121,6 @@ func (r *rung) restore(m *marker) {
 }
 
 func (l *Ladder) add(r *rung) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	others := slices.DeleteFunc(l.rungs, func(old *rung) bool { return old.commit.ID == r.commit.ID })
 	l.rungs = append([]*rung{r}, others[:min(len(others), maxRungs-1)]...)
 }
