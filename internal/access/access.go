@@ -58,6 +58,9 @@ func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 
 // Admit returns the caller of a request, who must be closed, or a [*Denial].
 func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+	if repo.Reserved() {
+		return nil, &Denial{http.StatusForbidden, "the owner " + wal.ReservedOwner + " is reserved"}
+	}
 	grant, denial := g.Identify(r)
 	if denial == nil {
 		if grant.Allows(string(repo), need) {

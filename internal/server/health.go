@@ -76,6 +76,7 @@ func (s *server) drain(web *http.Server) {
 	s.cluster.Drain(brief)
 	time.Sleep(s.DrainGrace)
 	s.copies.StopFeeding()
+	s.api.StopWatching()
 	if err := web.Shutdown(ctx); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}

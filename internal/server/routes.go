@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/smarthttp"
 )
@@ -27,6 +28,11 @@ func (s *server) routes() http.Handler {
 		}
 		if s.draining.Load() && !strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
 			w.Header().Set("Connection", "close")
+		}
+		// The API comes first, since a file's path in it may end as Git's paths do.
+		if strings.HasPrefix(r.URL.Path, api.Prefix) {
+			observer.serve("api", w, r, s.api.ServeHTTP)
+			return
 		}
 		if route, ok := smarthttp.Match(r); ok {
 			observer.serve(route.Kind(), w, r, func(w http.ResponseWriter, r *http.Request) { s.git.Serve(w, r, route) })

@@ -18,6 +18,7 @@ import (
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/admit"
+	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
@@ -77,6 +78,7 @@ type server struct {
 	gate    *access.Gate
 	lanes   *admit.Lanes
 	git     *smarthttp.Handler
+	api     *api.Handler
 
 	draining atomic.Bool
 }
@@ -156,6 +158,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.git = &smarthttp.Handler{
 		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: s.cluster, Limits: s.Limits, Log: s.Log,
 	}
+	s.api = api.New(api.Config{
+		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Limits: s.Limits, Now: s.Now, Log: s.Log,
+	})
 	return s.stop, nil
 }
 

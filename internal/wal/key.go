@@ -31,6 +31,12 @@ func ParseRepo(name string) (Repo, error) {
 	return Repo(name), nil
 }
 
+// ReservedOwner owns the logs that Kedge keeps for itself.
+const ReservedOwner = "_kedge"
+
+// Reserved reports whether no client may use the repository.
+func (r Repo) Reserved() bool { return strings.HasPrefix(string(r), ReservedOwner+"/") }
+
 // The bucket's top-level prefixes. Indexes stand apart so that repositories
 // can be listed without walking through their data.
 const (

@@ -31,17 +31,18 @@ type Protection struct {
 	Writers []string `cbor:"4,keyasint,omitempty"`
 }
 
-func (p Protection) covers(name string) bool {
-	if prefix, ok := strings.CutSuffix(p.Pattern, "*"); ok {
+// Matches reports whether a pattern covers a ref.
+func Matches(pattern, name string) bool {
+	if prefix, ok := strings.CutSuffix(pattern, "*"); ok {
 		return strings.HasPrefix(name, prefix)
 	}
-	return name == p.Pattern
+	return name == pattern
 }
 
 func (s Settings) permit(u Update, actor string) Code {
 	for _, p := range s.Protections {
 		switch {
-		case !p.covers(u.Name):
+		case !Matches(p.Pattern, u.Name):
 		case len(p.Writers) > 0 && !slices.Contains(p.Writers, actor):
 			return ProtectedFromWriter
 		case p.NoDelete && u.New.IsZero():

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// maxWait bounds a long poll.
+	maxWait = 5 * time.Minute
+	// lookGap is how often a watcher makes sure that its copy was confirmed
+	// lately. No feed or hint tells of a quiet repository's next push. The copy
+	// shares one read a second among all its watchers.
+	lookGap = 250 * time.Millisecond
+)
+
+// Events is a page of the change feed.
+type Events struct {
+	Position wal.Position   `json:"position"`
+	Oldest   wal.Position   `json:"oldest_position"`
+	Events   []browse.Event `json:"events"`
+	// Cursor is the "after" with which to go on, or newest first, the "before".
+	Cursor wal.Position `json:"cursor"`
+	// More says that going on need not wait for a new event.
+	More bool `json:"more"`
+}
+
+func (x *exchange) events() error {
+	q, err := x.eventQuery()
+	if err != nil {
+		return err
+	}
+	streams := x.flag("stream") || strings.Contains(x.r.Header.Get("Accept"), "text/event-stream")
+	wait, err := x.waitTime()
+	switch {
+	case err != nil:
+		return err
+	case q.Newest && (streams || wait > 0):
+		return invalid("only events in order of position can be waited for")
+	case streams:
+		return x.streamEvents(q)
+	}
+	page, err := x.readEvents(q)
+	ctx, cancel := context.WithTimeout(x.ctx, wait)
+	defer cancel()
+	for err == nil && wait > 0 && len(page.Events) == 0 && ctx.Err() == nil && x.watching.Err() == nil {
+		q.After = page.Cursor
+		page, err = x.awaitEvents(ctx, q)
+	}
+	if err != nil {
+		return err
+	}
+	x.setPosition(page.Position)
+	return x.reply(http.StatusOK, page)
+}
+
+// eventQuery lets a reconnecting stream's last id override the URL.
+func (x *exchange) eventQuery() (q browse.EventQuery, err error) {
+	if last := x.r.Header.Get("Last-Event-ID"); last != "" {
+		x.query.Set("after", last)
+	}
+	q = browse.EventQuery{Newest: x.query.Get("order") == "desc" || x.query.Has("before"), Limit: x.limit()}
+	if ref := x.query.Get("ref"); ref != "" {
+		if q.Ref, err = checkPattern(ref); err != nil {
+			return q, err
+		}
+	}
+	if q.Before, err = x.position("before"); err != nil {
+		return q, err
+	}
+	q.After, err = x.position("after")
+	return q, err
+}
+
+// waitTime reads seconds, or a duration with its unit.
+func (x *exchange) waitTime() (time.Duration, error) {
+	text := cmp.Or(x.query.Get("wait"), "0")
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		text += "s"
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, invalid("wait must be a number of seconds")
+	}
+	return min(wait, maxWait), nil
+}
+
+// readEvents answers from a fresh snapshot.
+func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
+	if err := x.enter(x.Lanes.Light); err != nil {
+		return page, err
+	}
+	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
+		if q.After > r.Position {
+			return problem(http.StatusNotFound, "position %d not found: the log ends at %d", q.After, r.Position)
+		}
+		found, err := r.Events(q)
+		if err != nil {
+			return err
+		}
+		page = Events{Position: r.Position, Oldest: r.Oldest(), Events: list(found.Events), Cursor: found.Through, More: found.Full()}
+		if !page.More && !q.Newest {
+			page.Cursor = r.Position
+		}
+		return nil
+	})
+	return page, err
+}
+
+// awaitEvents reads events once there may be some, or patience has run out. The
+// token may have expired or been revoked meanwhile.
+func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery) (Events, error) {
+	if err := x.enter(x.watchers); err != nil {
+		return Events{}, err
+	}
+	for changed := false; !changed && patience.Err() == nil && x.watching.Err() == nil; {
+		var err error
+		if changed, err = x.look(patience, q.After); err != nil {
+			return Events{}, err
+		}
+	}
+	again, err := x.Gate.Admit(x.r, x.caller.Repo(), auth.Read)
+	if err != nil {
+		return Events{}, err
+	}
+	again.Close()
+	return x.readEvents(q)
+}
+
+// look waits briefly for the repository to change after a position.
+func (x *exchange) look(patience context.Context, after wal.Position) (changed bool, err error) {
+	snapshot, err := x.caller.Recent(x.ctx)
+	if err != nil {
+		return false, err
+	}
+	snapshot.Release()
+	brief, cancel := context.WithTimeout(patience, lookGap)
+	defer cancel()
+	snapshot, err = x.caller.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
+	if err == nil {
+		snapshot.Release()
+	} else if errors.Is(err, brief.Err()) {
+		return false, x.ctx.Err()
+	}
+	return err == nil, err
+}
+
+// streamEvents sends server-sent events until the client leaves or the server
+// drains. Each part ends by moving the id on, so that a client whose filter
+// matches nothing for a long time can still resume from a retained position.
+func (x *exchange) streamEvents(q browse.EventQuery) error {
+	page, err := x.readEvents(q)
+	if err != nil {
+		return err
+	}
+	x.setPosition(page.Position)
+	x.stream("text/event-stream")
+	for err == nil {
+		var part []byte
+		for _, event := range page.Events {
+			data, _ := json.Marshal(event)
+			part = fmt.Appendf(part, "id: %d\ndata: %s\n\n", event.Position, data)
+		}
+		if err := x.send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
+			return nil
+		}
+		q.After = page.Cursor
+		patience, cancel := context.WithTimeout(x.ctx, keepAliveGap)
+		page, err = x.awaitEvents(patience, q)
+		cancel()
+	}
+	data, _ := json.Marshal(Failure{x.explain(err)})
+	_ = x.send(fmt.Appendf(nil, "event: error\ndata: %s\n\n", data))
+	return nil
+}

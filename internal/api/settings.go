@@ -1,0 +1,162 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// Every copy checks every update against every protection.
+const (
+	maxRules   = 64
+	maxWriters = 256
+)
+
+// Settings are a repository's options and policy.
+type Settings struct {
+	// Revision is the position of their last change. A change that gives it is
+	// refused if there has been another.
+	Revision       wal.Position `json:"revision"`
+	DefaultBranch  string       `json:"default_branch"`
+	PublicRead     bool         `json:"public_read"`
+	ListAllOnPush  bool         `json:"list_all_on_push"`
+	MaxPushBytes   int64        `json:"max_push_bytes"`
+	MaxObjectBytes int64        `json:"max_object_bytes"`
+	Protections    []Protection `json:"protections"`
+}
+
+// A Protection restricts updates to the refs that match a pattern.
+type Protection struct {
+	Pattern  string   `json:"pattern"`
+	NoForce  bool     `json:"no_force"`
+	NoDelete bool     `json:"no_delete"`
+	Writers  []string `json:"writers,omitempty"`
+}
+
+// SettingsAt is settings as of a position.
+type SettingsAt struct {
+	Position wal.Position `json:"position"`
+	Settings
+}
+
+func settingsOf(s wal.Settings) Settings {
+	out := Settings{
+		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{},
+	}
+	for _, p := range s.Protections {
+		out.Protections = append(out.Protections, Protection(p))
+	}
+	return out
+}
+
+// fullName takes a name that does not start with refs/ for that of a branch.
+func fullName(name string) string {
+	if strings.HasPrefix(name, "refs/") {
+		return name
+	}
+	return "refs/heads/" + name
+}
+
+// checkPattern returns the full form of a ref name, or of a prefix and a star.
+func checkPattern(pattern string) (string, error) {
+	full := fullName(pattern)
+	example := full
+	if prefix, wild := strings.CutSuffix(full, "*"); wild {
+		example = prefix + "x"
+	}
+	if git.CheckRefName(example) != nil {
+		return "", invalid("%.200q is neither a ref name nor a prefix followed by one *", pattern)
+	}
+	return full, nil
+}
+
+// check returns the settings as they are logged.
+func (s Settings) check() (out wal.Settings, err error) {
+	out = wal.Settings{
+		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes,
+	}
+	if s.DefaultBranch != "" {
+		out.DefaultBranch = fullName(s.DefaultBranch)
+		if git.CheckRefName(out.DefaultBranch) != nil || !strings.HasPrefix(out.DefaultBranch, "refs/heads/") {
+			return out, invalid("default_branch %.200q is not the name of a branch", s.DefaultBranch)
+		}
+	}
+	switch {
+	case s.MaxPushBytes < 0 || s.MaxObjectBytes < 0:
+		return out, invalid("a size limit cannot be negative; 0 means the server's")
+	case len(s.Protections) > maxRules:
+		return out, invalid("more than %d rules of one kind", maxRules)
+	}
+	for _, p := range s.Protections {
+		if p.Pattern, err = checkPattern(p.Pattern); err != nil {
+			return out, err
+		}
+		if len(p.Writers) > maxWriters {
+			return out, invalid("%s has more than %d writers", p.Pattern, maxWriters)
+		}
+		out.Protections = append(out.Protections, wal.Protection(p))
+	}
+	return out, nil
+}
+
+// patched returns the settings with the fields of a JSON object put in. A list is
+// replaced whole, which decoding into the old one would not do.
+func (s Settings) patched(patch []byte) (Settings, error) {
+	var fields map[string]json.RawMessage
+	old, err := json.Marshal(s)
+	if err == nil {
+		err = json.Unmarshal(old, &fields)
+	}
+	if err != nil {
+		return s, err
+	}
+	if err := parse(patch, &fields); err != nil {
+		return s, err
+	}
+	if fields == nil {
+		return s, invalid("the body must be an object")
+	}
+	merged, err := json.Marshal(fields)
+	if err != nil {
+		return s, err
+	}
+	var next SettingsAt // What was read can be sent back as it is.
+	err = parse(merged, &next)
+	return next.Settings, err
+}
+
+func (x *exchange) getSettings() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
+	})
+}
+
+func (x *exchange) changeSettings() error {
+	patch, err := x.body(maxSmallBodyBytes)
+	if err != nil {
+		return err
+	}
+	var settings wal.Settings
+	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+		next, err := settingsOf(s.Settings).patched(patch)
+		if err != nil {
+			return wal.Entry{}, err
+		}
+		if next.Revision != s.Settings.Revision {
+			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
+		}
+		settings, err = next.check()
+		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
+	}))
+	if err != nil {
+		return err
+	}
+	settings.Revision = verdict.Position
+	return x.reply(http.StatusOK, SettingsAt{verdict.Position, settingsOf(settings)})
+}

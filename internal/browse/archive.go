@@ -1,0 +1,146 @@
+package browse
+
+import (
+	"archive/tar"
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zip"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// An archive is bounded in entries, in the bytes of their paths, all of which
+	// a zip writer keeps until the end, and in content.
+	maxArchiveEntries   = 500_000
+	maxArchivePathBytes = 64 << 20
+	maxArchiveBytes     = 32 << 30
+	archiveBufferBytes  = 64 << 10
+)
+
+// A Format is a kind of archive, named by its file extension.
+type Format string
+
+// The formats.
+const (
+	TarGz Format = "tar.gz"
+	Zip   Format = "zip"
+)
+
+// Archive writes a commit's files, under a folder of the given name. Attributes
+// such as export-ignore have no effect. The bounds are checked before any output.
+func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
+	root := Entry{Mode: git.ModeTree, ID: c.Tree}
+	var entries, pathBytes, bytes int64
+	err := r.walk(folder, root, func(path string, e Entry) error {
+		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(path)), bytes+e.Size
+		if entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes ||
+			len(path) > maxPathBytes || e.Mode == git.ModeSymlink && e.Size > maxPathBytes {
+			return fmt.Errorf("the tree is %w: clone it", ErrTooLarge)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriterSize(output{r, w}, archiveBufferBytes)
+	write := r.writeTar
+	if format == Zip {
+		write = r.writeZip
+	}
+	if err := write(out, folder, root, c.Committer.Time); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+// walk visits an entry and all beneath it. A folder's path ends in a slash, and
+// a submodule passes for an empty folder.
+func (r *Repository) walk(path string, e Entry, visit func(string, Entry) error) error {
+	if e.Mode.Type() != git.TypeBlob {
+		path += "/"
+	}
+	if err := cmp.Or(r.ctx.Err(), visit(path, e)); err != nil || e.Mode.Type() != git.TypeTree {
+		return err
+	}
+	it, err := r.iterate(e.ID)
+	for err == nil && it.Next() {
+		var child Entry
+		if child, err = r.entryOf(it.Entry); err == nil {
+			err = r.walk(path+child.Name, child, visit)
+		}
+	}
+	return cmp.Or(err, it.Err())
+}
+
+func fileMode(e Entry) fs.FileMode {
+	switch {
+	case e.Mode.Type() != git.TypeBlob:
+		return fs.ModeDir | 0o755
+	case e.Mode == git.ModeSymlink:
+		return fs.ModeSymlink | 0o777
+	case e.Mode&0o100 != 0:
+		return 0o755
+	}
+	return 0o644
+}
+
+func (r *Repository) copyBlob(w io.Writer, e Entry) error {
+	o, err := r.blob(e)
+	if err != nil {
+		return err
+	}
+	return r.Objects().Stream(w, o)
+}
+
+func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified time.Time) error {
+	compressed := gzip.NewWriter(w)
+	archive := tar.NewWriter(compressed)
+	err := r.walk(folder, root, func(path string, e Entry) error {
+		mode := fileMode(e)
+		header := &tar.Header{Name: path, Mode: int64(mode.Perm()), ModTime: modified, Typeflag: tar.TypeDir}
+		switch mode.Type() {
+		case fs.ModeDir:
+			return archive.WriteHeader(header)
+		case fs.ModeSymlink:
+			target, err := r.Content(e, maxPathBytes)
+			if err != nil {
+				return err
+			}
+			header.Typeflag, header.Linkname = tar.TypeSymlink, string(target)
+			return archive.WriteHeader(header)
+		}
+		header.Typeflag, header.Size = tar.TypeReg, e.Size
+		if err := archive.WriteHeader(header); err != nil {
+			return err
+		}
+		return r.copyBlob(archive, e)
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(archive.Close(), compressed.Close())
+}
+
+func (r *Repository) writeZip(w io.Writer, folder string, root Entry, modified time.Time) error {
+	archive := zip.NewWriter(w)
+	err := r.walk(folder, root, func(path string, e Entry) error {
+		header := &zip.FileHeader{Name: path, Method: zip.Deflate, Modified: modified}
+		header.SetMode(fileMode(e))
+		content, err := archive.CreateHeader(header)
+		if err != nil || e.Mode.Type() != git.TypeBlob {
+			return err
+		}
+		return r.copyBlob(content, e)
+	})
+	if err != nil {
+		return err
+	}
+	return archive.Close()
+}

@@ -1,0 +1,104 @@
+// Package browse reads a repository for people: refs, commits, trees, files,
+// differences and archives, at the head or at any retained position.
+//
+// Content is hostile. A few kilobytes of trees can name billions of paths, so
+// every walk has a bound, and says so when it is reached. Names, messages and
+// patches are returned as they are stored, and need not be UTF-8.
+package browse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/access"
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/history"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// maxRestarts bounds the damaged or superseded files that one read outlasts.
+const maxRestarts = 8
+
+// Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrTooLarge = errors.New("too large to be read this way")
+)
+
+// A Repository is what one caller sees at one position. It is valid only within
+// the call of [Read] that made it, and is not for concurrent use.
+type Repository struct {
+	// Position is where the refs are read.
+	Position wal.Position
+	// Now is the head of the log, whatever the position.
+	Now *replica.Snapshot
+
+	ctx   context.Context
+	fetch wal.Fetch
+	// view is the prefix of the refs that are shown beside the default branch.
+	view    string
+	objects *pack.Set
+	// streaming says that output has left, so the read cannot start again.
+	streaming bool
+}
+
+// Read calls fn with a fresh view of the caller's repository, at a position, or
+// at the head if that is zero. If a file turns out to be damaged or swept, and
+// no file or archive has begun to be written, it calls fn again.
+func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*Repository) error) error {
+	for restarts := 0; ; restarts++ {
+		snapshot, err := caller.Read(ctx)
+		if err != nil {
+			return err
+		}
+		r := Open(ctx, caller, snapshot)
+		err = func() error {
+			defer snapshot.Release()
+			if err := r.rewind(at); err != nil {
+				return err
+			}
+			return fn(r)
+		}()
+		again := caller.Repair(err) || errors.Is(err, bucket.ErrNotFound)
+		if !again || r.streaming || restarts == maxRestarts {
+			return err
+		}
+	}
+}
+
+// Open returns the head of a snapshot that the caller has taken, and holds.
+func Open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
+	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: caller.Fetch}
+	if caller.Grant != nil && caller.Grant.View != "" {
+		r.view = auth.ViewPrefix(caller.Grant.View)
+	}
+	return r
+}
+
+func (r *Repository) rewind(at wal.Position) error {
+	switch oldest := r.Oldest(); {
+	case at == 0:
+	case at > r.Now.Position:
+		return fmt.Errorf("position %d %w: the log ends at %d", at, ErrNotFound, r.Now.Position)
+	case at < oldest:
+		return fmt.Errorf("%w: the oldest is %d, not %d", history.ErrExpired, oldest, at)
+	default:
+		r.Position = at
+	}
+	return nil
+}
+
+// Oldest returns the earliest position that can be read.
+func (r *Repository) Oldest() wal.Position { return max(history.Oldest(r.Now.State), r.Now.Born) }
+
+// Objects returns the stored objects. A copy downloads none until this is called.
+func (r *Repository) Objects() *pack.Set {
+	if r.objects == nil {
+		r.objects = r.Now.Objects(r.ctx)
+	}
+	return r.objects
+}

@@ -1,0 +1,157 @@
+package browse
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// maxPathBytes bounds the paths that a walk builds, and so also its depth.
+const maxPathBytes = 4096
+
+// An Entry is a file, folder, symbolic link or submodule.
+type Entry struct {
+	Name string
+	Mode git.Mode
+	ID   git.ID
+	// Size is that of a file or a link.
+	Size int64
+}
+
+// Kind returns "file", "dir", "symlink" or "submodule".
+func (e Entry) Kind() string {
+	switch {
+	case e.Mode.Type() == git.TypeTree:
+		return "dir"
+	case e.Mode.Type() == git.TypeCommit:
+		return "submodule"
+	case e.Mode == git.ModeSymlink:
+		return "symlink"
+	}
+	return "file"
+}
+
+// object finds an object that a client named.
+func (r *Repository) object(id git.ID, kind git.Type) (pack.Object, error) {
+	o, err := r.Objects().Get(id)
+	if errors.Is(err, pack.ErrMissing) || err == nil && o.Type != kind {
+		return o, fmt.Errorf("%s %s %w", kind, id, ErrNotFound)
+	}
+	return o, err
+}
+
+// iterate returns an iterator over a tree. The zero ID is an empty one.
+func (r *Repository) iterate(tree git.ID) (git.TreeIter, error) {
+	if tree.IsZero() {
+		return git.TreeIter{}, nil
+	}
+	_, body, err := r.Objects().Read(tree)
+	return git.IterTree(body), err
+}
+
+func (r *Repository) entryOf(stored git.TreeEntry) (Entry, error) {
+	e := Entry{Name: string(stored.Name), Mode: stored.Mode, ID: stored.ID}
+	if e.Mode.Type() != git.TypeBlob {
+		return e, nil
+	}
+	o, err := r.Objects().Get(e.ID)
+	e.Size = o.Size
+	return e, err
+}
+
+// Entry returns what is at a path under a tree. The empty path is the tree.
+func (r *Repository) Entry(tree git.ID, path string) (Entry, error) {
+	at := git.TreeEntry{Mode: git.ModeTree, ID: tree}
+	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
+		found := false
+		if at.Mode.Type() == git.TypeTree {
+			it, err := r.iterate(at.ID)
+			if err != nil {
+				return Entry{}, err
+			}
+			for !found && it.Next() {
+				at, found = it.Entry, string(it.Entry.Name) == name
+			}
+		}
+		if !found {
+			return Entry{}, fmt.Errorf("path %.200q %w", path, ErrNotFound)
+		}
+	}
+	return r.entryOf(at)
+}
+
+// List returns a page of a folder's entries, in Git's order, and whether there
+// are more. The page starts after the entry of the given name, if one is given.
+func (r *Repository) List(folder Entry, after string, limit int) (page []Entry, more bool, err error) {
+	if folder.Mode.Type() != git.TypeTree {
+		return nil, false, fmt.Errorf("folder %.200q %w: it is a %s", folder.Name, ErrNotFound, folder.Kind())
+	}
+	it, err := r.iterate(folder.ID)
+	if err != nil {
+		return nil, false, err
+	}
+	for begun := after == ""; it.Next(); begun = begun || string(it.Entry.Name) == after {
+		if !begun {
+			continue
+		}
+		if len(page) == limit {
+			return page, true, nil
+		}
+		e, err := r.entryOf(it.Entry)
+		if err != nil {
+			return nil, false, err
+		}
+		page = append(page, e)
+	}
+	return page, false, it.Err()
+}
+
+// Content returns a file's bytes, which must not be changed, unless there are
+// more than limit.
+func (r *Repository) Content(file Entry, limit int64) ([]byte, error) {
+	o, err := r.blob(file)
+	if err != nil {
+		return nil, err
+	}
+	if o.Size > limit {
+		return nil, fmt.Errorf("a file of %d bytes is %w", o.Size, ErrTooLarge)
+	}
+	return r.Objects().Body(o)
+}
+
+// Stream writes a file of any size.
+func (r *Repository) Stream(w io.Writer, file Entry) error {
+	o, err := r.blob(file)
+	if err != nil {
+		return err
+	}
+	return r.Objects().Stream(output{r, w}, o)
+}
+
+func (r *Repository) blob(file Entry) (pack.Object, error) {
+	if file.Mode.Type() != git.TypeBlob {
+		return pack.Object{}, fmt.Errorf("file %.200q %w: it is a %s", file.Name, ErrNotFound, file.Kind())
+	}
+	return r.Objects().Get(file.ID)
+}
+
+// IsBinary guesses as Git does: by a NUL near the start.
+func IsBinary(content []byte) bool {
+	return bytes.IndexByte(content[:min(len(content), 8000)], 0) >= 0
+}
+
+// An output notes that it has been written to.
+type output struct {
+	r *Repository
+	w io.Writer
+}
+
+func (o output) Write(p []byte) (int, error) {
+	o.r.streaming = true
+	return o.w.Write(p)
+}

@@ -1,0 +1,60 @@
+package wal
+
+import (
+	"context"
+)
+
+// Alive reports whether the log holds a repository, without reading any refs.
+//
+// A repository that was alive at the checkpoint still is, unless a record since
+// has closed a generation, and the index says which have. One that is not alive
+// has no refs, so what happens to it next can be replayed from nothing. As soon
+// as it is alive again, only deletions matter once more.
+func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error) {
+	m, err := ix.Checkpoint.Manifest(ctx, fetch)
+	if err != nil {
+		return false, err
+	}
+	if m.Facts.Life == Alive && m.Facts.Generation == ix.Generation {
+		return true, nil
+	}
+	records, _, err := ix.RecordsAfter(ctx, m.Position, fetch)
+	if err != nil {
+		return false, err
+	}
+	var memory []byte
+	if !m.Memory.IsZero() {
+		if memory, err = fetch(ctx, m.Memory); err != nil {
+			return false, err
+		}
+	}
+	s, err := Restore(repo, m, nil, memory)
+	if err != nil {
+		return false, err
+	}
+	for _, record := range records {
+		if s.Life == Alive && record.Closes == 0 {
+			s.Position += Position(record.Entries)
+		} else if err := s.replayLife(ctx, record, fetch); err != nil {
+			return false, err
+		}
+	}
+	return s.Life == Alive, nil
+}
+
+// replayLife applies a record to a state that lacks its refs, and so may misjudge
+// the pushes to a living repository. No such verdict bears on its life.
+func (s *State) replayLife(ctx context.Context, record RecordRef, fetch Fetch) error {
+	link := record.Link(s.Repo)
+	data, err := fetch(ctx, link)
+	if err != nil {
+		return err
+	}
+	entries, err := DecodeRecord(link.Key, data)
+	for _, e := range entries {
+		if _, err := s.Apply(e); err != nil {
+			return err
+		}
+	}
+	return err
+}
