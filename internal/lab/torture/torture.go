@@ -84,7 +84,9 @@ func (t Trial) run(ctx context.Context, scenario func(*rig.Rig, *record.Recorder
 	fmt.Fprintf(t.Out, "seed %d, %d servers, in %s\n", t.Load.Seed, t.Cluster.Servers, t.Cluster.Dir)
 	t.Load.URLs, t.Load.Token = cluster.URLs(), cluster.Token
 	t.Load.Retain, t.Check.Retain = t.Cluster.Retain, t.Cluster.Retain
+	stalls := watchStalls()
 	err = t.record("clients.jsonl", func(recorder *record.Recorder) error { return scenario(cluster, recorder) })
+	fmt.Fprintln(t.Out, stalls())
 	if err == nil {
 		err = t.audit(context.WithoutCancel(ctx), cluster)
 	}

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"net"
 	"regexp"
 	"slices"
@@ -12,11 +13,14 @@ import (
 const chunkBytes = 32 << 10
 
 // callerHeader is how a server names itself to a peer.
-var callerHeader = regexp.MustCompile(`\r\nKedge-Peer: *([^\r]*)\r\n`)
+var callerHeader = regexp.MustCompile(`\r\nKedge-Peer-Name: *([^\r]*)\r\n`)
 
 // network is the proxies in front of the servers, and the cuts between them.
 type network struct {
 	listeners []net.Listener
+	// calls counts connections, and named the requests whose caller was
+	// recognised. Without names, cuts by caller would do nothing.
+	calls, named atomic.Int64
 
 	mu   sync.Mutex
 	cuts []*cut
@@ -100,6 +104,7 @@ func (n *network) relay(in net.Conn, callee, address string) {
 		return
 	}
 	defer out.Close()
+	n.calls.Add(1)
 	var caller atomic.Value
 	caller.Store("")
 	go func() {
@@ -107,6 +112,7 @@ func (n *network) relay(in net.Conn, callee, address string) {
 		pump(out, in, func(chunk []byte) bool {
 			if match := callerHeader.FindSubmatch(chunk); match != nil {
 				caller.Store(string(match[1]))
+				n.named.Add(1)
 			}
 			return n.pass(flow{caller.Load().(string), callee, false})
 		})
@@ -128,8 +134,12 @@ func pump(to, from net.Conn, admit func([]byte) bool) {
 	}
 }
 
-func (n *network) close() {
+func (n *network) close() error {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
+	if n.calls.Load() > 0 && n.named.Load() == 0 {
+		return errors.New("no call between servers named its caller, so partitions were not what they claim")
+	}
+	return nil
 }

@@ -8,17 +8,17 @@ import (
 
 func TestCutsStopOneDirectionOfOneLink(t *testing.T) {
 	called := make(chan string, 8)
-	callee := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { called <- r.Header.Get("Kedge-Peer") }))
+	callee := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { called <- r.Header.Get("Kedge-Peer-Name") }))
 	defer callee.Close()
 	var n network
-	defer n.close()
+	defer func() { _ = n.close() }()
 	url, err := n.proxy("callee", callee.Listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	call := func(caller string) error {
 		req, _ := http.NewRequest(http.MethodPost, url, nil)
-		req.Header.Set("Kedge-Peer", caller)
+		req.Header.Set("Kedge-Peer-Name", caller)
 		req.Close = true
 		resp, err := http.DefaultClient.Do(req)
 		if err == nil {

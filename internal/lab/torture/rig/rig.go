@@ -151,7 +151,7 @@ func (r *Rig) Close() error {
 	if r.store != nil {
 		r.store.stop(syscall.SIGKILL)
 	}
-	r.network.close()
+	r.fail(r.network.close())
 	r.fail(r.faults.Close())
 	return errors.Join(r.failures...)
 }
