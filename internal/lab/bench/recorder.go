@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -113,7 +114,7 @@ func (r *recorder) blame(what report.Kind, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	example := fmt.Sprintf("%s at %.1f s: %v", what, time.Since(r.start).Seconds(), err)
-	r.result.AddFailure(causeOf(err), report.Failure{Count: 1, First: example})
+	r.result.AddFailure(causeOf(err), report.Failure{Count: 1, First: strings.ReplaceAll(example, "\n", "; ")})
 }
 
 func (r *recorder) note(format string, args ...any) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"kedge.dev/kedge/internal/lab/client"
 	"kedge.dev/kedge/internal/lab/gen"
@@ -16,6 +17,9 @@ import (
 
 // errUnanswered marks a push that may or may not take effect.
 var errUnanswered = errors.New("no verdict")
+
+// packBuffers hold the packs of pushes and incremental fetches.
+var packBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // open starts a command of b's agent against a server.
 func (w *workspace) open(ctx context.Context, server int, b *branch) (s *client.Session, done func()) {
@@ -47,9 +51,11 @@ func (w *workspace) push(ctx context.Context, server int, b *branch, next *gen.C
 	case !unlisted && update.Old != idOf(b.tip):
 		return ended(stale(b, update.Old))
 	}
-	var pack bytes.Buffer
+	pack := packBuffers.Get().(*bytes.Buffer)
+	defer packBuffers.Put(pack)
+	pack.Reset()
 	if next != nil {
-		_ = gen.WriteThinPack(&pack, next) // writing to memory cannot fail
+		_ = gen.WriteThinPack(pack, next) // writing to memory cannot fail
 	}
 	err := s.Push([]client.Update{update}, pack.Bytes())
 	_, refused := errors.AsType[*client.RefusedError](err)
@@ -118,7 +124,11 @@ func fetchCommit(s *client.Session, tip, since, amended *gen.Commit) outcome {
 	for c := cmp.Or(amended, since); c != nil && len(want.Haves) < client.FirstHaves; c = c.Parent {
 		want.Haves = append(want.Haves, c.ID)
 	}
-	pack, err := s.Fetch(nil, want)
+	buffer := packBuffers.Get().(*bytes.Buffer)
+	defer packBuffers.Put(buffer)
+	buffer.Reset()
+	pack, err := s.Fetch(buffer.AvailableBuffer(), want)
+	*buffer = *bytes.NewBuffer(pack) // keep it, if it grew
 	return ended(err).checked(tip, func() error {
 		return gen.CheckPack(pack, gen.History(since, tip), gen.Held(cmp.Or(amended, since), since, tip), nil)
 	})

@@ -41,15 +41,15 @@ func (s *Session) ListForPush(visit Visitor) error {
 
 // Push is the second half of git push. Pack is empty if all updates delete.
 func (s *Session) Push(updates []Update, pack []byte) error {
-	request := append(appendUpdates(nil, updates), pack...)
-	if len(request) <= postBufferBytes {
-		return s.send(updates, bytes.NewReader(request))
+	commands := appendUpdates(nil, updates)
+	if len(commands)+len(pack) <= postBufferBytes {
+		return s.send(updates, bytes.NewReader(append(commands, pack...)))
 	}
 	// Git cannot send a streamed body twice, so it tries its credentials first.
 	if err := s.post(receivePack, http.Header{}, strings.NewReader(wire.Flush)); err != nil {
 		return err
 	}
-	return s.send(updates, struct{ io.Reader }{bytes.NewReader(request)}) // of unknown length: chunked
+	return s.send(updates, io.MultiReader(bytes.NewReader(commands), bytes.NewReader(pack))) // of unknown length: chunked
 }
 
 // PushUnlisted streams a push without asking for a listing first. It is for

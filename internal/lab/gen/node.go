@@ -7,6 +7,9 @@ import (
 	"kedge.dev/kedge/internal/lab/wire"
 )
 
+// A body is given this much room for each part, so that it seldom grows twice.
+const typicalEntryBytes, typicalHunkBytes = 48, 700
+
 // A Node is one version of a file or a directory. It is immutable and holds a
 // recipe rather than bytes; versions of a tree share what did not change.
 type Node struct {
@@ -36,6 +39,7 @@ func (n *Node) AppendBody(dst []byte) []byte {
 	if n.noiseBytes > 0 {
 		return n.hunks[0].appendNoise(dst, n.noiseBytes)
 	}
+	dst = slices.Grow(dst, len(n.kids)*typicalEntryBytes+len(n.hunks)*typicalHunkBytes)
 	for i, kid := range n.kids {
 		dst = append(append(dst, n.labels[i]...), kid.ID[:]...)
 	}

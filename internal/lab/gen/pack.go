@@ -2,6 +2,7 @@ package gen
 
 import (
 	"io"
+	"sync"
 
 	"kedge.dev/kedge/internal/lab/wire"
 )
@@ -11,6 +12,8 @@ const maxDeltaDepth = 50
 
 // deltaMaker holds the buffers for turning nodes into pack entries.
 type deltaMaker struct{ body, base, delta []byte }
+
+var deltaMakers = sync.Pool{New: func() any { return new(deltaMaker) }}
 
 // encode leaves the node's body in m.body, and reports whether m.delta holds a
 // delta against base that Git would think worth having. Base may be nil.
@@ -34,7 +37,8 @@ func WriteThinPack(out io.Writer, commits ...*Commit) error {
 		}
 	}
 	w := wire.NewPackWriter(out, count)
-	var m deltaMaker
+	m := deltaMakers.Get().(*deltaMaker)
+	defer deltaMakers.Put(m)
 	for _, c := range commits {
 		w.Whole(wire.Commit, c.body)
 		for added, replaced := range Diff(c.parentRoot(), c.Root) {
