@@ -27,11 +27,17 @@ type sweepPlan struct {
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
+	// born is where the latest repository of the name began. LFS objects of an
+	// earlier one are never looked for again.
+	born wal.Position
 	// now is a time that the bucket's clock had reached, and made is ours.
 	now, made time.Time
 }
 
 func (p *sweepPlan) dooms(key string) bool {
+	if born, isLFS := p.repo.BornOf(key); isLFS {
+		return born < p.born
+	}
 	g, ours := p.repo.GenerationOf(key)
 	return ours && g < p.open && !p.named[key]
 }
@@ -43,7 +49,7 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 			return err
 		}
 		plan = &sweepPlan{
-			repo: j.repo, open: snap.Generation, named: make(map[string]bool),
+			repo: j.repo, open: snap.Generation, born: snap.Born, named: make(map[string]bool),
 			now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 		}
 		for _, link := range links {

@@ -32,9 +32,23 @@ type Tour struct {
 
 // A holding is what one repository has in the bucket, by a listing.
 type holding struct {
-	repo   wal.Repo
-	keys   int
-	newest time.Time
+	repo wal.Repo
+	// keys does not count LFS objects. Of those, lfsBorn is the earliest
+	// incarnation that has any, or zero.
+	keys    int
+	lfsBorn wal.Position
+	newest  time.Time
+}
+
+func (h *holding) add(o bucket.Info) {
+	if born, isLFS := h.repo.BornOf(o.Key); !isLFS {
+		h.keys++
+	} else if h.lfsBorn == 0 || born < h.lfsBorn {
+		h.lfsBorn = born
+	}
+	if o.Modified.After(h.newest) {
+		h.newest = o.Modified
+	}
 }
 
 // SweepAll does for idle repositories what activity does for the others. It
@@ -107,10 +121,7 @@ func (s *Service) holdings(ctx context.Context, after string) iter.Seq2[holding,
 					}
 					h = holding{repo: repo}
 				}
-				h.keys++
-				if o.Modified.After(h.newest) {
-					h.newest = o.Modified
-				}
+				h.add(o)
 			}
 		}
 		if h.repo != "" {
@@ -162,6 +173,9 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 	})
 	if err != nil {
 		return false, err
+	}
+	if h.lfsBorn != 0 && h.lfsBorn < m.Facts.Born {
+		return false, nil
 	}
 	named := len(checkpointLinks(ix.Checkpoint, m)) + len(m.Facts.Packs)
 	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && h.keys == named, nil

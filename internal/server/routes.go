@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/lfs"
 	"kedge.dev/kedge/internal/smarthttp"
 )
 
@@ -36,6 +37,10 @@ func (s *server) routes() http.Handler {
 		}
 		if route, ok := smarthttp.Match(r); ok {
 			observer.serve(route.Kind(), w, r, func(w http.ResponseWriter, r *http.Request) { s.git.Serve(w, r, route) })
+			return
+		}
+		if route, ok := lfs.Match(r); ok {
+			observer.serve("lfs", w, r, func(w http.ResponseWriter, r *http.Request) { s.lfs.Serve(w, r, route) })
 			return
 		}
 		mux.ServeHTTP(w, r)

@@ -26,6 +26,7 @@ import (
 	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/lfs"
 	"kedge.dev/kedge/internal/maintain"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/smarthttp"
@@ -79,6 +80,7 @@ type server struct {
 	lanes   *admit.Lanes
 	git     *smarthttp.Handler
 	api     *api.Handler
+	lfs     *lfs.Handler
 
 	draining atomic.Bool
 }
@@ -161,6 +163,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.api = api.New(api.Config{
 		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
+	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 	return s.stop, nil
 }
 
