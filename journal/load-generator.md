@@ -44,3 +44,5 @@ hundreds of milliseconds, which is why it is printed.
 - Live branches were first created 500 to a push. Kedge takes so large a push for an import and leaves its refs out of
   trimmed listings, so with plain URLs 45% of pushes failed. Agents create branches one at a time; the set-up now creates
   100 to a push, and none fails for that reason.
+- A profile at 1,000 pushes a second had 30% of the generator's time in copying and clearing memory. Reusing the buffers
+  of small packs made no measurable difference to its CPU (2.63 cores before, 2.66 after, one run each).
