@@ -138,7 +138,7 @@ func (c *cluster) bucketURL() string { return c.store.url() + "/kedge" }
 func inheritedEnv() []string {
 	withheld := []string{
 		"AWS_", "KEDGE_ADVERTISE=", "KEDGE_GOSSIP_ADVERTISE=", "KEDGE_GOSSIP_LISTEN=",
-		"KEDGE_NAME=", "KEDGE_PPROF=", "KEDGE_SECRET=", "KEDGE_TLS_",
+		"KEDGE_NAME=", "KEDGE_SECRET=", "KEDGE_TLS_",
 	}
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return slices.ContainsFunc(withheld, func(prefix string) bool { return strings.HasPrefix(variable, prefix) })
