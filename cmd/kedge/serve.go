@@ -13,6 +13,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -25,6 +26,10 @@ import (
 // minRetention is the least time that a client is promised between listing a ref
 // and asking for its objects.
 const minRetention = 10 * time.Minute
+
+// gcPercent is half of Go's default. A server's heap is mostly caches of plain
+// bytes, which cost little to mark, so collecting more often is cheap.
+const gcPercent = 50
 
 type serveCommand struct {
 	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, or http(s)://HOST/NAME/PREFIX for another store."`
@@ -81,6 +86,9 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context) (err error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	config := server.Config{
 		Gossip: cluster.GossipConfig{
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -15,12 +16,17 @@ const (
 	smallFileBytes  = 1 << 20
 	mediumFileBytes = 128 << 20
 
-	smallCeilingBytes  = 288 << 20
-	mediumCeilingBytes = 256 << 20
-	largeCeilingBytes  = 192 << 20
+	smallCeilingBytes  = 160 << 20
+	mediumCeilingBytes = 144 << 20
+	largeCeilingBytes  = 128 << 20
+
+	// mediumChunksAtOnce keeps the everyday downloads, which no request waits
+	// for long, from using all the memory that a cold rebuild may.
+	mediumChunksAtOnce = 3
 )
 
-var chunkBuffers = sync.Pool{New: func() any { return new([bucket.ChunkBytes]byte) }}
+// buffers has a pool for each power of two up to a chunk.
+var buffers [bits.UintSize]sync.Pool
 
 // A budget hands out buffers for chunks, to the smallest file first, so a cold
 // server has a repository's refs long before its packs. Large files take turns
@@ -58,11 +64,12 @@ func (b *budget) take(ctx context.Context, fileBytes int64) (buf []byte, giveBac
 		b.withdraw(c)
 		return nil, nil, context.Cause(ctx)
 	}
-	if fileBytes <= smallFileBytes {
-		return make([]byte, fileBytes), func() { b.withdraw(c) }, nil
+	class := bits.Len64(uint64(min(fileBytes, bucket.ChunkBytes) - 1))
+	pooled, _ := buffers[class].Get().(*[]byte)
+	if pooled == nil {
+		pooled = new(make([]byte, 1<<class))
 	}
-	pooled := chunkBuffers.Get().(*[bucket.ChunkBytes]byte)
-	return pooled[:], func() { chunkBuffers.Put(pooled); b.withdraw(c) }, nil
+	return *pooled, func() { buffers[class].Put(pooled); b.withdraw(c) }, nil
 }
 
 func (b *budget) enqueue(c *claim) {

@@ -89,6 +89,9 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if f.link.Size <= mediumFileBytes {
+		group.SetLimit(mediumChunksAtOnce)
+	}
 	for i := range f.chunkReady {
 		buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)
 		if err != nil {
