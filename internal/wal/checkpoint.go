@@ -128,4 +128,5 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	}
 	s.Refs, s.Tables, s.History = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables, m.History
 	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e Event) bool { return e.Position <= m.Position })
+	s.eventsEnd = nil
 }

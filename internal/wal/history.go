@@ -1,6 +1,11 @@
 package wal
 
-import "kedge.dev/kedge/internal/bucket"
+import (
+	"slices"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/bucket"
+)
 
 // An Event is an accepted change that clients can see. Events hold old values
 // as well as new, so the refs at an earlier position are the present refs with
@@ -27,6 +32,10 @@ const (
 
 func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis, event.Actor = s.Position, e.UnixMillis, e.Actor
+	if n := int64(len(s.Events)); s.eventsEnd == nil || !s.eventsEnd.CompareAndSwap(n, n+1) {
+		s.Events, s.eventsEnd = slices.Clip(s.Events), new(atomic.Int64)
+		s.eventsEnd.Store(n + 1)
+	}
 	s.Events = append(s.Events, event)
 	s.Changed = s.Position
 }

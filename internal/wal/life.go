@@ -73,6 +73,6 @@ func (s *State) erase() {
 		Born: s.Position, TagsChanged: s.Position,
 	}
 	s.Refs, s.Tables = refs.NewMap(), nil
-	s.History, s.Events = nil, nil
+	s.History, s.Events, s.eventsEnd = nil, nil, nil
 	s.Recent, s.Timeline = newRecent(), Timeline{}
 }

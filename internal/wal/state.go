@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -25,6 +26,9 @@ type State struct {
 	// History and then Events tell of every change after Expired, oldest first.
 	History []Segment
 	Events  []Event
+	// eventsEnd is shared by the states whose Events share an array, and is how
+	// much of it is in use. Only the state that has all of that may append.
+	eventsEnd *atomic.Int64
 
 	Recent   Recent
 	Timeline Timeline
@@ -82,7 +86,6 @@ func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 func (s *State) Clone() *State {
 	next := *s
 	next.Packs = slices.Clip(s.Packs)
-	next.Events = slices.Clip(s.Events)
 	next.Refs = s.Refs.Clone()
 	next.Recent = s.Recent.clone()
 	next.verdicts = s.verdicts.Copy()
