@@ -79,10 +79,14 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 	return caller, nil
 }
 
+// isPublic may go on saying no for [replica.Lately] after a repository is opened
+// to all. Git's every fetch starts with a request that has no token, and reading
+// the index to refuse it would add a read to the main job. A yes only admits the
+// caller: [Caller.Read] checks it against the snapshot that is served.
 func (c *Caller) isPublic(ctx context.Context) bool {
 	brief, cancel := context.WithTimeout(ctx, publicTimeout)
 	defer cancel()
-	if head, err := c.ConfirmHead(brief); err != nil || !head.Index.MaybePublic {
+	if head, err := c.RecentHead(brief); err != nil || !head.Index.MaybePublic {
 		return false
 	}
 	snapshot, err := c.Recent(ctx)

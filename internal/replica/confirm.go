@@ -20,8 +20,8 @@ const (
 	confirmTimeout = 8 * time.Second
 	// reachableGap is how often a long transfer asks whether the bucket is there.
 	reachableGap = 3 * time.Second
-	// lately is how old a confirmation [Copy.Recent] accepts.
-	lately = time.Second
+	// Lately is how old a head [Copy.RecentHead] accepts.
+	Lately = time.Second
 )
 
 // ErrUnconfirmed means that the bucket did not say what the present state is.
@@ -66,13 +66,22 @@ func (c *Copy) Confirm(ctx context.Context) (*Snapshot, error) {
 // Recent returns a snapshot that was fresh a moment ago. It is for preparing an
 // entry, which the log will judge in any case. The caller must Release it.
 func (c *Copy) Recent(ctx context.Context) (*Snapshot, error) {
-	c.mu.Lock()
-	head, recent := c.head, time.Since(c.confirmed) < lately
-	c.mu.Unlock()
-	if !recent {
-		return c.Confirm(ctx)
+	head, err := c.RecentHead(ctx)
+	if err != nil {
+		return nil, err
 	}
 	return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+}
+
+// RecentHead is Recent for a caller that needs only the index.
+func (c *Copy) RecentHead(ctx context.Context) (commit.Head, error) {
+	c.mu.Lock()
+	head, recent := c.head, time.Since(c.confirmed) < Lately || time.Since(c.lastActivity) < Lately
+	c.mu.Unlock()
+	if recent {
+		return head, nil
+	}
+	return c.ConfirmHead(ctx)
 }
 
 // ConfirmHead is Confirm for a caller that needs only the index.
@@ -126,7 +135,7 @@ func (c *Copy) send(read *indexRead) {
 	c.mu.Lock()
 	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
 	known, condition := c.head, c.head
-	if known.Known() && c.seen.Position < known.Index.Position && time.Since(c.seenAt) > lately {
+	if known.Known() && c.seen.Position < known.Index.Position && time.Since(c.seenAt) > Lately {
 		// Only a full answer has a time, and the next swap will erase it.
 		condition, c.seenAt = commit.Head{}, time.Now()
 	}
@@ -196,7 +205,7 @@ func (s *Copies) Hinted(repo string, position uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	behind := c.view != nil && uint64(c.head.Index.Position) < position
-	if behind && time.Since(c.lastSent) > lately && time.Since(c.lastActivity) > lately {
+	if behind && time.Since(c.lastSent) > Lately && time.Since(c.lastActivity) > Lately {
 		c.nextRead()
 	}
 }
