@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -50,7 +51,9 @@ func (a *actor) cloneWithGit(to route) *history.Event {
 	e := &history.Event{Kind: history.List, How: "git-clone-v" + protocol, Prefixes: []string{everything}, Seen: history.Now()}
 	a.perform(to, e, func() error {
 		return inScratch(func(ctx context.Context, git client.Git) error {
-			_, err := git.Run(ctx, "-c", "protocol.version="+protocol, "fetch", "--quiet", "--keep", a.remote(to).WithPassword(), "+refs/*:refs/*")
+			_, err := git.Run(ctx, "-c", "protocol.version="+protocol, "clone", "--quiet", "--mirror", "--template=", a.remote(to).WithPassword(), "clone")
+			// What follows is the checker's own work, and no part of the request.
+			e.End, git.Dir = history.Now(), filepath.Join(git.Dir, "clone")
 			if err != nil {
 				return collect(e, func(client.Visitor) error { return readFailure(err) })
 			}

@@ -9,6 +9,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,11 +135,9 @@ func (a *actor) perform(to route, e *history.Event, request func() error) {
 	if to.view != "" {
 		e.Client += " in a view"
 	}
-	if e.Start == 0 {
-		e.Start = history.Now()
-	}
+	e.Start = cmp.Or(e.Start, history.Now())
 	err := request()
-	e.End = history.Now()
+	e.End = cmp.Or(e.End, history.Now())
 	if errors.Is(err, errUnsent) {
 		return
 	}
