@@ -337,6 +337,9 @@ func TestImportOutlastsSeveralCollections(t *testing.T) {
 
 func TestEachOfSeveralCollectionsFreesTheSpaceUnderPushes(t *testing.T) {
 	inWorld(t, func(w *world) {
+		// The pusher's copy outlasts this, so its first read after the lull has
+		// nothing new to download, and must still learn how old the index is.
+		w.retain = time.Minute
 		pusher := w.start()
 		l := pusher.litter()
 		var collectors, pushing sync.WaitGroup

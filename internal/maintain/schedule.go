@@ -19,7 +19,7 @@ const (
 	// holds in memory.
 	dueEntries    = 64
 	dueBytes      = 1 << 20
-	urgentEntries = 8192
+	urgentEntries = 4096
 	urgentBytes   = 32 << 20
 	roundGap      = 10 * time.Second
 	urgentGap     = time.Second
@@ -62,7 +62,7 @@ func (b backlog) due() bool    { return b.entries >= dueEntries || b.bytes >= du
 func (b backlog) urgent() bool { return b.entries >= urgentEntries || b.bytes >= urgentBytes }
 
 // overdue means that no server has been leading for long enough to see to it.
-func (b backlog) overdue() bool { return b.entries >= 2*urgentEntries || b.bytes >= 2*urgentBytes }
+func (b backlog) overdue() bool { return b.entries >= 4*urgentEntries || b.bytes >= 2*urgentBytes }
 
 // A tending is the goroutine of a repository that has work due.
 type tending struct {
