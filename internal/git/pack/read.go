@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"errors"
 	"io"
 
 	"kedge.dev/kedge/internal/git"
@@ -32,11 +33,27 @@ func (s *Set) Body(o Object) ([]byte, error) {
 	} else {
 		body, err = inflateEntry(o, e)
 	}
+	if errors.Is(err, ErrMissing) {
+		body, err = s.readAnew(o.ID, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	s.cache.Put(o.ID, body)
 	return body, nil
+}
+
+// readAnew is for a delta whose base never arrived. The base may have been
+// collected meanwhile, and then the packs that did arrive hold the object in a
+// form that does without it.
+func (s *Set) readAnew(id git.ID, failure error) (body []byte, err error) {
+	err = failure
+	for part := s; part != nil && errors.Is(err, ErrMissing); part = part.fallback {
+		if part.pending != nil && part.pending.fuller.Load() != nil {
+			_, body, err = part.pending.fuller.Load().Read(id)
+		}
+	}
+	return body, err
 }
 
 func inflateEntry(o Object, e Entry) ([]byte, error) {
