@@ -34,6 +34,20 @@ const (
 type feeds struct {
 	mu       sync.Mutex
 	children map[wal.Repo][]chan []byte
+	// swaps tells the latest head that each repository's children were sent.
+	swaps map[wal.Repo]uint64
+}
+
+// news reports whether a head should be passed on, which it is only once. Servers
+// that disagree about the ranking can feed each other in a circle.
+func (f *feeds) news(repo wal.Repo, head commit.Head) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.children[repo]) == 0 || !head.Known() || head.Index.Swaps <= f.swaps[repo] {
+		return false
+	}
+	f.swaps[repo] = head.Index.Swaps
+	return true
 }
 
 func (f *feeds) fed(repo wal.Repo) bool {
@@ -46,7 +60,7 @@ func (f *feeds) join(repo wal.Repo) chan []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.children == nil {
-		f.children = map[wal.Repo][]chan []byte{}
+		f.children, f.swaps = map[wal.Repo][]chan []byte{}, map[wal.Repo]uint64{}
 	}
 	child := make(chan []byte, maxQueuedMessages)
 	f.children[repo] = append(f.children[repo], child)
@@ -82,6 +96,7 @@ func (f *feeds) keepIf(repo wal.Repo, keep func(chan []byte) bool) {
 	f.children[repo] = slices.DeleteFunc(f.children[repo], func(child chan []byte) bool { return !keep(child) })
 	if len(f.children[repo]) == 0 {
 		delete(f.children, repo)
+		delete(f.swaps, repo)
 	}
 }
 
@@ -96,7 +111,9 @@ func (s *Copies) spreadRecord(repo wal.Repo, key string, data []byte) {
 
 // spreadHead passes on a head that has been committed.
 func (s *Copies) spreadHead(repo wal.Repo, head commit.Head) {
-	s.feeds.send(repo, func() []byte { return head.AppendTo([]byte{messageHead}) })
+	if s.feeds.news(repo, head) {
+		s.feeds.send(repo, func() []byte { return head.AppendTo([]byte{messageHead}) })
+	}
 	if c := s.peek(repo); c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

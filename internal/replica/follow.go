@@ -110,7 +110,7 @@ func (c *Copy) setHeld(held bool) {
 }
 
 // findParent returns this server's parent, or nothing for the root. A parent
-// always outranks its child, so there is no cycle, whatever each believes.
+// outranks its child, unless the child has left its own ranking.
 func (c *Copy) findParent() cluster.Member {
 	peers := c.copies.config.Peers
 	self, holders := peers.Self(), peers.Holders(string(c.repo))
