@@ -19,9 +19,9 @@ import (
 const (
 	chunkCall = "chunk"
 
-	// A peer has this long to hand over a record, which requests are waiting
-	// for; a file of one chunk; and a chunk of a larger file, which may be
-	// queued behind others all the way up the tree. Then the bucket is asked.
+	// A peer has this long to hand over a record or a page, which requests are
+	// waiting for; a file of one chunk; and a chunk of a larger file, which may
+	// be queued behind others all the way up the tree. Then the bucket is asked.
 	recordTimeout    = 60 * time.Millisecond
 	fileTimeout      = time.Second
 	longChunkTimeout = 30 * time.Second
@@ -73,7 +73,9 @@ func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []by
 	return nil
 }
 
-func isRecord(link bucket.Link) bool { return strings.HasSuffix(link.Key, string(wal.KindRecord)) }
+func is(link bucket.Link, kind wal.Kind) bool { return strings.HasSuffix(link.Key, string(kind)) }
+
+func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
 
 // source picks the peer that is likeliest to have a file.
 func (c *Copy) source(link bucket.Link) (cluster.Member, bool) {
@@ -103,18 +105,29 @@ type chunkRequest struct {
 	Offset int64
 	Size   int64
 	Chunk  int
+	// Expect says that the peer is about to have the file, if it has not yet.
+	Expect bool
+}
+
+// expects reports whether the parent is setting out to load the same file. It has
+// no use for the pages, memory and history that a cold copy reads, and a wait for
+// each of those in turn would add seconds to a cold start.
+func (c *Copy) expects(link bucket.Link) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
 }
 
 func (c *Copy) askPeer(ctx context.Context, peer cluster.Member, link bucket.Link, i int, dst []byte) error {
 	timeout := longChunkTimeout
-	if isRecord(link) && link.Size <= smallFileBytes {
+	if (isRecord(link) || is(link, wal.KindPage)) && link.Size <= smallFileBytes {
 		timeout = recordTimeout
 	} else if len(link.Sums) == 1 {
 		timeout = fileTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := json.Marshal(chunkRequest{c.repo, link.Key, link.Offset, link.Size, i})
+	request, err := json.Marshal(chunkRequest{c.repo, link.Key, link.Offset, link.Size, i, c.expects(link)})
 	if err != nil {
 		return err
 	}
@@ -170,7 +183,7 @@ func (s *Copies) serveChunk(ctx context.Context, _ cluster.Member, body []byte, 
 			_, err := w.Write(data)
 			return err
 		}
-		if c == nil || isRecord(link) || time.Now().After(deadline) || !sleep(ctx, expectGap) {
+		if c == nil || !r.Expect || time.Now().After(deadline) || !sleep(ctx, expectGap) {
 			return errNotHere
 		}
 	}
