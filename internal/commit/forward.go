@@ -65,7 +65,7 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 		s.config.Log.Debug("committer failed", "repo", repo, "committer", to.Name, "error", err)
 		if tried = append(tried, to); to == self {
 			tried = nil
-			if !sleep(ctx, retryPause) {
+			if !sleep(ctx, jitter(retryPause)) {
 				return Head{}, to, err
 			}
 		}
