@@ -170,11 +170,11 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 	c := s.copy
 	files := make([]*pack.File, len(packs))
 	local := make(map[string]*localPack, len(s.view.listed))
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, p := range s.view.listed {
 		local[p.name] = p
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.startDownloads()
 	for i, wanted := range packs {
 		p := local[wanted.Link.Name()]
