@@ -40,15 +40,15 @@ type plan struct {
 }
 
 func newPlan(d dice) plan {
-	writeTime := pick[time.Duration](d, 5, 30, 30, 65) * time.Millisecond
+	writeTime := time.Duration(pick(d, 5, 30, 30, 65)) * time.Millisecond
 	return plan{
 		servers: 2 + d.IntN(4), clients: 3 + d.IntN(4),
 		readTime: writeTime / 3, writeTime: writeTime,
-		retain:    pick[time.Duration](d, 1, 3, 10, 40) * time.Second,
-		idleAfter: pick[time.Duration](d, 3, 60, 60) * time.Second,
-		storm:     pick[time.Duration](d, 20, 40, 40, 100) * time.Second,
-		faultGap:  pick[time.Duration](d, 1, 3, 6) * time.Second,
-		gcGap:     pick[time.Duration](d, 2, 4, 10, 200) * time.Second,
+		retain:    time.Duration(pick(d, 1, 3, 10, 40)) * time.Second,
+		idleAfter: time.Duration(pick(d, 3, 60, 60)) * time.Second,
+		storm:     time.Duration(pick(d, 20, 40, 40, 100)) * time.Second,
+		faultGap:  time.Duration(pick(d, 1, 3, 6)) * time.Second,
+		gcGap:     time.Duration(pick(d, 2, 4, 10, 200)) * time.Second,
 
 		largePercent: pick(d, 0, 0, 0, 4), cacheBytes: pick(d, 0, 0, 1<<20),
 		deletes: d.percent(15), floods: d.percent(4), peerless: d.percent(15),
