@@ -19,8 +19,8 @@ const module = "kedge.dev/kedge/"
 var layers = [][]string{
 	{"cmd/kedge", "cmd/kedge-lab"},
 	{"internal/dev", "internal/sim", "internal/lab", "internal/e2e"},
-	{"internal/server"},
-	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/admin", "internal/webhook"},
+	{"internal/server", "internal/admin"},
+	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp", "internal/webhook"},
 	{"internal/browse", "internal/maintain"},
 	{"internal/push", "internal/access", "internal/admit"},
 	{"internal/replica"},

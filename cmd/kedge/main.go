@@ -16,7 +16,13 @@ type commands struct {
 	Dev   devCommand   `cmd:"" help:"Run a store and some servers on this machine."`
 	Serve serveCommand `cmd:"" help:"Run one server."`
 	Store storeCommand `cmd:"" help:"Run a stand-in for S3, with latency and faults on demand."`
-	Token tokenCommand `cmd:"" help:"Print a new token."`
+
+	Repo   repoCommand   `cmd:"" help:"Create, change, fork, collect and delete repositories."`
+	Log    logCommand    `cmd:"" help:"Show who changed which ref, and when."`
+	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
+	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
+	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
+	Token  tokenCommand  `cmd:"" help:"Print a new token."`
 }
 
 func main() {

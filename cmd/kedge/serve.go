@@ -46,6 +46,8 @@ type serveCommand struct {
 	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that copies may use, such as 200GiB. Default: all there is."`
 	IdleAfter      time.Duration `default:"10m" help:"Drop the copy of a repository that nobody has used for this long."`
 	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
+	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
+	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
 	MaxPushBytes   byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
 	MaxObjectBytes byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
 	DrainGrace     time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
@@ -79,6 +81,8 @@ func (c *serveCommand) Validate() error {
 		return errors.New("--clock-skew needs --dev")
 	case c.Retain < 0 || c.IdleAfter <= 0:
 		return errors.New("--retain and --idle-after must be positive")
+	case c.SweepRate <= 0:
+		return errors.New("--sweep-rate must be positive")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
 	}
@@ -96,6 +100,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		},
 		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
+		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate,
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout,
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),

@@ -14,3 +14,5 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	*s = byteSize(min(bytes, math.MaxInt64))
 	return err
 }
+
+func (s byteSize) String() string { return humanize.IBytes(uint64(max(s, 0))) }

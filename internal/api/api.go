@@ -34,6 +34,8 @@ type Config struct {
 	Limits   ingest.Limits
 	Now      func() time.Time
 	Log      *slog.Logger
+	// Peers is nil outside a cluster.
+	Peers Peers
 }
 
 // A Handler serves the paths under [Prefix].

@@ -39,6 +39,8 @@ var routes = []route{
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings},
 	{"POST", repoPath + "/gc", admin, (*exchange).collect},
+	{"POST", repoPath + "/verify", admin, (*exchange).verify},
+	{"POST", "sweep", anyToken, (*exchange).sweep},
 
 	{"GET", repoPath + "/refs", read, (*exchange).listRefs},
 	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef},
@@ -49,6 +51,7 @@ var routes = []route{
 	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile},
 	{"GET", repoPath + "/diff", read, (*exchange).diff},
 	{"GET", repoPath + "/archive", read, (*exchange).archive},
+	{"GET", repoPath + "/bundle", read, (*exchange).bundle},
 	{"GET", repoPath + "/events", read, (*exchange).events},
 }
 

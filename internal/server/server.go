@@ -40,6 +40,8 @@ const (
 	// maxMemoBytes bounds the disk that fetches use to remember their work.
 	maxMemoBytes = 2 << 30
 	leaveTimeout = 3 * time.Second
+	// sweepTurn is ranked like a repository's name, to choose the server that sweeps.
+	sweepTurn = "sweep"
 )
 
 // Config describes one server.
@@ -58,6 +60,10 @@ type Config struct {
 	IdleAfter  time.Duration
 	Retain     time.Duration
 	Limits     ingest.Limits
+	// Idle repositories are swept once in SweepEvery, unless that is zero, at
+	// SweepRate of them a second.
+	SweepEvery time.Duration
+	SweepRate  int
 	// DrainGrace is how long a stopping server goes on taking requests while it
 	// says that it is not ready. DrainTimeout is how long they then have to end.
 	DrainGrace, DrainTimeout time.Duration
@@ -128,6 +134,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
 			return err
 		}
+		if err := maintain.PublishRetention(ctx, s.bucket, s.Retain); err != nil {
+			return err
+		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
 			OnHint: func(repo string, position uint64) {
@@ -141,14 +150,32 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.cache.Close())
 	}
+	s.assemble(s.cluster)
+	copies.Store(s.copies)
+	if s.SweepEvery > 0 {
+		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
+			return s.cluster.Rank(sweepTurn)[0] == s.cluster.Self()
+		})
+	}
+	return s.stop, nil
+}
+
+// peers is what the parts need of a cluster.
+type peers interface {
+	replica.Peers
+	smarthttp.Peers
+	api.Peers
+}
+
+// assemble builds what serves repositories. For a [Local] server, others is nil.
+func (s *server) assemble(others peers) {
 	s.copies = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: s.cluster, IdleAfter: s.IdleAfter,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
 		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) { s.upkeep.OnCommit(repo, head, recordBytes) },
 	})
 	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Copies: s.copies, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
-	copies.Store(s.copies)
 
 	memoBytes := int64(maxMemoBytes)
 	if s.CacheBytes > 0 {
@@ -158,13 +185,12 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.gate = &access.Gate{Keys: s.Keys, Copies: s.copies}
 	s.lanes = admit.NewLanes(s.metrics)
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: s.cluster, Limits: s.Limits, Log: s.Log,
+		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: others, Limits: s.Limits, Log: s.Log,
 	}
 	s.api = api.New(api.Config{
-		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Limits: s.Limits, Now: s.Now, Log: s.Log,
+		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
-	return s.stop, nil
 }
 
 func (s *server) stop() {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/maintain"
 )
 
 // maxFailureBytes bounds what is read of an answer that is not a success.
@@ -56,7 +54,7 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 	defer response.Body.Close()
 	var failure api.Failure
 	if json.NewDecoder(io.LimitReader(response.Body, maxFailureBytes)).Decode(&failure) != nil || failure.Error == nil {
-		return nil, fmt.Errorf("%s answered %s", c.Server, response.Status)
+		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: fmt.Errorf("not the API's answer: %s", response.Status)}
 	}
 	return nil, failure.Error
 }
@@ -105,28 +103,4 @@ func (c *Client) Refs(ctx context.Context, repo string, query url.Values) (api.R
 // Events returns a page of the change feed.
 func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api.Events, error) {
 	return Call[api.Events](ctx, c, http.MethodGet, "repos/"+repo+"/events", query, nil)
-}
-
-// GC repacks and collects a repository, and tells progress of each step.
-func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progress func(string)) (maintain.Report, error) {
-	response, err := c.Open(ctx, http.MethodPost, "repos/"+repo+"/gc", nil, map[string]bool{"dry_run": o.DryRun})
-	if err != nil {
-		return maintain.Report{}, err
-	}
-	defer response.Body.Close()
-	for lines := json.NewDecoder(response.Body); ; {
-		var line api.GCLine
-		switch err := lines.Decode(&line); {
-		case errors.Is(err, io.EOF):
-			return maintain.Report{}, io.ErrUnexpectedEOF
-		case err != nil:
-			return maintain.Report{}, err
-		case line.Error != nil:
-			return maintain.Report{}, line.Error
-		case line.Report != nil:
-			return *line.Report, nil
-		case line.Progress != "":
-			progress(line.Progress)
-		}
-	}
 }

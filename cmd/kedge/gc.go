@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/maintain"
+)
+
+type gcCommand struct {
+	Repo   repoName `arg:"" help:"OWNER/NAME."`
+	DryRun bool     `help:"Show what there is to collect, and change nothing."`
+	remoteFlags
+}
+
+func (*gcCommand) Help() string {
+	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. Servers do this by themselves, so it is never required. Example:
+
+    kedge repo gc acme/web --dry-run`
+}
+
+func (c *gcCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun}, progress)
+		if err != nil {
+			return err
+		}
+		return c.print(report, "%s", describeCollection(report))
+	})
+}
+
+func describeCollection(r maintain.Report) string {
+	drop, remove, purge := "Dropped", "deleted", "Purged"
+	if r.DryRun {
+		drop, remove, purge = "Would drop", "delete", "Would purge"
+	}
+	files := fmt.Sprintf("%s %d files (%s) and %d unfinished uploads", remove, r.DeletedKeys, byteSize(r.DeletedBytes), r.AbortedUploads)
+	if r.Purged {
+		return fmt.Sprintf("%s the deleted repository %s, and %s", purge, r.Repo, files)
+	}
+	return fmt.Sprintf("%s %d unreachable objects (%s), and %s\n%s has %s in %d packs, and retains positions %d to %d",
+		drop, r.GarbageObjects, byteSize(r.GarbageBytes), files, r.Repo, byteSize(r.PackBytes), r.Packs, r.Oldest, r.Position)
+}
+
+type sweepCommand struct {
+	Rate int `default:"50" help:"How many repositories to visit a second."`
+	remoteFlags
+}
+
+func (*sweepCommand) Help() string {
+	return `A busy repository is collected as it is used. This visits the others, deleted ones included, as one server does by itself every --sweep-every. If it is interrupted, the next sweep carries on from there. Example:
+
+    kedge repo sweep --rate 200`
+}
+
+func (c *sweepCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		tour, err := r.Sweep(ctx, c.Rate, progress)
+		if err != nil {
+			return err
+		}
+		err = c.print(tour, "Visited %d repositories, collected %d, and deleted %s", tour.Visited, tour.Collected, byteSize(tour.DeletedBytes))
+		if tour.Failed > 0 {
+			return fmt.Errorf("%d repositories were passed over; run kedge verify on those named above", tour.Failed)
+		}
+		return err
+	})
+}

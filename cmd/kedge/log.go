@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// followedEvents is how much of the past --follow begins with.
+const followedEvents = 10
+
+type logCommand struct {
+	Repo   repoName      `arg:"" help:"OWNER/NAME."`
+	Ref    string        `help:"Only this branch, this full ref name, or this prefix followed by a star."`
+	Since  *wal.Position `placeholder:"POSITION" help:"Only what came after this position."`
+	Limit  int           `short:"n" help:"Only the latest so many events, or with --since, the first."`
+	Follow bool          `short:"f" help:"Then show new events as they happen."`
+	remoteFlags
+}
+
+func (*logCommand) Help() string {
+	return `It shows the retained events, oldest first, with the positions that export --at and repo restore --at take. Examples:
+
+    kedge log acme/web --ref main -n 20
+    kedge log acme/web --ref 'agent/42/*' --follow --json`
+}
+
+func (c *logCommand) Run(ctx context.Context) error {
+	if c.Follow && c.Limit == 0 {
+		c.Limit = followedEvents
+	}
+	o := admin.LogOptions{Repo: wal.Repo(c.Repo), Ref: c.Ref, Since: c.Since, Limit: c.Limit, Follow: c.Follow, Progress: progress}
+	return c.with(ctx, func(r *admin.Remote) error {
+		err := r.Log(ctx, o, func(e browse.Event) error { return c.print(e, "%s", describeEvent(e)) })
+		if c.Follow && ctx.Err() != nil {
+			return nil
+		}
+		return err
+	})
+}
+
+// describeEvent gives each update a whole line, so that grep can be used.
+func describeEvent(e browse.Event) string {
+	start := fmt.Sprintf("%-6d %s  %s  ", e.Position, e.Time.Format(time.RFC3339), printable(e.Actor))
+	if len(e.Updates) == 0 {
+		return start + e.Kind
+	}
+	lines := make([]string, len(e.Updates))
+	for i, u := range e.Updates {
+		how := fmt.Sprintf("%s..%s", u.Old, u.New)
+		switch {
+		case u.New.IsZero():
+			how = fmt.Sprintf("deleted, was %s", u.Old)
+		case u.Old.IsZero():
+			how = fmt.Sprintf("created at %s", u.New)
+		case u.Forced:
+			how = fmt.Sprintf("forced %s...%s", u.Old, u.New)
+		}
+		lines[i] = start + printable(u.Ref) + "  " + how
+	}
+	return strings.Join(lines, "\n")
+}
+
+// printable keeps a name that someone else chose from steering the terminal.
+func printable(name string) string {
+	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name {
+		return quoted
+	}
+	return name
+}

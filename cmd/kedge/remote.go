@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"os/user"
+	"path/filepath"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/api/client"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/dev"
+	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// remoteFlags are shared by the administrative commands.
+type remoteFlags struct {
+	Server  string `group:"Where" placeholder:"URL" help:"Any server of the cluster."`
+	Token   string `group:"Where" help:"A token for that server."`
+	Bucket  string `group:"Where" placeholder:"URL" help:"Work on the bucket itself, with no server and no token."`
+	Cluster string `group:"Where" placeholder:"FILE" help:"The cluster.json of a kedge dev. Default: .kedge/cluster.json."`
+	WorkDir string `group:"Where" type:"path" placeholder:"DIR" help:"For temporary files, which can be as large as the repository. Default: in your cache folder."`
+
+	JSON bool `name:"json" help:"Print the result as JSON. Progress still goes to standard error."`
+}
+
+// A repoName is an argument of the form OWNER/NAME.
+type repoName wal.Repo
+
+func (r *repoName) UnmarshalText(text []byte) error {
+	repo, err := wal.ParseRepo(string(text))
+	*r = repoName(repo)
+	return err
+}
+
+// with runs a command against wherever the flags point.
+func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) error) error {
+	if err := f.resolve(); err != nil {
+		return err
+	}
+	if f.Server == "" {
+		return f.withBucket(ctx, command)
+	}
+	return advise(command(&admin.Remote{Client: client.Client{Server: f.Server, Token: f.Token}}))
+}
+
+// resolve leaves Server set, or else Bucket. The command line outranks the
+// environment, so that a variable cannot send a command to another cluster.
+func (f *remoteFlags) resolve() error {
+	typed := func(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
+	toServer, toBucket := typed(f.Server, "KEDGE_SERVER"), typed(f.Bucket, "KEDGE_BUCKET")
+	switch {
+	case toServer && toBucket:
+		return errors.New("give --server or --bucket, not both")
+	case toBucket:
+		f.Server = ""
+	case !toServer && (typed(f.Cluster, "KEDGE_CLUSTER") || f.Server+f.Bucket == ""):
+		server, token, err := dev.Locate(f.Cluster)
+		if err != nil {
+			return fmt.Errorf("give --server and --token, or --bucket, or start kedge dev: %w", err)
+		}
+		if f.Server = server; !typed(f.Token, "KEDGE_TOKEN") {
+			f.Token = token
+		}
+	}
+	if u, err := url.Parse(f.Server); f.Server != "" && (err != nil || u.Host == "") {
+		return errors.New("--server must be a URL such as http://127.0.0.1:7401")
+	}
+	if f.WorkDir == "" {
+		dir, err := os.UserCacheDir()
+		if f.WorkDir = filepath.Join(dir, "kedge"); err != nil {
+			f.WorkDir = filepath.Join(os.TempDir(), fmt.Sprint("kedge-", os.Getuid()))
+		}
+	}
+	return nil
+}
+
+func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote) error) error {
+	store, err := bucket.Open(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if err := os.MkdirAll(f.WorkDir, 0o700); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(f.WorkDir, "copy")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	actor := "operator"
+	if who, err := user.Current(); err == nil {
+		actor = who.Username
+	}
+	// A server keeps the causes of its own failures for its log.
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	local, err := server.StartLocal(ctx, store, dir, actor, log)
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	return advise(command(&admin.Remote{Client: client.Client{Server: local.URL, Token: local.Token}}))
+}
+
+// advise adds what to do next to the errors that any command can meet.
+func advise(err error) error {
+	refusal, refused := errors.AsType[*api.Error](err)
+	_, unanswered := errors.AsType[*url.Error](err)
+	var next string
+	switch {
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted; nothing is damaged, and the command can be run again")
+	case unanswered:
+		next = "check --server, or try another server of the cluster"
+	case !refused:
+		return err
+	case refusal.Status == http.StatusUnauthorized:
+		next = "give --token; to make one, see kedge token --help"
+	case refusal.Status == http.StatusForbidden && refusal.Code != "protected":
+		next = "use a token that allows it, such as one from kedge token --access admin"
+	case refusal.Status == http.StatusNotFound && refusal.Message == "repository not found":
+		next = "see kedge repo list"
+	case refusal.Status == http.StatusGone:
+		next = "kedge log shows the positions that are left"
+	case refusal.Code == "damaged":
+		next = `see "When things fail" in docs/operations.md`
+	default:
+		return err
+	}
+	return fmt.Errorf("%w (%s)", err, next)
+}
+
+func progress(line string) { fmt.Fprintln(os.Stderr, line) }
+
+// print shows a command's result, as JSON or else in the given words.
+func (f *remoteFlags) print(result any, format string, args ...any) error {
+	if f.JSON {
+		return json.NewEncoder(os.Stdout).Encode(result)
+	}
+	_, err := fmt.Printf(format+"\n", args...)
+	return err
+}

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/wal"
+)
+
+type repoCommand struct {
+	Create  createCommand  `cmd:"" help:"Create an empty repository. A first push does so too."`
+	List    listCommand    `cmd:"" help:"List repositories."`
+	Show    showCommand    `cmd:"" help:"Describe a repository."`
+	Set     setCommand     `cmd:"" help:"Change a repository's settings."`
+	Delete  deleteCommand  `cmd:"" help:"Delete a repository."`
+	Restore restoreCommand `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
+	GC      gcCommand      `cmd:"" name:"gc" help:"Repack and collect a repository now."`
+	Sweep   sweepCommand   `cmd:"" help:"Collect all the repositories that are idle."`
+}
+
+type createCommand struct {
+	Repo     repoName `arg:"" help:"OWNER/NAME."`
+	Settings []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	remoteFlags
+}
+
+func (*createCommand) Help() string {
+	return `Example:
+
+    kedge repo create acme/web default_branch=trunk public_read=true`
+}
+
+func (c *createCommand) Run(ctx context.Context) error {
+	settings, err := admin.NewSettings(c.Settings)
+	if err != nil {
+		return err
+	}
+	return c.with(ctx, func(r *admin.Remote) error {
+		repo, err := r.Create(ctx, string(c.Repo), settings)
+		if err != nil {
+			return err
+		}
+		return c.print(repo, "Created %s", repo.Name)
+	})
+}
+
+type listCommand struct {
+	Prefix string `arg:"" optional:"" help:"Only names that start with this, such as acme/."`
+	remoteFlags
+}
+
+func (*listCommand) Help() string {
+	return `It prints a line for each repository that the token may read, in order. Example:
+
+    kedge repo list acme/`
+}
+
+func (c *listCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		for after := ""; ; {
+			page, err := r.Repos(ctx, c.Prefix, after)
+			if err != nil {
+				return err
+			}
+			for _, repo := range page.Repos {
+				if err := c.print(repo, "%s", repo.Name); err != nil {
+					return err
+				}
+			}
+			if after = page.Next; after == "" {
+				return nil
+			}
+		}
+	})
+}
+
+type showCommand struct {
+	Repo repoName `arg:"" help:"OWNER/NAME."`
+	remoteFlags
+}
+
+func (*showCommand) Help() string {
+	return `Example:
+
+    kedge repo show acme/web --json`
+}
+
+func (c *showCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		repo, err := r.Describe(ctx, string(c.Repo))
+		if err != nil {
+			return err
+		}
+		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s",
+			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), repo.Refs, byteSize(repo.Bytes), repo.Packs,
+			describeSettings(repo.Settings))
+	})
+}
+
+func describeSettings(s api.Settings) []byte {
+	text, _ := json.MarshalIndent(s, "", "  ") // It came from JSON.
+	return text
+}
+
+type setCommand struct {
+	Repo     repoName `arg:"" help:"OWNER/NAME."`
+	Settings []string `arg:"" sep:"none" help:"NAME=VALUE. kedge repo show lists the names."`
+	remoteFlags
+}
+
+func (*setCommand) Help() string {
+	return `A change binds every push that is ordered after it. A list is given in JSON, and is replaced whole. Examples:
+
+    kedge repo set acme/web default_branch=main max_push_bytes=500MiB
+    kedge repo set acme/web protections='[{"pattern": "main", "no_force": true, "no_delete": true}]'`
+}
+
+func (c *setCommand) Run(ctx context.Context) error {
+	changes, err := admin.ParseSettings(c.Settings)
+	if err != nil {
+		return err
+	}
+	return c.with(ctx, func(r *admin.Remote) error {
+		now, err := r.Configure(ctx, string(c.Repo), changes)
+		if err != nil {
+			return err
+		}
+		return c.print(now, "%s", describeSettings(now.Settings))
+	})
+}
+
+type deleteCommand struct {
+	Repo repoName `arg:"" help:"OWNER/NAME."`
+	remoteFlags
+}
+
+func (*deleteCommand) Help() string {
+	return `It is gone for clients at once. kedge export can still rescue it until the retention window has passed, or the name is used again. Example:
+
+    kedge repo delete acme/scratch`
+}
+
+func (c *deleteCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		logged, err := r.Delete(ctx, string(c.Repo))
+		if err != nil {
+			return err
+		}
+		return c.print(logged, "Deleted %s. For now, this rescues it: kedge export %[1]s DIR", c.Repo)
+	})
+}
+
+type restoreCommand struct {
+	Repo repoName     `arg:"" help:"OWNER/NAME."`
+	Ref  string       `arg:"" help:"A branch, or a full ref name such as refs/tags/v1."`
+	At   wal.Position `placeholder:"POSITION" help:"Take the value at this position. Default: just before the ref was last force-pushed or deleted."`
+	remoteFlags
+}
+
+func (*restoreCommand) Help() string {
+	return `It makes a new push, which protections apply to, and which can itself be undone. Examples:
+
+    kedge repo restore acme/web main
+    kedge repo restore acme/web refs/tags/v1 --at 1041`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		done, err := r.Restore(ctx, wal.Repo(c.Repo), c.Ref, c.At)
+		if err != nil {
+			return err
+		}
+		was := fmt.Sprint("it was ", done.Old)
+		switch {
+		case done.Old == done.New:
+			was = "nothing had to change"
+		case done.Old.IsZero():
+			was = "it was deleted"
+		}
+		return c.print(done, "%s is %s, as at position %d; %s", done.Ref, done.New, done.From, was)
+	})
+}

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+
+	"kedge.dev/kedge/internal/admin"
+)
+
+type verifyCommand struct {
+	Repo repoName `arg:"" help:"OWNER/NAME."`
+	remoteFlags
+}
+
+func (*verifyCommand) Help() string {
+	return `It reads all that the log names from the bucket, and checks every hash, every object, and that each retained ref value is whole. It writes nothing, and fails if anything is wrong. Example:
+
+    kedge verify acme/web --bucket s3://acme-git`
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		v, err := r.Verify(ctx, string(c.Repo), progress)
+		if err != nil {
+			return err
+		}
+		return c.print(v, "%s is sound at positions %d to %d: %d refs, %d events, %d objects in %d packs, %s in %d files",
+			v.Repo, v.Oldest, v.Position, v.Refs, v.Events, v.Objects, v.Packs, byteSize(v.Bytes), v.Files)
+	})
+}

@@ -1,0 +1,200 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// progressBytes is how much of an export arrives between two lines of progress.
+const progressBytes = 64 << 20
+
+// ExportOptions describe an export.
+type ExportOptions struct {
+	Repo wal.Repo
+	// At is a retained position, or zero for the latest.
+	At wal.Position
+	// Dir must be absent or empty.
+	Dir      string
+	Progress func(string)
+}
+
+// Exported says what an export holds.
+type Exported struct {
+	Repo       wal.Repo     `json:"repo"`
+	Position   wal.Position `json:"position"`
+	Dir        string       `json:"dir"`
+	Refs       int          `json:"refs"`
+	Bytes      int64        `json:"bytes"`
+	LFSObjects int          `json:"lfs_objects"`
+	// LFSMissing counts pointers to objects that were never uploaded.
+	LFSMissing int `json:"lfs_missing"`
+}
+
+// Export writes a plain bare repository, with the refs of one position and only
+// what they reach. Its refs appear last, so one that was cut short has none.
+func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) {
+	if entries, err := os.ReadDir(o.Dir); len(entries) > 0 {
+		return Exported{}, fmt.Errorf("%s is not empty; name a new folder", o.Dir)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Exported{}, err
+	}
+	x := &exporter{ExportOptions: o, remote: r, git: gitDir(o.Dir)}
+	err := persist(ctx, o.Progress, func() int { return 0 }, func(ctx context.Context) error {
+		err := x.attempt(ctx)
+		if err != nil {
+			x.erase()
+		}
+		return err
+	})
+	return x.done, err
+}
+
+type exporter struct {
+	ExportOptions
+	remote *Remote
+	git    gitDir
+	done   Exported
+}
+
+func (x *exporter) attempt(ctx context.Context) error {
+	x.done = Exported{Repo: x.Repo, Dir: x.Dir}
+	x.Progress("Waiting for the repository's packs")
+	answer, err := x.remote.Open(ctx, http.MethodGet, "repos/"+string(x.Repo)+"/bundle", url.Values{"at": {fmt.Sprint(x.At)}}, nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	position, err := strconv.ParseUint(answer.Header.Get(api.PositionHeader), 10, 64)
+	if err != nil {
+		return fmt.Errorf("the answer names no position: %w", err)
+	}
+	x.done.Position = wal.Position(position)
+	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader)); err != nil {
+		return err
+	}
+
+	draft, body := filepath.Join(x.Dir, "packed-refs.draft"), &countedBody{exporter: x, r: answer.Body}
+	bundle := bufio.NewReaderSize(body, 64<<10)
+	if err = x.writeRefs(bundle, draft); err == nil {
+		x.Progress(fmt.Sprintf("Position %d has %d refs; receiving their objects", position, x.done.Refs))
+		err = x.git.run(ctx, bundle, io.Discard, "index-pack", "--stdin")
+	}
+	if body.err != nil {
+		return body.err
+	}
+	if err != nil {
+		return err
+	}
+	if err := x.fetchLargeFiles(ctx); err != nil {
+		return err
+	}
+	return os.Rename(draft, filepath.Join(x.Dir, "packed-refs"))
+}
+
+func (x *exporter) create(ctx context.Context, head string) error {
+	if err := os.MkdirAll(x.Dir, 0o750); err != nil {
+		return err
+	}
+	if err := x.git.run(ctx, nil, io.Discard, "init", "--bare", "--template=", "--object-format=sha1"); err != nil {
+		return err
+	}
+	if git.CheckRefName(head) != nil {
+		head = "refs/heads/main"
+	}
+	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", head)
+}
+
+func (x *exporter) erase() {
+	entries, _ := os.ReadDir(x.Dir) // The error that led here says more than any of these.
+	for _, entry := range entries {
+		_ = os.RemoveAll(filepath.Join(x.Dir, entry.Name()))
+	}
+}
+
+func (x *exporter) writeRefs(bundle *bufio.Reader, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	x.done.Refs, err = copyRefs(file, bundle)
+	return errors.Join(err, file.Close())
+}
+
+// copyRefs turns the header of a bundle into a packed-refs file.
+func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
+	out, last := bufio.NewWriter(w), ""
+	_, _ = out.WriteString("# pack-refs with: sorted \n") // Flush reports a failed write.
+	for {
+		raw, err := bundle.ReadSlice('\n')
+		line := strings.TrimSuffix(string(raw), "\n")
+		switch {
+		case err != nil:
+			return refs, fmt.Errorf("read the bundle's refs: %w", err)
+		case line == "":
+			return refs, out.Flush()
+		case strings.HasPrefix(line, "#"), strings.HasSuffix(line, " HEAD"):
+			continue
+		}
+		ref, err := parseRef(line)
+		if err != nil || ref.Name <= last || git.CheckRefName(ref.Name) != nil {
+			return refs, fmt.Errorf("the bundle has a malformed ref: %.120q", line)
+		}
+		_, _ = out.Write(raw)
+		refs, last = refs+1, ref.Name
+	}
+}
+
+func (x *exporter) fetchLargeFiles(ctx context.Context) error {
+	oids, err := x.git.pointers(ctx)
+	if err != nil {
+		return err
+	}
+	for oid := range oids {
+		switch err := x.remote.fetchLargeFile(ctx, x.Repo, oid, x.Dir); {
+		case isNotFound(err):
+			x.done.LFSMissing++
+		case err != nil:
+			return err
+		default:
+			x.done.LFSObjects++
+			x.Progress(fmt.Sprintf("%d of %d LFS objects", x.done.LFSObjects, len(oids)))
+		}
+	}
+	return nil
+}
+
+// A countedBody shows progress, and remembers a broken connection, which Git
+// would report as a broken pack.
+type countedBody struct {
+	*exporter
+	r   io.Reader
+	err error
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.r.Read(p)
+	before := b.done.Bytes
+	if b.done.Bytes += int64(n); b.done.Bytes/progressBytes > before/progressBytes {
+		b.Progress(humanize.IBytes(uint64(b.done.Bytes)) + " received")
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.err = fmt.Errorf("%w: %w", errInterrupted, err)
+	}
+	return n, err
+}

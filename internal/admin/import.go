@@ -1,0 +1,259 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// ImportRef holds the part of a long history that has arrived. That keeps it
+// from the collector, and tells a second attempt where the first one stopped.
+// It is neither a branch nor a tag, so no ordinary clone sees it.
+const ImportRef = "refs/kedge/import"
+
+const (
+	// batchRefs bounds the refs of one push.
+	batchRefs = 20_000
+	// A slice starts at firstSliceCommits, and grows by up to sliceGrowth a step.
+	firstSliceCommits = 256
+	sliceGrowth       = 4
+)
+
+// ImportOptions describe an import.
+type ImportOptions struct {
+	Repo wal.Repo
+	// From is a folder, or whatever git can fetch.
+	From string
+	// WorkDir holds each pack on its way, and the mirror of a URL.
+	WorkDir string
+	// SliceBytes is the size to aim for in one push.
+	SliceBytes int64
+	// Force lets the source replace refs that have other values.
+	Force    bool
+	Progress func(string)
+	// GitOutput is where git may show the progress of fetching a URL.
+	GitOutput io.Writer
+}
+
+// Imported says what one run of an import did.
+type Imported struct {
+	Repo          wal.Repo `json:"repo"`
+	DefaultBranch string   `json:"default_branch,omitempty"`
+	Refs          int      `json:"refs"`
+	Pushes        int      `json:"pushes"`
+	SentBytes     int64    `json:"sent_bytes"`
+	LFSObjects    int      `json:"lfs_objects"`
+}
+
+// Import copies a repository's refs, and all that they reach, by ordinary
+// pushes. It deletes no ref. Its only state is the refs that have arrived, so to
+// resume it is to run it again.
+func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) {
+	if err := os.MkdirAll(o.WorkDir, 0o700); err != nil {
+		return Imported{}, err
+	}
+	from, err := openSource(ctx, o)
+	if err != nil {
+		return Imported{}, err
+	}
+	m := &importer{ImportOptions: o, remote: r, source: from, done: Imported{Repo: o.Repo}}
+	if m.wanted, err = from.refs(ctx); err != nil {
+		return m.done, err
+	}
+	if m.done.Refs = len(m.wanted); m.done.Refs == 0 {
+		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
+	}
+	if err := persist(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err != nil {
+		return m.done, err
+	}
+	if from.mirror {
+		err = os.RemoveAll(string(from.gitDir))
+	}
+	return m.done, err
+}
+
+type importer struct {
+	ImportOptions
+	remote *Remote
+	source *source
+	wanted []git.Ref
+	done   Imported
+
+	// target is the repository's refs, and known is those of their values that
+	// the source has too. No push needs to bring what those reach.
+	target map[string]git.ID
+	known  map[git.ID]bool
+	// left counts the wanted refs that the target lacks.
+	left int
+}
+
+func (m *importer) attempt(ctx context.Context) (err error) {
+	if m.target, err = m.remote.listAll(ctx, m.Repo); err != nil {
+		return err
+	}
+	missing, err := m.missing()
+	if err != nil {
+		return err
+	}
+	if m.known, err = m.source.holds(ctx, slices.Collect(maps.Values(m.target))); err != nil {
+		return err
+	}
+	if m.left = len(missing); len(m.target) > 0 {
+		m.Progress(fmt.Sprintf("Carrying on: %d of %d refs are left", m.left, len(m.wanted)))
+	}
+	// Large files go before the pointers to them, as in any push.
+	if err := m.sendLargeFiles(ctx); err != nil {
+		return err
+	}
+	// The default branch goes first. Most other refs then add little to it.
+	if i := slices.IndexFunc(missing, m.isHead); i >= 0 {
+		if err := m.sendRef(ctx, missing[i]); err != nil {
+			return err
+		}
+		missing = slices.Delete(missing, i, i+1)
+	}
+	if err := m.sendRefs(ctx, missing); err != nil {
+		return err
+	}
+	if !m.target[ImportRef].IsZero() {
+		if err := m.push(ctx, nil, git.Ref{Name: ImportRef}); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(m.wanted, m.isHead) {
+		return nil
+	}
+	m.done.DefaultBranch = m.source.head
+	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.head)
+}
+
+func (m *importer) isHead(ref git.Ref) bool { return ref.Name == m.source.head }
+
+func (m *importer) missing() (refs []git.Ref, err error) {
+	for _, ref := range m.wanted {
+		switch present := m.target[ref.Name]; {
+		case present == ref.ID:
+		case present.IsZero() || m.Force:
+			refs = append(refs, ref)
+		default:
+			return nil, fmt.Errorf("%s already has %s, with another value; import under a new name, or give --force to replace it", m.Repo, ref.Name)
+		}
+	}
+	return refs, nil
+}
+
+// sendRefs halves the refs until they fit into a push.
+func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	tips := make([]git.ID, len(refs))
+	for i, ref := range refs {
+		tips[i] = ref.ID
+	}
+	switch size, err := m.source.bytesOf(ctx, tips, m.known); {
+	case err != nil:
+		return err
+	case size == 0:
+		for batch := range slices.Chunk(refs, batchRefs) {
+			if err := m.pushWanted(ctx, nil, batch...); err != nil {
+				return err
+			}
+		}
+		return nil
+	case size <= m.SliceBytes && len(refs) <= batchRefs:
+		return m.pushWanted(ctx, tips, refs...)
+	case len(refs) == 1:
+		return m.sendRef(ctx, refs[0])
+	}
+	if err := m.sendRefs(ctx, refs[:len(refs)/2]); err != nil {
+		return err
+	}
+	return m.sendRefs(ctx, refs[len(refs)/2:])
+}
+
+// sendRef moves [ImportRef] up a ref's first parents, a slice at a time. The
+// last slice goes with the ref itself.
+func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
+	trunk, err := m.source.trunk(ctx, ref.ID, m.known)
+	if err != nil {
+		return err
+	}
+	for sent, step := 0, firstSliceCommits; sent < len(trunk); {
+		step = min(step, len(trunk)-sent)
+		tip := trunk[sent+step-1]
+		size, err := m.source.bytesOf(ctx, []git.ID{tip}, m.known)
+		if err != nil {
+			return err
+		}
+		if size <= m.SliceBytes*3/2 || step == 1 {
+			if sent += step; sent == len(trunk) {
+				break
+			}
+			if err := m.push(ctx, []git.ID{tip}, git.Ref{Name: ImportRef, ID: tip}); err != nil {
+				return err
+			}
+			m.Progress(fmt.Sprintf("%s: %d of %d commits, %s sent", ref.Name, sent, len(trunk), m.sentSoFar()))
+		}
+		step = max(1, int(float64(step)*min(sliceGrowth, float64(m.SliceBytes)/float64(size))))
+	}
+	return m.pushWanted(ctx, []git.ID{ref.ID}, ref)
+}
+
+func (m *importer) sentSoFar() string { return humanize.IBytes(uint64(m.done.SentBytes)) }
+
+func (m *importer) pushWanted(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
+	if err := m.push(ctx, tips, refs...); err != nil {
+		return err
+	}
+	m.left -= len(refs)
+	m.Progress(fmt.Sprintf("%d of %d refs, %s sent", len(m.wanted)-m.left, len(m.wanted), m.sentSoFar()))
+	return nil
+}
+
+// push sets refs, and brings what the tips reach. The pack is written out first,
+// since Git can think for longer than a server waits for a silent client.
+func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
+	pack, err := os.CreateTemp(m.WorkDir, "pack")
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	_ = os.Remove(pack.Name()) // It then goes with the process, however that ends.
+	if len(tips) == 0 {
+		_, err = io.Copy(pack, emptyPack())
+	} else {
+		err = m.source.writePack(ctx, pack, tips, m.known)
+	}
+	if err != nil {
+		return err
+	}
+	size, err := pack.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	updates := make([]wal.Update, len(refs))
+	for i, ref := range refs {
+		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
+	}
+	if err := m.remote.push(ctx, m.Repo, updates, io.NewSectionReader(pack, 0, size)); err != nil {
+		return err
+	}
+	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size
+	for _, ref := range refs {
+		m.target[ref.Name] = ref.ID
+	}
+	for _, id := range tips {
+		m.known[id] = true
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"kedge.dev/kedge/internal/wal"
+)
+
+// The blob that stands for a Git LFS object has a size between these.
+const (
+	minPointerBytes = 120
+	maxPointerBytes = 1024
+)
+
+var pointerForm = regexp.MustCompile(`^version https://git-lfs\.github\.com/spec/v1\n(?:.*\n)*?oid sha256:([0-9a-f]{64})\n`)
+
+func largeFileURL(repo wal.Repo, oid string) string {
+	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
+}
+
+// sendLargeFiles uploads the LFS objects that lie in the source's folder.
+func (m *importer) sendLargeFiles(ctx context.Context) error {
+	dir, err := m.source.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
+	if err != nil {
+		return err
+	}
+	store := os.DirFS(filepath.Join(dir, "lfs", "objects"))
+	paths, err := fs.Glob(store, "??/??/"+strings.Repeat("?", 2*sha256.Size))
+	if err != nil {
+		return err
+	}
+	for i, path := range paths {
+		url := largeFileURL(m.Repo, filepath.Base(path))
+		if err := m.remote.call(ctx, http.MethodHead, url, nil); err == nil {
+			continue
+		} else if !isNotFound(err) {
+			return err
+		}
+		file, err := store.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := m.remote.call(ctx, http.MethodPut, url, file); err != nil { // This closes the file.
+			return fmt.Errorf("upload LFS object %s: %w", filepath.Base(path), err)
+		}
+		m.done.LFSObjects++
+		m.Progress(fmt.Sprintf("%d of %d LFS objects", i+1, len(paths)))
+	}
+	return nil
+}
+
+// pointers returns the oids of the LFS objects that a repository's blobs name.
+func (d gitDir) pointers(ctx context.Context) (map[string]bool, error) {
+	var candidates bytes.Buffer
+	err := d.lines(ctx, nil, func(line string) error {
+		if id, size := parseBlobLine(line); size >= minPointerBytes && size <= maxPointerBytes {
+			candidates.WriteString(id + "\n")
+		}
+		return nil
+	}, "cat-file", "--batch-all-objects", "--unordered", "--batch-check")
+	if err != nil {
+		return nil, err
+	}
+	oids := make(map[string]bool)
+	return oids, d.stream(ctx, &candidates, func(r *bufio.Reader) error {
+		for {
+			line, err := r.ReadString('\n')
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			_, size := parseBlobLine(line)
+			blob := make([]byte, size+len("\n"))
+			if _, err := io.ReadFull(r, blob); err != nil {
+				return err
+			}
+			if match := pointerForm.FindSubmatch(blob); match != nil {
+				oids[string(match[1])] = true
+			}
+		}
+	}, "cat-file", "--buffer", "--batch")
+}
+
+// parseBlobLine reads "ID blob SIZE". For any other line the size is zero.
+func parseBlobLine(line string) (id string, size int) {
+	id, digits, _ := strings.Cut(strings.TrimSpace(line), " blob ")
+	size, _ = strconv.Atoi(digits)
+	return id, size
+}
+
+// fetchLargeFile puts an object where git-lfs looks for it in the repository dir.
+func (r *Remote) fetchLargeFile(ctx context.Context, repo wal.Repo, oid, dir string) error {
+	answer, err := r.send(ctx, http.MethodGet, largeFileURL(repo, oid), "", nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	path := filepath.Join(dir, "lfs", "objects", oid[:2], oid[2:4], oid)
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	if _, err = io.Copy(io.MultiWriter(file, hash), answer.Body); err == nil && hex.EncodeToString(hash.Sum(nil)) != oid {
+		err = fmt.Errorf("LFS object %s is damaged in the bucket", oid)
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net/url"
+	"slices"
+
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	pageEvents = "1000"
+	// followWait is short enough for a proxy's usual patience.
+	followWait = "25s"
+)
+
+// LogOptions select events.
+type LogOptions struct {
+	Repo wal.Repo
+	// Ref, unless empty, is a ref's name, or a prefix followed by "*".
+	Ref string
+	// Since, unless nil, is the position after which to begin.
+	Since *wal.Position
+	// Limit, unless zero, keeps the first events after Since, or else the latest.
+	Limit int
+	// Follow goes on with new events until the context ends.
+	Follow   bool
+	Progress func(string)
+}
+
+// Log calls show with each selected event, oldest first.
+func (r *Remote) Log(ctx context.Context, o LogOptions, show func(browse.Event) error) error {
+	f := &feed{LogOptions: o, remote: r, show: show}
+	if o.Since != nil {
+		f.after = *o.Since
+	} else if o.Limit > 0 {
+		if err := f.skipToLatest(ctx); err != nil {
+			return err
+		}
+	}
+	if !o.Follow {
+		return f.read(ctx)
+	}
+	return persist(ctx, o.Progress, func() int { return f.pages }, f.read)
+}
+
+// A feed is a place in a repository's events.
+type feed struct {
+	LogOptions
+	remote *Remote
+	show   func(browse.Event) error
+
+	after        wal.Position
+	pages, shown int
+}
+
+// skipToLatest moves to just before the last Limit events.
+func (f *feed) skipToLatest(ctx context.Context) error {
+	seen := 0
+	for event, err := range f.remote.newestFirst(ctx, f.Repo, f.Ref) {
+		if err != nil {
+			return err
+		}
+		if seen++; seen == f.Limit {
+			f.after = event.Position - 1
+			break
+		}
+	}
+	return nil
+}
+
+func (f *feed) read(ctx context.Context) error {
+	for {
+		query := url.Values{"ref": {f.Ref}, "limit": {pageEvents}, "after": {fmt.Sprint(f.after)}}
+		if f.Follow && f.pages > 0 {
+			query.Set("wait", followWait)
+		}
+		page, err := f.remote.Events(ctx, string(f.Repo), query)
+		if err != nil {
+			return err
+		}
+		for _, event := range page.Events {
+			if err := f.show(event); err != nil {
+				return err
+			}
+			if f.shown++; f.shown == f.Limit && !f.Follow {
+				return nil
+			}
+		}
+		if f.after, f.pages = page.Cursor, f.pages+1; !page.More && !f.Follow {
+			return nil
+		}
+	}
+}
+
+// newestFirst yields the retained events that concern a ref, and stops after an error.
+func (r *Remote) newestFirst(ctx context.Context, repo wal.Repo, ref string) iter.Seq2[browse.Event, error] {
+	return func(yield func(browse.Event, error) bool) {
+		query := url.Values{"ref": {ref}, "order": {"desc"}}
+		for page := (api.Events{More: true}); page.More; query.Set("before", fmt.Sprint(page.Cursor)) {
+			var err error
+			if page, err = r.Events(ctx, string(repo), query); err != nil {
+				yield(browse.Event{}, err)
+				return
+			}
+			if slices.ContainsFunc(page.Events, func(e browse.Event) bool { return !yield(e, nil) }) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// An import speaks Git's push protocol itself, because `git push` lists and
+// matches every ref anew for each push.
+
+// errRefused means that the server examined a push and turned it down.
+var errRefused = errors.New("the push was refused")
+
+// listAll returns every ref of a repository, which need not exist.
+func (r *Remote) listAll(ctx context.Context, repo wal.Repo) (map[string]git.ID, error) {
+	answer, err := r.send(ctx, http.MethodGet, "/"+string(repo)+".git/only/refs/info/refs?service=git-receive-pack", "", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return readListing(answer.Body)
+}
+
+func readListing(body io.Reader) (map[string]git.ID, error) {
+	refs, lines := make(map[string]git.ID), pktline.NewReader(bufio.NewReader(body))
+	// One flush ends the name of the service, and another the refs.
+	for flushes := 0; flushes < 2; {
+		kind, line, err := lines.Line()
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%w: read the refs: %w", errInterrupted, err)
+		case kind == pktline.KindFlush:
+			flushes++
+		case flushes == 1:
+			line, _, _ = bytes.Cut(line, []byte{0})
+			ref, err := parseRef(string(line))
+			if err != nil {
+				return nil, err
+			}
+			if strings.HasPrefix(ref.Name, "refs/") {
+				refs[ref.Name] = ref.ID
+			}
+		}
+	}
+	return refs, nil
+}
+
+func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, objects io.Reader) error {
+	var commands []byte
+	capabilities := "\x00report-status side-band-64k quiet"
+	for _, u := range updates {
+		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", u.Old, u.New, u.Name, capabilities), ""
+	}
+	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
+	answer, err := r.send(ctx, http.MethodPost, "/"+string(repo)+".git/git-receive-pack", "application/x-git-receive-pack-request", body)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	return readReport(answer.Body)
+}
+
+// emptyPack goes with a push whose objects are all stored already.
+func emptyPack() io.Reader {
+	header := pack.AppendPackHeader(nil, 0)
+	sum := sha1.Sum(header)
+	return bytes.NewReader(append(header, sum[:]...))
+}
+
+func readReport(body io.Reader) error {
+	var report bytes.Buffer
+	for packets := pktline.NewReader(bufio.NewReader(body)); ; {
+		kind, data, err := packets.Next()
+		switch {
+		case err != nil:
+			return fmt.Errorf("%w: read the answer to a push: %w", errInterrupted, err)
+		case kind == pktline.KindFlush:
+			return checkReport(&report)
+		case len(data) == 0:
+		case pktline.Band(data[0]) == pktline.BandData:
+			report.Write(data[1:])
+		case pktline.Band(data[0]) == pktline.BandError:
+			return fmt.Errorf("%w: %s", errInterrupted, bytes.TrimSpace(data[1:]))
+		}
+	}
+}
+
+func checkReport(report io.Reader) error {
+	for lines := pktline.NewReader(report); ; {
+		kind, line, err := lines.Line()
+		verb, detail, _ := strings.Cut(string(line), " ")
+		switch {
+		case err != nil:
+			return fmt.Errorf("%w: read the report of a push: %w", errInterrupted, err)
+		case kind == pktline.KindFlush:
+			return nil
+		case verb == "unpack" && detail != "ok":
+			return fmt.Errorf("%w: %s", errRefused, detail)
+		case verb == "ng" && !strings.HasSuffix(detail, " atomic push failed"):
+			return fmt.Errorf("%w: %s", errRefused, strings.Replace(detail, " ", ": ", 1))
+		}
+	}
+}

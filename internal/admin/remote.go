@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/api/client"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// maxRefusalBytes bounds what is read of an answer that is not a success.
+const maxRefusalBytes = 4 << 10
+
+// A Remote is a server, and a token for it.
+type Remote struct{ client.Client }
+
+// send makes a request of Git's or LFS's routes, and returns a successful answer,
+// which the caller must close. A refusal is an [*api.Error].
+func (r *Remote) send(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(r.Server, "/")+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	if r.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+r.Token)
+	}
+	answer, err := cmp.Or(r.HTTP, http.DefaultClient).Do(request)
+	if err != nil || answer.StatusCode == http.StatusOK {
+		return answer, err
+	}
+	defer answer.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(answer.Body, maxRefusalBytes))
+	refusal := api.Error{Message: cmp.Or(strings.TrimSpace(string(text)), answer.Status)}
+	_ = json.Unmarshal(text, &refusal) // LFS gives its message in JSON, and Git as it is.
+	refusal.Status = answer.StatusCode
+	return nil, &refusal
+}
+
+// call is send for an answer with nothing to read.
+func (r *Remote) call(ctx context.Context, method, path string, body io.Reader) error {
+	answer, err := r.send(ctx, method, path, "", body)
+	if err != nil {
+		return err
+	}
+	return answer.Body.Close()
+}
+
+func isNotFound(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Status == http.StatusNotFound
+}
+
+// setDefaultBranch needs admin access only if the server has guessed wrong.
+func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
+	described, err := r.Describe(ctx, string(repo))
+	if err != nil || described.DefaultBranch == name {
+		return err
+	}
+	if _, err := r.Configure(ctx, string(repo), map[string]any{"default_branch": name}); err != nil {
+		return fmt.Errorf("all refs are imported, but %s is not yet the default branch: %w", name, err)
+	}
+	return nil
+}
+
+// fullName takes a name that does not start with refs/ for that of a branch.
+func fullName(name string) string {
+	if strings.HasPrefix(name, "refs/") {
+		return name
+	}
+	return "refs/heads/" + name
+}

@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// Restored says how a ref was put back. Old and New are equal if there was no need.
+type Restored struct {
+	Ref string `json:"ref"`
+	Old git.ID `json:"old"`
+	New git.ID `json:"new"`
+	// From is the position at which the ref had its restored value.
+	From wal.Position `json:"from"`
+}
+
+// Restore gives a ref the value that it had at a position, or if that is zero,
+// just before it was last force-pushed or deleted. It does so by a new push, to
+// which protections apply, and which fails if the ref moves meanwhile.
+func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (done Restored, err error) {
+	done = Restored{Ref: fullName(ref), From: at}
+	if err := git.CheckRefName(done.Ref); err != nil {
+		return done, err
+	}
+	if done.Old, err = r.valueAt(ctx, repo, done.Ref, 0); err != nil {
+		return done, err
+	}
+	if at == 0 {
+		done.New, done.From, err = r.lastLost(ctx, repo, done.Ref)
+	} else if done.New, err = r.valueAt(ctx, repo, done.Ref, at); err == nil && done.New.IsZero() {
+		err = fmt.Errorf("%s did not exist at position %d; see: kedge log %s --ref %[1]s", done.Ref, at, repo)
+	}
+	if err != nil || done.New == done.Old {
+		return done, err
+	}
+	return done, r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, emptyPack())
+}
+
+// valueAt returns the zero ID if the repository has no such ref.
+func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (git.ID, error) {
+	// A ref sorts before all others that start with its name.
+	page, err := r.Refs(ctx, string(repo), url.Values{"prefix": {ref}, "limit": {"1"}, "at": {fmt.Sprint(at)}})
+	if err != nil || len(page.Refs) == 0 || page.Refs[0].Name != ref {
+		return git.ID{}, err
+	}
+	return page.Refs[0].ID, nil
+}
+
+// lastLost returns the value that the latest force-push or deletion took from a ref.
+func (r *Remote) lastLost(ctx context.Context, repo wal.Repo, ref string) (git.ID, wal.Position, error) {
+	for event, err := range r.newestFirst(ctx, repo, ref) {
+		if err != nil {
+			return git.ID{}, 0, err
+		}
+		for _, u := range event.Updates {
+			if u.Forced || u.New.IsZero() && !u.Old.IsZero() {
+				return u.Old, event.Position - 1, nil
+			}
+		}
+	}
+	return git.ID{}, 0, fmt.Errorf("%s was neither force-pushed nor deleted within the retention window; "+
+		"to choose a position for --at, see: kedge log %s --ref %[1]s", ref, repo)
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/maintain"
+)
+
+// localTokenLife is longer than any command runs. The key goes with the process.
+const localTokenLife = 365 * 24 * time.Hour
+
+// A Local server is private to a tool that has the bucket and nothing else. It
+// joins no cluster, listens on loopback, and trusts a secret of its own making.
+// It writes nothing until it is asked to change something. To the real servers
+// it is then one more that can reach no peer.
+type Local struct {
+	URL string
+	// Token may do everything.
+	Token string
+
+	server *server
+	web    *http.Server
+}
+
+// StartLocal starts a Local server, whose changes are logged as the actor's.
+func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (l *Local, err error) {
+	s := &server{Config: Config{Now: time.Now, Log: log}, metrics: prometheus.NewRegistry()}
+	s.bucket = bucket.NewMetered(b, s.metrics)
+	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
+		return nil, fmt.Errorf("read the bucket: %w", err)
+	}
+	if s.Keys, err = auth.ParseKeys(auth.NewSecret()); err != nil {
+		return nil, err
+	}
+	token, err := s.Keys.Mint(auth.Grant{Subject: actor, Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(localTokenLife)})
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	if s.cache, err = cache.Open(cacheDir, 0); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	s.assemble(nil)
+	web := &http.Server{Handler: s.clientRoutes(http.NotFoundHandler()), ReadHeaderTimeout: headerTimeout}
+	go func() { _ = web.Serve(listener) }() // If it fails, so do the tool's requests.
+	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
+}
+
+// Close abandons any work in progress, which is always safe.
+func (l *Local) Close() error {
+	err := l.web.Close()
+	l.server.upkeep.Close()
+	err = errors.Join(err, l.server.cache.Close())
+	l.server.copies.Close()
+	l.server.uploads.Close()
+	return err
+}
