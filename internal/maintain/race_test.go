@@ -84,7 +84,10 @@ func TestPushPausedForAWholeCollection(t *testing.T) {
 				primary, paused := w.start(), w.start()
 				l := primary.litter()
 				c, kept := makeChange(l), []git.ID{l.main}
-				reached := paused.pauseAt(n, isWrite, func() { primary.gc() })
+				reached := paused.pauseAt(n, isWrite, func() {
+					primary.gc()
+					primary.copies.Close() // Or it might adopt the push, in a record of its own.
+				})
 				err := paused.tryPush("late", git.ID{}, c.id, c.objects...)
 				if err == nil {
 					kept = append(kept, c.id)

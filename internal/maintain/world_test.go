@@ -148,12 +148,21 @@ func (s *server) stores(id git.ID) (found bool) {
 }
 
 // read walks all that an object reaches, as a clone does.
-func read(set *pack.Set, id git.ID) error {
-	t, body, err := set.Read(id)
-	if err != nil {
-		return err
+func read(set *pack.Set, tip git.ID) error {
+	seen := map[git.ID]bool{}
+	var visit func(git.ID) error
+	visit = func(id git.ID) error {
+		if seen[id] {
+			return nil
+		}
+		seen[id] = true
+		t, body, err := set.Read(id)
+		if err != nil {
+			return err
+		}
+		return prune.Links(t, nil, body, visit)
 	}
-	return prune.Links(t, nil, body, func(named git.ID) error { return read(set, named) })
+	return visit(tip)
 }
 
 // check fails unless the bucket alone holds a sound repository with these commits.
