@@ -15,9 +15,11 @@ import (
 type tailCommand struct {
 	Target targetFlags `embed:""`
 
-	Count int    `group:"Data" default:"1000" help:"How many repositories."`
-	First int    `group:"Data" help:"The number of the first, to continue a run or share it among machines."`
-	Seed  uint32 `group:"Data" help:"Seed of their names and content. Default: new."`
+	Count   int    `group:"Data" default:"1000" help:"How many repositories."`
+	First   int    `group:"Data" help:"The number of the first, to continue a run or share it among machines."`
+	Files   int    `group:"Data" default:"8" help:"Files in each, about 1 KB apiece when packed."`
+	Commits int    `group:"Data" default:"3" help:"Commits in each."`
+	Seed    uint32 `group:"Data" help:"Seed of their names and content. Default: new."`
 
 	Create    bool          `group:"Load" default:"true" negatable:"" help:"Create them. Without, clone those of an earlier run with this seed."`
 	Rate      float64       `group:"Load" help:"Repositories created a second. Default: as fast as the clients can."`
@@ -40,7 +42,8 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	err = c.Target.use(ctx, func(cluster *target.Cluster) (err error) {
 		results, err = c.measure(ctx, bench.Tail{
 			Label: c.Target.Label, Cluster: cluster, Progress: progressOf(c.Target.Label),
-			Seed: uint64(cmp.Or(c.Seed, rand.Uint32())), First: c.First, Count: c.Count, Clients: c.Clients, Timeout: c.Timeout,
+			Seed: uint64(cmp.Or(c.Seed, rand.Uint32())), First: c.First, Count: c.Count,
+			Files: c.Files, Commits: c.Commits, Clients: c.Clients, Timeout: c.Timeout,
 		})
 		return err
 	})

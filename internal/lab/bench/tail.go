@@ -20,9 +20,7 @@ import (
 )
 
 const (
-	// A small repository has so many files and commits, about 10 KB packed.
-	smallFiles, smallCommits = 8, 3
-	repositoriesPerOwner     = 1000
+	repositoriesPerOwner = 1000
 	// meterEvery is how often the long tail's meters and progress are read.
 	meterEvery = 5 * time.Second
 )
@@ -37,6 +35,9 @@ type Tail struct {
 	Seed  uint64 `json:"seed"`
 	First int    `json:"first"`
 	Count int    `json:"count"`
+	// Files and Commits are the size of each.
+	Files   int `json:"files"`
+	Commits int `json:"commits"`
 	// Clients is the most requests under way at once.
 	Clients int           `json:"clients"`
 	Timeout time.Duration `json:"timeout_ns"`
@@ -82,14 +83,14 @@ func (t Tail) Clone(ctx context.Context, sample int, perSecond float64) (*report
 func (t Tail) repository(i, serverShift int) (client.Remote, *gen.Commit) {
 	number := t.First + i
 	name := fmt.Sprintf("tail%d-%d/r%d", t.Seed, number/repositoriesPerOwner, number)
-	model := gen.New(gen.Spec{Seed: t.Seed<<32 + uint64(number), Files: smallFiles, Commits: smallCommits})
+	model := gen.New(gen.Spec{Seed: t.Seed<<32 + uint64(number), Files: t.Files, Commits: t.Commits})
 	return t.Cluster.Remote((number+serverShift)%len(t.Cluster.Servers), name), model.Tip()
 }
 
 // measure runs count requests, and meters the servers until they have ended.
 func (t Tail) measure(ctx context.Context, kind report.Kind, count int, perSecond float64, request func(context.Context, int) outcome) (*report.Result, error) {
-	if t.Count < 1 || t.Clients < 1 {
-		return nil, errors.New("the long tail needs a repository and a client")
+	if min(t.Count, t.Files, t.Commits, t.Clients) < 1 {
+		return nil, errors.New("the long tail needs a repository, a file, a commit and a client")
 	}
 	// How long it will take is not known, so the timeline has one step.
 	const forever = time.Duration(math.MaxInt64 / 2)
