@@ -31,7 +31,7 @@ var bugs = []bug{
 		// A copy that has lately had news from its peers does not ask the bucket.
 		"trust-gossip", regexp.MustCompile(`stale position`),
 		[]edit{{"replica/confirm.go", "\tread := c.nextRead()\n", `
-			if head := c.head; head.Known() && time.Since(c.lastActivity) < lately {
+			if head := c.head; head.Known() && time.Since(c.lastActivity) < time.Second {
 				c.mu.Unlock()
 				return head, nil
 			}
