@@ -1,0 +1,24 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+)
+
+func FuzzAnswers(f *testing.F) {
+	id := strings.Repeat("a", 40)
+	f.Add([]byte("# v2 git bundle\n" + id + " HEAD\n" + id + " refs/heads/main\n\nPACK"))
+	f.Add([]byte("0006#\n0000003d" + id + " refs/heads/main\n0000"))
+	f.Add([]byte("0017\x01000eunpack ok\n00000000"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = readListing(bytes.NewReader(data))
+		_, _ = copyRefs(io.Discard, bufio.NewReader(bytes.NewReader(data)))
+		_, _ = NewSettings([]string{string(data)})
+		if readReport(bytes.NewReader(data)) == nil && !bytes.Contains(data, []byte("0000")) {
+			t.Error("half a report passed for success")
+		}
+	})
+}

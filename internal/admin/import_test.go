@@ -1,0 +1,136 @@
+package admin_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/e2e/testcluster"
+	"kedge.dev/kedge/internal/maintain"
+)
+
+func TestImportAndExportAgree(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		source := c.Init(t)
+		source.Grow(2, 30, 120)
+		source.Git("symbolic-ref", "HEAD", "refs/heads/side")
+		source.Git("tag", "a-tree", "main^{tree}")
+		source.Git("replace", "main~3", "main~50")
+		// These are more than one push takes, and than a push is usually shown.
+		many := []byte("# pack-refs with: \n")
+		for i, id := 0, source.ID("main~1"); i < 25_000; i++ {
+			many = fmt.Appendf(many, "%s refs/pull/%d/head\n", id, i)
+		}
+		if err := os.WriteFile(filepath.Join(source.Dir, ".git", "packed-refs"), many, 0o600); err != nil {
+			t.Fatal(err)
+		}
+
+		if got := result[admin.Imported](w, "import", "acme/web", source.Dir, "--slice-bytes", "16KiB"); got.Pushes < 5 {
+			t.Errorf("the history was not sliced: %+v", got)
+		}
+		if got := result[api.Repo](w, "repo", "show", "acme/web").DefaultBranch; got != "refs/heads/side" {
+			t.Errorf("the default branch is %s", got)
+		}
+		dir := t.TempDir()
+		w.run("export", "acme/web", dir)
+		checkExport(t, source, dir, refsOf(source, "."))
+		if got := result[admin.Imported](w, "import", "acme/web", source.Dir); got.Pushes != 0 {
+			t.Errorf("a second import did %+v", got)
+		}
+	})
+}
+
+func TestImportFromURL(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	source, w, url := c.Init(t), viaServer(t, c), c.Servers[0].Remote("old/web")
+	source.Grow(3, 5, 10)
+	source.Git("push", "--mirror", url)
+	w.run("repo", "set", "old/web", "default_branch=side")
+	if got := result[admin.Imported](w, "import", "acme/web", url); got.DefaultBranch != "refs/heads/side" {
+		t.Errorf("import gives %+v", got)
+	}
+	source.Git("push", "--force", url, "main~1:refs/heads/main")
+	w.fails("give --force", "import", "acme/web", url)
+	w.run("import", "acme/web", url, "--force")
+	if got, want := source.Listed(c.Servers[0].Remote("acme/web")), source.Listed(url); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("imported %v, want %v", got, want)
+	}
+	w.fails("neither a folder nor a URL", "import", "acme/app", "no/such/path")
+	w.fails("git fetch --unshallow", "import", "acme/app", c.Clone(t, "--depth", "1", url).Dir)
+}
+
+// Each run is stopped in the middle of an upload, outlasts a whole collection
+// there, goes on to a later upload, and is killed.
+func TestImportOutlastsCollectionsAndKills(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
+	source, w, collector := c.Init(t), viaBucket(t, c), viaServer(t, c)
+	const commits, commitBytes = 16, 200 << 10
+	for i := range commits {
+		source.Commit(map[string]string{fmt.Sprint(i): noise(byte(i), commitBytes)})
+	}
+	collector.run("repo", "create", "acme/web")
+	arguments := []string{"import", "acme/web", source.Dir, "--slice-bytes", "200KiB"}
+	const uploads = "client=admin,ops=put,key=.pack"
+	for range 3 {
+		// A request is struck by the oldest fault that still has a count.
+		first, passed, last := c.Fault("hold,count=1,"+uploads), c.Fault("slow,delay=1ms,count=3,"+uploads), c.Fault("hold,"+uploads)
+		run := w.command(arguments...)
+		if err := run.Start(); err != nil {
+			t.Fatal(err)
+		}
+		first.Await(1)
+		collector.outwait("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
+		first.End()
+		last.Await(1)
+		if run.Process.Kill() != nil || run.Wait() == nil {
+			t.Fatal("the import ended before it was killed")
+		}
+		passed.End()
+		last.End()
+	}
+	if refs := source.Listed(c.Servers[0].Remote("acme/web")); len(refs) != 1 || refs[admin.ImportRef] == "" {
+		t.Fatalf("half way, the refs are %v", refs)
+	}
+	collector.outwait("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
+
+	if got := result[admin.Imported](w, arguments...); got.SentBytes > (commits-3)*commitBytes {
+		t.Errorf("the import began again: %+v", got)
+	}
+	dir := t.TempDir()
+	collector.run("export", "acme/web", dir)
+	checkExport(t, source, dir, refsOf(source, "."))
+	result[maintain.Verification](collector, "verify", "acme/web")
+}
+
+func TestLargeFilesGoInAndOut(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		pathOf := func(content string) string {
+			sum := sha256.Sum256([]byte(content))
+			return fmt.Sprintf("lfs/objects/%x/%x/%x", sum[:1], sum[1:2], sum)
+		}
+		pointerTo := func(content string) string {
+			return fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", filepath.Base(pathOf(content)), len(content))
+		}
+		source := c.Init(t)
+		source.Commit(map[string]string{
+			"kept.bin": pointerTo("kept"), "lost.bin": pointerTo("never uploaded"), "text": strings.Repeat("x", 130),
+			".git/" + pathOf("kept"): "kept", ".git/" + pathOf("unused"): "unused",
+		})
+		w.run("import", "acme/art", source.Dir)
+		w.run("repo", "delete", "acme/art")
+		dir := t.TempDir()
+		if got := result[admin.Exported](w, "export", "acme/art", dir); got.LFSObjects != 1 || got.LFSMissing != 1 {
+			t.Errorf("export gives %+v", got)
+		}
+		if got, err := os.ReadFile(filepath.Join(dir, pathOf("kept"))); string(got) != "kept" {
+			t.Errorf("the object is %q: %v", got, err)
+		}
+	})
+}
