@@ -39,10 +39,11 @@ type Manifest struct {
 
 // memory is the part of a state that is bounded but not small.
 type memory struct {
-	Verdicts []remembered `cbor:"1,keyasint,omitempty"`
-	Recent   []*RecentRef `cbor:"2,keyasint,omitempty"`
-	Trunk    []git.ID     `cbor:"3,keyasint,omitempty"`
-	Timeline Timeline     `cbor:"4,keyasint,omitzero"`
+	Verdicts   []remembered `cbor:"1,keyasint,omitempty"`
+	Recent     []*RecentRef `cbor:"2,keyasint,omitempty"`
+	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
+	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
+	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
@@ -52,10 +53,11 @@ func (s *State) EncodeMemory() []byte {
 		return nil
 	}
 	return seal(magicMemory, memory{
-		Verdicts: slices.Collect(s.verdicts.Scan),
-		Recent:   slices.Collect(s.Recent.ByName()),
-		Trunk:    s.Recent.Trunk,
-		Timeline: s.Timeline,
+		Verdicts:   slices.Collect(s.verdicts.Scan),
+		Recent:     slices.Collect(s.Recent.ByName()),
+		Trunk:      s.Recent.Trunk,
+		Timeline:   s.Timeline,
+		TrunkMoves: s.Recent.trunkMoves,
 	})
 }
 
@@ -108,7 +110,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s := NewState(repo)
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
-	s.Recent.Trunk, s.Timeline = mem.Trunk, mem.Timeline
+	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
 	}

@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -17,9 +18,10 @@ const (
 	maxNotedUpdates = 256
 
 	// The trunk keeps its last denseTrunkValues values, so that a shallow clone
-	// of that age finds its exact base. Older ones thin out geometrically.
+	// of that age finds its exact base. Of older ones it keeps rungsPerDoubling
+	// between any age and twice that age, so a full clone finds a near ancestor.
 	denseTrunkValues = 512
-	maxTrunkValues   = denseTrunkValues + 64
+	rungsPerDoubling = 32
 )
 
 // Recent is what a push needs to be told of a repository whose refs are too
@@ -28,6 +30,8 @@ type Recent struct {
 	// Trunk is earlier values of the default branch, oldest first. All are
 	// ancestors of its present value, so all are stored.
 	Trunk []git.ID
+	// trunkMoves counts the values that Trunk was thinned from.
+	trunkMoves uint64
 
 	byName, byAge *btree.BTreeG[*RecentRef]
 }
@@ -67,7 +71,7 @@ func newRecent() Recent {
 }
 
 func (r Recent) clone() Recent {
-	return Recent{Trunk: slices.Clip(r.Trunk), byName: r.byName.Copy(), byAge: r.byAge.Copy()}
+	return Recent{Trunk: r.Trunk, trunkMoves: r.trunkMoves, byName: r.byName.Copy(), byAge: r.byAge.Copy()}
 }
 
 // Len returns the number of recent refs.
@@ -108,21 +112,33 @@ func (r *Recent) notePush(s *State, e *Entry) {
 		case u.Forced || u.Old.IsZero() || u.New.IsZero():
 			r.Trunk = nil
 		default:
-			r.Trunk = thin(append(r.Trunk, u.Old))
+			r.extendTrunk(u.Old)
 		}
 	}
 }
 
-// thin drops every second of the old values once there are too many. The longer
-// a value has been there, the more of its neighbours have gone.
-func thin(trunk []git.ID) []git.ID {
-	if len(trunk) <= maxTrunkValues {
-		return trunk
+// extendTrunk adds a value, and drops those that are no longer rungs. The number
+// of each value that is there follows from how many there have been.
+func (r *Recent) extendTrunk(id git.ID) {
+	if len(r.Trunk) == 0 {
+		r.trunkMoves = 0
 	}
-	old := len(trunk) - denseTrunkValues
-	thinned := make([]git.ID, 0, len(trunk))
-	for i := 0; i < old; i += 2 {
-		thinned = append(thinned, trunk[i])
+	trunk, number := append(make([]git.ID, 0, len(r.Trunk)+1), id), r.trunkMoves
+	for _, value := range slices.Backward(r.Trunk) {
+		for number--; !isRung(number, r.trunkMoves); {
+			number &= number - 1
+		}
+		if isRung(number, r.trunkMoves+1) {
+			trunk = append(trunk, value)
+		}
 	}
-	return append(thinned, trunk[old:]...)
+	slices.Reverse(trunk)
+	r.Trunk, r.trunkMoves = trunk, r.trunkMoves+1
+}
+
+// isRung reports whether the value with this number, from zero, is kept of count.
+// The older it is, the higher the power of two that must divide its number.
+func isRung(number, count uint64) bool {
+	age := count - number
+	return age <= denseTrunkValues || bits.TrailingZeros64(number) >= bits.Len64(age/rungsPerDoubling)-1
 }
