@@ -153,6 +153,7 @@ func (c *Copy) Relay() (cluster.Member, bool) {
 	if c.relayed++; c.relayed%warmRequests == 0 {
 		c.wanted = true
 		c.startDownloads()
+		c.startAdvance() // The read would, but only if it brought news.
 		c.nextRead()
 	}
 	peer := holders[chance.Below(len(holders))]
