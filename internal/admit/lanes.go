@@ -19,6 +19,8 @@ type Lanes struct {
 	Bulk *Lane
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
+	// Long is for requests that name a great many refs or objects, which take heap.
+	Long *Lane
 }
 
 // NewLanes returns lanes that suit this machine.
@@ -40,6 +42,7 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 		Open:   lane("open", Limits{Running: 3072, Share: 2048}),
 		Light:  lane("light", Limits{Running: 256, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
 		Bulk:   lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
+		Long:   lane("long", Limits{Running: 4, Share: 3, Waiting: 256, Patience: time.Minute}),
 		Upload: lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute}),
 	}
 }

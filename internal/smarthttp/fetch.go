@@ -62,7 +62,9 @@ func (x *exchange) fetch() error {
 	if err != nil {
 		return err
 	}
-	request, err := upload.ReadRequest(body, x.version())
+	lines := &lines{x: x, source: body, freeBytes: maxShortFetchBytes}
+	defer lines.close()
+	request, err := upload.ReadRequest(lines, x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil

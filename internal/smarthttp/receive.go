@@ -32,9 +32,11 @@ func (x *exchange) receive() error {
 	defer report.stop()
 	body, err := x.decode(raw)
 	if err != nil {
-		return x.refuseUnread(err)
+		return x.refuseUnread(err, report)
 	}
-	c, err := x.push(body, report)
+	lines := &lines{x: x, freeBytes: maxShortCommandsBytes}
+	defer lines.close()
+	c, err := x.push(body, lines, report)
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
 	switch {
 	case errors.Is(err, replica.ErrUnknown):
@@ -44,13 +46,13 @@ func (x *exchange) receive() error {
 	case err == nil:
 		return report.accept(c)
 	case len(c.updates) == 0:
-		return x.refuseUnread(err)
+		return x.refuseUnread(err, report)
 	}
 	return report.refuse(c, x.refusal(c, err, report))
 }
 
 // push reads and applies a push.
-func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
+func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands, error) {
 	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
 	if err != nil {
 		return new(commands), badRequest("cannot read the push: %v", err)
@@ -67,7 +69,8 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	} else {
 		body = bytes.NewReader(start)
 	}
-	c, err := readCommands(body)
+	lines.source = body
+	c, err := readCommands(lines)
 	report.sideband = c.wants("side-band-64k")
 	if busy != nil {
 		return c, busy
@@ -93,12 +96,12 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 }
 
 // refuseUnread answers a request of which not one command could be read.
-func (x *exchange) refuseUnread(err error) error {
+func (x *exchange) refuseUnread(err error, report *report) error {
 	if !x.w.begun {
 		return err
 	}
 	_, message := x.explain(err)
-	x.w.sendError(message)
+	report.abort(message)
 	return nil
 }
 

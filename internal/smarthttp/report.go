@@ -66,6 +66,15 @@ func (r *report) say(text string) {
 	}
 }
 
+// abort gives the client a message in place of a report.
+func (r *report) abort(message string) {
+	if r.stop(); r.sideband {
+		_, _ = r.w.Write(pktline.AppendBand(nil, pktline.BandError, message+"\n"))
+	} else {
+		r.w.sendError(message)
+	}
+}
+
 func (r *report) progress(c *commands) func(string) {
 	if c.wants("quiet") {
 		return nil
