@@ -1,0 +1,7 @@
+// Runs one of clone, fetch and push with isomorphic-git, in the present folder.
+const fs = require("fs");
+const git = require("isomorphic-git");
+const http = require("isomorphic-git/http/node");
+
+const [verb, url] = process.argv.slice(2);
+git[verb]({ fs, http, url, dir: process.cwd() });
