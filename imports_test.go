@@ -101,7 +101,7 @@ func TestObjections(t *testing.T) {
 	forbidden := [][2]string{
 		{"internal/wal", "internal/cluster"},
 		{"internal/standin/control", "internal/bucket"},
-		{"internal/bucket", "internal/chance", "internal/standin"},
+		{"internal/bucket", "internal/standin"},
 		{"internal/git/pack", "internal/bucket"},
 		{"cmd/kedge", "internal/lab/gen"},
 		{"internal/dev", "internal/lab/gen"},

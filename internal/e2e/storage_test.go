@@ -81,7 +81,13 @@ func TestStorageFallsSilentDuringAPush(t *testing.T) {
 			client.Wait()
 			first.End()
 			rest.End()
-			ann.Git("push", remote, "main")
+			ann.Git("branch", "after")
+			ann.Git("push", remote, "after")
+			// A push of unknown outcome may yet land, even while it is being repeated.
+			if _, err := ann.Try(nil, "push", remote, "main"); err != nil {
+				checkSays(t, at.want, "may or may not")
+				checkSays(t, err.Error(), "does not have the expected value")
+			}
 			checkSame(t, c, ann, remote)
 		})
 	}

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// MaxUpdates bounds the refs that one push changes, and MaxNameBytes their
-	// names in all. Together they keep an entry under [wal.MaxProposalBytes].
-	MaxUpdates   = 250_000
+	// MaxUpdates bounds the refs that one push changes.
+	MaxUpdates = 250_000
+	// MaxNameBytes bounds their names in all. Together the two keep an entry
+	// under [wal.MaxProposalBytes].
 	MaxNameBytes = 24 << 20
 	// MaxOptions and MaxOptionBytes bound the push options, which are logged.
 	MaxOptions     = 64

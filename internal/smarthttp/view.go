@@ -115,7 +115,10 @@ func (s shown) many(prefixes ...string) bool {
 	}
 	count := 0
 	for _, prefix := range prefixes {
-		for range s.Refs(prefix) {
+		for _, err := range s.Refs(prefix) {
+			if err != nil {
+				return false // The listing will meet it too.
+			}
 			if count++; count > maxLightRefs {
 				return true
 			}

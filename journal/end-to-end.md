@@ -1,0 +1,64 @@
+# Testing the server from outside
+
+## The problem
+
+The HTTP layer, access, admission and the wiring were written in one go, and had served only well-behaved clients. They
+were read by someone who had not written them, and each suspicion became a test in `internal/e2e`: real `kedge serve`
+processes, and stock Git wherever a person would be reading the answer. To show Git the answer to bytes that it would
+never send, a proxy changes its push on the way.
+
+The tests are plain Go, not scripts. Most need a fault, a signal or a bare socket at an exact moment.
+
+## Bugs
+
+"Before" is the named test run against 55b4932, which has none of the fixes.
+
+| bug | before | now | test |
+|---|---|---|---|
+| A mapped pack was cut short on disk. | SIGBUS ended the server. | It is fetched again. | `DamagedCache` |
+| Each push had its own budget of heap and workers. | 48 small delta bombs: 493 MiB | 93-105 MiB | `CostlyPushes` |
+| A request's lines were bounded only one request at a time. | 24 gzipped pushes: 2,498 MiB | 535-574 MiB | `LongRequests` |
+| A pack's upload outlasted a silent store. | refused after 64 s, with no reason | within 15 s | `FallsSilent` |
+| A stranger who promised a body and sent none kept his connection, and so did a client that had timed out. | still open after 2 minutes | closed | `AreDropped` |
+| A push relayed to a dead or paused server failed, though nothing had been sent. | failed | handled locally | `RelayFallsBack` |
+
+Others were found by a test on the way, or by reading:
+
+- **A cold server never warmed up.** Git asks once without its token, and that request read the index. The read that was
+  meant to start the download then brought no news, and started nothing (`RelaysALargeRepository`).
+- **A bad first command** was answered outside the side band, and Git said "bad band #69" (`BadBytes`).
+- **One token could fill a lane with stalled requests,** and keep everyone else's clones and large pushes waiting. An
+  account now gets three quarters of a lane at most (`StalledClientsDelayNobodyElse`).
+- A relayed read of a silent store could take 2 + 3 + 10 seconds. The last is now 8.
+- Any path that ended in `/info/refs` was taken for Git's, files in a repository included.
+- The capabilities were searched again for every command, which let a client choose a quadratic cost.
+- Four faults in the push listing are in [push-listing.md](push-listing.md).
+
+## Choices
+
+**Pushes never wait for workers.** A queue for ingest's workers would bound memory too, but a few imports could then
+hold up every push of a megabyte. Instead each push has one worker and 1 MiB of its own, and borrows the rest if it is
+free: 7 workers and 48 MiB for the process. Without them it is slower, and uses mapped files. The queue was not built.
+One push of 100 MB peaks at 15 MiB of heap.
+
+**A relayed push asks first.** It cannot be retried once the warm server may have seen its end. With
+`Expect: 100-continue` nothing is read from the client until that server has answered, for one more round trip.
+
+## Two tests that were wrong
+
+- **Go's reverse proxy drops answers that begin early.** The drain test lost two pushes in its stand-in for a load
+  balancer. Kedge sends its headers as soon as a push's last byte arrives; the proxy then closes the request's body while
+  its transport is still looking for the end, and cuts its own connection. With no Kedge at all, and a backend of three
+  lines, 71 of 19,200 posts failed so, and none once the proxy called `EnableFullDuplex`. The test's proxy now does.
+  **A real proxy that is built on Go's needs the same setting.**
+- **A push of unknown outcome may land while it is being repeated,** and the repeat is then rightly refused. The test
+  now requires a new push to pass at once, and the ref to end at the pushed value.
+
+## What is left
+
+- Damage that is found after an answer has begun, or under a push too large to be read twice, fails that one request
+  with "try again". A file that is cut short between the check of an entry and its use still ends the process.
+- If storage falls silent after a push's entry has left, the client is told within 15 s that the outcome is unknown. Git
+  follows that with "Everything up-to-date", though it exits with an error.
+- An account's own stalled clones and large pushes delay its others, for up to a minute.
+- A SHA-256 repository pushed to a new name gets Git's "unexpected capabilities^{}", before the server can explain.
