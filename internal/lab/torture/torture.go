@@ -107,12 +107,12 @@ func (t Trial) record(name string, f func(*record.Recorder) error) error {
 	return errors.Join(f(record.New(t.Load, out)), out.Close())
 }
 
-// audit collects once more, loses every server and cache, and reads everything back from the bucket.
+// audit collects and verifies, loses every server and cache, and reads everything back from the bucket.
 func (t Trial) audit(ctx context.Context, cluster *rig.Rig) error {
 	settle(ctx)
 	var errs []error
 	for _, repo := range t.Load.Repos {
-		errs = append(errs, cluster.Collect(ctx, repo))
+		errs = append(errs, cluster.Collect(ctx, repo), cluster.Verify(ctx, repo))
 	}
 	events, err := history.Read(t.path("clients.jsonl"))
 	if err != nil {

@@ -9,16 +9,25 @@ import (
 const (
 	// collectionGap is the mean rest between requested collections.
 	collectionGap = 2 * time.Second
-	// collectionTimeout gives up on a server that a fault has silenced.
-	collectionTimeout = 90 * time.Second
+	// commandTimeout gives up on a server that a fault has silenced.
+	commandTimeout = 90 * time.Second
 )
 
 // Collect repacks and collects a repository now, through any server.
 func (r *Rig) Collect(ctx context.Context, repo string) error {
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	return r.administer(ctx, "repo", "gc", repo)
+}
+
+// Verify has Kedge check its own bucket, which covers what no ref reaches any more.
+func (r *Rig) Verify(ctx context.Context, repo string) error {
+	return r.administer(ctx, "verify", repo)
+}
+
+func (r *Rig) administer(ctx context.Context, args ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	s := r.servers[rand.IntN(len(r.servers))]
-	_, err := r.kedge(ctx, "repo", "gc", repo, "--server", s.url, "--token", r.Token)
+	_, err := r.kedge(ctx, append(args, "--server", s.url, "--token", r.Token)...)
 	return err
 }
 
