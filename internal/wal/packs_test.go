@@ -1,0 +1,87 @@
+package wal
+
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+func TestRepackAppliesOnlyToARunThatIsStillThere(t *testing.T) {
+	s := newStory(t)
+	p, merged := s.pushPacks(4), s.newPack()
+	s.log(repackOf([]*Pack{p[0], p[2]}, merged), Outdated)
+	s.log(repackOf([]*Pack{p[1], p[0]}, merged), Outdated)
+	s.log(repackOf(nil, merged), Outdated)
+	rival := s.prepared(repackOf(p[2:], s.newPack()))
+	s.log(repackOf(p[1:3], merged), Accepted)
+	s.lands(rival, Outdated)
+	s.wantPacks(p[0], merged, p[3])
+}
+
+func TestCollectionStagesCondemnsAndDrops(t *testing.T) {
+	s := newStory(t)
+	p, staged := s.pushPacks(4), s.newPack()
+	stage := repackOf(p[1:3], staged)
+	stage.Repack.Stage = true
+	s.log(stage, Accepted)
+	s.wantPacks(p[0], staged, p[1], p[2], p[3])
+
+	before := s.Clone()
+	push, merge := s.prepared(pushOf(set(main, none, valueA))), s.prepared(repackOf(p[2:], s.newPack()))
+	s.log(condemnOf(p[1:3]...), Accepted)
+	s.lands(push, Stale)
+	s.lands(merge, Stale)
+	if start, end := before.Condemned(); start != end {
+		t.Fatal("an earlier state has changed")
+	}
+
+	// Until the run is dropped whole, nothing may take a part of it.
+	s.log(condemnOf(p[3]), Outdated)
+	s.log(repackOf(p[1:2]), Outdated)
+	s.log(repackOf(p[1:], s.newPack()), Outdated)
+	stage.Repack = &Repack{Inputs: namesOf(p[1:3]...), Outputs: []*Pack{s.newPack()}, Stage: true}
+	s.log(stage, Outdated)
+
+	rescued := s.newPack()
+	s.log(repackOf(p[1:3], rescued), Accepted)
+	s.wantPacks(p[0], staged, rescued, p[3])
+	s.log(condemnOf(p[3]), Accepted)
+}
+
+func TestExpiryNeverGoesBackNorAhead(t *testing.T) {
+	s := newStory(t)
+	s.idleUntil(10)
+	for _, step := range [][2]Position{{7, 7}, {3, 7}, {1000, 13}} {
+		if s.log(Entry{Condemn: &Condemn{Expire: step[0]}}, Accepted); s.Expired != step[1] {
+			t.Fatalf("asked to expire %d, it has expired %d", step[0], s.Expired)
+		}
+	}
+}
+
+func TestOnlyAnIntentCarriesAKeyIntoTheNextGeneration(t *testing.T) {
+	s := newStory(t)
+	input := s.pushPacks(1)
+	bare, shielded, revoked := s.newPack(), s.newPack(), s.newPack()
+	s.log(Entry{Intend: &Intend{Key: shielded.Link.Key}}, Accepted)
+	s.log(Entry{Intend: &Intend{Key: revoked.Link.Key}}, Accepted)
+	s.log(condemnOf(), Accepted)
+	s.log(Entry{Revoke: &Revoke{Keys: []string{revoked.Link.Key}}}, Accepted)
+
+	s.log(Entry{Intend: &Intend{Key: bare.Link.Key}}, Stale)
+	foreign := &Pack{Link: bucket.NewLink(Repo("acme/other").NewKey(s.Generation, KindPack), []byte("pack"))}
+	for _, p := range []*Pack{bare, revoked, foreign} {
+		s.log(pushOfPack(p), Stale)
+		s.log(repackOf(input, p), Stale)
+	}
+	if s.log(pushOfPack(shielded), Accepted); len(s.Intents) > 0 {
+		t.Fatalf("intents are left: %v", s.Intents)
+	}
+}
+
+func TestIntentsAreBounded(t *testing.T) {
+	s := newStory(t)
+	for range maxIntents {
+		s.log(Entry{Intend: &Intend{Key: s.newPack().Link.Key}}, Accepted)
+	}
+	s.log(Entry{Intend: &Intend{Key: s.newPack().Link.Key}}, Full)
+}

@@ -1,0 +1,119 @@
+package wal
+
+import (
+	"slices"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const main, topic = "refs/heads/main", "refs/heads/topic"
+
+func TestPushAppliesAllOfItsUpdatesOrNone(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+
+	stale := pushOf(set(topic, none, valueB), set(main, valueB, valueC))
+	stale.Push.Pack = s.newPack()
+	if v := s.log(stale, Moved); v.Update != 1 || v.Position != 2 {
+		t.Fatalf("the verdict is %+v", v)
+	}
+	s.wantRefs(map[string]git.ID{main: valueA})
+	s.wantPacks()
+
+	s.log(pushOf(set(main, none, valueB)), Moved)
+	s.log(pushOf(set(main, none, none)), Moved)
+	s.log(pushOf(set(topic, none, valueB), set(main, valueA, none)), Accepted)
+	s.wantRefs(map[string]git.ID{topic: valueB})
+	if len(s.Events) != 2 || s.Changed != s.Position {
+		t.Fatalf("the events are %v", s.Events)
+	}
+}
+
+func TestRefusedFirstPushCreatesNoRepository(t *testing.T) {
+	s := newStory(t)
+	if s.log(pushOf(set(main, valueA, valueB)), Moved); s.Life != Unborn {
+		t.Fatal("the repository exists")
+	}
+}
+
+func TestNamesClashAsThePushWouldLeaveThem(t *testing.T) {
+	const x, xy = "refs/heads/x", "refs/heads/x/y"
+	s := newStory(t)
+	s.log(pushOf(set(x, none, valueA), set(xy, none, valueA)), Clash)
+	s.log(pushOf(set(x, none, valueA)), Accepted)
+	s.log(pushOf(set(xy, none, valueA)), Clash)
+	s.log(pushOf(set(xy, none, valueB), set(x, valueA, none)), Accepted)
+	s.log(pushOf(set(x, none, valueA)), Clash)
+	s.wantRefs(map[string]git.ID{xy: valueB})
+}
+
+func TestProtectionBindsThePushesOrderedAfterIt(t *testing.T) {
+	s := newStory(t)
+	by := func(actor string, u Update) Entry { return Entry{Actor: actor, Push: &Push{Updates: []Update{u}}} }
+	protect := Entry{Configure: &Configure{Settings: Settings{Protections: []Protection{
+		{Pattern: main, NoForce: true, NoDelete: true},
+		{Pattern: "refs/tags/*", Writers: []string{"release"}},
+	}}}}
+	s.log(protect, NoRepository)
+	s.log(pushOf(set(main, none, valueA), set(main+"line", none, valueA)), Accepted)
+	inFlight := s.prepared(pushOf(Update{Name: main, Old: valueA, New: valueB, Forced: true}))
+	s.log(protect, Accepted)
+	s.log(protect, Outdated)
+
+	s.lands(inFlight, ProtectedFromForce)
+	s.log(pushOf(set(main, valueA, none)), ProtectedFromDelete)
+	s.log(pushOf(set(main, valueA, valueB), set(main+"line", valueA, none)), Accepted)
+	s.log(by("agent", set("refs/tags/v1", none, valueA)), ProtectedFromWriter)
+	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsChanged != s.Position {
+		t.Fatal("the change of a tag was not noted")
+	}
+}
+
+func TestDefaultBranchIsGuessedUntilItIsConfigured(t *testing.T) {
+	s := newStory(t)
+	for _, step := range [][2]string{
+		{"refs/tags/v1", ""}, {topic, topic}, {"refs/heads/other", topic},
+		{"refs/heads/master", "refs/heads/master"}, {main, main},
+	} {
+		if s.log(pushOf(set(step[0], none, valueA)), Accepted); s.Head != step[1] {
+			t.Fatalf("after %s the head is %q", step[0], s.Head)
+		}
+	}
+	s.log(Entry{Configure: &Configure{Settings: Settings{DefaultBranch: topic}}}, Accepted)
+	if s.log(pushOf(set(main, valueA, valueB)), Accepted); s.Head != topic {
+		t.Fatalf("the head is %q", s.Head)
+	}
+}
+
+func TestTrunkHoldsOnlyAncestorsAndStaysBounded(t *testing.T) {
+	s := newStory(t)
+	tip := none
+	for i := range 4 * maxTrunkValues {
+		next := git.ID{1, byte(i), byte(i >> 8)}
+		s.log(pushOf(set(main, tip, next)), Accepted)
+		if n := len(s.Recent.Trunk); n > maxTrunkValues || i > 0 && s.Recent.Trunk[n-1] != tip {
+			t.Fatalf("after %d pushes the trunk has %d values, or lacks the last", i, n)
+		}
+		tip = next
+	}
+	if !slices.Contains(s.Recent.Trunk, git.ID{1}) {
+		t.Fatal("the oldest value is gone")
+	}
+	if s.log(pushOf(Update{Name: main, Old: tip, New: valueA, Forced: true}), Accepted); len(s.Recent.Trunk) > 0 {
+		t.Fatal("the trunk outlives a force-push, though its commits may be collected")
+	}
+}
+
+func TestNoticeListsARefAndChangesNone(t *testing.T) {
+	s := newStory(t)
+	var bulk []Update
+	for range maxNotedUpdates + 1 {
+		bulk = append(bulk, set("refs/heads/"+NewNonce().String(), none, valueA))
+	}
+	s.log(pushOf(bulk...), Accepted)
+	s.log(Entry{Notice: &Notice{Names: []string{bulk[7].Name, "refs/heads/absent"}}}, Accepted)
+	if ref, ok := s.Recent.Get(bulk[7].Name); !ok || ref.ID != valueA || s.Recent.Len() != 1 || s.Changed != 1 {
+		t.Fatalf("%d refs are recent, and the last change is at %d", s.Recent.Len(), s.Changed)
+	}
+}
