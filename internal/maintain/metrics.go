@@ -29,7 +29,12 @@ func newMetrics(r prometheus.Registerer) metrics {
 		return prometheus.CounterOpts{Name: "kedge_maintain_" + name + "_total", Help: help}
 	}
 	byTask := func(name, help string) *prometheus.CounterVec {
-		return promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
+		counters := promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
+		// A counter that first appears at one shows no increase to an alert.
+		for _, t := range []task{taskFold, taskCheckpoint, taskMerge, taskExpire, taskCollect, taskRescue, taskSweep, taskVerify} {
+			counters.WithLabelValues(string(t))
+		}
+		return counters
 	}
 	return metrics{
 		writtenBytes: byTask("written_bytes", "Bytes that maintenance wrote to the bucket."),

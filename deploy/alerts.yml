@@ -1,0 +1,74 @@
+# Prometheus rules, for servers that are scraped as the job "kedge".
+# "When things fail" in docs/operations.md says what to do about each.
+groups:
+  - name: kedge
+    rules:
+      - alert: KedgeNoServers
+        expr: absent(up{job="kedge"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No server answers.
+
+      - alert: KedgeServerDown
+        expr: up{job="kedge"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down. The others carry its load."
+
+      - alert: KedgeRequestsFailing
+        expr: |
+          sum(rate(kedge_requests_total{status=~"5..|aborted"}[5m])) / sum(rate(kedge_requests_total[5m])) > 0.02
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail."
+
+      - alert: KedgeStorageFailing
+        expr: |
+          sum by (instance) (rate(kedge_storage_errors_total[5m]))
+            / sum by (instance) (rate(kedge_storage_requests_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of storage calls from {{ $labels.instance }} fail."
+
+      - alert: KedgeCommitsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kedge_commit_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The slowest pushes take {{ $value | humanizeDuration }} to commit."
+
+      - alert: KedgePeersUnreachable
+        expr: rate(kedge_commit_announced_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} commits through the bucket, because it cannot reach the committer."
+
+      - alert: KedgeRequestsQueueing
+        expr: min_over_time(kedge_lane_requests{state="waiting"}[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.lane }} lane of {{ $labels.instance }} has had a queue for five minutes."
+
+      - alert: KedgeMaintenanceFailing
+        expr: sum by (task) (increase(kedge_maintain_failures_total[1h])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "The maintenance task {{ $labels.task }} keeps failing."
+
+      - alert: KedgePacksPilingUp
+        expr: max(kedge_packs) > 20000
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A repository has {{ $value }} packs: repacking is not keeping up."
+
+      - alert: KedgeDiskDamage
+        expr: increase(kedge_copy_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged files in its cache, and fetched them again."
