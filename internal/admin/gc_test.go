@@ -1,0 +1,178 @@
+package admin_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/dev"
+	"kedge.dev/kedge/internal/e2e/testcluster"
+	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/maintain"
+)
+
+// pastRetention is a retention of one second, on a clock that counts whole ones.
+const pastRetention = 3 * time.Second
+
+// freePorts returns the first of n, below those that the kernel hands out.
+func freePorts(n int) int {
+	for first, free := 0, 0; ; free++ {
+		if free == 0 {
+			first = 10_000 + rand.N(20_000)
+		} else if free == n {
+			return first
+		}
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free)); err != nil || listener.Close() != nil {
+			free = -1
+		}
+	}
+}
+
+func folderBytes(t *testing.T, dir string) (total int64) {
+	err := filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += info.Size()
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return total
+}
+
+func TestOneCollectionShrinksTheStore(t *testing.T) {
+	t.Parallel()
+	for _, via := range []string{"cluster.json", "bucket"} {
+		t.Run(via, func(t *testing.T) {
+			t.Parallel()
+			home, port := t.TempDir(), freePorts(4)
+			kedge := func(args ...string) *exec.Cmd {
+				cmd := exec.Command(testcluster.Program(t), args...)
+				cmd.Dir, cmd.Env = home, []string{"HOME=" + home}
+				return cmd
+			}
+			cluster := kedge("dev", "--port", fmt.Sprint(port), "--retain", "1s")
+			if err := cluster.Start(); err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _, _ = cluster.Process.Signal(os.Interrupt), cluster.Wait() }()
+			var remote string
+			testcluster.Eventually(t, "kedge dev to be ready", func() bool {
+				server, token, err := dev.Locate(filepath.Join(home, ".kedge", "cluster.json"))
+				if err == nil {
+					remote = testcluster.WithToken(server+"/acme/web.git", token)
+				}
+				return err == nil
+			})
+
+			const garbage = 8 << 20
+			work, store := gittest.New(t), filepath.Join(home, ".kedge", "store")
+			kept := work.Commit(map[string]string{"kept": "1"})
+			work.Commit(map[string]string{"large": noise(1, garbage)})
+			work.Git("push", remote, "main~1:refs/heads/main", "main:topic")
+			before := folderBytes(t, store)
+			work.Git("push", remote, ":topic")
+			time.Sleep(pastRetention)
+
+			gc := kedge("repo", "gc", "acme/web")
+			if via == "bucket" {
+				gc.Args = append(gc.Args, "--bucket", fmt.Sprintf("http://127.0.0.1:%d/kedge", port))
+			}
+			out, err := gc.CombinedOutput()
+			if after := folderBytes(t, store); err != nil || before-after < garbage*9/10 {
+				t.Errorf("the store went from %d to %d bytes: %v\n%s", before, after, err, out)
+			}
+			clone := t.TempDir()
+			if work.Git("clone", remote, clone); work.Git("-C", clone, "rev-parse", "HEAD") != kept.String() {
+				t.Error("the clone is wrong")
+			}
+		})
+	}
+}
+
+func TestCollectionKeepsToTheServersRetention(t *testing.T) {
+	bothWays(t, testcluster.Config{Servers: 2, Flags: []string{"--retain", "1h"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		work := c.Init(t)
+		work.Commit(map[string]string{"a": "1"})
+		work.Git("push", c.Servers[1].Remote("acme/web"), "main")
+		work.Git("push", c.Servers[1].Remote("acme/web"), ":main")
+		if got := result[maintain.Report](w, "repo", "gc", "acme/web", "--dry-run"); got.Position != 2 || !got.DryRun {
+			t.Errorf("a dry run gives %+v", got)
+		}
+		w.run("repo", "gc", "acme/web")
+		w.run("repo", "restore", "acme/web", "main")
+		w.fails("not found", "repo", "gc", "acme/absent")
+	})
+}
+
+func TestVerifyFindsALostPack(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		work := c.Init(t)
+		work.Commit(map[string]string{"large": noise(1, 200<<10)})
+		work.Git("push", c.Servers[0].Remote("acme/web"), "main")
+		w.run("verify", "acme/web")
+		b := buckettest.Open(t, c.Bucket, "vandal")
+		for _, key := range keysUnder(t, c, "data/") {
+			if strings.HasSuffix(key, ".pack") && b.Delete(t.Context(), key) != nil {
+				t.Fatal("cannot delete", key)
+			}
+		}
+		w.fails("damaged", "verify", "acme/web")
+	})
+}
+
+func keysUnder(t *testing.T, c *testcluster.Cluster, prefix string) (keys []string) {
+	found, err := buckettest.Open(t, c.Bucket, "test").List(t.Context(), prefix, "", 1000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, object := range found {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+// With its server gone, nothing but a sweep remembers the deleted repository.
+func abandon(t *testing.T, c *testcluster.Cluster) {
+	work := c.Init(t)
+	work.Commit(map[string]string{"a": "1"})
+	work.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	viaServer(t, c).run("repo", "delete", "acme/web")
+	c.Servers[0].Kill()
+	if len(keysUnder(t, c, "data/")) == 0 {
+		t.Fatal("there is nothing to sweep")
+	}
+}
+
+func TestSweep(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		abandon(t, c)
+		c.Servers[0].Flags = []string{"--retain", "1s"}
+		c.Servers[0].Start()
+		testcluster.Eventually(t, "a sweep to collect", func() bool { return result[maintain.Tour](w, "repo", "sweep").Collected == 1 })
+		if left := keysUnder(t, c, "data/"); len(left) > 0 {
+			t.Errorf("the sweep left %v", left)
+		}
+	})
+}
+
+func TestServersSweepByThemselves(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	abandon(t, c)
+	c.Servers[0].Flags = []string{"--retain", "1s", "--sweep-every", "1s"}
+	c.Servers[0].Start()
+	testcluster.Eventually(t, "the bucket to be emptied", func() bool { return len(keysUnder(t, c, "data/")) == 0 })
+}
