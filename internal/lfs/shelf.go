@@ -37,7 +37,7 @@ func (x *exchange) emptyShelf() shelf {
 
 func (x *exchange) shelfOf(s *replica.Snapshot) shelf {
 	found := x.emptyShelf()
-	found.owners = []wal.Incarnation{s.Incarnation()}
+	found.owners = append([]wal.Incarnation{s.Incarnation()}, s.Ancestors...)
 	if limit := s.Settings.MaxPushBytes; limit > 0 {
 		found.maxBytes = min(found.maxBytes, limit)
 	}

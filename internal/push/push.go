@@ -29,6 +29,9 @@ type Request struct {
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
+	// Once and Revision may be zero. They are as in a [wal.Push].
+	Once     *wal.Once
+	Revision wal.Position
 	// Pack is a Git pack, or nil. If it is a *bytes.Reader it can be read twice,
 	// which saves a read of the index.
 	Pack   io.Reader
@@ -155,7 +158,7 @@ func (p *pusher) recheck(ctx context.Context) error {
 }
 
 func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
-	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options}}
+	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision}}
 	data := p.result.Bytes()
 	if len(data) <= wal.MaxInlinePackBytes {
 		e.Inline = data

@@ -137,6 +137,9 @@ func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
 	if from != nil && from.Position+maxReplayPositions >= checkpoint {
 		next := step{head: head, state: from.Clone()}
 		err := c.replay(ctx, &next, from.Position, nil)
+		if err != nil {
+			releaseTables(next.tables)
+		}
 		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint {
 			return next, err
 		}
@@ -192,6 +195,11 @@ func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepar
 		for _, e := range entries {
 			if _, err := next.state.Apply(e); err != nil {
 				return err
+			}
+			if next.state.Forked == next.state.Position {
+				if err := c.inheritTables(ctx, next); err != nil {
+					return err
+				}
 			}
 			if len(e.Inline) > 0 {
 				if next.inline == nil {

@@ -45,6 +45,15 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 	return tables, nil
 }
 
+// inheritTables gives a state that has just been forked its parent's refs.
+func (c *Copy) inheritTables(ctx context.Context, next *step) (err error) {
+	releaseTables(next.tables)
+	if next.tables, err = c.loadTables(ctx, next.state.Tables); err == nil {
+		next.state.OpenTables(opened(next.tables))
+	}
+	return err
+}
+
 func (c *Copy) shareTable(link bucket.Link) *localTable {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -136,9 +145,11 @@ func (c *Copy) setRebase(r *rebase) {
 
 func (c *Copy) applyRebase() {
 	if r := c.rebase; r.manifest.Position > c.view.state.Base {
-		next := step{head: c.view.head, state: c.view.state.Clone(), tables: r.tables}
+		next := step{head: c.view.head, state: c.view.state.Clone()}
 		next.state.Rebase(r.manifest, opened(r.tables))
-		c.rebase = nil
+		if r.manifest.Position >= next.state.Born { // Else the state keeps its own.
+			next.tables, c.rebase = r.tables, nil
+		}
 		c.publish(next)
 	}
 	c.setRebase(nil)

@@ -44,9 +44,10 @@ type memory struct {
 	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
 	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
 	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
+	Receipts   []*Receipt   `cbor:"8,keyasint,omitempty"`
 }
 
-// EncodeMemory returns the state's remembered verdicts, recent refs and
+// EncodeMemory returns the state's remembered verdicts, receipts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
 	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 && s.Timeline.Latest.Position == 0 {
@@ -58,6 +59,7 @@ func (s *State) EncodeMemory() []byte {
 		Trunk:      s.Recent.Trunk,
 		Timeline:   s.Timeline,
 		TrunkMoves: s.Recent.trunkMoves,
+		Receipts:   s.receipts.all(),
 	})
 }
 
@@ -104,7 +106,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 			return nil, err
 		}
 	}
-	if slices.Contains(mem.Recent, nil) {
+	if slices.Contains(mem.Recent, nil) || slices.Contains(mem.Receipts, nil) {
 		return nil, fmt.Errorf("%w: malformed memory", ErrFormat)
 	}
 	s := NewState(repo)
@@ -113,6 +115,9 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
+	}
+	for _, receipt := range mem.Receipts {
+		s.receipts.add(receipt)
 	}
 	for _, ref := range mem.Recent {
 		s.Recent.note(ref)

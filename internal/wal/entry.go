@@ -43,6 +43,13 @@ type Entry struct {
 	Intend    *Intend    `cbor:"18,keyasint,omitempty"`
 	Revoke    *Revoke    `cbor:"19,keyasint,omitempty"`
 
+	Fork        *Fork        `cbor:"30,keyasint,omitempty"`
+	Hold        *Hold        `cbor:"31,keyasint,omitempty"`
+	Release     *Release     `cbor:"32,keyasint,omitempty"`
+	Subscribe   *Subscribe   `cbor:"33,keyasint,omitempty"`
+	Unsubscribe *Unsubscribe `cbor:"34,keyasint,omitempty"`
+	Acknowledge *Acknowledge `cbor:"35,keyasint,omitempty"`
+
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
 }
@@ -59,6 +66,8 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Push), ifSet(e.Notice),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke),
+		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
+		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
 	)
 }
 
@@ -82,6 +91,12 @@ func (e *Entry) publishes() bool {
 	return e.Create != nil && e.Create.Settings.PublicRead || e.Configure != nil && e.Configure.Settings.PublicRead
 }
 
+// setsChores reports whether the entry asks for work that no request will drive.
+func (e *Entry) setsChores() bool {
+	return e.Subscribe != nil || e.Create != nil && len(e.Create.Settings.Expiries) > 0 ||
+		e.Configure != nil && len(e.Configure.Settings.Expiries) > 0
+}
+
 func (e *Entry) validate() error {
 	switch {
 	case len(e.operations()) != 1:
@@ -94,6 +109,8 @@ func (e *Entry) validate() error {
 		return errors.New("push has a malformed pack")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
+	case e.Fork != nil && !e.Fork.valid():
+		return errors.New("fork is malformed")
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ const (
 	EventCreate
 	EventConfigure
 	EventDelete
+	EventFork
 )
 
 func (s *State) record(e *Entry, event Event) {

@@ -36,6 +36,9 @@ type Index struct {
 	// MaybePublic says that some entry has proposed public reading. While it is
 	// false, a caller with no token is refused from the index alone.
 	MaybePublic bool `cbor:"8,keyasint,omitempty"`
+	// MaybeChores says the same of webhooks and the expiry of branches. While it is
+	// false, neither costs the repository anything.
+	MaybeChores bool `cbor:"12,keyasint,omitempty"`
 }
 
 // A Page is a stretch of records that has been spilled out of the index.
@@ -75,6 +78,7 @@ func (ix *Index) Append(record RecordRef) bool {
 	ix.Position += Position(record.Entries)
 	ix.Generation += Generation(record.Closes)
 	ix.MaybePublic = ix.MaybePublic || record.Publishes
+	ix.MaybeChores = ix.MaybeChores || record.Chores
 	return true
 }
 

@@ -18,8 +18,11 @@ func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
 
 // LFSKey is where the Git LFS object with the given SHA-256 is. The log does not
 // name such objects: they last as long as the incarnation that they belong to.
-func (i Incarnation) LFSKey(oid string) string {
-	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/" + oid
+func (i Incarnation) LFSKey(oid string) string { return i.LFSPrefix() + oid }
+
+// LFSPrefix is what a fork holds to keep all the LFS objects of an ancestor.
+func (i Incarnation) LFSPrefix() string {
+	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
 }
 
 // BornOf returns the birth in a key made by [Incarnation.LFSKey]. It reports

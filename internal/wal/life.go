@@ -69,10 +69,10 @@ func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
 	s.Facts = Facts{
-		Generation: s.Generation, Intents: s.Intents, Purged: s.Purged,
+		Generation: s.Generation, Intents: s.Intents, Purged: s.Purged, Forked: s.Forked, Holds: s.Holds,
 		Born: s.Position, TagsChanged: s.Position,
 	}
 	s.Refs, s.Tables = refs.NewMap(), nil
 	s.History, s.Events, s.eventsEnd = nil, nil, nil
-	s.Recent, s.Timeline = newRecent(), Timeline{}
+	s.Recent, s.Timeline, s.receipts = newRecent(), Timeline{}, receipts{}
 }

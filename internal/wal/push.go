@@ -15,6 +15,9 @@ type Push struct {
 	// that the updates name is in packs that were live in the entry's generation.
 	Pack    *Pack    `cbor:"2,keyasint,omitempty"`
 	Options []string `cbor:"3,keyasint,omitempty"`
+	Once    *Once    `cbor:"8,keyasint,omitempty"`
+	// Revision, unless zero, is that of the settings which called for the push.
+	Revision Position `cbor:"9,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -28,16 +31,20 @@ type Update struct {
 	Forced bool `cbor:"5,keyasint,omitempty"`
 }
 
-func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
+// attempt is apply, but for the idempotency key.
+func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	if e.Generation != s.Generation || p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack) {
 		return verdict(Stale)
+	}
+	if p.Revision != 0 && p.Revision != s.Settings.Revision {
+		return verdict(Outdated)
 	}
 	if s.Life == Deleted {
 		// The push begins a new repository under the old name. It is tried on
 		// a clone, so that a refusal leaves the deleted one as it was.
 		reborn := s.Clone()
 		reborn.erase()
-		v, err := p.apply(reborn, e)
+		v, err := p.attempt(reborn, e)
 		if err == nil && v.Code == Accepted {
 			*s = *reborn
 		}
@@ -72,7 +79,7 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if current.ID != u.Old {
 			return refuse(i, Moved)
 		}
-		if code := s.Settings.permit(u, e.Actor); code != Accepted {
+		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
 		}
 	}

@@ -26,6 +26,8 @@ type RecordRef struct {
 	Closes uint32
 	// Publishes says that an entry proposes public reading.
 	Publishes bool
+	// Chores says that an entry proposes a webhook, or the expiry of branches.
+	Chores bool
 }
 
 // Link returns where the record is.
@@ -34,7 +36,7 @@ func (r RecordRef) Link(repo Repo) bucket.Link {
 }
 
 // maxBytes bounds the encoded size of r.
-func (r RecordRef) maxBytes() int { return 40 + 34*len(r.Sums) }
+func (r RecordRef) maxBytes() int { return 41 + 34*len(r.Sums) }
 
 // A Proposal is an entry in the form in which it travels and is stored: the
 // entry, then its inline pack, each after its length. A record is a header and
@@ -43,11 +45,11 @@ type Proposal struct {
 	ID    EntryID
 	Bytes []byte
 
-	closes, publishes bool
+	closes, publishes, chores bool
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
-	return Proposal{ID: e.ID, Bytes: data, closes: e.closesGeneration(), publishes: e.publishes()}
+	return Proposal{ID: e.ID, Bytes: data, closes: e.closesGeneration(), publishes: e.publishes(), chores: e.setsChores()}
 }
 
 // Propose encodes an entry.
@@ -92,6 +94,7 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 			ref.Closes++
 		}
 		ref.Publishes = ref.Publishes || p.publishes
+		ref.Chores = ref.Chores || p.chores
 	}
 	link := bucket.NewLink("", data)
 	ref.Size, ref.Sums = link.Size, link.Sums

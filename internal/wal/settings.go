@@ -19,6 +19,7 @@ type Settings struct {
 	MaxPushBytes   int64        `cbor:"5,keyasint,omitempty"`
 	MaxObjectBytes int64        `cbor:"6,keyasint,omitempty"`
 	Protections    []Protection `cbor:"7,keyasint,omitempty"`
+	Expiries       []Expiry     `cbor:"8,keyasint,omitempty"`
 }
 
 // A Protection restricts updates to some refs.
@@ -39,7 +40,24 @@ func Matches(pattern, name string) bool {
 	return name == pattern
 }
 
-func (s Settings) permit(u Update, actor string) Code {
+// An Expiry deletes the branches under a prefix once they have had no push for a time.
+type Expiry struct {
+	Prefix  string `cbor:"1,keyasint"`
+	Seconds int64  `cbor:"2,keyasint"`
+}
+
+// ExpiryOf returns the rule with the longest prefix that covers a ref, if any does.
+func (s Settings) ExpiryOf(name string) (rule Expiry) {
+	for _, e := range s.Expiries {
+		if strings.HasPrefix(name, e.Prefix) && len(e.Prefix) > len(rule.Prefix) {
+			rule = e
+		}
+	}
+	return rule
+}
+
+// Permit returns what the protections say to an update.
+func (s Settings) Permit(u Update, actor string) Code {
 	for _, p := range s.Protections {
 		switch {
 		case !Matches(p.Pattern, u.Name):

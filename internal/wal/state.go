@@ -34,6 +34,7 @@ type State struct {
 	Timeline Timeline
 
 	verdicts *btree.BTreeG[remembered]
+	receipts receipts
 }
 
 // Facts is the part of a state that a manifest stores as it is. Its slices are
@@ -63,6 +64,14 @@ type Facts struct {
 	Expired Position `cbor:"12,keyasint,omitempty"`
 	// Closed is the position of the last accepted [Condemn].
 	Closed Position `cbor:"13,keyasint,omitempty"`
+
+	// Ancestors is what the repository was forked from, its parent first.
+	Ancestors []Incarnation `cbor:"20,keyasint,omitempty"`
+	// Forked is the position of the last accepted [Fork], in this life or another.
+	Forked Position `cbor:"21,keyasint,omitempty"`
+	// Holds is what forks use of this log's files, from this life or another.
+	Holds []Share `cbor:"22,keyasint,omitempty"`
+	Hooks []Hook  `cbor:"23,keyasint,omitempty"`
 }
 
 // NewState returns the state of an empty log.
@@ -89,6 +98,7 @@ func (s *State) Clone() *State {
 	next.Refs = s.Refs.Clone()
 	next.Recent = s.Recent.clone()
 	next.verdicts = s.verdicts.Copy()
+	next.receipts = s.receipts.clone()
 	return &next
 }
 

@@ -27,6 +27,8 @@ const (
 	Outdated
 	// Full: the entry would pass a bound on the state's size.
 	Full
+	// Repeated: the idempotency key of the push already has a [Receipt].
+	Repeated
 )
 
 var codeText = map[Code]string{
@@ -42,6 +44,7 @@ var codeText = map[Code]string{
 	ProtectedFromDelete: "protected ref: it may not be deleted",
 	Outdated:            "overtaken by another change",
 	Full:                "the repository is at a limit",
+	Repeated:            "already answered",
 }
 
 func (c Code) String() string { return codeText[c] }

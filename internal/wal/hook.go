@@ -1,0 +1,87 @@
+package wal
+
+import "slices"
+
+// MaxHooks bounds a repository's webhooks.
+const MaxHooks = 16
+
+// HookPrefix is where a marker stands for each hook, under its repository's name
+// and its id, so that hooks can be found without reading every log.
+const HookPrefix = "hooks/"
+
+// HookKey returns the key of a hook's marker.
+func (r Repo) HookKey(id string) string { return HookPrefix + string(r) + "/" + id }
+
+// A Hook asks for events to be sent to a URL.
+type Hook struct {
+	ID     string `cbor:"1,keyasint"`
+	URL    string `cbor:"2,keyasint"`
+	Secret string `cbor:"3,keyasint"`
+	// Pattern, unless empty, selects refs as a [Protection]'s does.
+	Pattern string `cbor:"4,keyasint,omitempty"`
+	// Cursor is the position up to which the receiver has acknowledged.
+	Cursor Position `cbor:"5,keyasint,omitempty"`
+}
+
+// Hook returns the hook with an id.
+func (s *State) Hook(id string) (Hook, bool) {
+	if i := s.findHook(id); i >= 0 {
+		return s.Hooks[i], true
+	}
+	return Hook{}, false
+}
+
+func (s *State) findHook(id string) int {
+	return slices.IndexFunc(s.Hooks, func(h Hook) bool { return h.ID == id })
+}
+
+// Subscribe adds a hook for the events after it. It is tied to a generation, so
+// that a marker whose hook has not landed by the end of that can be deleted.
+type Subscribe struct {
+	Hook Hook `cbor:"1,keyasint"`
+}
+
+func (u *Subscribe) apply(s *State, e *Entry) (Verdict, error) {
+	switch {
+	case s.Life != Alive:
+		return verdict(NoRepository)
+	case e.Generation != s.Generation:
+		return verdict(Stale)
+	case len(s.Hooks) >= MaxHooks:
+		return verdict(Full)
+	}
+	hook := u.Hook
+	hook.Cursor = s.Position
+	s.Hooks = append(slices.Clip(s.Hooks), hook)
+	return verdict(Accepted)
+}
+
+// Unsubscribe removes a hook.
+type Unsubscribe struct {
+	ID string `cbor:"1,keyasint"`
+}
+
+func (u *Unsubscribe) apply(s *State, _ *Entry) (Verdict, error) {
+	i := s.findHook(u.ID)
+	if i < 0 {
+		return verdict(Outdated)
+	}
+	s.Hooks = slices.Concat(s.Hooks[:i], s.Hooks[i+1:])
+	return verdict(Accepted)
+}
+
+// Acknowledge moves a hook's cursor on. It is no event, so it is never sent.
+type Acknowledge struct {
+	ID      string   `cbor:"1,keyasint"`
+	Through Position `cbor:"2,keyasint"`
+}
+
+func (a *Acknowledge) apply(s *State, _ *Entry) (Verdict, error) {
+	i := s.findHook(a.ID)
+	if i < 0 {
+		return verdict(Outdated)
+	}
+	s.Hooks = slices.Clone(s.Hooks)
+	s.Hooks[i].Cursor = max(s.Hooks[i].Cursor, min(a.Through, s.Position))
+	return verdict(Accepted)
+}
