@@ -30,6 +30,9 @@ const (
 	// slower makes its pushes copy more than they need.
 	downloadBytesPerSecond = 100 << 20
 	maxDownloadPause       = time.Minute
+
+	// hookGrace bounds the garbage that a receiver who is gone can cause.
+	hookGrace = 7 * 24 * time.Hour
 )
 
 func collecting(s *wal.State) bool {
@@ -38,9 +41,16 @@ func collecting(s *wal.State) bool {
 }
 
 // horizon returns the position up to which events are older than the retention
-// window, given a time that the bucket's clock has reached.
+// window, given a time that the bucket's clock has reached. Events that a
+// webhook has yet to deliver are kept for up to hookGrace longer.
 func (j *job) horizon(s *wal.State, now time.Time) wal.Position {
-	return max(history.Oldest(s), s.Timeline.Reached(now.Add(-j.config.Retain)))
+	horizon := s.Timeline.Reached(now.Add(-j.config.Retain))
+	for _, hook := range s.Hooks {
+		if hook.Cursor < s.Changed {
+			horizon = min(horizon, max(hook.Cursor, s.Timeline.Reached(now.Add(-j.config.Retain-hookGrace))))
+		}
+	}
+	return max(history.Oldest(s), horizon)
 }
 
 // collectYoung closes the generation, and begins a collection if one pays.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"kedge.dev/kedge/internal/commit"
@@ -76,6 +77,9 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 func (j *job) gc(ctx context.Context) error {
 	now, err := j.readClock(ctx)
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, math.MaxInt)); err != nil {
 		return err
 	}
 	purged, err := j.purge(ctx, now)

@@ -17,6 +17,8 @@ const (
 	taskRescue     task = "rescue"
 	taskSweep      task = "sweep"
 	taskVerify     task = "verify"
+	taskFork       task = "fork"
+	taskRelease    task = "release"
 )
 
 type metrics struct {

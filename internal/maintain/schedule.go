@@ -193,9 +193,10 @@ func (j *job) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if err := j.step(ctx, taskRescue, j.drop); err != nil {
 		return nil, err
 	}
+	var now time.Time
 	closed := false
 	err := j.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		now := time.Unix(snap.Timeline.Latest.Unix, 0)
+		now = time.Unix(snap.Timeline.Latest.Unix, 0)
 		gap := min(max(j.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
 		if snap.Life != wal.Alive || snap.Timeline.Reached(now.Add(-gap)) < max(snap.Closed, snap.Born) {
 			return nil
@@ -212,5 +213,7 @@ func (j *job) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if err := j.step(ctx, taskRescue, j.drop); err != nil {
 		return nil, err
 	}
-	return j.planSweep(ctx)
+	chores := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, routineHolders))
+	plan, err := j.planSweep(ctx)
+	return plan, errors.Join(err, chores)
 }

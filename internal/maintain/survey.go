@@ -99,9 +99,11 @@ func (v *survey) mostlyGarbage() (start, end int) {
 }
 
 // anyGarbage returns the run from the first pack that has garbage to the last
-// pack of all, since even a clean one may hold deltas on the garbage.
+// pack of all, since even a clean one may hold deltas on the garbage. A fork
+// keeps a borrowed pack that is mostly live, since a copy of its own costs more.
 func (v *survey) anyGarbage() (start, end int) {
-	for start < len(v.packs) && v.garbageBytes(start) == 0 {
+	for start < len(v.packs) && (v.garbageBytes(start) == 0 ||
+		borrowed(v.state, v.packs[start]) && v.garbageBytes(start) < v.liveBytes[start]) {
 		start++
 	}
 	return start, len(v.packs)

@@ -36,7 +36,7 @@ type sweepPlan struct {
 
 func (p *sweepPlan) dooms(key string) bool {
 	if born, isLFS := p.repo.BornOf(key); isLFS {
-		return born < p.born
+		return born < p.born && !p.named[wal.Incarnation{Repo: p.repo, Born: born}.LFSPrefix()]
 	}
 	g, ours := p.repo.GenerationOf(key)
 	return ours && g < p.open && !p.named[key]
@@ -54,6 +54,11 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 		}
 		for _, link := range links {
 			plan.named[link.Key] = true
+		}
+		for _, share := range snap.Holds {
+			for _, key := range share.Keys {
+				plan.named[key] = true
+			}
 		}
 		for _, intent := range snap.Intents {
 			plan.named[intent.Key] = true

@@ -161,7 +161,7 @@ func (s *Service) visit(ctx context.Context, h holding, now time.Time, t *Tour) 
 
 // spotless guesses, from the index, that collecting would gain nothing.
 func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool, error) {
-	if ix.Generation == 0 && ix.Checkpoint.Position == 0 {
+	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeChores {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
 		return h.keys == len(ix.Tail) && !backlogOf(ix).due(), nil
 	}
@@ -177,7 +177,15 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 	if h.lfsBorn != 0 && h.lfsBorn < m.Facts.Born {
 		return false, nil
 	}
-	named := len(checkpointLinks(ix.Checkpoint, m)) + len(m.Facts.Packs)
+	if len(m.Facts.Holds) > 0 || len(m.Facts.Settings.Expiries) > 0 {
+		return false, nil
+	}
+	named := 0
+	for _, key := range sharedKeys(m.Facts.Packs, checkpointLinks(ix.Checkpoint, m), nil) {
+		if ownerOf(key) == h.repo {
+			named++
+		}
+	}
 	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && h.keys == named, nil
 }
 
