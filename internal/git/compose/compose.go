@@ -1,0 +1,193 @@
+// Package compose makes objects, and a pack of them, without a working tree. It
+// leaves the judging of names and modes to whoever receives the pack.
+package compose
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+const (
+	// maxPathDepth bounds the folders in a path, and maxPackBytes the objects of
+	// one pack, before compression.
+	maxPathDepth = 256
+	maxPackBytes = 64 << 20
+)
+
+// ErrEdit means that edits cannot be made. Errors that wrap it are fit for a person.
+var ErrEdit = errors.New("cannot make the commit")
+
+// A Pack collects new objects. The zero value is empty.
+type Pack struct {
+	entries bytes.Buffer
+	added   map[git.ID]bool
+	size    int
+}
+
+// Add puts an object in the pack, once.
+func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
+	id := git.Hash(t, body)
+	if p.added[id] {
+		return id, nil
+	}
+	if p.size += len(body); p.size > maxPackBytes {
+		return id, fmt.Errorf("%w: it has over %d bytes of files and folders", ErrEdit, maxPackBytes)
+	}
+	if p.added == nil {
+		p.added = make(map[git.ID]bool)
+	}
+	p.added[id] = true
+	p.entries.Write(pack.Header{Kind: pack.Kind(t), Size: int64(len(body))}.Append(nil))
+	return id, pack.Deflate(&p.entries, body)
+}
+
+// Bytes returns the pack as a client would send it.
+func (p *Pack) Bytes() []byte {
+	data := append(pack.AppendPackHeader(nil, len(p.added)), p.entries.Bytes()...)
+	sum := sha1.Sum(data)
+	return append(data, sum[:]...)
+}
+
+// An Edit writes one file, or deletes a file or a folder.
+type Edit struct {
+	Path    string
+	Delete  bool
+	Content []byte
+	// Mode, if zero, is that of the file that is replaced, or else a plain file's.
+	Mode git.Mode
+}
+
+// Tree returns the tree that edits make of another, which is empty if it is zero.
+// The order of the edits means nothing: deletions come first, and so a file can
+// take the place of a folder. Folders that are left empty go.
+func (p *Pack) Tree(objects *pack.Set, base git.ID, edits []Edit) (git.ID, error) {
+	for _, e := range edits {
+		names := strings.Split(e.Path, "/")
+		if len(names) > maxPathDepth || slices.Contains(names, "") || strings.Contains(e.Path, "\x00") {
+			return git.ID{}, fmt.Errorf("%w: %.200q is not a path", ErrEdit, e.Path)
+		}
+	}
+	id, err := p.edit(objects, base, 0, edits)
+	if err == nil && id.IsZero() {
+		return p.Add(git.TypeTree, nil)
+	}
+	return id, err
+}
+
+// edit makes edits whose paths agree in their first skip bytes. It returns zero
+// for an empty tree.
+func (p *Pack) edit(objects *pack.Set, tree git.ID, skip int, edits []Edit) (git.ID, error) {
+	entries, err := readTree(objects, tree)
+	if err != nil {
+		return git.ID{}, err
+	}
+	byName := make(map[string][]Edit)
+	for _, e := range edits {
+		name, _, _ := strings.Cut(e.Path[skip:], "/")
+		byName[name] = append(byName[name], e)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		entry, err := p.editEntry(objects, entries[name], skip+len(name), byName[name])
+		if err != nil {
+			return git.ID{}, err
+		}
+		entry.Name = []byte(name)
+		if entries[name] = entry; entry.ID.IsZero() {
+			delete(entries, name)
+		}
+	}
+	if len(entries) == 0 {
+		return git.ID{}, nil
+	}
+	var body []byte
+	for _, entry := range slices.SortedFunc(maps.Values(entries), git.TreeEntry.Compare) {
+		body = entry.Append(body)
+	}
+	return p.Add(git.TypeTree, body)
+}
+
+// editEntry makes the edits at and under one path, which is length bytes long.
+func (p *Pack) editEntry(objects *pack.Set, entry git.TreeEntry, length int, edits []Edit) (_ git.TreeEntry, err error) {
+	refuse := func(why string) (git.TreeEntry, error) {
+		return entry, fmt.Errorf("%w: %.200q %s", ErrEdit, edits[0].Path[:length], why)
+	}
+	var writes, under []Edit
+	for _, e := range edits {
+		switch {
+		case len(e.Path) > length:
+			under = append(under, e)
+		case !e.Delete:
+			writes = append(writes, e)
+		case entry.ID.IsZero():
+			return refuse("does not exist")
+		default:
+			entry = git.TreeEntry{}
+		}
+	}
+	if len(under) > 0 {
+		if !entry.ID.IsZero() && entry.Mode.Type() != git.TypeTree {
+			return refuse("is not a folder")
+		}
+		entry.Mode = git.ModeTree
+		if entry.ID, err = p.edit(objects, entry.ID, length+1, under); err != nil {
+			return entry, err
+		}
+	}
+	switch {
+	case len(writes) == 0:
+		return entry, nil
+	case len(writes) > 1:
+		return refuse("is written twice")
+	case !entry.ID.IsZero() && entry.Mode.Type() != git.TypeBlob:
+		return refuse("is not a file")
+	case writes[0].Mode != 0:
+		entry.Mode = writes[0].Mode
+	case entry.ID.IsZero():
+		entry.Mode = git.ModeFile
+	}
+	entry.ID, err = p.Add(git.TypeBlob, writes[0].Content)
+	return entry, err
+}
+
+func readTree(objects *pack.Set, tree git.ID) (map[string]git.TreeEntry, error) {
+	entries := make(map[string]git.TreeEntry)
+	if tree.IsZero() {
+		return entries, nil
+	}
+	_, body, err := objects.Read(tree)
+	if err != nil {
+		return nil, err
+	}
+	it := git.IterTree(body)
+	for it.Next() {
+		entries[string(it.Entry.Name)] = it.Entry
+	}
+	return entries, it.Err()
+}
+
+// Ident returns who and when, as a commit has it.
+func Ident(name, email string, when time.Time) (git.Ident, error) {
+	if strings.ContainsAny(name+email, "<>\n\x00") || when.Unix() < 0 {
+		return nil, fmt.Errorf("%w: a name or address holds <, > or a control character, or a time is before 1970", ErrEdit)
+	}
+	return fmt.Appendf(nil, "%s <%s> %d %s", name, email, when.Unix(), when.Format("-0700")), nil
+}
+
+// Commit adds a commit, and ends its message with a newline if it has none.
+func (p *Pack) Commit(c git.Commit) (git.ID, error) {
+	body := fmt.Appendf(nil, "tree %s\n", c.Tree)
+	for _, parent := range c.Parents {
+		body = fmt.Appendf(body, "parent %s\n", parent)
+	}
+	message := bytes.TrimSuffix(c.Message, []byte("\n"))
+	return p.Add(git.TypeCommit, fmt.Appendf(body, "author %s\ncommitter %s\n\n%s\n", c.Author, c.Committer, message))
+}
