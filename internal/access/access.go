@@ -34,6 +34,8 @@ var ErrNotFound = &Denial{http.StatusNotFound, "repository not found"}
 type Gate struct {
 	Keys   *auth.Keys
 	Copies *replica.Copies
+	// Revoked fails for a token that is revoked, or may be. It may be nil.
+	Revoked func(context.Context, *auth.Grant) error
 }
 
 // A Caller has been admitted to one repository, and holds its copy open.
@@ -52,6 +54,11 @@ func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 		return nil, &Denial{http.StatusUnauthorized, "a token is needed: give it as the password, or as a bearer token"}
 	} else if err != nil {
 		return nil, &Denial{http.StatusUnauthorized, err.Error()}
+	}
+	if g.Revoked != nil {
+		if err := g.Revoked(r.Context(), grant); err != nil {
+			return nil, err
+		}
 	}
 	return grant, nil
 }
