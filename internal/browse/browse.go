@@ -63,11 +63,30 @@ func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*
 			}
 			return fn(r)
 		}()
-		again := caller.Repair(err) || errors.Is(err, bucket.ErrNotFound)
-		if !again || r.streaming || restarts == maxRestarts {
+		swept := errors.Is(err, bucket.ErrNotFound)
+		if !caller.Repair(err) && !swept || r.streaming || restarts == maxRestarts {
 			return err
 		}
+		if swept {
+			if err := awaitCheckpoint(ctx, caller.Copy); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+// awaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
+// even a fresh snapshot names the segments of history that the one before had.
+func awaitCheckpoint(ctx context.Context, c *replica.Copy) error {
+	head, err := c.ConfirmHead(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := c.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
+	if err == nil {
+		snapshot.Release()
+	}
+	return err
 }
 
 // Open returns the head of a snapshot that the caller has taken, and holds.

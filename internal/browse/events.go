@@ -37,6 +37,7 @@ type Update struct {
 
 var eventKinds = map[wal.EventKind]string{
 	wal.EventPush: "push", wal.EventCreate: "create", wal.EventConfigure: "configure", wal.EventDelete: "delete",
+	wal.EventFork: "fork",
 }
 
 // An EventPage collects the events that concern some refs. Those that are not
