@@ -50,6 +50,7 @@ type serveCommand struct {
 	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
 	MaxPushBytes   byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
 	MaxObjectBytes byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
+	WebhookPrivate bool          `help:"Let webhooks reach loopback and private networks."`
 	DrainGrace     time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
 	DrainTimeout   time.Duration `default:"10m" help:"Then wait this long for running requests."`
 
@@ -101,7 +102,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
 		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate,
-		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout,
+		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),
 	}

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/revocation"
 )
 
 // Prefix is what the path of every route starts with.
@@ -27,13 +28,14 @@ const maxWatchers = 1024
 
 // Config is what a Handler depends on.
 type Config struct {
-	Gate     *access.Gate
-	Lanes    *admit.Lanes
-	Bucket   bucket.Bucket
-	Maintain *maintain.Service
-	Limits   ingest.Limits
-	Now      func() time.Time
-	Log      *slog.Logger
+	Gate        *access.Gate
+	Lanes       *admit.Lanes
+	Bucket      bucket.Bucket
+	Maintain    *maintain.Service
+	Revocations *revocation.List
+	Limits      ingest.Limits
+	Now         func() time.Time
+	Log         *slog.Logger
 	// Peers is nil outside a cluster.
 	Peers Peers
 }
@@ -41,9 +43,9 @@ type Config struct {
 // A Handler serves the paths under [Prefix].
 type Handler struct {
 	Config
-	mux      *http.ServeMux
-	watchers *admit.Lane
-	origins  http.CrossOriginProtection
+	mux                   *http.ServeMux
+	watchers, largeBodies *admit.Lane
+	origins               http.CrossOriginProtection
 
 	// watching ends when the server drains.
 	watching     context.Context
@@ -52,7 +54,10 @@ type Handler struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers})}
+	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers * 3 / 4})}
+	h.largeBodies = admit.NewLane(admit.Limits{
+		Running: maxLargeBodies, Share: maxLargeBodies * 3 / 4, Waiting: 64 * maxLargeBodies, Patience: bodyTimeout,
+	})
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {

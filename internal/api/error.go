@@ -8,9 +8,11 @@ import (
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/admit"
 	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/history"
 	"kedge.dev/kedge/internal/maintain"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/revocation"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -96,6 +98,10 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
 	case errors.Is(err, history.ErrExpired):
 		return problem(http.StatusGone, "%v", err)
+	case errors.Is(err, compose.ErrEdit):
+		return problem(http.StatusUnprocessableEntity, "%v", err)
+	case errors.Is(err, maintain.ErrTooManyForks), errors.Is(err, revocation.ErrFull):
+		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
 	case errors.Is(err, admit.ErrBusy):
 		return problem(http.StatusServiceUnavailable, "%v", admit.ErrBusy)
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -12,12 +13,14 @@ type Repo struct {
 	Name     wal.Repo     `json:"name"`
 	Position wal.Position `json:"position"`
 	// Oldest is the earliest position that can still be read.
-	Oldest        wal.Position `json:"oldest_position"`
-	DefaultBranch string       `json:"default_branch"`
-	Refs          int64        `json:"refs"`
-	Packs         int          `json:"packs"`
-	Bytes         int64        `json:"bytes"`
-	Settings      Settings     `json:"settings"`
+	Oldest wal.Position `json:"oldest_position"`
+	// Parent is what it was forked from, if anything.
+	Parent        wal.Repo `json:"parent,omitempty"`
+	DefaultBranch string   `json:"default_branch"`
+	Refs          int64    `json:"refs"`
+	Packs         int      `json:"packs"`
+	Bytes         int64    `json:"bytes"`
+	Settings      Settings `json:"settings"`
 }
 
 // A NewRepo asks for an empty repository.
@@ -33,10 +36,15 @@ type Logged struct {
 
 func (x *exchange) describeRepo() error {
 	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
-		return x.reply(http.StatusOK, Repo{
+		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.Head(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings),
-		})
+		}
+		// The parent's name is no secret only from those who may read it.
+		if parents := r.Now.Ancestors; len(parents) > 0 && x.grant != nil && x.grant.Allows(string(parents[0].Repo), auth.Read) {
+			repo.Parent = parents[0].Repo
+		}
+		return x.reply(http.StatusOK, repo)
 	})
 }
 
@@ -86,6 +94,7 @@ func (x *exchange) create(request NewRepo) (err error) {
 		return err
 	}
 	settings.Revision = verdict.Position
+	publish(settings)
 	created := Repo{
 		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
 		DefaultBranch: "refs/heads/main", Settings: settingsOf(settings),

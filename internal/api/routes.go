@@ -53,6 +53,18 @@ var routes = []route{
 	{"GET", repoPath + "/archive", read, (*exchange).archive},
 	{"GET", repoPath + "/bundle", read, (*exchange).bundle},
 	{"GET", repoPath + "/events", read, (*exchange).events},
+
+	{"POST", repoPath + "/refs", write, (*exchange).updateRefs},
+	{"POST", repoPath + "/commits", write, (*exchange).createCommit},
+	{"POST", repoPath + "/forks", read, (*exchange).fork},
+
+	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks},
+	{"POST", repoPath + "/hooks", admin, (*exchange).createHook},
+	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook},
+
+	{"POST", "tokens", anyToken, (*exchange).mintToken},
+	{"GET", "tokens/self", anyToken, (*exchange).describeToken},
+	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken},
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -27,6 +29,21 @@ type Settings struct {
 	MaxPushBytes   int64        `json:"max_push_bytes"`
 	MaxObjectBytes int64        `json:"max_object_bytes"`
 	Protections    []Protection `json:"protections"`
+	Expiries       []Expiry     `json:"expiries"`
+}
+
+// An Expiry deletes the branches under a prefix that have had no push for a time.
+type Expiry struct {
+	Prefix  string `json:"prefix"`
+	Seconds int64  `json:"seconds"`
+}
+
+func (e Expiry) check() (wal.Expiry, error) {
+	prefix, err := checkPattern(strings.TrimSuffix(e.Prefix, "*") + "*")
+	if err != nil || e.Prefix == "" || !strings.HasPrefix(prefix, "refs/heads/") || e.Seconds <= 0 {
+		return wal.Expiry{}, invalid("an expiry needs a prefix of branches, and a positive number of seconds")
+	}
+	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds}, nil
 }
 
 // A Protection restricts updates to the refs that match a pattern.
@@ -46,7 +63,10 @@ type SettingsAt struct {
 func settingsOf(s wal.Settings) Settings {
 	out := Settings{
 		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
-		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{},
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
+	}
+	for _, e := range s.Expiries {
+		out.Expiries = append(out.Expiries, Expiry(e))
 	}
 	for _, p := range s.Protections {
 		out.Protections = append(out.Protections, Protection(p))
@@ -90,7 +110,7 @@ func (s Settings) check() (out wal.Settings, err error) {
 	switch {
 	case s.MaxPushBytes < 0 || s.MaxObjectBytes < 0:
 		return out, invalid("a size limit cannot be negative; 0 means the server's")
-	case len(s.Protections) > maxRules:
+	case len(s.Protections) > maxRules || len(s.Expiries) > maxRules:
 		return out, invalid("more than %d rules of one kind", maxRules)
 	}
 	for _, p := range s.Protections {
@@ -101,6 +121,16 @@ func (s Settings) check() (out wal.Settings, err error) {
 			return out, invalid("%s has more than %d writers", p.Pattern, maxWriters)
 		}
 		out.Protections = append(out.Protections, wal.Protection(p))
+	}
+	for _, e := range s.Expiries {
+		rule, err := e.check()
+		if err != nil {
+			return out, err
+		}
+		if out.ExpiryOf(rule.Prefix).Prefix == rule.Prefix {
+			return out, invalid("two expiries have the prefix %s", rule.Prefix)
+		}
+		out.Expiries = append(out.Expiries, rule)
 	}
 	return out, nil
 }
@@ -131,6 +161,14 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 	return next.Settings, err
 }
 
+// publish waits until no server can still refuse a stranger on the strength of an
+// index from before the settings made the repository public.
+func publish(settings wal.Settings) {
+	if settings.PublicRead {
+		time.Sleep(replica.Lately)
+	}
+}
+
 func (x *exchange) getSettings() error {
 	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
 		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
@@ -158,5 +196,6 @@ func (x *exchange) changeSettings() error {
 		return err
 	}
 	settings.Revision = verdict.Position
+	publish(settings)
 	return x.reply(http.StatusOK, SettingsAt{verdict.Position, settingsOf(settings)})
 }

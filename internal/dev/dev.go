@@ -123,7 +123,7 @@ func newCluster(config Config, folder *folder) (*cluster, error) {
 		}
 	}
 	c.store = newChild("store", config.Port, "/_standin/health", "store", "--dir", folder.path("store"), config.StoreFlags)
-	flags := append([]string{"--dev", "--bucket", c.bucketURL()}, config.ServerFlags...)
+	flags := append([]string{"--dev", "--webhook-private", "--bucket", c.bucketURL()}, config.ServerFlags...)
 	for i := 1; i <= config.Servers; i++ {
 		n := strconv.Itoa(i)
 		c.servers = append(c.servers, newChild("server-"+n, config.Port+i, "/readyz", "serve", "--cache", folder.path("cache", n), flags))

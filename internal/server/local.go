@@ -63,6 +63,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 // Close abandons any work in progress, which is always safe.
 func (l *Local) Close() error {
 	err := l.web.Close()
+	l.server.revoked.Close()
 	l.server.upkeep.Close()
 	err = errors.Join(err, l.server.cache.Close())
 	l.server.copies.Close()

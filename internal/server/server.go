@@ -29,8 +29,10 @@ import (
 	"kedge.dev/kedge/internal/lfs"
 	"kedge.dev/kedge/internal/maintain"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/revocation"
 	"kedge.dev/kedge/internal/smarthttp"
 	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/webhook"
 )
 
 const (
@@ -64,6 +66,8 @@ type Config struct {
 	// SweepRate of them a second.
 	SweepEvery time.Duration
 	SweepRate  int
+	// WebhookPrivate lets webhooks reach loopback and private networks.
+	WebhookPrivate bool
 	// DrainGrace is how long a stopping server goes on taking requests while it
 	// says that it is not ready. DrainTimeout is how long they then have to end.
 	DrainGrace, DrainTimeout time.Duration
@@ -81,6 +85,8 @@ type server struct {
 	cluster *cluster.Cluster
 	copies  *replica.Copies
 	upkeep  *maintain.Service
+	hooks   *webhook.Service
+	revoked *revocation.List
 	uploads *upload.Server
 	gate    *access.Gate
 	lanes   *admit.Lanes
@@ -151,6 +157,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, errors.Join(err, s.cache.Close())
 	}
 	s.assemble(s.cluster)
+	s.hooks = webhook.New(webhook.Config{
+		Bucket: s.bucket, Copies: s.copies, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+	})
 	copies.Store(s.copies)
 	if s.SweepEvery > 0 {
 		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
@@ -165,6 +174,7 @@ type peers interface {
 	replica.Peers
 	smarthttp.Peers
 	api.Peers
+	revocation.Peers
 }
 
 // assemble builds what serves repositories. For a [Local] server, others is nil.
@@ -173,22 +183,29 @@ func (s *server) assemble(others peers) {
 		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
-		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) { s.upkeep.OnCommit(repo, head, recordBytes) },
+		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {
+			s.upkeep.OnCommit(repo, head, recordBytes)
+			if s.hooks != nil {
+				s.hooks.OnCommit(repo, head)
+			}
+		},
 	})
 	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Copies: s.copies, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
+	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Copies: s.copies, Peers: others, Now: s.Now})
 
 	memoBytes := int64(maxMemoBytes)
 	if s.CacheBytes > 0 {
 		memoBytes = min(memoBytes, s.CacheBytes/4)
 	}
 	s.uploads = upload.NewServer(s.cache.TempDir(), memoBytes)
-	s.gate = &access.Gate{Keys: s.Keys, Copies: s.copies}
+	s.gate = &access.Gate{Keys: s.Keys, Copies: s.copies, Revoked: s.revoked.Check}
 	s.lanes = admit.NewLanes(s.metrics)
 	s.git = &smarthttp.Handler{
 		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: others, Limits: s.Limits, Log: s.Log,
 	}
 	s.api = api.New(api.Config{
-		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
+		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Revocations: s.revoked,
+		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 }
@@ -196,6 +213,8 @@ func (s *server) assemble(others peers) {
 func (s *server) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
+	s.hooks.Close()
+	s.revoked.Close()
 	s.upkeep.Close()
 	// The cache closes before the copies let go, so its files stay for next time.
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {

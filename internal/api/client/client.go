@@ -104,3 +104,13 @@ func (c *Client) Refs(ctx context.Context, repo string, query url.Values) (api.R
 func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api.Events, error) {
 	return Call[api.Events](ctx, c, http.MethodGet, "repos/"+repo+"/events", query, nil)
 }
+
+// UpdateRefs changes refs, all of them or none.
+func (c *Client) UpdateRefs(ctx context.Context, repo string, updates api.RefUpdates) (api.Logged, error) {
+	return Call[api.Logged](ctx, c, http.MethodPost, "repos/"+repo+"/refs", nil, updates)
+}
+
+// Fork makes a repository with the refs of another.
+func (c *Client) Fork(ctx context.Context, parent, child string) (api.Fork, error) {
+	return Call[api.Fork](ctx, c, http.MethodPost, "repos/"+parent+"/forks", nil, api.NewFork{Name: child})
+}
