@@ -151,6 +151,7 @@ func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 }
 
 func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
+	long(t)
 	inWorld(t, func(w *world) {
 		s, rival := w.start(), w.start()
 		var main git.ID

@@ -56,7 +56,7 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 
 // Branches live for a few seconds, and one push in twenty stays.
 func TestBusyRepositoryLevelsOffUntended(t *testing.T) {
-	t.Parallel()
+	long(t)
 	inWorld(t, func(w *world) {
 		w.retain = 20 * time.Second
 		s := w.startTending()

@@ -19,7 +19,7 @@ import (
 // its base. With -v this prints the sizes, and KEDGE_TEST_HISTORY may name a
 // repository to take the history from.
 func TestBucketHoldsLittleMoreThanStockGit(t *testing.T) {
-	t.Parallel()
+	long(t)
 	repo := gittest.New(t)
 	if source := os.Getenv("KEDGE_TEST_HISTORY"); source != "" {
 		repo.Git("fetch", "--update-head-ok", "--no-tags", source, "+HEAD:refs/heads/main")

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"bytes"
+	"compress/zlib"
 	"context"
 	"crypto/sha1"
 	"fmt"
@@ -46,6 +47,15 @@ type world struct {
 func inWorld(t *testing.T, story func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) { story(&world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}) })
+}
+
+// long marks a test that takes a while under the race detector.
+func long(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("long")
+	}
+	t.Parallel()
 }
 
 func (w *world) outliveRetention() { time.Sleep(w.retain + 2*time.Second) }
@@ -286,7 +296,9 @@ func packOf(objects []object) []byte {
 		}
 		h.Size = int64(len(data))
 		out.Write(h.Append(nil))
-		_ = pack.Deflate(out, data)
+		stream := must(zlib.NewWriterLevel(out, zlib.NoCompression))
+		must(stream.Write(data))
+		must(0, stream.Close())
 	}
 	trailer := sha1.Sum(out.Bytes())
 	return append(out.Bytes(), trailer[:]...)
