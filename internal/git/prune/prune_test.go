@@ -121,7 +121,11 @@ func checkClosed(t *testing.T, files []*pack.File) {
 }
 
 func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
-	for seed := range uint64(400) {
+	seeds := uint64(400)
+	if testing.Short() {
+		seeds = 50
+	}
+	for seed := range seeds {
 		u := &universe{r: rand.New(rand.NewPCG(seed, 0))}
 		for range 7 {
 			u.addPack(1 + u.r.IntN(25))
