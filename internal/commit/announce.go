@@ -3,6 +3,7 @@ package commit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -18,7 +19,7 @@ const (
 	eagerTime = 5 * time.Second
 	// maxListedMarkers bounds the markers that are adopted at once.
 	maxListedMarkers = 1000
-	// adoptedTime is how long a marker is not adopted again.
+	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
 )
 
@@ -46,13 +47,14 @@ func (c *committer) announce() {
 	}
 	var (
 		m     marker
+		held  []*request
 		body  []byte
 		stamp wal.Position
 	)
 	add := func(requests []*request) {
 		for _, r := range requests {
 			if r.marker == nil && (len(body) == 0 || len(body)+len(r.proposal.Bytes) <= maxRecordBytes) {
-				r.marker = &m
+				r.marker, held = &m, append(held, r)
 				m.open++
 				body, stamp = append(body, r.proposal.Bytes...), max(stamp, r.proposal.ID.Stamp)
 			}
@@ -67,10 +69,17 @@ func (c *committer) announce() {
 	m.key = markerKey(c.repo, stamp) + wal.NewNonce().String()
 	c.metrics.announced.Add(float64(m.open))
 	c.start(func(ctx context.Context) func() {
-		if err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body))); err != nil {
-			c.config.Log.Warn("cannot announce", "repo", c.repo, "error", err)
+		err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body)))
+		if err == nil {
+			return func() {}
 		}
-		return func() {}
+		c.config.Log.Warn("cannot announce", "repo", c.repo, "error", err)
+		sleep(ctx, retryPause)
+		return func() {
+			for _, r := range held {
+				r.marker = nil // It is announced again, since it cannot win by itself.
+			}
+		}
 	})
 }
 
@@ -131,6 +140,7 @@ func (c *committer) adoptMarker(key string) {
 	c.start(func(ctx context.Context) func() {
 		var proposals []wal.Proposal
 		body, _, err := c.config.Bucket.Get(ctx, key, bucket.Absent)
+		unread := err != nil
 		if err == nil {
 			proposals, err = wal.ParseProposals(body)
 		}
@@ -138,10 +148,17 @@ func (c *committer) adoptMarker(key string) {
 			c.config.Log.Debug("cannot adopt", "marker", key, "error", err)
 		}
 		return func() {
+			if unread {
+				delete(c.seen, key)
+			}
 			m := &marker{key: key, open: len(proposals)}
 			for _, p := range proposals {
 				ctx, cancel := context.WithTimeout(c.ctx, c.writeTime*yieldWrites+busyGap)
-				c.enqueue(&request{ctx: ctx, proposal: p, origin: adopted, marker: m, finish: func(result) { cancel() }})
+				c.enqueue(&request{ctx: ctx, proposal: p, origin: adopted, marker: m, finish: func(res result) {
+					if cancel(); res.err != nil && !errors.Is(res.err, ErrBusy) {
+						delete(c.seen, key)
+					}
+				}})
 			}
 			c.metrics.adopted.Add(float64(len(proposals)))
 		}

@@ -157,7 +157,6 @@ func (c *committer) pump() {
 	c.adopt()
 	switch {
 	case !c.hasWork():
-		c.rest()
 	case c.yielding():
 		c.announce()
 	case c.stale || !c.head.Known():
@@ -166,6 +165,9 @@ func (c *committer) pump() {
 		c.writeRecord()
 		c.writePage()
 		c.swap()
+	}
+	if !c.hasWork() {
+		c.rest()
 	}
 }
 
