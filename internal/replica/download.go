@@ -77,11 +77,14 @@ func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
 func (c *Copy) failed(p *localPack, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.failure == nil {
+	if p.failingSince.IsZero() {
 		p.failingSince = time.Now()
 		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
-	p.failure = err
+	if time.Since(p.failingSince) > downloadPatience {
+		c.downloadFailure = fmt.Errorf("download a pack of %s: %w", c.repo, err)
+		c.downloadFailures++
+	}
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		c.nextRead() // A newer index names what replaced it.
@@ -93,9 +96,10 @@ func (c *Copy) failed(p *localPack, err error) {
 	c.notify()
 }
 
-// waitForPacks is [Copy.wait] for someone who needs a download to finish.
+// waitForPacks is [Copy.wait] for someone who needs a download to finish. Only
+// a failure during the wait counts: a long download may well have begun badly.
 func (c *Copy) waitForPacks(ctx context.Context) error {
-	failures := c.failures
+	failures, downloadFailures := c.failures, c.downloadFailures
 	c.startAdvance()
 	if err := c.wait(ctx); err != nil {
 		return err
@@ -103,10 +107,8 @@ func (c *Copy) waitForPacks(ctx context.Context) error {
 	if c.view == nil && c.failures != failures {
 		return c.failure
 	}
-	for _, p := range c.pending {
-		if p.failure != nil && time.Since(p.failingSince) > downloadPatience {
-			return fmt.Errorf("download a pack of %s: %w", c.repo, p.failure)
-		}
+	if c.downloadFailures != downloadFailures {
+		return c.downloadFailure
 	}
 	return nil
 }

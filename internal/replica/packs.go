@@ -29,7 +29,6 @@ type localPack struct {
 
 	stopDownload context.CancelFunc
 	dropped      bool
-	failure      error
 	failingSince time.Time
 }
 
@@ -72,6 +71,9 @@ type holdings struct {
 	kept      []keptFile
 
 	downloading bool
+	// downloadFailure is the last that came after [downloadPatience] had run out.
+	downloadFailure  error
+	downloadFailures int
 	// added is the live packs that the sets do not have yet.
 	added []*pack.File
 	// filesChanged says that the next view needs a new pin, and setsChanged

@@ -126,9 +126,10 @@ func (s *Snapshot) Live(ctx context.Context) *pack.Set {
 }
 
 // Spare returns objects that a push may copy, if it needs them and they are not
-// live. It is nil unless a collection is under way or has just been.
+// live. It is nil unless a collection is under way or has just been, or may
+// begin while the push waits for a pack.
 func (s *Snapshot) Spare(ctx context.Context) *pack.Set {
-	if s.view.allLive {
+	if s.view.allLive && s.Complete() {
 		return nil
 	}
 	return s.Objects(ctx)

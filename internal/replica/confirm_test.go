@@ -1,0 +1,139 @@
+package replica_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+func TestRequestsShareTheNextReadAndNeverThePresentOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		var reads atomic.Int64
+		reader.when(indexReads, func(_ context.Context, apply func() error) error {
+			reads.Add(1)
+			defer time.Sleep(time.Second) // The answer is decided, and on its way.
+			return apply()
+		})
+		var requests sync.WaitGroup
+		requests.Go(func() { reader.confirm().Release() })
+		synctest.Wait()
+
+		writer.tick()
+		for range 100 {
+			requests.Go(func() {
+				snap := reader.confirm()
+				if snap.Release(); snap.Position != 2 {
+					t.Errorf("position %d is served after 2 was acknowledged", snap.Position)
+				}
+			})
+		}
+		if requests.Wait(); reads.Load() != 2 {
+			t.Errorf("the index was read %d times", reads.Load())
+		}
+	})
+}
+
+func TestLaterReadAnswersForOneThatHangs(t *testing.T) {
+	inWorld(t, func(t *testing.T, _, reader *server) {
+		defer reader.holdBack(indexReads)()
+		first := make(chan error)
+		go func() {
+			_, err := reader.ConfirmHead(t.Context())
+			first <- err
+		}()
+		synctest.Wait()
+		reader.store.Intercept(nil)
+		reader.confirm().Release()
+		if err := <-first; err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestWarmCopyRefusesWhileItCannotConfirm(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, 100))
+		reader.serves(b)
+		letGo := reader.holdBack(indexReads)
+		if _, err := reader.Confirm(t.Context()); !errors.Is(err, replica.ErrUnconfirmed) {
+			t.Fatalf("got %v", err)
+		}
+		letGo()
+		reader.serves(b)
+	})
+}
+
+func TestCopyFollowsABucketThatWasPutBack(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		kept := writer.push(newBlob(1, 100))
+		backup, _, _ := writer.store.Get(t.Context(), testRepo.IndexKey(), bucket.Absent)
+		lost := writer.push(newBlob(2, 100))
+		reader.serves(lost)
+		writer.store.Put(t.Context(), testRepo.IndexKey(), bytes.NewReader(backup), int64(len(backup)))
+
+		snap := reader.confirm()
+		defer snap.Release()
+		if snap.Position != 1 || read(snap.Objects(t.Context()), lost) == nil {
+			t.Fatalf("position %d is served", snap.Position)
+		}
+		reader.serves(kept, writer.push(newBlob(3, 100)))
+	})
+}
+
+func TestEntryWhoseSwapMayYetLandIsUnknown(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		swaps := make(chan func() error, 1000)
+		writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Swap },
+			func(_ context.Context, apply func() error) error {
+				swaps <- apply
+				return errStore
+			})
+		if _, err := writer.propose(wal.Entry{Create: &wal.Create{}}); !errors.Is(err, replica.ErrUnknown) {
+			t.Fatalf("got %v", err)
+		}
+		(<-swaps)()
+		if v := must(reader.propose(wal.Entry{Create: &wal.Create{}})); v.Code != wal.Exists {
+			t.Fatalf("the first entry has not landed: %v", v.Code)
+		}
+	})
+}
+
+func TestVoidEntryIsStampedAnewAndAForgottenOneIsNot(t *testing.T) {
+	for windows, want := range map[int]error{1: nil, 3: replica.ErrUnknown} {
+		inWorld(t, func(t *testing.T, writer, reader *server) {
+			var flood sync.Once
+			writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Put },
+				func(_ context.Context, apply func() error) error {
+					flood.Do(func() { reader.flood(windows * int(wal.Window)) })
+					return apply()
+				})
+			if v, err := writer.propose(wal.Entry{Create: &wal.Create{}}); !errors.Is(err, want) || v.Code != wal.Accepted {
+				t.Fatalf("after %d windows: %v, %v", windows, v.Code, err)
+			}
+		})
+	}
+}
+
+// flood begins the log with one record of many entries.
+func (s *server) flood(entries int) {
+	proposals := make([]wal.Proposal, entries)
+	for i := range proposals {
+		proposals[i] = must(wal.Propose(&wal.Entry{Revoke: &wal.Revoke{}}))
+	}
+	record, data := wal.NewRecord(0, proposals)
+	index := new(wal.Index).Next()
+	index.Append(record)
+	must(bucket.Write(s.t.Context(), s.store, record.Link(testRepo).Key, data))
+	must(s.store.Swap(s.t.Context(), testRepo.IndexKey(), bucket.Absent, index.Encode()))
+}

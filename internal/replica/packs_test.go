@@ -1,0 +1,225 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
+)
+
+func TestRefsAreServedWithNoPack(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(1, largeBytes))
+		downloads := reader.count(packReads)
+		snap := reader.confirm()
+		defer snap.Release()
+		if synctest.Wait(); snap.RefCount != 1 || downloads.Load() > 0 {
+			t.Fatalf("%d refs cost %d downloads", snap.RefCount, downloads.Load())
+		}
+	})
+}
+
+func TestOnlyARequestThatNeedsAPackWaitsForIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		large, small := writer.push(newBlob(1, largeBytes)), writer.push(newBlob(2, 100))
+		letGo := reader.holdBack(packReads)
+		reader.serves(small)
+		time.AfterFunc(time.Minute, letGo)
+		reader.serves(large)
+	})
+}
+
+func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		first := writer.push(newBlob(1, 100))
+		reader.serves(first)
+		second := writer.push(newBlob(2, 100))
+		writer.gc()
+		reader.serves(first, second)
+		if n := reader.metric("kedge_copy_restores_total"); n != 2 {
+			t.Fatalf("the copy was built %d times", n)
+		}
+	})
+}
+
+func TestReplacedPacksAreServedUntilTheirSuccessorArrives(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		reader.serves(b)
+		letGo := reader.holdBack(packReads)
+		writer.gc()
+		reader.serves(b)
+
+		// In a later generation, what they hold may have been condemned.
+		snap := reader.confirm()
+		if _, live, _ := snap.Live(t.Context()).Find(b.id()); live || read(snap.Spare(t.Context()), b) != nil {
+			t.Error("a push may depend on a leftover, or may not copy from it")
+		}
+		snap.Release()
+		letGo()
+		if synctest.Wait(); len(reader.files()) != 1 {
+			t.Fatalf("the disk holds %v", reader.files())
+		}
+	})
+}
+
+func TestSnapshotKeepsItsFilesThroughACollection(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, _ *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		writer.serves(b)
+		snap := writer.confirm()
+		writer.expire(b)
+		writer.gc()
+		time.Sleep(time.Minute)
+		if err := read(snap.Objects(t.Context()), b); err != nil {
+			t.Fatal(err)
+		}
+		if snap.Release(); len(writer.files()) > 0 {
+			t.Fatalf("the disk holds %v", writer.files())
+		}
+	})
+}
+
+func TestDeltaIsServedThoughItsBaseIsCollectedBeforeItArrives(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		base := writer.push(newBlob(1, largeBytes))
+		delta := writer.push(base.edited())
+		writer.expire(base)
+		letGo := reader.holdBack(packReads)
+		time.AfterFunc(time.Second, func() {
+			writer.gc()
+			letGo()
+		})
+		reader.serves(delta)
+	})
+}
+
+func TestPushMayCopyFromAPackThatIsCondemnedBeforeItArrives(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		snap := reader.confirm()
+		defer snap.Release()
+		writer.log(wal.Entry{Condemn: &wal.Condemn{Packs: []string{snap.Packs[0].Link.Name()}}})
+		reader.confirm().Release()
+		if err := read(snap.Live(t.Context()).Or(snap.Spare(t.Context())), b); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestFilesSaysWhenAPackIsGoneForGood(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(1, largeBytes))
+		snap := reader.confirm()
+		defer snap.Release()
+		writer.gc()
+		if _, err := snap.Files(t.Context(), snap.Packs); !errors.Is(err, replica.ErrSuperseded) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+func TestRequestFailsOnlyWhileItsDownloadKeepsFailing(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		var failing atomic.Bool
+		failing.Store(true)
+		reader.when(packReads, func(_ context.Context, apply func() error) error {
+			if failing.Load() {
+				return errStore
+			}
+			time.Sleep(time.Minute)
+			return apply()
+		})
+		snap := reader.confirm()
+		defer snap.Release()
+		if err := read(snap.Objects(t.Context()), b); !errors.Is(err, errStore) {
+			t.Fatalf("got %v", err)
+		}
+
+		// The download is now long but healthy, and the log moves meanwhile.
+		failing.Store(false)
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, reader.tick)
+		reader.serves(b)
+	})
+}
+
+func TestRottenPackIsFetchedAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		reader.serves(b)
+		reader.rot()
+		snap := reader.confirm()
+		defer snap.Release()
+		err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b)
+		if !reader.Repair(err) || reader.Repair(errStore) {
+			t.Fatalf("got %v", err)
+		}
+		mended := reader.confirm()
+		defer mended.Release()
+		if err := read(pack.NewSet(nil, must(mended.Files(t.Context(), mended.Packs))...), b); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestRottenRefTableIsFetchedAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b, bulk := writer.push(newBlob(1, 100)), new(wal.Push)
+		for i := range 12000 {
+			bulk.Updates = append(bulk.Updates, wal.Update{Name: fmt.Sprint("refs/", wal.NewNonce(), i), New: b.id()})
+		}
+		writer.log(wal.Entry{Push: bulk})
+		writer.gc()
+		list := func() (n int, failure error) {
+			snap := reader.confirm()
+			defer snap.Release()
+			for _, err := range snap.Refs.Scan("", "") {
+				n, failure = n+1, err
+			}
+			return n, failure
+		}
+		must(list())
+		reader.rot()
+		if _, err := list(); !reader.Repair(err) {
+			t.Fatalf("got %v", err)
+		}
+		if n := must(list()); n != len(bulk.Updates)+1 {
+			t.Fatalf("%d refs are listed", n)
+		}
+
+		// Damage that applying an entry runs into is mended with no caller's help.
+		reader.rot()
+		for i := range bulk.Updates {
+			u := &bulk.Updates[i]
+			u.Old, u.New = u.New, u.Old
+		}
+		writer.log(wal.Entry{Push: bulk})
+		if n := must(list()); n != 1 {
+			t.Fatalf("%d refs are listed", n)
+		}
+	})
+}
+
+func TestSuccessorOfADeletedRepositoryServesNothingOfIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		secret := writer.push(newBlob(1, 100))
+		reader.serves(secret)
+		writer.log(wal.Entry{Delete: &wal.Delete{}})
+		writer.push(newBlob(2, largeBytes))
+		defer reader.holdBack(packReads)()
+		snap := reader.confirm()
+		defer snap.Release()
+		if _, found, _ := snap.Objects(t.Context()).Find(secret.id()); found {
+			t.Fatal("the old repository's object is served")
+		}
+	})
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const peerRepo wal.Repo = "acme/app"
+
+var peer = cluster.Member{Name: "peer"}
+
+// onePeer is a cluster with one other server, which holds every repository.
+type onePeer struct {
+	alone
+	answer func(ctx context.Context, body []byte, w io.Writer) error
+}
+
+func (onePeer) Holders(string) []cluster.Member { return []cluster.Member{peer} }
+
+func (p onePeer) Stream(ctx context.Context, _ cluster.Member, _ string, body []byte) (io.ReadCloser, error) {
+	var answer bytes.Buffer
+	err := p.answer(ctx, body, &answer)
+	return io.NopCloser(&answer), err
+}
+
+func newCopies(t testing.TB, store bucket.Bucket, peers Peers) *Copies {
+	disk, err := cache.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := New(Config{Bucket: store, Cache: disk, Peers: peers})
+	t.Cleanup(func() {
+		s.Close()
+		disk.Close()
+	})
+	return s
+}
+
+// A page is on a request's way, so no peer may hold it up for long.
+func TestPageComesFromTheBucketIfThePeerFails(t *testing.T) {
+	for name, failure := range map[string]func(*testing.T) func(context.Context, []byte, io.Writer) error{
+		"lies": func(*testing.T) func(context.Context, []byte, io.Writer) error {
+			return func(_ context.Context, _ []byte, w io.Writer) error {
+				_, err := w.Write([]byte("wrong"))
+				return err
+			}
+		},
+		"is silent": func(*testing.T) func(context.Context, []byte, io.Writer) error {
+			return func(ctx context.Context, _ []byte, _ io.Writer) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		},
+		"lacks it": func(t *testing.T) func(context.Context, []byte, io.Writer) error {
+			holder := newCopies(t, buckettest.NewMemory(), nil)
+			holder.Open(peerRepo)
+			return func(ctx context.Context, body []byte, w io.Writer) error {
+				return holder.serveChunk(context.WithoutCancel(ctx), peer, body, w)
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPage), []byte("right"))
+			ctx, cancel := context.WithTimeout(t.Context(), 2*recordTimeout)
+			defer cancel()
+			data, err := newCopies(t, store, onePeer{answer: failure(t)}).Open(peerRepo).Fetch(ctx, link)
+			if string(data) != "right" {
+				t.Errorf("a peer that %s: %q, %v", name, data, err)
+			}
+		})
+	}
+}
+
+func headMessage() []byte {
+	return append(wal.AppendField([]byte{messageHead}, []byte(`"etag"`)), new(wal.Index).Next().Encode()...)
+}
+
+func recordMessage(key string) []byte {
+	return append(wal.AppendField([]byte{messageRecord}, []byte(key)), "record"...)
+}
+
+func TestMessageThatComesRoundAgainIsNotPassedOn(t *testing.T) {
+	s := newCopies(t, buckettest.NewMemory(), nil)
+	child := s.feeds.join(peerRepo)
+	for _, message := range [][]byte{headMessage(), recordMessage("key")} {
+		for range 3 {
+			if err := s.receive(peerRepo, message[0], message[1:]); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if len(child) != 2 {
+		t.Fatalf("%d messages were passed on", len(child))
+	}
+}
+
+func TestChildThatFallsBehindIsCutOff(t *testing.T) {
+	s := newCopies(t, buckettest.NewMemory(), nil)
+	s.feeds.join(peerRepo)
+	for range maxQueuedMessages + 1 {
+		s.spreadRecord(peerRepo, wal.NewNonce().String(), []byte("record"))
+	}
+	if s.feeds.fed(peerRepo) {
+		t.Fatal("it is still fed")
+	}
+}
+
+func FuzzFeed(f *testing.F) {
+	f.Add(wal.AppendField(wal.AppendField(nil, recordMessage("key")), headMessage()))
+	f.Add(wal.AppendField(nil, commit.Head{}.AppendTo([]byte{messageHead})))
+	var stream []byte
+	s := newCopies(f, buckettest.NewMemory(), onePeer{answer: func(_ context.Context, _ []byte, w io.Writer) error {
+		_, err := w.Write(stream)
+		return err
+	}})
+	s.Open(peerRepo)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		defer s.feeds.leave(peerRepo, s.feeds.join(peerRepo))
+		if stream = data; s.readFeed(t.Context(), peerRepo, peer) == nil {
+			t.Fatal("a feed has ended well")
+		}
+	})
+}
+
+func FuzzChunkRequest(f *testing.F) {
+	const content = "a recent file"
+	s := newCopies(f, buckettest.NewMemory(), nil)
+	s.Open(peerRepo)
+	for _, r := range []chunkRequest{{Repo: peerRepo, Key: "key", Offset: 2, Size: 6}, {Key: "key", Offset: 1<<63 - 1, Size: 2, Chunk: 1}} {
+		body, _ := json.Marshal(r)
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		s.recent.put("key", []byte(content))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		var answer bytes.Buffer
+		if s.serveChunk(ctx, peer, body, &answer); !bytes.Contains([]byte(content), answer.Bytes()) {
+			t.Fatalf("%q is served", answer.Bytes())
+		}
+	})
+}
