@@ -32,8 +32,8 @@ type Request struct {
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position
-	// Pack is a Git pack, or nil. If it is a *bytes.Reader it can be read twice,
-	// which saves a read of the index.
+	// Pack is a Git pack, or nil. If it is a *bytes.Reader it can be read again
+	// after a repair of the copy.
 	Pack   io.Reader
 	Limits ingest.Limits
 	// Progress, if set, is given lines for a person who is waiting.
@@ -93,24 +93,24 @@ func (p *pusher) close() {
 	}
 }
 
-// receive checks the pack. Whatever an old snapshot accepts, a fresh one would,
-// or the log will call the push stale. So a fresh one is needed only to refuse.
+// receive checks the pack, and starts again if local files turn out damaged.
 func (p *pusher) receive(ctx context.Context) error {
 	small, repeatable := p.Pack.(*bytes.Reader)
-	if repeatable || p.Pack == nil {
-		err := p.receiveWith(ctx, p.copy.Recent)
-		if err == nil || errors.Is(err, replica.ErrUnconfirmed) {
+	for repairs := 0; ; repairs++ {
+		err := p.receiveOnce(ctx)
+		if !p.copy.Repair(err) || repairs == maxAttempts || !repeatable && p.Pack != nil {
 			return err
 		}
 		if p.close(); repeatable {
 			_, _ = small.Seek(0, io.SeekStart)
 		}
 	}
-	return p.receiveWith(ctx, p.copy.Confirm)
 }
 
-func (p *pusher) receiveWith(ctx context.Context, take func(context.Context) (*replica.Snapshot, error)) (err error) {
-	if p.snapshot, err = take(ctx); err != nil {
+// receiveOnce confirms the copy first. An older snapshot would do for the check,
+// but this is the last moment at which a push can be refused for want of storage.
+func (p *pusher) receiveOnce(ctx context.Context) (err error) {
+	if p.snapshot, err = p.copy.Confirm(ctx); err != nil {
 		return err
 	}
 	tips := make([]git.ID, len(p.Updates))
@@ -121,11 +121,10 @@ func (p *pusher) receiveWith(ctx context.Context, take func(context.Context) (*r
 		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
 		TempDir: p.copy.TempDir(), Limits: lower(p.Limits, p.snapshot.Settings), Progress: p.Progress,
 	})
-	if err == nil {
-		err = p.describeUpdates(ctx)
+	if err != nil {
+		return err
 	}
-	p.copy.Repair(err)
-	return err
+	return p.describeUpdates(ctx)
 }
 
 // lower applies a repository's limits to the server's.
