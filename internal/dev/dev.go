@@ -19,6 +19,7 @@ import (
 	"log"
 	"net"
 	"os"
+	"runtime"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -109,6 +110,9 @@ func newCluster(config Config, folder *folder) (*cluster, error) {
 	}
 	c := &cluster{folder: folder, token: token, out: log.New(config.Output, "", 0), restarted: make(chan struct{}, 1)}
 	env := append(inheritedEnv(), "KEDGE_SECRET="+folder.secret)
+	if os.Getenv("GOMAXPROCS") == "" {
+		env = append(env, "GOMAXPROCS="+strconv.Itoa(processorsEach(config.Servers)))
+	}
 	newChild := func(name string, port int, readyPath, command, dirFlag, dir string, flags []string) *child {
 		return &child{
 			name:      name,
@@ -143,6 +147,14 @@ func inheritedEnv() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return slices.ContainsFunc(withheld, func(prefix string) bool { return strings.HasPrefix(variable, prefix) })
 	})
+}
+
+// processorsEach gives each child twice its share of the machine. One that took
+// all the processors for its own would keep a pool of buffers for each, and wake
+// them all for every collection of garbage.
+func processorsEach(servers int) int {
+	all := runtime.GOMAXPROCS(0)
+	return min(all, max(4, 2*all/servers))
 }
 
 func (c *cluster) run(ctx context.Context) error {
