@@ -15,7 +15,10 @@ type Lanes struct {
 	Open *Lane
 	// Light is for work in proportion to one change: the main job.
 	Light *Lane
-	// Bulk is for answers in proportion to a repository: clones and long listings.
+	// Listing is for long listings. Without a view every fetch begins with one,
+	// so they must not wait for clones.
+	Listing *Lane
+	// Bulk is for clones of large repositories.
 	Bulk *Lane
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
@@ -39,10 +42,11 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 	}
 	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
 	return &Lanes{
-		Open:   lane("open", Limits{Running: 3072, Share: 2048}),
-		Light:  lane("light", Limits{Running: 256, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
-		Bulk:   lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
-		Long:   lane("long", Limits{Running: 4, Share: 3, Waiting: 256, Patience: time.Minute}),
-		Upload: lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute}),
+		Open:    lane("open", Limits{Running: 3072, Share: 2048}),
+		Light:   lane("light", Limits{Running: 256, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
+		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, Patience: 10 * time.Second, Tenure: 5 * time.Second}),
+		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
+		Long:    lane("long", Limits{Running: 4, Share: 3, Waiting: 256, Patience: time.Minute}),
+		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute}),
 	}
 }

@@ -105,10 +105,15 @@ func (c *change) ref() (Ref, bool, error) {
 // Scan yields, in order, the refs whose names start with prefix and sort after
 // the name after. An error ends it. The names are the caller's to keep.
 func (m *Map) Scan(prefix, after string) iter.Seq2[Ref, error] {
-	start := prefix
 	if after != "" {
-		start = max(prefix, after+"\x00")
+		after += "\x00"
 	}
+	return m.From(prefix, after)
+}
+
+// From is Scan for the names that do not sort before first.
+func (m *Map) From(prefix, first string) iter.Seq2[Ref, error] {
+	start := max(prefix, first)
 	return func(yield func(Ref, error) bool) {
 		var names arena
 		var ref Ref

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 )
 
 // A table is a B-tree of blocks, written bottom up, and then a footer:
@@ -57,7 +58,11 @@ type Table struct {
 	root    extent
 	height  int // blocks from the root to a leaf, both included
 	entries int
+	// serial tells the table from every other that this process has opened.
+	serial uint64
 }
+
+var serials atomic.Uint64
 
 // An extent locates a block, its crc included.
 type extent struct{ offset, size int }
@@ -67,7 +72,7 @@ func (e extent) end() int { return e.offset + e.size }
 // OpenTable returns the table that data holds. Data must stay mapped for as
 // long as the table is read.
 func OpenTable(data []byte) (*Table, error) {
-	t := &Table{data: data}
+	t := &Table{data: data, serial: serials.Add(1)}
 	at := len(data) - footerBytes
 	corrupt := &CorruptError{Offset: max(at, 0)}
 	if at < 0 {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/access"
+	"kedge.dev/kedge/internal/admit"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/replica"
@@ -33,7 +34,7 @@ func (x *exchange) listForFetch() error {
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Preload()
 		repo := x.show(s)
-		return x.inLane(repo.many(""), func() error { return upload.AdvertiseV0(x.w, repo) })
+		return x.inLane(x.listingLane(repo, ""), func() error { return upload.AdvertiseV0(x.w, repo) })
 	})
 }
 
@@ -72,7 +73,7 @@ func (x *exchange) fetch() error {
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Preload()
 		repo := x.show(s)
-		return x.inLane(isBulk(repo, request), func() error {
+		return x.inLane(x.fetchLane(repo, request), func() error {
 			if err := x.noticeFetched(s, request); err != nil {
 				return err
 			}
@@ -81,12 +82,14 @@ func (x *exchange) fetch() error {
 	})
 }
 
-func isBulk(repo shown, request *upload.Request) bool {
+func (x *exchange) fetchLane(repo shown, request *upload.Request) *admit.Lane {
 	switch {
-	case request.Command != upload.CommandListRefs:
-		return request.Heavy() && repo.snapshot.Bytes() > maxLightCloneBytes
-	case request.Prefixes == nil:
-		return repo.many("")
+	case request.Command == upload.CommandListRefs && request.Prefixes == nil:
+		return x.listingLane(repo, "")
+	case request.Command == upload.CommandListRefs:
+		return x.listingLane(repo, request.Prefixes...)
+	case request.Heavy() && repo.snapshot.Bytes() > maxLightCloneBytes:
+		return x.Lanes.Bulk
 	}
-	return repo.many(request.Prefixes...)
+	return x.Lanes.Light
 }

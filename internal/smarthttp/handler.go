@@ -161,12 +161,16 @@ func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, e
 	}
 }
 
-// inLane runs work once the caller has a place in the bulk lane, or the light.
-func (x *exchange) inLane(bulk bool, work func() error) error {
-	lane := x.Lanes.Light
-	if bulk {
-		lane = x.Lanes.Bulk
+// listingLane returns the lane for a listing of the refs with the prefixes.
+func (x *exchange) listingLane(repo shown, prefixes ...string) *admit.Lane {
+	if repo.many(prefixes...) {
+		return x.Lanes.Listing
 	}
+	return x.Lanes.Light
+}
+
+// inLane runs work once the caller has a place in the lane.
+func (x *exchange) inLane(lane *admit.Lane, work func() error) error {
 	leave, err := lane.Enter(x.ctx, x.caller.Account())
 	if err != nil {
 		return err

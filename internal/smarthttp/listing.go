@@ -38,12 +38,12 @@ func (x *exchange) listForPush() error {
 			return writeListing(x.w, func(func(git.Ref, error) bool) {}, nil)
 		}
 		x.caller.Preload()
-		repo, trims := x.show(s), x.trims(s.State)
-		refs := repo.Refs("")
-		if trims {
-			refs = recentRefs(repo, x.caller.Actor())
+		repo := x.show(s)
+		if x.trims(s.State) {
+			refs := recentRefs(repo, x.caller.Actor())
+			return x.inLane(x.Lanes.Light, func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
 		}
-		return x.inLane(!trims && repo.many(""), func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
+		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.Trunk) })
 	})
 }
 

@@ -2,6 +2,7 @@ package smarthttp
 
 import (
 	"context"
+	"fmt"
 	"hash/fnv"
 	"iter"
 	"strings"
@@ -68,12 +69,12 @@ func (s shown) Ref(name string) (git.Ref, bool, error) {
 	return ref.Ref, ok, err
 }
 
-func (s shown) Refs(prefix string) iter.Seq2[git.Ref, error] {
+func (s shown) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
 		both, some := overlap(prefix, string(s.view))
 		// The default branch is not among the others, so it is before or after all.
 		head := s.Head()
-		apart := strings.HasPrefix(head, prefix) && !strings.HasPrefix(head, string(s.view))
+		apart := head >= first && strings.HasPrefix(head, prefix) && !strings.HasPrefix(head, string(s.view))
 		yieldHead := func() bool {
 			ref, ok, err := s.Ref(head)
 			return !ok && err == nil || yield(ref, err) && err == nil
@@ -82,7 +83,7 @@ func (s shown) Refs(prefix string) iter.Seq2[git.Ref, error] {
 			return
 		}
 		if some {
-			for ref, err := range s.snapshot.Refs.Scan(both, "") {
+			for ref, err := range s.snapshot.Refs.From(both, first) {
 				if !yield(ref.Ref, err) || err != nil {
 					return
 				}
@@ -92,6 +93,10 @@ func (s shown) Refs(prefix string) iter.Seq2[git.Ref, error] {
 			yieldHead()
 		}
 	}
+}
+
+func (s shown) Stamp(first, end string) ([]byte, bool, error) {
+	return s.snapshot.Refs.AppendStamp(fmt.Appendf(nil, "%q %q", s.view, s.Head()), first, end)
 }
 
 func (s shown) TagsVersion() uint64 {
@@ -105,9 +110,9 @@ func (s shown) TagsVersion() uint64 {
 }
 
 // maxLightRefs is the longest listing that counts as light work.
-const maxLightRefs = 10_000
+const maxLightRefs = 2000
 
-// many reports whether listing the prefixes is bulk work. Finding out costs
+// many reports whether listing the prefixes is more than light work. Finding out costs
 // little, because it stops counting as soon as it knows.
 func (s shown) many(prefixes ...string) bool {
 	if s.snapshot.RefCount <= maxLightRefs {
@@ -115,7 +120,7 @@ func (s shown) many(prefixes ...string) bool {
 	}
 	count := 0
 	for _, prefix := range prefixes {
-		for _, err := range s.Refs(prefix) {
+		for _, err := range s.Refs(prefix, "") {
 			if err != nil {
 				return false // The listing will meet it too.
 			}

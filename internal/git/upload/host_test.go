@@ -2,6 +2,8 @@ package upload_test
 
 import (
 	"compress/gzip"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -44,14 +46,21 @@ func (s *snapshot) Ref(name string) (git.Ref, bool, error) {
 	return git.Ref{}, false, nil
 }
 
-func (s *snapshot) Refs(prefix string) iter.Seq2[git.Ref, error] {
+func (s *snapshot) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
-		for i, _ := s.search(prefix); i < len(s.refs) && strings.HasPrefix(s.refs[i].Name, prefix); i++ {
+		for i, _ := s.search(max(prefix, first)); i < len(s.refs) && strings.HasPrefix(s.refs[i].Name, prefix); i++ {
 			if s.scanned.Add(1); !yield(s.refs[i], nil) {
 				return
 			}
 		}
 	}
+}
+
+func (s *snapshot) Stamp(first, end string) ([]byte, bool, error) {
+	from, _ := s.search(first)
+	to, _ := s.search(end)
+	sum := sha256.Sum256(fmt.Append(nil, s.refs[from:to]))
+	return sum[:], true, nil
 }
 
 // A host serves a copy of a stock repository, its origin, over HTTP.

@@ -2,16 +2,24 @@ package upload
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
-// listRefs answers ls-refs with one scan for each distinct prefix.
-func listRefs(ctx context.Context, out *response, repo Repository, req *Request) error {
+var sectionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// listRefs answers ls-refs.
+func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
+	section := sectionBuffers.Get().(*[]byte)
+	l := lister{ctx: ctx, out: out, repo: repo, req: req, ends: &cache.sections, disk: s.listings, section: *section}
+	defer func() {
+		*section = l.section
+		sectionBuffers.Put(section)
+	}()
 	prefixes := disjoint(req.Prefixes)
 	if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) }) {
 		if err := listHead(out, repo, req); err != nil {
@@ -22,11 +30,8 @@ func listRefs(ctx context.Context, out *response, repo Repository, req *Request)
 		if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
 			continue
 		}
-		for ref, err := range repo.Refs(prefix) {
-			if err = errors.Join(err, out.failure(), ctx.Err()); err != nil {
-				return err
-			}
-			listRef(out, req, ref, "")
+		if err := l.list(prefix); err != nil {
+			return err
 		}
 	}
 	out.punctuate(pktline.Flush)
@@ -59,18 +64,18 @@ func listHead(out *response, repo Repository, req *Request) error {
 	}
 	if born {
 		head.Name = "HEAD"
-		listRef(out, req, head, target)
+		out.lines(appendRef(nil, req, head, target))
 	} else if req.unborn && req.symrefs {
 		out.line("unborn HEAD" + target + "\n")
 	}
 	return nil
 }
 
-func listRef(out *response, req *Request, ref git.Ref, attributes string) {
-	if !req.peel || ref.Peeled.IsZero() {
-		out.idLine("", ref.ID, " ", ref.Name, attributes)
-		return
+func appendRef(dst []byte, req *Request, ref git.Ref, attributes string) []byte {
+	line := append(ref.ID.AppendHex(pktline.Begin(dst)), ' ')
+	line = append(append(line, ref.Name...), attributes...)
+	if req.peel && !ref.Peeled.IsZero() {
+		line = ref.Peeled.AppendHex(append(line, " peeled:"...))
 	}
-	var peeled [2 * git.IDBytes]byte
-	out.idLine("", ref.ID, " ", ref.Name, attributes, " peeled:", string(ref.Peeled.AppendHex(peeled[:0])))
+	return pktline.End(append(line, '\n'), len(dst))
 }

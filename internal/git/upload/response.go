@@ -60,6 +60,17 @@ func (r *response) line(text string) {
 	r.drainIfFull()
 }
 
+// lines writes packets that are already framed. Many are not worth copying.
+func (r *response) lines(packets []byte) {
+	if len(packets) < pktline.MaxPacketBytes {
+		r.buffer = append(r.buffer, packets...)
+		r.drainIfFull()
+		return
+	}
+	r.drain()
+	r.send(packets)
+}
+
 // idLine writes a line made of a prefix, an id and some suffixes.
 func (r *response) idLine(prefix string, id git.ID, suffixes ...string) {
 	line := id.AppendHex(append(pktline.Begin(r.buffer), prefix...))
@@ -82,11 +93,15 @@ func (r *response) drainIfFull() {
 }
 
 func (r *response) drain() {
-	if r.err == nil && len(r.buffer) > 0 {
-		_, r.err = r.w.Write(r.buffer)
+	r.send(r.buffer)
+	r.buffer = r.buffer[:0]
+}
+
+func (r *response) send(data []byte) {
+	if r.err == nil && len(data) > 0 {
+		_, r.err = r.w.Write(data)
 		r.started, r.flowing = true, true
 	}
-	r.buffer = r.buffer[:0]
 }
 
 // beginPack ends the lines: only Write and close may follow.

@@ -27,7 +27,7 @@ func (c *tagCache) of(repo Repository) ([]packer.Tag, error) {
 		return c.tags, nil
 	}
 	var tags []packer.Tag
-	for ref, err := range repo.Refs("refs/tags/") {
+	for ref, err := range repo.Refs("refs/tags/", "") {
 		if err != nil {
 			return nil, err
 		}

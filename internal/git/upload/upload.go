@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/memo"
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
@@ -28,6 +29,8 @@ const (
 	// minMemoObjects is the size below which a repository is served without
 	// memos, so that a crowd of small ones leaves nothing behind.
 	minMemoObjects = 512
+	// One part in listingShare of the disk is for listings.
+	listingShare = 4
 )
 
 // A Repository is one snapshot, already narrowed to the caller's view.
@@ -36,8 +39,12 @@ type Repository interface {
 	Head() string
 	// Ref looks up a ref by its full name.
 	Ref(name string) (git.Ref, bool, error)
-	// Refs yields the refs whose names start with prefix, in order.
-	Refs(prefix string) iter.Seq2[git.Ref, error]
+	// Refs yields, in order, the refs whose names start with prefix and do not
+	// sort before first.
+	Refs(prefix, first string) iter.Seq2[git.Ref, error]
+	// Stamp stands for the refs whose names run from first up to end: equal stamps
+	// of a range mean equal refs, in any Repository. A range may have no stamp.
+	Stamp(first, end string) (stamp []byte, ok bool, err error)
 	// TagsVersion stands for the refs under refs/tags/: snapshots that share a
 	// Cache and a version show the same tags. Zero means that there are none.
 	TagsVersion() uint64
@@ -49,24 +56,33 @@ type Repository interface {
 // A Server answers requests for any number of repositories, and holds the memos
 // that they share: about 60 MiB of heap at most. It is safe for concurrent use.
 type Server struct {
-	commits *history.Memo
-	packs   *packer.Memos
+	commits  *history.Memo
+	packs    *packer.Memos
+	listings *memo.Disk
 }
 
 // NewServer returns a Server that uses up to diskLimitBytes under tempDir.
 // Clones of a snapshot are fastest with room for four of them.
 func NewServer(tempDir string, diskLimitBytes int64) *Server {
-	return &Server{history.NewMemo(commitMemoBytes), packer.NewMemos(tempDir, diskLimitBytes)}
+	return &Server{
+		commits:  history.NewMemo(commitMemoBytes),
+		packs:    packer.NewMemos(tempDir, diskLimitBytes-diskLimitBytes/listingShare),
+		listings: memo.NewDisk(tempDir, diskLimitBytes/listingShare),
+	}
 }
 
 // Close frees the Server's disk space.
-func (s *Server) Close() { s.packs.Close() }
+func (s *Server) Close() {
+	s.packs.Close()
+	s.listings.Close()
+}
 
 // A Cache holds what is remembered about one repository. The zero Cache is
 // ready for concurrent use, and holds only heap.
 type Cache struct {
-	tags   tagCache
-	ladder packer.Ladder
+	tags     tagCache
+	ladder   packer.Ladder
+	sections sectionEnds
 }
 
 // Serve answers req. A client's mistake is explained to the client and is not
@@ -77,7 +93,7 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 	out := newResponse(w)
 	switch req.Command {
 	case CommandListRefs:
-		return out.close(listRefs(ctx, out, repo, req))
+		return out.close(s.listRefs(ctx, out, repo, req, cache))
 	case CommandFetch:
 		return out.close(s.fetch(ctx, out, repo, req, cache))
 	default:

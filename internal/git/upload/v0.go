@@ -36,7 +36,7 @@ func advertiseV0(out *response, repo Repository) error {
 		out.idLine("", head.ID, " HEAD", suffix, " symref=HEAD:", head.Name)
 		suffix = ""
 	}
-	for ref, err := range repo.Refs("refs/") {
+	for ref, err := range repo.Refs("refs/", "") {
 		if err = errors.Join(err, out.failure()); err != nil {
 			return err
 		}
