@@ -22,7 +22,7 @@ type commands struct {
 	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
 	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
 	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
-	Token  tokenCommand  `cmd:"" help:"Print a new token."`
+	Token  tokenCommand  `cmd:"" help:"Print a new token, or revoke one."`
 }
 
 func main() {

@@ -55,7 +55,6 @@ func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) erro
 // resolve leaves Server set, or else Bucket. The command line outranks the
 // environment, so that a variable cannot send a command to another cluster.
 func (f *remoteFlags) resolve() error {
-	typed := func(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
 	toServer, toBucket := typed(f.Server, "KEDGE_SERVER"), typed(f.Bucket, "KEDGE_BUCKET")
 	switch {
 	case toServer && toBucket:
@@ -82,6 +81,9 @@ func (f *remoteFlags) resolve() error {
 	}
 	return nil
 }
+
+// typed reports whether a flag's value came from the command line.
+func typed(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
 
 func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote) error) error {
 	store, err := bucket.Open(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})

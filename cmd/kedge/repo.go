@@ -15,6 +15,7 @@ type repoCommand struct {
 	List    listCommand    `cmd:"" help:"List repositories."`
 	Show    showCommand    `cmd:"" help:"Describe a repository."`
 	Set     setCommand     `cmd:"" help:"Change a repository's settings."`
+	Fork    forkCommand    `cmd:"" help:"Make a repository with the refs of another, sharing its packs."`
 	Delete  deleteCommand  `cmd:"" help:"Delete a repository."`
 	Restore restoreCommand `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
 	GC      gcCommand      `cmd:"" name:"gc" help:"Repack and collect a repository now."`
@@ -129,6 +130,28 @@ func (c *setCommand) Run(ctx context.Context) error {
 			return err
 		}
 		return c.print(now, "%s", describeSettings(now.Settings))
+	})
+}
+
+type forkCommand struct {
+	Parent repoName `arg:"" help:"OWNER/NAME of the repository to fork."`
+	Repo   repoName `arg:"" help:"OWNER/NAME of the new one."`
+	remoteFlags
+}
+
+func (*forkCommand) Help() string {
+	return `No history is copied, and the fork outlives its parent. Example:
+
+    kedge repo fork acme/web ann/web`
+}
+
+func (c *forkCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		fork, err := r.Fork(ctx, string(c.Parent), string(c.Repo))
+		if err != nil {
+			return err
+		}
+		return c.print(fork, "Created %s from %s at position %d", fork.Name, fork.Parent, fork.ParentPosition)
 	})
 }
 

@@ -1,49 +1,112 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/api/client"
 	"kedge.dev/kedge/internal/auth"
 )
 
-// tokenCommand mints a token offline, from the secret alone.
 type tokenCommand struct {
-	Secret    string        `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs."`
-	Subject   string        `default:"operator" help:"Who holds the token, as the log will show it."`
-	Repo      []string      `default:"*" placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
+	Mint   mintCommand   `cmd:"" default:"withargs" help:"Print a new token. This is what kedge token does by itself."`
+	Revoke revokeCommand `cmd:"" help:"Revoke a token, and all that were narrowed from it."`
+}
+
+func (*tokenCommand) Help() string {
+	return new(mintCommand).Help() + "\n\nFor all the flags: kedge token mint --help"
+}
+
+type mintCommand struct {
+	Secret    string        `help:"The cluster's secret. Of a comma-separated list, the first signs."`
+	Subject   string        `help:"Who holds the token, as the log will show it. Default: operator."`
+	Repo      []string      `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
 	Access    auth.Access   `default:"write" help:"One of read, write and admin."`
 	RefPrefix []string      `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
 	View      string        `placeholder:"PREFIX" help:"List only the default branch and the branches with this prefix."`
 	TTL       time.Duration `default:"1h" help:"How long the token lasts."`
+	remoteFlags
 }
 
-func (*tokenCommand) Help() string {
-	return `Example, for an agent that may push its own branches for an hour:
+func (*mintCommand) Help() string {
+	return `With --secret, a token is minted offline. With --server, it is narrowed from --token, and keeps whatever limits of that one you leave out. Examples, for an agent that may push its own branches for an hour, and a reader:
 
-    kedge token --subject agent-42 --repo acme/web --ref-prefix refs/heads/agent/42/ --view agent/42/`
+    KEDGE_SECRET=... kedge token --subject agent-42 --repo acme/web --ref-prefix refs/heads/agent/42/ --view agent/42/
+    kedge token --server https://git.example.com --token "$MINE" --access read --ttl 10m`
 }
 
-func (c *tokenCommand) Run() error {
+func (c *mintCommand) Run(ctx context.Context) error {
 	if c.TTL <= 0 {
 		return errors.New("--ttl must be positive")
 	}
+	scope := api.Scope{Subject: c.Subject, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
+	if c.Secret != "" && !typed(c.Server, "KEDGE_SERVER") && !typed(c.Cluster, "KEDGE_CLUSTER") {
+		return c.mintOffline(scope)
+	}
+	if err := c.resolve(); err != nil || c.Server == "" {
+		return errors.New("give --secret, or else --server and a --token to narrow")
+	}
+	return c.with(ctx, func(r *admin.Remote) error {
+		request := api.NewToken{Scope: scope, TTLSeconds: max(1, int64(c.TTL.Seconds()))}
+		token, err := client.Call[api.Token](ctx, &r.Client, http.MethodPost, "tokens", nil, request)
+		if err != nil {
+			return err
+		}
+		return c.print(token, "%s", token.Token)
+	})
+}
+
+func (c *mintCommand) mintOffline(s api.Scope) error {
 	keys, err := auth.ParseKeys(c.Secret)
 	if err != nil {
 		return err
 	}
-	token, err := keys.Mint(auth.Grant{
-		Subject:     c.Subject,
-		Repos:       c.Repo,
-		Access:      c.Access,
-		RefPrefixes: c.RefPrefix,
-		View:        c.View,
-		Expires:     time.Now().Add(c.TTL),
+	if s.Subject, s.Expires = cmp.Or(s.Subject, "operator"), time.Now().Add(c.TTL).UTC().Truncate(time.Second); len(s.Repos) == 0 {
+		s.Repos = []string{"*"}
+	}
+	token := api.Token{Scope: s}
+	token.Token, err = keys.Mint(auth.Grant{
+		Subject: s.Subject, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
 	})
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Println(token)
-	return err
+	token.ID, _ = auth.IDOf(token.Token)
+	return c.print(token, "%s", token.Token)
+}
+
+type revokeCommand struct {
+	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
+	remoteFlags
+}
+
+func (*revokeCommand) Help() string {
+	return `Whoever has a token can revoke it. By its id, it can be revoked with a token that it was narrowed from, or an unlimited one. Example:
+
+    kedge token revoke "$LEAKED" --bucket s3://acme-git`
+}
+
+func (c *revokeCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		request := api.Revocation{ID: c.Which}
+		switch id, isToken := auth.IDOf(c.Which); {
+		case isToken && c.Server == "":
+			request.ID = id // There is no secret here to check the token with.
+		case isToken:
+			request = api.Revocation{Token: c.Which}
+		case strings.HasPrefix(c.Which, "eyJ"): // Every token starts so.
+			return errors.New("that looks like part of a token; give all of it")
+		}
+		done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)
+		if err != nil {
+			return err
+		}
+		return c.print(done, "Revoked. Every server will refuse it within %d s", done.BindsWithinSeconds)
+	})
 }

@@ -31,6 +31,10 @@ func TestRepoCommands(t *testing.T) {
 		work.Git("push", c.Servers[0].Remote("acme/web"), "main")
 		work.Fails("protected", "push", c.Servers[0].Remote("acme/web"), ":main")
 		w.run("verify", "acme/web")
+		w.run("repo", "fork", "acme/web", "ann/web")
+		dir := t.TempDir()
+		w.run("export", "ann/web", dir)
+		checkExport(t, work, dir, refsOf(work, "."))
 
 		w.run("repo", "delete", "acme/app")
 		w.fails("see kedge repo list", "repo", "show", "acme/app")
@@ -107,6 +111,25 @@ func TestFollow(t *testing.T) {
 		if err := follow.Process.Signal(os.Interrupt); err != nil || follow.Wait() != nil {
 			t.Errorf("following did not end well: %v, %v", err, follow.ProcessState)
 		}
+	})
+}
+
+func TestNarrowAndRevoke(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		holding := func(token string) way { return way{t, c, []string{"--server", c.Servers[0].URL, "--token", token}} }
+		parent := result[api.Token](way{t, c, nil}, "token", "--secret", c.Secret, "--repo", "acme/*").Token
+		child := strings.TrimSpace(holding(parent).run("token", "--access", "read"))
+		holding(parent).run("repo", "create", "acme/web")
+		holding(child).run("repo", "show", "acme/web")
+		holding(child).fails("does not give write access", "repo", "create", "acme/app")
+		holding(parent).fails("token", "token", "--repo", "*")
+
+		w.fails("part of a token", "token", "revoke", parent[:40])
+		w.run("token", "revoke", parent)
+		// A server that was not told looks by itself now and then, and when it starts.
+		c.Servers[0].Kill()
+		c.Servers[0].Start()
+		holding(child).fails("revoked", "repo", "show", "acme/web")
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -54,8 +55,11 @@ func (x *exchange) bundle() error {
 			defer snapshot.Release()
 			return x.sendBundle(snapshot, cmp.Or(at, snapshot.Position))
 		}()
-		again := x.caller.Repair(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded)
-		if !again || x.begun || restarts == maxBundleRestarts {
+		overtaken := errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded)
+		if !x.caller.Repair(err) && !overtaken || x.begun || restarts == maxBundleRestarts {
+			return err
+		}
+		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Copy); err != nil {
 			return err
 		}
 	}

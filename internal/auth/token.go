@@ -135,6 +135,16 @@ func (k *Keys) parse(token string) (*Grant, error) {
 	return grant, nil
 }
 
+// IDOf returns a token's id without checking the token, in order to revoke it.
+// It reports false for text that is not in the form of one.
+func IDOf(token string) (string, bool) {
+	var c claims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &c); err != nil {
+		return "", false
+	}
+	return cmp.Or(c.ID, impliedID(token)), true
+}
+
 func (k *Keys) keySet(*jwt.Token) (any, error) {
 	var set jwt.VerificationKeySet
 	for _, key := range k.tokenKeys {

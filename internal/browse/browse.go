@@ -68,16 +68,16 @@ func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*
 			return err
 		}
 		if swept {
-			if err := awaitCheckpoint(ctx, caller.Copy); err != nil {
+			if err := AwaitCheckpoint(ctx, caller.Copy); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// awaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
+// AwaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
 // even a fresh snapshot names the segments of history that the one before had.
-func awaitCheckpoint(ctx context.Context, c *replica.Copy) error {
+func AwaitCheckpoint(ctx context.Context, c *replica.Copy) error {
 	head, err := c.ConfirmHead(ctx)
 	if err != nil {
 		return err
