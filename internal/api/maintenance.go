@@ -24,11 +24,13 @@ type Peers interface {
 	Forward(cluster.Member) http.RoundTripper
 }
 
+type gcOptions struct {
+	DryRun bool `json:"dry_run"`
+}
+
 // collect takes no lane, since maintenance has its own.
 func (x *exchange) collect() error {
-	var request struct {
-		DryRun bool `json:"dry_run"`
-	}
+	var request gcOptions
 	if err := x.decode(&request); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 	byTask := func(name, help string) *prometheus.CounterVec {
 		counters := promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
 		// A counter that first appears at one shows no increase to an alert.
-		for _, t := range []task{taskFold, taskCheckpoint, taskMerge, taskExpire, taskCollect, taskRescue, taskSweep, taskVerify} {
+		for _, t := range []task{taskFold, taskCheckpoint, taskMerge, taskExpire, taskCollect, taskRescue, taskSweep, taskVerify, taskFork, taskRelease} {
 			counters.WithLabelValues(string(t))
 		}
 		return counters
