@@ -126,6 +126,10 @@ var bugs = []bug{
 		[]edit{{"maintain/sweep.go", "g < p.open", "g <= p.open"}},
 	},
 	{
+		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-`),
+		[]edit{{"maintain/sweep.go", "range snap.Holds {", "range snap.Holds[:0] {"}},
+	},
+	{
 		"never-adopt", regexp.MustCompile(`peerless push`),
 		[]edit{{"commit/announce.go", "c.adoptMarker(info.Key)", "_ = info"}},
 	},

@@ -114,12 +114,12 @@ func (c *client) collect(ctx context.Context) {
 		if c.d.percent(30) {
 			sleep(ctx, tideTime-c.now()%tideTime-c.d.between(0, 8*c.writeTime))
 		}
-		c.gc(c.anyServer(c.d))
+		c.gc(c.anyServer(c.d), repo)
 	}
 }
 
-func (c *client) gc(s *server) error {
-	c.logf("%s collects on %s", c.name, s.Name)
+func (c *client) gc(s *server, repo wal.Repo) error {
+	c.logf("%s collects %s on %s", c.name, repo, s.Name)
 	return c.request(s, func(ctx context.Context, _ *replica.Copy) error {
 		_, err := s.upkeep.GC(ctx, repo, maintain.Options{}, func(string) {})
 		return err

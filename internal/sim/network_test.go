@@ -54,7 +54,11 @@ func (p *peers) Holders(repo string) []cluster.Member {
 	return slices.DeleteFunc(p.Rank(repo), func(m cluster.Member) bool { return !p.s.serverOf(m).peers.holds.Load() })
 }
 
-func (p *peers) Hold(_ string, held bool) { p.holds.Store(held) }
+func (p *peers) Hold(name string, held bool) {
+	if name == string(repo) {
+		p.holds.Store(held)
+	}
+}
 
 func (p *peers) Suspect(m cluster.Member) { p.s.cast(spell{suspects, p.s.Name, m.Name}, suspicionTime) }
 

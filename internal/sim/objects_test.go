@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/adler32"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -92,6 +93,17 @@ type clone struct {
 	w    *world
 	set  *pack.Set
 	seen map[git.ID]bool
+}
+
+func (w *world) newClone(set *pack.Set) clone { return clone{w: w, set: set, seen: map[git.ID]bool{}} }
+
+func (c clone) readAll(refs map[string]git.ID) error {
+	for _, name := range slices.Sorted(maps.Keys(refs)) {
+		if err := c.read(refs[name]); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 func (c clone) read(id git.ID) error {

@@ -3,10 +3,12 @@ package sim
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -75,18 +77,15 @@ func (c *client) confirmed(s *server, use func(context.Context, *replica.Copy, *
 // checkState compares a snapshot with the referee's state, which has been through
 // no checkpoint, and with its plain map.
 func (c *client) checkState(ctx context.Context, repository *replica.Copy, snap *replica.Snapshot, m *moment) error {
-	refs := map[string]git.ID{}
-	for ref, err := range snap.Refs.Scan("", "") {
-		if err != nil {
-			return err
-		}
-		refs[ref.Name] = ref.ID
+	refs, err := refsOf(snap)
+	if err != nil {
+		return err
 	}
 	if snap.Life == wal.Alive && (!maps.Equal(refs, m.refs) || snap.RefCount != int64(len(refs))) {
 		c.violation("the refs at %d are served as %v, but were %v", snap.Position, refs, m.refs)
 	}
-	if got, want := plain(snap.Facts), plain(m.state.Facts); !reflect.DeepEqual(got, want) {
-		c.violation("two states at %d differ:\n%+v\n%+v", snap.Position, got, want)
+	if got, want := must(json.Marshal(snap.Facts)), must(json.Marshal(m.state.Facts)); plain(got) != plain(want) {
+		c.violation("two states at %d differ:\n%s\n%s", snap.Position, got, want)
 	}
 	if !c.d.percent(20) {
 		return nil
@@ -113,10 +112,7 @@ func (c *client) checkState(ctx context.Context, repository *replica.Copy, snap 
 }
 
 // plain makes empty lists nil, as they are once they have been stored.
-func plain(f wal.Facts) wal.Facts {
-	f.Packs, f.Intents = append([]*wal.Pack(nil), f.Packs...), append([]wal.Intent(nil), f.Intents...)
-	return f
-}
+func plain(facts []byte) string { return strings.ReplaceAll(string(facts), "[]", "null") }
 
 // fetch reads all that a listing reaches, and looks for a refused commit.
 func (c *client) fetch(ctx context.Context, snap *replica.Snapshot, listed *moment) error {
@@ -134,16 +130,21 @@ func (c *client) fetch(ctx context.Context, snap *replica.Snapshot, listed *mome
 		}
 	}
 	c.dawdle() // A slow clone holds its snapshot through repacks.
-	clone := clone{w: c.world, set: objects, seen: map[git.ID]bool{}}
-	for _, name := range slices.Sorted(maps.Keys(listed.refs)) {
-		err := clone.read(listed.refs[name])
-		if now := r.present().state; errors.Is(err, pack.ErrMissing) && now.Life == wal.Alive &&
-			now.Born == listed.state.Born && listed.state.Position >= now.Expired {
-			c.violation("%s of position %d cannot be fetched at %d: %v", name, listed.state.Position, snap.Position, err)
-		}
-		if err != nil {
-			return err
-		}
+	err := c.newClone(objects).readAll(listed.refs)
+	if now := r.present().state; errors.Is(err, pack.ErrMissing) && now.Life == wal.Alive &&
+		now.Born == listed.state.Born && listed.state.Position >= now.Expired {
+		c.violation("position %d cannot be fetched at %d: %v", listed.state.Position, snap.Position, err)
 	}
-	return nil
+	return err
+}
+
+func refsOf(snap *replica.Snapshot) (map[string]git.ID, error) {
+	refs := map[string]git.ID{}
+	for ref, err := range snap.Refs.Scan("", "") {
+		if err != nil {
+			return nil, err
+		}
+		refs[ref.Name] = ref.ID
+	}
+	return refs, nil
 }

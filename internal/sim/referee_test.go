@@ -83,7 +83,9 @@ func (r *referee) watch(call buckettest.Call, apply func() error) error {
 		delete(r.stored, call.Key)
 		r.w.count("deletion", 1)
 	case buckettest.Swap:
-		r.swapped()
+		if call.Key == repo.IndexKey() {
+			r.swapped()
+		}
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/maintain"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -26,13 +25,13 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
-	w.weatherStorm()
+	forks := w.weatherStorm()
 	c := w.newClient("calm")
 	c.checkProgress()
 	if w.peerless {
 		c.raceBusyCommitter()
 	}
-	c.checkBucket()
+	c.checkBucket(forks)
 	w.checkIdle()
 	for _, m := range w.machines {
 		m.server.Load().crash()
@@ -41,7 +40,7 @@ func (w *world) run() {
 	time.Sleep(settleTime) // Any goroutine that is left after this fails the test.
 }
 
-func (w *world) weatherStorm() {
+func (w *world) weatherStorm() (forks []*fork) {
 	ctx, cancel := context.WithTimeout(context.Background(), w.storm)
 	defer cancel()
 	w.stormy.Store(true)
@@ -53,11 +52,15 @@ func (w *world) weatherStorm() {
 	for i := range 2 {
 		actors.Go(func() { w.newClient(fmt.Sprint("operator", i)).collect(ctx) })
 	}
+	if w.forks {
+		actors.Go(func() { forks = w.newClient("forker").forkAround(ctx) })
+	}
 	<-ctx.Done()
 	w.stormy.Store(false)
 	w.lift()
 	actors.Wait()
 	time.Sleep(settleTime)
+	return forks
 }
 
 // promptly fails unless do succeeds within a limit.
@@ -118,29 +121,37 @@ func (c *client) raceBusyCommitter() {
 
 // checkBucket verifies the repository from a cold start, before and after all
 // garbage has expired and been collected.
-func (c *client) checkBucket() {
+func (c *client) checkBucket(forks []*fork) {
 	m := c.machines[c.servers-1]
 	for range 2 {
 		m.server.Load().crash()
 		c.boot(m)
 		s := m.server.Load()
 		c.promptly(calmTime, "a cold read", func() error { return c.read(s) })
-		if _, err := s.upkeep.Verify(s.alive, repo, func(string) {}); err != nil && !errors.Is(err, maintain.ErrNoRepository) {
-			c.violation("the bucket does not verify: %v", err)
+		s.verify(repo)
+		for _, f := range forks {
+			c.promptly(calmTime, "a cold read of "+string(f.repo), func() error { return c.readFork(s, f) })
+			s.verify(f.repo)
 		}
 		time.Sleep(c.retain + 2*time.Second)
-		c.promptly(time.Minute, "a collection", func() error { return c.gc(s) })
+		c.promptly(time.Minute, "a collection", func() error { return c.gc(s, repo) })
 	}
 	c.promptly(calmTime, "a count of objects", func() error { return c.confirmed(m.server.Load(), c.checkNoGarbage) })
 }
 
+func (s *server) verify(repo wal.Repo) {
+	if _, err := s.upkeep.Verify(s.alive, repo, func(string) {}); err != nil && !errors.Is(err, maintain.ErrNoRepository) {
+		s.violation("the bucket does not verify: %v", err)
+	}
+}
+
 func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Copy, snap *replica.Snapshot, m *moment) error {
 	objects, err := snap.Objects(ctx).Settled()
-	reached := clone{w: c.world, set: objects, seen: map[git.ID]bool{}}
-	for _, id := range m.refs {
-		err = errors.Join(err, reached.read(id))
+	if err != nil {
+		return err
 	}
-	if err == nil && objects.Len() != len(reached.seen) {
+	reached := c.newClone(objects)
+	if err = reached.readAll(m.refs); err == nil && objects.Len() != len(reached.seen) {
 		c.violation("%d objects are stored after a collection, and %d reachable", objects.Len(), len(reached.seen))
 	}
 	return err

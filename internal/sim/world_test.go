@@ -37,6 +37,7 @@ type plan struct {
 	deletes, floods bool
 	// peerless ends the schedule with a race against a busy committer.
 	peerless bool
+	forks    bool
 }
 
 func newPlan(d dice) plan {
@@ -51,7 +52,7 @@ func newPlan(d dice) plan {
 		gcGap:     time.Duration(pick(d, 2, 4, 10, 200)) * time.Second,
 
 		largePercent: pick(d, 0, 0, 0, 4), cacheBytes: pick(d, 0, 0, 1<<20),
-		deletes: d.percent(15), floods: d.percent(4), peerless: d.percent(15),
+		deletes: d.percent(15), floods: d.percent(4), peerless: d.percent(15), forks: d.percent(25),
 	}
 }
 
