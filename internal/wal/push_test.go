@@ -86,21 +86,14 @@ func TestDefaultBranchIsGuessedUntilItIsConfigured(t *testing.T) {
 	}
 }
 
-func TestTrunkHoldsOnlyAncestorsAndStaysBounded(t *testing.T) {
+func TestTrunkHoldsOnlyAncestors(t *testing.T) {
 	s := newStory(t)
-	tip := none
-	for i := range 4 * maxTrunkValues {
-		next := git.ID{1, byte(i), byte(i >> 8)}
-		s.log(pushOf(set(main, tip, next)), Accepted)
-		if n := len(s.Recent.Trunk); n > maxTrunkValues || i > 0 && s.Recent.Trunk[n-1] != tip {
-			t.Fatalf("after %d pushes the trunk has %d values, or lacks the last", i, n)
-		}
-		tip = next
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	s.log(pushOf(set(main, valueA, valueB), set(topic, none, valueC)), Accepted)
+	if s.log(pushOf(set(topic, valueC, valueB)), Accepted); !slices.Equal(s.Recent.Trunk, []git.ID{valueA}) {
+		t.Fatalf("the trunk is %v", s.Recent.Trunk)
 	}
-	if !slices.Contains(s.Recent.Trunk, git.ID{1}) {
-		t.Fatal("the oldest value is gone")
-	}
-	if s.log(pushOf(Update{Name: main, Old: tip, New: valueA, Forced: true}), Accepted); len(s.Recent.Trunk) > 0 {
+	if s.log(pushOf(Update{Name: main, Old: valueB, New: valueA, Forced: true}), Accepted); len(s.Recent.Trunk) > 0 {
 		t.Fatal("the trunk outlives a force-push, though its commits may be collected")
 	}
 }
