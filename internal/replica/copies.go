@@ -77,6 +77,8 @@ type Copies struct {
 	objects *pack.Cache
 	recent  recentFiles
 	feeds   feeds
+	pacer   pacer
+	seeded  seeded
 	metrics metrics
 	// heapBytes is the size of the files that copies keep in memory.
 	heapBytes atomic.Int64
@@ -116,6 +118,7 @@ func New(config Config) *Copies {
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
 	config.Peers.HandleStream(chunkCall, s.serveChunk)
+	config.Peers.Handle(seedCall, s.seeded.admit)
 	s.work.Go(s.tend)
 	return s
 }
@@ -233,8 +236,12 @@ func (s *Copies) tend() {
 		s.evict(&s.idle, expired)
 		s.evict(&s.idleDear, expired)
 		s.recent.expire()
-		for _, c := range s.all() {
+		copies := s.all()
+		for _, c := range copies {
 			c.tend()
+		}
+		if len(copies) == 0 {
+			s.objects.Clear()
 		}
 		if time.Since(lastPrune) >= s.config.IdleAfter {
 			lastPrune = time.Now()

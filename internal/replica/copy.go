@@ -48,6 +48,7 @@ type Copy struct {
 	advancing
 	holdings
 	following
+	warming
 }
 
 func newCopy(s *Copies, repo wal.Repo) *Copy {

@@ -31,6 +31,11 @@ func (c *Copy) downloadPending() {
 		if p.stopDownload == nil {
 			var ctx context.Context
 			ctx, p.stopDownload = context.WithCancel(c.ctx)
+			// A pushed pack takes a while to reach the bottom of the tree. It is often
+			// wanted at once, but on one server or two, which take it from the bucket.
+			if c.warm && !p.mayReplace() && p.link.Size <= bucket.ChunkBytes {
+				p.hurried, p.hurry = context.WithCancel(context.Background())
+			}
 			c.spawn(func() { c.download(ctx, p) })
 		}
 	}
@@ -101,6 +106,11 @@ func (c *Copy) failed(p *localPack, err error) {
 func (c *Copy) waitForPacks(ctx context.Context) error {
 	failures, downloadFailures := c.failures, c.downloadFailures
 	c.startAdvance()
+	for _, p := range c.pending {
+		if p.hurry != nil {
+			p.hurry()
+		}
+	}
 	if err := c.wait(ctx); err != nil {
 		return err
 	}

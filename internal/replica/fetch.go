@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -19,14 +17,6 @@ import (
 const (
 	chunkCall = "chunk"
 
-	// A peer has this long to hand over a record or a page, which requests are
-	// waiting for; a file of one chunk; and a chunk of a larger file, which may
-	// be queued behind others all the way up the tree. Then the bucket is asked.
-	recordTimeout    = 60 * time.Millisecond
-	fileTimeout      = time.Second
-	longChunkTimeout = 30 * time.Second
-	// shunTime is how long a copy leaves peers alone after one was too slow.
-	shunTime = time.Second
 	// A parent waits up to expectTime for its own copy to start on a file,
 	// since its children hear of the file at the same moment as it does.
 	expectTime = 250 * time.Millisecond
@@ -53,16 +43,16 @@ func (c *Copy) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if link.Offset == 0 && c.copies.feeds.fed(c.repo) {
+	if link.Offset == 0 && (c.copies.feeds.fed(c.repo) || isLog(link) && c.hasSeed()) {
 		c.copies.recent.put(link.Key, data)
 	}
 	return data, nil
 }
 
-// fetchChunk asks one peer, if there is a likely one, and then the bucket.
+// fetchChunk asks a peer, if there is a likely one, and then the bucket.
 func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []byte) error {
 	s := c.copies
-	if peer, ok := c.source(link); ok && c.askPeer(ctx, peer, link, i, dst) == nil {
+	if c.askPeers(ctx, link, i, dst) {
 		s.metrics.fromPeers.Add(float64(len(dst)))
 		return nil
 	}
@@ -73,30 +63,19 @@ func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []by
 	return nil
 }
 
-func is(link bucket.Link, kind wal.Kind) bool { return strings.HasSuffix(link.Key, string(kind)) }
-
-func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
-
-// source picks the peer that is likeliest to have a file.
-func (c *Copy) source(link bucket.Link) (cluster.Member, bool) {
-	peers := c.copies.config.Peers
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case time.Now().Before(c.shunUntil):
-	case isRecord(link) && c.parent.Name == "":
-		return c.committer, c.committer.Name != "" && time.Since(c.committerSeen) < recentTime
-	case isRecord(link) || c.warm:
-		return c.parent, c.parent.Name != ""
-	default:
-		// A cold copy spreads its download over all who are warm.
-		holders := peers.Holders(string(c.repo))
-		if len(holders) > 0 {
-			peer := holders[chance.Below(len(holders))]
-			return peer, peer != peers.Self()
-		}
+// askPeers reports whether a peer has filled dst. It tries a second if the first
+// one's failure changes who is likeliest, as when a parent has died.
+func (c *Copy) askPeers(ctx context.Context, link bucket.Link, i int, dst []byte) bool {
+	first, ok := c.route(link, i)
+	if !ok {
+		return false
 	}
-	return cluster.Member{}, false
+	err := c.askPeer(ctx, first, link, dst)
+	if !errors.Is(err, cluster.ErrUnreachable) || errors.Is(err, context.DeadlineExceeded) {
+		return err == nil
+	}
+	second, ok := c.route(link, i)
+	return ok && second.peer != first.peer && c.askPeer(ctx, second, link, dst) == nil
 }
 
 type chunkRequest struct {
@@ -107,65 +86,46 @@ type chunkRequest struct {
 	Chunk  int
 	// Expect says that the peer is about to have the file, if it has not yet.
 	Expect bool
+	// Seeded says that the peer is this copy's seed, and Paced that there is no hurry.
+	Seeded, Paced bool
 }
 
-// expects reports whether the parent is setting out to load the same file. It has
-// no use for the pages, memory and history that a cold copy reads, and a wait for
-// each of those in turn would add seconds to a cold start.
-func (c *Copy) expects(link bucket.Link) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
-}
-
-func (c *Copy) askPeer(ctx context.Context, peer cluster.Member, link bucket.Link, i int, dst []byte) error {
-	timeout := longChunkTimeout
-	if (isRecord(link) || is(link, wal.KindPage)) && link.Size <= smallFileBytes {
-		timeout = recordTimeout
-	} else if len(link.Sums) == 1 {
-		timeout = fileTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (c *Copy) askPeer(ctx context.Context, r route, link bucket.Link, dst []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	request, err := json.Marshal(chunkRequest{c.repo, link.Key, link.Offset, link.Size, i, c.expects(link)})
+	if r.hurried != nil {
+		defer context.AfterFunc(r.hurried, cancel)()
+	}
+	request, err := json.Marshal(r.chunkRequest)
 	if err != nil {
 		return err
 	}
-	answer, err := c.copies.config.Peers.Stream(ctx, peer, chunkCall, request)
+	answer, err := c.copies.config.Peers.Stream(ctx, r.peer, chunkCall, request)
 	if err == nil {
 		defer answer.Close()
 		if _, err = io.ReadFull(answer, dst); err == nil {
 			_, _ = answer.Read(make([]byte, 1)) // Reaching the end keeps the connection.
-			return link.CheckChunk(i, dst)
+			return link.CheckChunk(r.Chunk, dst)
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		c.tooSlow(peer)
+		c.tooSlow(r)
+		return ctx.Err()
 	}
 	return err
 }
 
-// tooSlow turns to the bucket for a while. Only a peer that is still too slow
-// after that is suspected, because a wrong suspicion moves the committer.
-func (c *Copy) tooSlow(peer cluster.Member) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if since := time.Since(c.shunUntil); since > 0 {
-		if since < shunTime {
-			c.copies.config.Peers.Suspect(peer)
-		}
-		c.shunUntil = time.Now().Add(shunTime)
-	}
-}
-
 // serveChunk hands a peer a chunk of a file, if it is here or about to be.
-func (s *Copies) serveChunk(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
+func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error {
 	var r chunkRequest
 	if err := json.Unmarshal(body, &r); err != nil {
 		return err
 	}
 	if r.Offset < 0 || r.Size <= 0 || r.Chunk < 0 {
 		return errors.New("malformed chunk request")
+	}
+	if r.Seeded {
+		defer s.seeded.renew(from)
 	}
 	link := bucket.Link{Key: r.Key, Offset: r.Offset, Size: r.Size}
 	c := s.peek(r.Repo)
@@ -180,6 +140,9 @@ func (s *Copies) serveChunk(ctx context.Context, _ cluster.Member, body []byte, 
 		}
 		if data, release, ok := s.config.Cache.Chunk(ctx, r.Key, r.Offset, r.Chunk); ok {
 			defer release()
+			if r.Paced {
+				return s.pacer.write(ctx, w, data)
+			}
 			_, err := w.Write(data)
 			return err
 		}

@@ -2,9 +2,9 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -17,13 +17,11 @@ const (
 	// fanout is how many children a copy feeds. With 400 copies the tree has
 	// three levels below its root.
 	fanout = 8
+	// A parent may be off its place in the order by one part in parentSlack.
+	parentSlack = 4
 	// largeBytes is the size from which a copy is worth telling peers of, even
 	// when it is quiet.
 	largeBytes = 64 << 20
-	// A server that has relayed warmRequests requests, with no gap as long as
-	// demandGap, builds a copy of its own. So copies follow the load.
-	warmRequests = 8
-	demandGap    = time.Minute
 )
 
 // following is a copy's place among the other copies. The copies of a busy
@@ -43,10 +41,9 @@ type following struct {
 	// committer is the peer that last committed for this copy.
 	committer     cluster.Member
 	committerSeen time.Time
-	shunUntil     time.Time
-
-	relayed   int
-	lastRelay time.Time
+	// Until shunUntil, no peer is asked for what must come within shunnedAfter.
+	shunUntil    time.Time
+	shunnedAfter time.Duration
 }
 
 // noteActivity counts a new head. The lock is held.
@@ -88,6 +85,9 @@ func (c *Copy) tendFeed() {
 		for ok := true; ok; ok = sleep(ctx, retryPause) {
 			err := c.copies.readFeed(ctx, c.repo, parent)
 			c.copies.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
+			c.mu.Lock()
+			c.tendFeed() // A parent that has died has left the ranking by now.
+			c.mu.Unlock()
 		}
 	})
 }
@@ -130,32 +130,11 @@ func (c *Copy) findParent() cluster.Member {
 	if len(above) == 0 {
 		return cluster.Member{}
 	}
-	return above[(len(above)-1)/fanout]
-}
-
-// Relay returns a peer that should answer a request in this copy's stead, if the
-// copy is cold and the peer's is warm.
-func (c *Copy) Relay() (cluster.Member, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.warm {
-		return cluster.Member{}, false
+	// Whenever a server comes or goes, all below it move by a place. A change of
+	// parent loses what is on its way, so one that is nearly right is kept.
+	place := (len(above) - 1) / fanout
+	if i := slices.Index(above, c.parent); i >= 0 && max(i-place, place-i) <= place/parentSlack {
+		return c.parent
 	}
-	peers := c.copies.config.Peers
-	holders := peers.Holders(string(c.repo))
-	if len(holders) == 0 {
-		return cluster.Member{}, false
-	}
-	if time.Since(c.lastRelay) > demandGap {
-		c.relayed = 0
-	}
-	c.lastRelay = time.Now()
-	if c.relayed++; c.relayed%warmRequests == 0 {
-		c.wanted = true
-		c.startDownloads()
-		c.startAdvance() // The read would, but only if it brought news.
-		c.nextRead()
-	}
-	peer := holders[chance.Below(len(holders))]
-	return peer, peer != peers.Self()
+	return above[place]
 }

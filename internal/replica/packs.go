@@ -26,8 +26,14 @@ type localPack struct {
 	// liveIn is the generation in which the pack was last seen live.
 	liveIn    wal.Generation
 	condemned bool
+	// heirs, for a leftover, is live packs that together took over its objects.
+	heirs []*localPack
 
 	stopDownload context.CancelFunc
+	// hurried ends once a request is waiting for the pack. It is nil for one that
+	// is too large to be worth taking from the bucket for that.
+	hurried      context.Context
+	hurry        context.CancelFunc
 	dropped      bool
 	failingSince time.Time
 }
@@ -61,7 +67,8 @@ func (o *objects) covers(position wal.Position) bool {
 // A repack must never make a request wait, so the packs that it replaces stay on
 // as leftovers until its outputs have arrived. Within a generation objects only
 // move between live packs, so a leftover stands in for them for pushes too. Once
-// the generation closes its objects may be condemned, and it is only served.
+// the generation closes its objects may be condemned, and it is only served, unless
+// all of its heirs are still live.
 type holdings struct {
 	objects
 	// of is the state for which objects was computed.
@@ -89,7 +96,7 @@ func (c *Copy) listPacks(state *wal.State, inline map[string][]byte) {
 		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
 		c.appendPacks(state.Packs[len(old.Packs):], old.Position, inline)
 	} else {
-		c.relistPacks(old == nil || old.Born != state.Born, inline)
+		c.relistPacks(old, inline)
 	}
 	if len(c.leftovers) > 0 && !slices.ContainsFunc(c.pending, (*localPack).mayReplace) {
 		c.dropLeftovers()
@@ -116,7 +123,8 @@ func (c *Copy) appendPacks(packs []*wal.Pack, after wal.Position, inline map[str
 }
 
 // relistPacks follows a repack, a collection or a restore.
-func (c *Copy) relistPacks(reborn bool, inline map[string][]byte) {
+func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
+	var fresh []*localPack
 	held := slices.Concat(c.listed, c.leftovers)
 	unlisted := make(map[string]*localPack, len(held))
 	for _, p := range held {
@@ -128,6 +136,7 @@ func (c *Copy) relistPacks(reborn bool, inline map[string][]byte) {
 		p := unlisted[name]
 		if delete(unlisted, name); p == nil {
 			p = c.newPack(listed, inline)
+			fresh = append(fresh, p)
 		}
 		p.liveIn, p.condemned = c.of.Generation, listed.Condemned
 		c.listed = append(c.listed, p)
@@ -138,13 +147,30 @@ func (c *Copy) relistPacks(reborn bool, inline map[string][]byte) {
 	for _, p := range held {
 		switch {
 		case unlisted[p.name] == nil:
-		case p.file == nil || reborn:
+		case p.file == nil || old == nil || old.Born != c.of.Born:
 			c.dropPack(p)
 		default:
 			c.leftovers = append(c.leftovers, p)
+			if p.heirs == nil && old.Generation == c.of.Generation {
+				p.heirs = fresh
+			}
 		}
 	}
+	if old != nil && old.Generation != c.of.Generation {
+		c.renewLeftovers(old.Generation)
+	}
 	c.setsChanged = true
+}
+
+// renewLeftovers carries into a new generation the leftovers whose heirs live on.
+// Else every push would wait for a download whenever a generation closes.
+func (c *Copy) renewLeftovers(from wal.Generation) {
+	lost := func(heir *localPack) bool { return heir.condemned || heir.liveIn != c.of.Generation }
+	for _, p := range c.leftovers {
+		if p.liveIn == from && len(p.heirs) > 0 && !slices.ContainsFunc(p.heirs, lost) {
+			p.liveIn = c.of.Generation
+		}
+	}
 }
 
 func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {

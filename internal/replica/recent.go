@@ -9,7 +9,9 @@ import (
 
 const (
 	maxRecentBytes = 16 << 20
-	recentTime     = 5 * time.Second
+	// recentTime outlasts the gap between a busy repository's checkpoints, so a
+	// seed has the records that a cold copy must replay.
+	recentTime = 15 * time.Second
 )
 
 // recentFiles holds small files that were just written or read, records above

@@ -70,6 +70,17 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	}
 }
 
+// Clear forgets everything, and frees the memory.
+func (c *Cache) Clear() {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		s.items, s.usedBytes = map[git.ID]*cacheItem{}, 0
+		s.ring.prev, s.ring.next = &s.ring, &s.ring
+		s.mu.Unlock()
+	}
+}
+
 func (c *Cache) get(id git.ID) ([]byte, bool) {
 	if c == nil {
 		return nil, false

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/wal"
+)
+
+const (
+	// A peer has this long to hand over a record or a page, which requests are
+	// waiting for; a file of one chunk; and a chunk of a larger or a paced file,
+	// which may be queued behind others all the way up the tree. Then the bucket
+	// is asked.
+	recordTimeout    = 60 * time.Millisecond
+	fileTimeout      = time.Second
+	longChunkTimeout = 30 * time.Second
+	// shunTime is how long a copy leaves peers alone after one was too slow.
+	shunTime = time.Second
+)
+
+// A route says whom to ask for a chunk, how, and when to ask the bucket instead.
+// What one copy does here, hundreds do at the same moment, and together they can
+// swamp the bucket. So a copy is only impatient about what a request waits for.
+type route struct {
+	chunkRequest
+	peer    cluster.Member
+	timeout time.Duration
+	// hurried, unless nil, ends when the peer should be given up at once.
+	hurried context.Context
+}
+
+func is(link bucket.Link, kind wal.Kind) bool { return strings.HasSuffix(link.Key, string(kind)) }
+
+func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
+
+// isLog reports whether a file is one that a copy needs in order to catch up.
+func isLog(link bucket.Link) bool { return isRecord(link) || is(link, wal.KindPage) }
+
+// route reports false if no peer is likely to have the chunk.
+func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := route{chunkRequest: chunkRequest{Repo: c.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
+	r.peer = c.source(link)
+	r.Seeded = !c.warm && r.peer == c.seed
+	// A parent has no use for the pages, memory and history that a cold copy reads,
+	// and a wait for each of those in turn would add seconds to a cold start.
+	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
+	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
+		r.hurried = c.pending[i].hurried
+		r.Paced = c.warm && c.pending[i].mayReplace() && len(c.leftovers) > 0 && link.Size >= minLeisureBytes
+	}
+	switch {
+	case r.Paced || len(link.Sums) > 1:
+		r.timeout = longChunkTimeout
+	case isLog(link) && link.Size <= smallFileBytes && !r.Seeded:
+		r.timeout = recordTimeout
+	default:
+		r.timeout = fileTimeout
+	}
+	shunned := time.Now().Before(c.shunUntil) && r.timeout <= c.shunnedAfter
+	return r, r.peer.Name != "" && !shunned
+}
+
+// source picks the peer that is likeliest to have a file. The lock is held.
+func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
+	switch {
+	case !c.warm && slices.Contains(c.copies.config.Peers.Holders(string(c.repo)), c.seed):
+		return c.seed
+	case isLog(link) && c.parent.Name != "":
+		return c.parent
+	case isLog(link):
+		if isRecord(link) && time.Since(c.committerSeen) < recentTime {
+			return c.committer
+		}
+	case !c.warm:
+		return c.anyHolder()
+	case c.held:
+		return c.findParent() // Packs go down the tree even when there is no feed.
+	}
+	return peer
+}
+
+// tooSlow turns to the bucket for a while, for all that has as little time as r
+// had. Only a peer that is still too slow after that is suspected, because a wrong
+// suspicion moves the committer.
+func (c *Copy) tooSlow(r route) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if since := time.Since(c.shunUntil); since > 0 {
+		if since < shunTime {
+			c.copies.config.Peers.Suspect(r.peer)
+		}
+		c.shunUntil, c.shunnedAfter = time.Now().Add(shunTime), 0
+	}
+	c.shunnedAfter = max(c.shunnedAfter, r.timeout)
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/cluster"
+)
+
+const (
+	seedCall = "seed"
+
+	// A server that has relayed warmRequests requests, with no gap as long as
+	// demandGap, builds a copy of its own. So copies follow the load.
+	warmRequests = 8
+	demandGap    = time.Minute
+
+	// A server seeds maxSeeded cold copies at a time. One that has asked for
+	// nothing for seedIdleTime has finished, or has gone.
+	maxSeeded    = 2
+	seedIdleTime = time.Second
+	// A cold copy asks for a seed at most once in seekGap.
+	seekGap = 500 * time.Millisecond
+)
+
+var errSeeding = errors.New("seeding others")
+
+// warming is a cold copy's way to becoming warm. It relays requests until there
+// have been enough to deserve a copy, and then until a warm peer agrees to be its
+// seed. If hundreds downloaded at once, none would finish soon, and the few warm
+// servers would be too busy to answer what they relay. Taking turns, the warm
+// copies triple each time.
+type warming struct {
+	relayed             int
+	lastRelay, lastSeek time.Time
+	// seed is zero until a peer has agreed.
+	seed cluster.Member
+}
+
+// Relay returns a peer that should answer a request in this copy's stead, if the
+// copy is cold and the peer's is warm.
+func (c *Copy) Relay() (cluster.Member, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.warm {
+		return cluster.Member{}, false
+	}
+	peer := c.anyHolder()
+	if peer.Name == "" {
+		return cluster.Member{}, false
+	}
+	if time.Since(c.lastRelay) > demandGap {
+		c.relayed = 0
+	}
+	c.lastRelay = time.Now()
+	if c.relayed++; c.relayed >= warmRequests && time.Since(c.lastSeek) > seekGap {
+		c.lastSeek = time.Now()
+		if !c.downloading {
+			c.spawn(func() { c.seek(peer) })
+		} else if c.view == nil {
+			c.nextRead()
+		}
+	}
+	return peer, true
+}
+
+// anyHolder returns a warm peer, or nothing.
+func (c *Copy) anyHolder() cluster.Member {
+	peers := c.copies.config.Peers
+	if holders := peers.Holders(string(c.repo)); len(holders) > 0 {
+		if peer := holders[chance.Below(len(holders))]; peer != peers.Self() {
+			return peer
+		}
+	}
+	return cluster.Member{}
+}
+
+// hasSeed reports whether the copy has joined others, and may soon be a seed itself.
+func (c *Copy) hasSeed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seed.Name != ""
+}
+
+// seek starts to build the copy, if the peer will be its seed.
+func (c *Copy) seek(peer cluster.Member) {
+	ctx, cancel := context.WithTimeout(c.ctx, seekGap)
+	defer cancel()
+	if _, err := c.copies.config.Peers.Call(ctx, peer, seedCall, nil); err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seed, c.wanted = peer, true
+	c.startDownloads()
+	c.nextRead()
+}
+
+// seeded is the cold copies that download from this server, with the time at
+// which each was last served.
+type seeded struct {
+	mu     sync.Mutex
+	byName map[string]time.Time
+}
+
+// admit answers a peer that asks for a seed.
+func (s *seeded) admit(_ context.Context, from cluster.Member, _ []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.byName, func(name string, at time.Time) bool {
+		return name == from.Name || time.Since(at) > seedIdleTime
+	})
+	if len(s.byName) >= maxSeeded {
+		return nil, errSeeding
+	}
+	if s.byName == nil {
+		s.byName = map[string]time.Time{}
+	}
+	s.byName[from.Name] = time.Now()
+	return nil, nil
+}
+
+// renew keeps a peer's place, if it has one.
+func (s *seeded) renew(from cluster.Member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.byName[from.Name]; ok {
+		s.byName[from.Name] = time.Now()
+	}
+}
