@@ -79,6 +79,7 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 		}
 	}()
 	if err := x.serve(route); err != nil {
+		x.drain()
 		x.fail(err)
 	}
 }

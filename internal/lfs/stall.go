@@ -15,6 +15,9 @@ const (
 	writeBytes   = 64 << 10
 )
 
+// maxDrainBytes bounds what is read of a request that has already failed.
+const maxDrainBytes = 4 << 20
+
 // A promptBody is a request's body. Its errors are the client's.
 type promptBody struct{ *exchange }
 
@@ -30,6 +33,15 @@ func (b promptBody) Read(p []byte) (int, error) {
 	// A deadline that outlived the body would cancel the request's context.
 	_ = connection.SetReadDeadline(time.Time{})
 	return n, err
+}
+
+// drain reads on in a request that has failed. To close a connection with bytes
+// unread resets it, which can take the reason away from a client that is still
+// sending. Strangers are not worth the wait.
+func (x *exchange) drain() {
+	if x.caller != nil && x.caller.Grant != nil {
+		_, _ = io.CopyN(io.Discard, promptBody{x}, maxDrainBytes)
+	}
 }
 
 func (x *exchange) extendWrite() error {
