@@ -121,14 +121,14 @@ func refsOf(s *State) map[string]git.ID {
 // A shelf stands for the bucket.
 type shelf map[string][]byte
 
-func (s shelf) write(kind Kind, data []byte) (bucket.Link, error) {
+func (b shelf) write(kind Kind, data []byte) (bucket.Link, error) {
 	link := bucket.NewLink(testRepo.NewKey(0, kind), data)
-	s[link.Key] = data
+	b[link.Key] = data
 	return link, nil
 }
 
-func (s shelf) fetch(_ context.Context, link bucket.Link) ([]byte, error) {
-	if data, ok := s[link.Key]; ok {
+func (b shelf) fetch(_ context.Context, link bucket.Link) ([]byte, error) {
+	if data, ok := b[link.Key]; ok {
 		return data, nil
 	}
 	return nil, bucket.ErrNotFound
