@@ -277,3 +277,33 @@ func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
 		return err != nil
 	})
 }
+
+// A second fork of one parent has the packs of the first, under the same names,
+// and needs objects in them that the first did not.
+func TestCollectorPausedAtEveryStepWhileItsForkIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, condemnAgain := range map[string]bool{"live": false, "condemned again": true} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, func(w *world, n int) bool {
+				paused, parent := w.start().on(child), w.start()
+				main := parent.push("main", git.ID{}, adding(blob(1, litterBytes)))
+				fork := parent.fork(child)
+				fork.delete("main", main)
+				w.outliveRetention()
+				fork.log(wal.Entry{Revoke: &wal.Revoke{}})
+				fork.log(wal.Entry{Delete: &wal.Delete{}})
+				reached := paused.pauseAt(n, anyCall, func() {
+					if parent.fork(child); condemnAgain {
+						fork.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(fork.state().Packs)}})
+					}
+				})
+				_, _ = paused.GC(w.Context(), child, Options{}, func(string) {})
+				stopped := reached()
+				if stopped {
+					w.checkFork(child, main)
+				}
+				return stopped
+			})
+		})
+	}
+}

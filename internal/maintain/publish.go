@@ -74,6 +74,8 @@ type repack struct {
 	// repack is logged: those on which the drafts may lean in ways that the
 	// inputs did not, which a rival's rescue would know nothing of.
 	beneath []*wal.Pack
+	// forked is that of the state from which it was prepared.
+	forked wal.Position
 }
 
 // add writes one more draft, and returns it opened.
@@ -110,6 +112,7 @@ func (r *repack) fits(s *wal.State) bool {
 // publish uploads and logs a repack that was prepared from base. If generations
 // close meanwhile it repeats no more than the uploads that were not shielded.
 func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err error) {
+	r.forked = base.Forked
 	outputs := make([]*wal.Pack, len(r.drafts))
 	for i := range outputs {
 		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs)}
@@ -154,7 +157,7 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 		}
 		out.Link = link
 	}
-	return j.ask(ctx, s, wal.Entry{Repack: &wal.Repack{Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage}})
+	return j.ask(ctx, s, wal.Entry{Repack: &wal.Repack{Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, Forked: r.forked}})
 }
 
 // withdraw revokes the intents of a repack that has failed. If it is only slow

@@ -36,6 +36,9 @@ type Repack struct {
 	// stages what it will keep, so that copies have it by the time they may no
 	// longer use the inputs.
 	Stage bool `cbor:"3,keyasint,omitempty"`
+	// Forked is that of the state from which the outputs were worked out. A later
+	// fork can bring the inputs' names back, with other refs that need them.
+	Forked Position `cbor:"4,keyasint,omitempty"`
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
@@ -43,7 +46,7 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	}
 	start, end, ok := s.findRun(r.Inputs)
-	if !ok {
+	if !ok || r.Forked != s.Forked {
 		return verdict(Outdated)
 	}
 	if from, to := s.Condemned(); start < to && from < end && (r.Stage || start != from || end != to) {
