@@ -26,6 +26,8 @@ Others were found by a test on the way, or by reading:
 
 - **A cold server never warmed up.** Git asks once without its token, and that request read the index. The read that was
   meant to start the download then brought no news, and started nothing (`RelaysALargeRepository`).
+- **A large push failed if a file under it was damaged,** since its body cannot be read twice. The spooled pack is now
+  checked again after the repair (`DamagedBase`).
 - **A bad first command** was answered outside the side band, and Git said "bad band #69" (`BadBytes`).
 - **One token could fill a lane with stalled requests,** and keep everyone else's clones and large pushes waiting. An
   account now gets three quarters of a lane at most (`StalledClientsDelayNobodyElse`).
@@ -56,8 +58,8 @@ One push of 100 MB peaks at 15 MiB of heap.
 
 ## What is left
 
-- Damage that is found after an answer has begun, or under a push too large to be read twice, fails that one request
-  with "try again". A file that is cut short between the check of an entry and its use still ends the process.
+- Damage that is found after a fetch's answer has begun fails that one fetch with "try again".
+  A file that is cut short between the check of an entry and its use still ends the process.
 - If storage falls silent after a push's entry has left, the client is told within 15 s that the outcome is unknown. Git
   follows that with "Everything up-to-date", though it exits with an error.
 - An account's own stalled clones and large pushes delay its others, for up to a minute.

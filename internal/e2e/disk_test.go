@@ -123,6 +123,17 @@ func TestDamagedCache(t *testing.T) {
 	}
 }
 
+func TestLargePushOnADamagedBase(t *testing.T) {
+	c := start(t, config{})
+	ann, s := seedOnDisk(t, c, "acme/web"), c.Servers[0]
+	damageCache(s, damages["zeroed"])
+	ann.Commit(files{"other": noise(2 << 20)})
+	// A bare post, since a listing might have the damage mended first.
+	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(ann.Pack("main", "^main~"),
+		fmt.Sprint(ann.ID("main~"), " ", ann.ID("main"), " refs/heads/main"))), "ok refs/heads/main")
+	checkSame(t, c, ann, s.Remote("acme/web"))
+}
+
 func TestFullCache(t *testing.T) {
 	const limitBytes = 8 << 20
 	c := start(t, config{Flags: []string{fmt.Sprint("--cache-limit=", limitBytes)}})

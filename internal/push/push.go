@@ -3,7 +3,6 @@
 package push
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -21,6 +21,8 @@ const (
 	intentBytes = 32 << 20
 	// maxAttempts bounds the collections that may overtake one push.
 	maxAttempts = 8
+	// maxRepairs bounds the damaged files that one push will wait for.
+	maxRepairs = 8
 )
 
 // A Request is a push.
@@ -32,8 +34,7 @@ type Request struct {
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position
-	// Pack is a Git pack, or nil. If it is a *bytes.Reader it can be read again
-	// after a repair of the copy.
+	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
 	// Progress, if set, is given lines for a person who is waiting.
@@ -80,6 +81,7 @@ type pusher struct {
 	result   *ingest.Result
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
+	repairs  int
 }
 
 func (p *pusher) close() {
@@ -93,23 +95,9 @@ func (p *pusher) close() {
 	}
 }
 
-// receive checks the pack, and starts again if local files turn out damaged.
-func (p *pusher) receive(ctx context.Context) error {
-	small, repeatable := p.Pack.(*bytes.Reader)
-	for repairs := 0; ; repairs++ {
-		err := p.receiveOnce(ctx)
-		if !p.copy.Repair(err) || repairs == maxAttempts || !repeatable && p.Pack != nil {
-			return err
-		}
-		if p.close(); repeatable {
-			_, _ = small.Seek(0, io.SeekStart)
-		}
-	}
-}
-
-// receiveOnce confirms the copy first. An older snapshot would do for the check,
+// receive confirms the copy first. An older snapshot would do for the check,
 // but this is the last moment at which a push can be refused for want of storage.
-func (p *pusher) receiveOnce(ctx context.Context) (err error) {
+func (p *pusher) receive(ctx context.Context) (err error) {
 	if p.snapshot, err = p.copy.Confirm(ctx); err != nil {
 		return err
 	}
@@ -120,11 +108,41 @@ func (p *pusher) receiveOnce(ctx context.Context) (err error) {
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
 		TempDir: p.copy.TempDir(), Limits: lower(p.Limits, p.snapshot.Settings), Progress: p.Progress,
+		Mend: func(err error) (live, condemned *pack.Set, ok bool) {
+			if !p.mend(ctx, err) {
+				return nil, nil, false
+			}
+			return p.snapshot.Live(ctx), p.snapshot.Spare(ctx), true
+		},
 	})
 	if err != nil {
 		return err
 	}
-	return p.describeUpdates(ctx)
+	for {
+		if err = p.describeUpdates(ctx); !p.mend(ctx, err) {
+			return err
+		}
+	}
+}
+
+// mend reports whether err came of a damaged local file, and the snapshot has
+// been replaced by one that will have it afresh. The new one is of the same
+// generation, so whatever was checked against the old still holds.
+func (p *pusher) mend(ctx context.Context, err error) bool {
+	if p.repairs++; !p.copy.Repair(err) || p.repairs > maxRepairs {
+		return false
+	}
+	snapshot, err := p.copy.Recent(ctx)
+	if err != nil {
+		return false
+	}
+	if snapshot.Generation != p.snapshot.Generation {
+		snapshot.Release()
+		return false
+	}
+	p.snapshot.Release()
+	p.snapshot = snapshot
+	return true
 }
 
 // lower applies a repository's limits to the server's.

@@ -78,9 +78,6 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 	if err != nil || len(c.updates) == 0 {
 		return c, err
 	}
-	if rest, ok := body.(*bytes.Reader); ok {
-		body = bytes.NewReader(start[len(start)-rest.Len():])
-	}
 	for i, u := range c.updates {
 		if !x.caller.Grant.MayWrite(u.Name) {
 			return c, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " +
