@@ -3,8 +3,10 @@ package e2e
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -158,4 +160,43 @@ func TestGitIsToldWhyItMayNot(t *testing.T) {
 	checkSays(t, postPush(v.Servers[0], v.Mint(auth.Grant{RefPrefixes: []string{"refs/heads/agent/4/"}}), "acme/secret", escape), "ng refs/")
 	check()
 	v.ann.Git("push", agent, "main:refs/heads/agent/4/x")
+}
+
+// TestNoAPIRouteHintsAtARepository takes the routes from the API's own
+// description, so that a new one is tried without being added here.
+func TestNoAPIRouteHintsAtARepository(t *testing.T) {
+	v := startVault(t)
+	s := v.Servers[0]
+	defer unchanged(t, v.ann, s.Remote("acme/secret"))()
+	var description struct {
+		Paths map[string]map[string]json.RawMessage
+	}
+	_, text := s.Do(http.MethodGet, "/api/v1/openapi.json", "", nil)
+	if err := json.Unmarshal([]byte(text), &description); err != nil {
+		t.Fatal(err)
+	}
+	outsider, tried := v.Mint(auth.Grant{Repos: []string{"mine/*"}, Access: auth.Admin}), 0
+	for pattern, operations := range description.Paths {
+		_, rest, ofRepo := strings.Cut(pattern, "/repos/{owner}/{name}")
+		for method := range operations {
+			if !ofRepo || method == "parameters" {
+				continue
+			}
+			tried++
+			for _, token := range []string{"", outsider} {
+				try := func(name string) (int, string) {
+					path := "/api/v1/repos/acme/" + name + regexp.MustCompile(`{.*?}`).ReplaceAllString(rest, "main")
+					status, answer := s.Do(strings.ToUpper(method), path, token, strings.NewReader("{}"), "X-Request-Id", "same")
+					return status, strings.ReplaceAll(answer, name, "NAME")
+				}
+				status, answer := try("secret")
+				if absentStatus, absentAnswer := try("absent"); status < 401 || status > 403 || status != absentStatus || answer != absentAnswer {
+					t.Errorf("%s %s: got %d %q, and for an absent repository %d %q", method, pattern, status, answer, absentStatus, absentAnswer)
+				}
+			}
+		}
+	}
+	if _, list := s.Do(http.MethodGet, "/api/v1/repos", outsider, nil); tried < 10 || strings.Contains(list, "acme") {
+		t.Errorf("%d routes were tried, and an outsider's list is %q", tried, list)
+	}
 }
