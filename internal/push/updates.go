@@ -17,8 +17,9 @@ const (
 	// MaxNameBytes bounds their names in all. Together the two keep an entry
 	// under [wal.MaxProposalBytes].
 	MaxNameBytes = 24 << 20
-	// MaxOptions and MaxOptionBytes bound the push options, which are logged.
-	MaxOptions     = 64
+	// MaxOptions bounds the push options, which are logged.
+	MaxOptions = 64
+	// MaxOptionBytes bounds each of them.
 	MaxOptionBytes = 1024
 )
 
