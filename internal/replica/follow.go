@@ -14,9 +14,12 @@ const (
 	// for quietTime.
 	busyHeads = 4
 	quietTime = 20 * time.Second
-	// fanout is how many children a copy feeds. With 400 copies the tree has
-	// three levels below its root.
-	fanout = 8
+	// feedFanout is how many children a copy feeds with records. These are small
+	// and in a hurry, so with 400 copies the tree has three levels below its root.
+	feedFanout = 8
+	// packFanout is the same for packs, which are large and seldom waited for, so
+	// half of the copies share the sending.
+	packFanout = 2
 	// A parent may be off its place in the order by one part in parentSlack.
 	parentSlack = 4
 	// largeBytes is the size from which a copy is worth telling peers of, even
@@ -68,7 +71,7 @@ func (c *Copy) tendFeed() {
 	c.setHeld(c.warm && c.dear.Load())
 	var parent cluster.Member
 	if busy {
-		parent = c.findParent()
+		parent = c.findParent(feedFanout, c.parent)
 	}
 	if parent == c.parent {
 		return
@@ -111,7 +114,7 @@ func (c *Copy) setHeld(held bool) {
 
 // findParent returns this server's parent, or nothing for the root. A parent
 // outranks its child, unless the child has left its own ranking.
-func (c *Copy) findParent() cluster.Member {
+func (c *Copy) findParent(fanout int, present cluster.Member) cluster.Member {
 	peers := c.copies.config.Peers
 	self, holders := peers.Self(), peers.Holders(string(c.repo))
 	holds := make(map[cluster.Member]bool, len(holders))
@@ -133,8 +136,8 @@ func (c *Copy) findParent() cluster.Member {
 	// Whenever a server comes or goes, all below it move by a place. A change of
 	// parent loses what is on its way, so one that is nearly right is kept.
 	place := (len(above) - 1) / fanout
-	if i := slices.Index(above, c.parent); i >= 0 && max(i-place, place-i) <= place/parentSlack {
-		return c.parent
+	if i := slices.Index(above, present); i >= 0 && max(i-place, place-i) <= place/parentSlack {
+		return present
 	}
 	return above[place]
 }

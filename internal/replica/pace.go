@@ -11,13 +11,13 @@ import (
 const (
 	// leisureBytesPerSecond is what a server spends, over all its children, on
 	// packs for which nobody waits. They leave in pieces of leisurePieceBytes.
-	leisureBytesPerSecond = 192 << 20
+	leisureBytesPerSecond = 96 << 20
 	leisurePieceBytes     = 256 << 10
 	// minLeisureBytes is the size below which a pack is not worth slowing.
 	minLeisureBytes = 1 << 20
 )
 
-// A pacer spreads out the sending of repacked packs. Every copy asks for one at
+// A pacer spreads out the sending of packs. Every copy asks for one at
 // the same moment, and at full speed they would fill the queues in which records
 // and commits wait too.
 type pacer struct {

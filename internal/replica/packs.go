@@ -147,10 +147,14 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 	for _, p := range held {
 		switch {
 		case unlisted[p.name] == nil:
-		case p.file == nil || old == nil || old.Born != c.of.Born:
+		case p.file == nil && p.hurry == nil || old == nil || old.Born != c.of.Born:
 			c.dropPack(p)
 		default:
 			c.leftovers = append(c.leftovers, p)
+			if p.file == nil {
+				// A push that is nearly here will come long before what replaces it.
+				c.pending = append(c.pending, p)
+			}
 			if p.heirs == nil && old.Generation == c.of.Generation {
 				p.heirs = fresh
 			}
@@ -271,6 +275,7 @@ func (c *Copy) dropLeftovers() {
 		c.dropPack(p)
 	}
 	c.leftovers = nil
+	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(p *localPack) bool { return p.dropped })
 }
 
 func (c *Copy) dropPacks() {

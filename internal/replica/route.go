@@ -52,8 +52,9 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 	// and a wait for each of those in turn would add seconds to a cold start.
 	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
 	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
-		r.hurried = c.pending[i].hurried
-		r.Paced = c.warm && c.pending[i].mayReplace() && len(c.leftovers) > 0 && link.Size >= minLeisureBytes
+		p := c.pending[i]
+		r.hurried = p.hurried
+		r.Paced = link.Size >= minLeisureBytes && (p.hurried != nil || c.warm && p.mayReplace() && len(c.leftovers) > 0)
 	}
 	switch {
 	case r.Paced || len(link.Sums) > 1:
@@ -81,7 +82,7 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 	case !c.warm:
 		return c.anyHolder()
 	case c.held:
-		return c.findParent() // Packs go down the tree even when there is no feed.
+		return c.findParent(packFanout, peer) // Packs go down a tree even when there is no feed.
 	}
 	return peer
 }
