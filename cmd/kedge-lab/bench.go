@@ -85,6 +85,11 @@ func (c *benchCommand) load() (bench.Load, error) {
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
+	return c.around(ctx, func(s bench.Subject, run func(bench.Subject) error) error { return run(s) })
+}
+
+// around gives do each subject, and a function that puts it under the load.
+func (c *benchCommand) around(ctx context.Context, do func(s bench.Subject, run func(bench.Subject) error) error) error {
 	load, err := c.load()
 	if err != nil {
 		return err
@@ -94,13 +99,14 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	debug.SetGCPercent(gcPercent)
 	var results []*report.Result
-	err = c.Subject.each(ctx, func(s bench.Subject) error {
+	run := func(s bench.Subject) error {
 		result, err := bench.Run(ctx, s, load)
 		if err == nil {
 			results = append(results, result)
 		}
 		return err
-	})
+	}
+	err = c.Subject.each(ctx, func(s bench.Subject) error { return do(s, run) })
 	return errors.Join(err, publish(results, c.JSON))
 }
 

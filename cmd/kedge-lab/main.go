@@ -19,6 +19,8 @@ type commands struct {
 	Load    loadCommand    `cmd:"" help:"Generate a repository and load it, for later runs."`
 	Merge   mergeCommand   `cmd:"" help:"Merge the results of load machines that ran together."`
 	Plot    plotCommand    `cmd:"" help:"Draw results as SVG."`
+	Rebuild rebuildCommand `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
+	Size    sizeCommand    `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
 	Tail    tailCommand    `cmd:"" help:"Create many small repositories, and clone a sample cold."`
 	Torture tortureCommand `cmd:"" help:"Check every promise while servers, disks, links and storage fail under load."`
 }

@@ -114,3 +114,11 @@ func (f *subjectFlags) withStock(ctx context.Context, s bench.Subject, do func(b
 }
 
 const stockLabel = "stock-git"
+
+// needStart is for commands that run the kedge program themselves.
+func (f *subjectFlags) needStart() error {
+	if f.Target.Start == "" || f.Stock {
+		return errors.New("give --start, and no other target")
+	}
+	return nil
+}

@@ -38,6 +38,7 @@ func newMetrics(s *Copies) metrics {
 		}
 	}
 	gauge("kedge_packs", "Packs of the copy that has most.", largest(func(v *view) int { return len(v.listed) }))
+	gauge("kedge_copy_missing_bytes", "Packs that have yet to arrive, in the copy that lacks most.", largest((*view).missingBytes))
 	gauge("kedge_index_bytes", "Size of the largest index.", largest(func(v *view) int { return v.head.Size() }))
 	fetched := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "kedge_copy_fetched_bytes_total", Help: "Bytes that copies had to ask for, by source.",

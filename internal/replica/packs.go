@@ -62,6 +62,13 @@ func (o *objects) covers(position wal.Position) bool {
 	return !slices.ContainsFunc(o.pending, func(p *localPack) bool { return p.after < position })
 }
 
+func (o *objects) missingBytes() (total int) {
+	for _, p := range o.pending {
+		total += int(p.link.Size)
+	}
+	return total
+}
+
 // holdings is the files that a copy holds.
 //
 // A repack must never make a request wait, so the packs that it replaces stay on

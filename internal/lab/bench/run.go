@@ -61,6 +61,13 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Blobless))
 	r.work.Go(func() { r.meterSelf(ctx, &r.pushed) })
 	r.work.Go(func() { r.strike(ctx) })
+	if r.Beside != nil {
+		r.work.Go(func() {
+			if sleepUntil(ctx, r.start) {
+				r.Beside(r.end)
+			}
+		})
+	}
 	if !r.leads() {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,9 @@ type Subject struct {
 	Dir string
 	// Progress is told what is going on.
 	Progress func(string)
+	// Beside, unless nil, is called once the load is being measured, and is told
+	// when that will end. The run waits for it.
+	Beside func(end time.Time)
 }
 
 // A workspace is what a run knows about its subject: which branches it made,

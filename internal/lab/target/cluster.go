@@ -17,6 +17,7 @@ import (
 // A Cluster is the content of a cluster.json. Only the servers' URLs are needed.
 type Cluster struct {
 	Token   string    `json:"token"`
+	Bucket  string    `json:"bucket"`
 	Store   Process   `json:"store"`
 	Servers []Process `json:"servers"`
 }

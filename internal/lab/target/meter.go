@@ -87,7 +87,7 @@ func (m *Meter) readEach(ctx context.Context) []report.Usage {
 	var wg sync.WaitGroup
 	for i := range each {
 		wg.Go(func() {
-			now, err := m.scrape(ctx, i)
+			now, err := m.cluster.Scrape(ctx, i)
 			if err != nil {
 				return
 			}
@@ -105,12 +105,13 @@ func (m *Meter) readEach(ctx context.Context) []report.Usage {
 	return each
 }
 
-func (m *Meter) scrape(ctx context.Context, server int) (metrics, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, m.cluster.Servers[server].URL+"/metrics", nil)
+// Scrape returns a server's samples, by name and labels.
+func (c *Cluster) Scrape(ctx context.Context, server int) (map[string]float64, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Servers[server].URL+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("Authorization", "Bearer "+m.cluster.Token)
+	req.Header.Set("Authorization", "Bearer "+c.Token)
 	req.Header.Set("Accept-Encoding", "identity") // compressing would add to the CPU being measured
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
