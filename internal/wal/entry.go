@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"kedge.dev/kedge/internal/git"
 )
 
 // An EntryID makes an entry apply at most once, however often it is logged.
@@ -107,6 +109,8 @@ func (e *Entry) validate() error {
 		return errors.New("an inline pack must be its push's only pack")
 	case e.Push != nil && e.Push.Pack != nil && !e.Push.Pack.valid():
 		return errors.New("push has a malformed pack")
+	case e.Push != nil && slices.ContainsFunc(e.Push.Updates, func(u Update) bool { return len(u.Name) > git.MaxRefNameBytes }):
+		return errors.New("push names a ref that no checkpoint could store")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
 	case e.Fork != nil && !e.Fork.valid():

@@ -55,6 +55,7 @@ func TestMalformedEntriesAreNeverProposed(t *testing.T) {
 		"two packs":          {Push: &Push{Pack: newStory(t).newPack()}, Inline: []byte("pack")},
 		"huge inline pack":   {Push: &Push{}, Inline: make([]byte, MaxInlinePackBytes+1)},
 		"pack with no link":  {Push: &Push{Pack: &Pack{}}},
+		"endless ref name":   pushOf(set("refs/"+strings.Repeat("x", 1<<16), none, valueA)),
 		"nil output":         {Repack: &Repack{Outputs: []*Pack{nil}}},
 	} {
 		_, errPropose := Propose(&e)
