@@ -43,9 +43,9 @@ type Config struct {
 // A Handler serves the paths under [Prefix].
 type Handler struct {
 	Config
-	mux                   *http.ServeMux
-	watchers, largeBodies *admit.Lane
-	origins               http.CrossOriginProtection
+	mux                          *http.ServeMux
+	watchers, largeBodies, forks *admit.Lane
+	origins                      http.CrossOriginProtection
 
 	// watching ends when the server drains.
 	watching     context.Context
@@ -58,6 +58,7 @@ func New(config Config) *Handler {
 	h.largeBodies = admit.NewLane(admit.Limits{
 		Running: maxLargeBodies, Share: maxLargeBodies * 3 / 4, Waiting: 64 * maxLargeBodies, Patience: bodyTimeout,
 	})
+	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, Patience: time.Minute})
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {

@@ -8,6 +8,10 @@ import (
 	"kedge.dev/kedge/internal/wal"
 )
 
+// maxForks bounds the forks under way on one server. They have a lane of their
+// own, since one may wait for seconds for a busy parent's checkpoint.
+const maxForks = 128
+
 // A NewFork names the repository that a fork is to be.
 type NewFork struct {
 	Name string `json:"name"`
@@ -42,7 +46,7 @@ func (x *exchange) fork() error {
 	if err := x.requireAllRefs(); err != nil {
 		return err
 	}
-	if err := x.enter(x.Lanes.Bulk); err != nil {
+	if err := x.enter(x.forks); err != nil {
 		return err
 	}
 	parent, err := x.caller.Read(x.ctx)

@@ -1,10 +1,12 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +15,13 @@ import (
 	"kedge.dev/kedge/internal/wal"
 )
 
-// forkAttempts bounds the repacks and checkpoints that may overtake one fork.
-const forkAttempts = 12
+const (
+	// forkAttempts bounds the repacks and checkpoints that may overtake one fork.
+	forkAttempts = 12
+	// A parent that changes in every busyGap is busy enough for its primary to be
+	// writing checkpoints.
+	busyGap = roundGap / dueEntries
+)
 
 // ErrTooManyForks means that a fork would pass a bound of the log's.
 var ErrTooManyForks = errors.New("the repository has too many forks, or too long a line of ancestors")
@@ -119,10 +126,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		checkpoint := snap.Head.Index.Checkpoint
 		// Once later changes have expired, the checkpoint's objects may be gone.
 		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
-			if err := j.light.run(ctx, func() error { return j.round(ctx) }); err != nil {
-				return err
-			}
-			return errOvertaken
+			return cmp.Or(j.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
 		}
 		m, err := checkpoint.Manifest(ctx, j.copy.Fetch)
 		if err != nil {
@@ -138,6 +142,47 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		return nil
 	})
 	return fork, from, err
+}
+
+// roundForForks returns once the checkpoint at a position has been replaced. The
+// forks on one server share the work.
+func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
+	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
+		j := s.newJob(repo, backgroundAttempts, func(string) {})
+		defer j.close()
+		if replaced, err := j.yieldToPrimary(s.ctx, after); replaced || err != nil {
+			return nil, err
+		}
+		return nil, s.light.run(s.ctx, func() error { return j.round(s.ctx) })
+	})
+	select {
+	case result := <-done:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// yieldToPrimary waits for the next checkpoint of a repository that is taking
+// pushes, and reports whether one came. Its primary writes one in any case. More
+// would cost every copy a download, and keep replacing what other forks have held.
+func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced bool, err error) {
+	var seen wal.Position
+	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
+		snap, err := j.copy.Confirm(ctx)
+		if err != nil {
+			return false, err
+		}
+		snap.Release() // Only its facts are used.
+		if replaced = snap.Head.Index.Checkpoint.Position > after; replaced || snap.Changed == seen {
+			return replaced, nil
+		}
+		seen = snap.Changed
+		if err := sleep(ctx, busyGap); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func (f *forker) hold(ctx context.Context, holder wal.Holder, keys []string) error {

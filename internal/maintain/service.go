@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/replica"
@@ -37,6 +38,7 @@ type Service struct {
 	config       Config
 	metrics      metrics
 	light, heavy semaphore
+	forkRounds   singleflight.Group
 
 	ctx  context.Context
 	stop context.CancelFunc
