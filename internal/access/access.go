@@ -107,7 +107,15 @@ func (c *Caller) isPublic(ctx context.Context) bool {
 // Read returns a fresh snapshot of a repository that exists, and that the caller
 // may read at that position. The caller must release it.
 func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
-	snapshot, err := c.Confirm(ctx)
+	return c.checked(c.Confirm(ctx))
+}
+
+// ReadRecent is Read for a snapshot that was fresh a moment ago.
+func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
+	return c.checked(c.Recent(ctx))
+}
+
+func (c *Caller) checked(snapshot *replica.Snapshot, err error) (*replica.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ const (
 	// lately. No feed or hint tells of a quiet repository's next push. The copy
 	// shares one read a second among all its watchers.
 	lookGap = 250 * time.Millisecond
+	// pageGap bounds how often a busy repository wakes one watcher.
+	pageGap = 50 * time.Millisecond
 )
 
 // Events is a page of the change feed.
@@ -52,11 +54,13 @@ func (x *exchange) events() error {
 		return x.streamEvents(q)
 	}
 	page, err := x.readEvents(q)
+	if err == nil && wait > 0 && len(page.Events) == 0 {
+		err = x.enter(x.watchers)
+	}
 	ctx, cancel := context.WithTimeout(x.ctx, wait)
 	defer cancel()
 	for err == nil && wait > 0 && len(page.Events) == 0 && ctx.Err() == nil && x.watching.Err() == nil {
-		q.After = page.Cursor
-		page, err = x.awaitEvents(ctx, q)
+		page, err = x.awaitEvents(ctx, q, page)
 	}
 	if err != nil {
 		return err
@@ -101,7 +105,12 @@ func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return page, err
 	}
-	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
+	err = browse.Read(x.ctx, x.caller, 0, page.filler(q))
+	return page, err
+}
+
+func (page *Events) filler(q browse.EventQuery) func(*browse.Repository) error {
+	return func(r *browse.Repository) error {
 		if q.After > r.Position {
 			return problem(http.StatusNotFound, "position %d not found: the log ends at %d", q.After, r.Position)
 		}
@@ -109,23 +118,21 @@ func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
 		if err != nil {
 			return err
 		}
-		page = Events{Position: r.Position, Oldest: r.Oldest(), Events: list(found.Events), Cursor: found.Through, More: found.Full()}
+		*page = Events{Position: r.Position, Oldest: r.Oldest(), Events: list(found.Events), Cursor: found.Through, More: found.Full()}
 		if !page.More && !q.Newest {
 			page.Cursor = r.Position
 		}
 		return nil
-	})
-	return page, err
+	}
 }
 
-// awaitEvents reads events once there may be some, or patience has run out. The
-// token may have expired or been revoked meanwhile.
-func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery) (Events, error) {
-	if err := x.enter(x.watchers); err != nil {
-		return Events{}, err
+// awaitEvents reads the events after a page once there may be some, or patience has
+// run out. The token may have expired or been revoked meanwhile.
+func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, last Events) (page Events, err error) {
+	if q.After = last.Cursor; !last.More {
+		time.Sleep(pageGap)
 	}
 	for changed := false; !changed && patience.Err() == nil && x.watching.Err() == nil; {
-		var err error
 		if changed, err = x.look(patience, q.After); err != nil {
 			return Events{}, err
 		}
@@ -135,7 +142,8 @@ func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery) (E
 		return Events{}, err
 	}
 	again.Close()
-	return x.readEvents(q)
+	err = browse.Follow(x.ctx, x.caller, page.filler(q))
+	return page, err
 }
 
 // look waits briefly for the repository to change after a position.
@@ -161,6 +169,9 @@ func (x *exchange) look(patience context.Context, after wal.Position) (changed b
 // matches nothing for a long time can still resume from a retained position.
 func (x *exchange) streamEvents(q browse.EventQuery) error {
 	page, err := x.readEvents(q)
+	if err == nil {
+		err = x.enter(x.watchers)
+	}
 	if err != nil {
 		return err
 	}
@@ -175,9 +186,8 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 		if err := x.send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
 			return nil
 		}
-		q.After = page.Cursor
 		patience, cancel := context.WithTimeout(x.ctx, keepAliveGap)
-		page, err = x.awaitEvents(patience, q)
+		page, err = x.awaitEvents(patience, q, page)
 		cancel()
 	}
 	data, _ := json.Marshal(Failure{x.explain(err)})

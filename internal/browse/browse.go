@@ -50,8 +50,20 @@ type Repository struct {
 // at the head if that is zero. If a file turns out to be damaged or swept, and
 // no file or archive has begun to be written, it calls fn again.
 func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*Repository) error) error {
+	return read(ctx, caller, caller.Read, at, fn)
+}
+
+// Follow is Read for one who follows the log, and has made a fresh read already.
+// It may be a moment behind, and so needs no read of the index of its own.
+func Follow(ctx context.Context, caller *access.Caller, fn func(*Repository) error) error {
+	return read(ctx, caller, caller.ReadRecent, 0, fn)
+}
+
+func read(ctx context.Context, caller *access.Caller, take func(context.Context) (*replica.Snapshot, error),
+	at wal.Position, fn func(*Repository) error,
+) error {
 	for restarts := 0; ; restarts++ {
-		snapshot, err := caller.Read(ctx)
+		snapshot, err := take(ctx)
 		if err != nil {
 			return err
 		}
