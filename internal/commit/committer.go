@@ -257,10 +257,27 @@ func (c *committer) failAll(err error) {
 	c.queue, c.ready, c.checkpoints = nil, nil, nil
 }
 
+// pacing selects when records are begun, for TestPacing.
+var pacing = "staggered"
+
+func (c *committer) recordDue() bool {
+	swapStarts := !c.swapping && len(c.ready) > 0
+	switch pacing {
+	case "one at a time":
+		return c.writing == 0
+	case "in turns":
+		return c.writing == 0 && !c.swapping && len(c.ready) == 0
+	case "in step":
+		return swapStarts || c.writing == 0 && len(c.ready) == 0 || c.due(c.lastRecord.Add(c.writeTime*5/4))
+	case "in step, and halfway":
+		return swapStarts || c.writing == 0 && len(c.ready) == 0 || c.due(c.lastRecord.Add(c.writeTime*2/3))
+	}
+	return c.writing == 0 || c.due(c.lastRecord.Add(c.writeTime/recordsPerWrite))
+}
+
 // writeRecord sends the front of the queue to the bucket.
 func (c *committer) writeRecord() {
-	if len(c.queue) == 0 || c.writing >= maxRecordWrites ||
-		c.writing > 0 && !c.due(c.lastRecord.Add(c.writeTime/recordsPerWrite)) {
+	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDue() {
 		return
 	}
 	var proposals []wal.Proposal
