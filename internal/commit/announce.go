@@ -109,7 +109,7 @@ func (c *committer) adopt() {
 	contested := c.wins > 0 && time.Since(c.lastWin) < busyGap && time.Since(c.lastLoss) < linger
 	eager := contested || time.Since(c.lastFound) < eagerTime
 	if c.listing || !c.busy() && !contested || !eager && !c.due(c.lastList.Add(listGap)) ||
-		!c.due(c.lastList.Add(c.writeTime/recordsPerWrite)) {
+		!c.due(c.lastList.Add(c.writeTime/3)) {
 		return
 	}
 	c.listing, c.lastList = true, time.Now()

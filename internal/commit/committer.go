@@ -18,8 +18,6 @@ const (
 	maxWaitingBytes = 96 << 20
 	// maxRecordBytes bounds a record, unless one proposal alone is larger.
 	maxRecordBytes = 4 << 20
-	// recordsPerWrite is how many records are begun in the time that one takes.
-	recordsPerWrite = 3
 	// maxRecordWrites bounds the records on their way to the bucket.
 	maxRecordWrites = 8
 	// storageTimeout bounds a read or write, retries included.
@@ -33,7 +31,7 @@ const (
 // which overlap:
 //
 //	queue     waiting for a record
-//	writing   their record is on its way to the bucket; several are at once
+//	writing   their record is on its way to the bucket
 //	ready     their record is durable; the next swap links all such records
 //
 // So a push costs two writes and the wait for the swap in flight, and swaps run
@@ -257,22 +255,13 @@ func (c *committer) failAll(err error) {
 	c.queue, c.ready, c.checkpoints = nil, nil, nil
 }
 
-// pacing selects when records are begun, for TestPacing.
-var pacing = "staggered"
-
+// recordDue keeps records in step with swaps. A record that is begun with one
+// swap is ready just in time for the next, and takes all that could possibly make
+// that swap. Another is begun sooner only if a write is overdue.
 func (c *committer) recordDue() bool {
-	swapStarts := !c.swapping && len(c.ready) > 0
-	switch pacing {
-	case "one at a time":
-		return c.writing == 0
-	case "in turns":
-		return c.writing == 0 && !c.swapping && len(c.ready) == 0
-	case "in step":
-		return swapStarts || c.writing == 0 && len(c.ready) == 0 || c.due(c.lastRecord.Add(c.writeTime*5/4))
-	case "in step, and halfway":
-		return swapStarts || c.writing == 0 && len(c.ready) == 0 || c.due(c.lastRecord.Add(c.writeTime*2/3))
-	}
-	return c.writing == 0 || c.due(c.lastRecord.Add(c.writeTime/recordsPerWrite))
+	swapBegins := len(c.ready) > 0 && !c.swapping
+	idle := len(c.ready) == 0 && c.writing == 0
+	return swapBegins || idle || c.due(c.lastRecord.Add(c.writeTime*5/4))
 }
 
 // writeRecord sends the front of the queue to the bucket.
