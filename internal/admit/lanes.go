@@ -43,7 +43,7 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
 	return &Lanes{
 		Open:    lane("open", Limits{Running: 3072, Share: 2048}),
-		Light:   lane("light", Limits{Running: 256, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
+		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
 		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, Patience: 10 * time.Second, Tenure: 5 * time.Second}),
 		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
 		Long:    lane("long", Limits{Running: 4, Share: 3, Waiting: 256, Patience: time.Minute}),
