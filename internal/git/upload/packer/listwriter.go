@@ -70,12 +70,19 @@ func (w *listWriter) writeOne(i int) error {
 	return err
 }
 
+// isOpaque reports whether a whole object is large and did not compress. Such
+// files, archives and media above all, are seldom like their previous versions,
+// and finding that out takes ten times as long as sending them.
+func isOpaque(whole pack.Object) bool {
+	return whole.Size > 64<<10 && whole.Length > whole.Size-whole.Size/16
+}
+
 // writeAfresh writes an object whose stored form is whole, or is a delta that
 // the client cannot apply, as a new delta on its previous version if that pays.
 func (w *listWriter) writeAfresh(object pack.Object, entry pack.Entry, previous git.ID) error {
 	// A whole object that follows others of this pack is what ends their chain.
 	worthTrying := !previous.IsZero() &&
-		(entry.IsDelta() || object.Length >= minRedeltaBytes && w.index(previous) < w.snapshotLen)
+		(entry.IsDelta() || object.Length >= minRedeltaBytes && !isOpaque(object) && w.index(previous) < w.snapshotLen)
 	if worthTrying {
 		if from := w.base(previous, previous); from.usable() {
 			delta, err := w.makeDelta(object, previous)
