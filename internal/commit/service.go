@@ -150,4 +150,7 @@ func (s *Service) forget(c *committer) {
 	if s.committers[c.repo] == c {
 		delete(s.committers, c.repo)
 	}
+	if len(s.committers) == 0 {
+		s.committers = map[wal.Repo]*committer{} // A map never shrinks by itself.
+	}
 }
