@@ -33,7 +33,7 @@ func (c *Copy) downloadPending() {
 			ctx, p.stopDownload = context.WithCancel(c.ctx)
 			// A pushed pack takes a while to reach the bottom of the tree. It is often
 			// wanted at once, but on one server or two, which take it from the bucket.
-			if c.warm && !p.mayReplace() && p.link.Size <= bucket.ChunkBytes {
+			if c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
 				p.hurried, p.hurry = context.WithCancel(context.Background())
 			}
 			c.spawn(func() { c.download(ctx, p) })
