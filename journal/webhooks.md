@@ -20,3 +20,14 @@ expiry rule sets for good. Other repositories pay for one test of it.
 
 At least once conflicts with retention: a receiver that is down for a day would miss events, and one that is gone for ever
 would keep all garbage. Undelivered events are kept for a week more, and then the receiver is told of the gap.
+
+## Under load
+
+One hook and one event stream followed a repository on four servers of `kedge dev`, during
+`kedge-lab bench --cluster FILE --pushes 250 --reads 50 --branches 5000 --duration 18s`, and the sender was killed half
+way. Both got exactly the feed's 4,868 events, in order. The hook got 12 of them twice. From an event's own time to its
+delivery took 0.12 s at the median and 0.21 s at worst.
+
+A quiet repository has no feed between servers, so those who wait on it share a periodic read. With 200 long polls on one
+server, that server made 12 storage requests in 5 s. In eight trials, a poll heard of a commit through another server
+within 0.9 s.

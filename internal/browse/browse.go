@@ -14,14 +14,20 @@ import (
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/history"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
-// maxRestarts bounds the damaged or superseded files that one read outlasts.
-const maxRestarts = 8
+const (
+	// maxRestarts bounds the damaged or superseded files that one read outlasts.
+	maxRestarts = 8
+	// maxParsedBytes bounds the commits and trees that one read goes through, and
+	// so its time and memory. Each may be tens of megabytes.
+	maxParsedBytes = 256 << 20
+)
 
 // Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
 var (
@@ -40,8 +46,9 @@ type Repository struct {
 	ctx   context.Context
 	fetch wal.Fetch
 	// view is the prefix of the refs that are shown beside the default branch.
-	view    string
-	objects *pack.Set
+	view        string
+	objects     *pack.Set
+	parsedBytes int
 	// streaming says that output has left, so the read cannot start again.
 	streaming bool
 }
@@ -132,4 +139,14 @@ func (r *Repository) Objects() *pack.Set {
 		r.objects = r.Now.Objects(r.ctx)
 	}
 	return r.objects
+}
+
+// metadata returns the body of a commit or a tree.
+func (r *Repository) metadata(id git.ID) ([]byte, error) {
+	if r.parsedBytes > maxParsedBytes {
+		return nil, fmt.Errorf("the commits and trees are %w", ErrTooLarge)
+	}
+	_, body, err := r.Objects().Read(id)
+	r.parsedBytes += len(body)
+	return body, err
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxLogCommits bounds the commits that one page of a log looks at.
-	maxLogCommits = 20_000
+	// A page of a log ends once it has gone through maxLogBytes of commits and trees.
+	maxLogBytes = maxParsedBytes / 4
 	// maxLogTips bounds the lines of history that a log follows at once.
 	maxLogTips = 512
 	// A commit is returned with no more than this of its message, of each name
@@ -48,7 +48,7 @@ func (c Commit) Subject() string {
 }
 
 func (r *Repository) commit(id git.ID) (Commit, error) {
-	_, body, err := r.Objects().Read(id)
+	body, err := r.metadata(id)
 	if err != nil {
 		return Commit{}, err
 	}
@@ -88,7 +88,7 @@ type tip struct {
 // returns those that differ there from all their parents, and a page may be short.
 func (r *Repository) Log(from []git.ID, path string, limit int) (page []Commit, next []git.ID, err error) {
 	tips, err := r.addTips(nil, from)
-	for looked := 0; err == nil && len(tips) > 0 && len(page) < limit && looked < maxLogCommits; looked++ {
+	for end := r.parsedBytes + maxLogBytes; err == nil && len(tips) > 0 && len(page) < limit && r.parsedBytes < end; {
 		c, err := r.commit(tips[len(tips)-1].id)
 		if err != nil {
 			return nil, nil, err

@@ -50,7 +50,7 @@ func (r *Repository) iterate(tree git.ID) (git.TreeIter, error) {
 	if tree.IsZero() {
 		return git.TreeIter{}, nil
 	}
-	_, body, err := r.Objects().Read(tree)
+	body, err := r.metadata(tree)
 	return git.IterTree(body), err
 }
 

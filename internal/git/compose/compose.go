@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxPathDepth bounds the folders in a path, and maxPackBytes the objects of
-	// one pack, before compression.
+	// maxPathDepth bounds the folders in a path, and maxPackBytes the objects that
+	// are read or written for one pack, before compression.
 	maxPathDepth = 256
 	maxPackBytes = 64 << 20
 )
@@ -39,8 +39,8 @@ func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
 	if p.added[id] {
 		return id, nil
 	}
-	if p.size += len(body); p.size > maxPackBytes {
-		return id, fmt.Errorf("%w: it has over %d bytes of files and folders", ErrEdit, maxPackBytes)
+	if err := p.charge(body); err != nil {
+		return id, err
 	}
 	if p.added == nil {
 		p.added = make(map[git.ID]bool)
@@ -48,6 +48,13 @@ func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
 	p.added[id] = true
 	p.entries.Write(pack.Header{Kind: pack.Kind(t), Size: int64(len(body))}.Append(nil))
 	return id, pack.Deflate(&p.entries, body)
+}
+
+func (p *Pack) charge(body []byte) error {
+	if p.size += len(body); p.size > maxPackBytes {
+		return fmt.Errorf("%w: it touches over %d bytes of files and folders", ErrEdit, maxPackBytes)
+	}
+	return nil
 }
 
 // Bytes returns the pack as a client would send it.
@@ -86,7 +93,7 @@ func (p *Pack) Tree(objects *pack.Set, base git.ID, edits []Edit) (git.ID, error
 // edit makes edits whose paths agree in their first skip bytes. It returns zero
 // for an empty tree.
 func (p *Pack) edit(objects *pack.Set, tree git.ID, skip int, edits []Edit) (git.ID, error) {
-	entries, err := readTree(objects, tree)
+	entries, err := p.readTree(objects, tree)
 	if err != nil {
 		return git.ID{}, err
 	}
@@ -158,12 +165,15 @@ func (p *Pack) editEntry(objects *pack.Set, entry git.TreeEntry, length int, edi
 	return entry, err
 }
 
-func readTree(objects *pack.Set, tree git.ID) (map[string]git.TreeEntry, error) {
+func (p *Pack) readTree(objects *pack.Set, tree git.ID) (map[string]git.TreeEntry, error) {
 	entries := make(map[string]git.TreeEntry)
 	if tree.IsZero() {
 		return entries, nil
 	}
 	_, body, err := objects.Read(tree)
+	if err == nil {
+		err = p.charge(body)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 
 // flatten adds the id of each file under a tree.
 func flatten(t *testing.T, objects *pack.Set, tree git.ID, prefix string, files map[string]git.ID) {
-	entries, err := readTree(objects, tree)
+	entries, err := new(Pack).readTree(objects, tree)
 	if err != nil || len(entries) == 0 && prefix != "" {
 		t.Fatalf("%q is empty: %v", prefix, err)
 	}
