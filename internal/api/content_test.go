@@ -112,6 +112,14 @@ func TestFilesPatchesAndArchives(t *testing.T) {
 		})
 	}), "binary +0 -0 binary\nempty +0 -0 \nlarge +0 -0 large\ntext +2 -2 \nx +0 -1 \nx/under +1 -0 ")
 
+	var before, after []byte
+	for i := range 5000 {
+		before, after = fmt.Appendln(before, i), fmt.Appendln(after, i, i%10 == 0)
+	}
+	a.commit("scattered", "text", string(before))
+	a.commit("scattered", "text", strings.ReplaceAll(string(after), " false", ""))
+	equal(t, "scattered changes", get[Diff](a, web+"/diff?to=scattered").Files[0].Additions, 500)
+
 	want := untar(t, bytes.NewReader(r.Pipe(nil, "archive", fmt.Sprintf("--prefix=web-%.12s/", r.ID("main")), "main")))
 	plain, err := gzip.NewReader(strings.NewReader(a.ok("GET "+web+"/archive", "")))
 	if err != nil || !maps.Equal(untar(t, plain), want) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/aymanbagabas/go-udiff"
+	"github.com/rogpeppe/go-internal/diff"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -141,7 +141,7 @@ func (d *differ) entries(prefix string, before, after git.TreeEntry) (err error)
 }
 
 func (d *differ) patch(c *Change) error {
-	var text [2]string
+	var text [2][]byte
 	for i, side := range []Entry{c.Old, c.New} {
 		switch {
 		case side.ID.IsZero():
@@ -161,12 +161,12 @@ func (d *differ) patch(c *Change) error {
 			c.Omitted = "binary"
 			return nil
 		}
-		text[i] = string(content)
+		text[i] = content
 	}
-	patch, err := udiff.ToUnified("a", "b", text[0], udiff.Lines(text[0], text[1]), udiff.DefaultContextLines)
-	c.Patch = strings.TrimPrefix(patch, "--- a\n+++ b\n")
+	// This diff anchors on unique lines, so it takes n log n time on any input.
+	_, c.Patch, _ = strings.Cut(string(diff.Diff("a", text[0], "b", text[1])), "+++ b\n")
 	c.Additions, c.Deletions = strings.Count(c.Patch, "\n+"), strings.Count(c.Patch, "\n-")
-	return err
+	return nil
 }
 
 // maxBaseCommits bounds the search for a merge base.
