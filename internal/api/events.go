@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -19,10 +18,6 @@ import (
 const (
 	// maxWait bounds a long poll.
 	maxWait = 5 * time.Minute
-	// lookGap is how often a watcher makes sure that its copy was confirmed
-	// lately. No feed or hint tells of a quiet repository's next push. The copy
-	// shares one read a second among all its watchers.
-	lookGap = 250 * time.Millisecond
 	// pageGap bounds how often a busy repository wakes one watcher.
 	pageGap = 50 * time.Millisecond
 )
@@ -132,10 +127,11 @@ func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, la
 	if q.After = last.Cursor; !last.More {
 		time.Sleep(pageGap)
 	}
-	for changed := false; !changed && patience.Err() == nil && x.watching.Err() == nil; {
-		if changed, err = x.look(patience, q.After); err != nil {
-			return Events{}, err
-		}
+	patience, cancel := context.WithCancel(patience)
+	defer cancel()
+	defer context.AfterFunc(x.watching, cancel)()
+	if err := browse.Wait(patience, x.caller, q.After); err != nil {
+		return Events{}, err
 	}
 	again, err := x.Gate.Admit(x.r, x.caller.Repo(), auth.Read)
 	if err != nil {
@@ -144,24 +140,6 @@ func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, la
 	again.Close()
 	err = browse.Follow(x.ctx, x.caller, page.filler(q))
 	return page, err
-}
-
-// look waits briefly for the repository to change after a position.
-func (x *exchange) look(patience context.Context, after wal.Position) (changed bool, err error) {
-	snapshot, err := x.caller.Recent(x.ctx)
-	if err != nil {
-		return false, err
-	}
-	snapshot.Release()
-	brief, cancel := context.WithTimeout(patience, lookGap)
-	defer cancel()
-	snapshot, err = x.caller.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
-	if err == nil {
-		snapshot.Release()
-	} else if errors.Is(err, brief.Err()) {
-		return false, x.ctx.Err()
-	}
-	return err == nil, err
 }
 
 // streamEvents sends server-sent events until the client leaves or the server
