@@ -19,8 +19,8 @@ import (
 	"log"
 	"net"
 	"os"
-	"runtime"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -224,6 +224,10 @@ From inside any Git repository, push through one server:
 Then clone through another:
 
     git clone http://dev:%[8]s@%[10]s%[11]s
+
+Look at it all in a browser, by signing in at %[3]s with this token:
+
+    %[8]s
 
 Kill any of the processes and it is restarted. Ctrl-C stops them all.`,
 		took.Round(100*time.Millisecond), len(c.servers), first.url(), last.url(), c.bucketURL(),

@@ -77,6 +77,7 @@ func (s *server) drain(web *http.Server) {
 	time.Sleep(s.DrainGrace)
 	s.copies.StopFeeding()
 	s.api.StopWatching()
+	s.console.StopWatching()
 	if err := web.Shutdown(ctx); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/console"
 	"kedge.dev/kedge/internal/lfs"
 	"kedge.dev/kedge/internal/smarthttp"
 )
@@ -21,6 +22,7 @@ func (s *server) routes() http.Handler {
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
 	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
 	return s.clientRoutes(mux)
 }
 
@@ -37,6 +39,10 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 		// The API comes first, since a file's path in it may end as Git's paths do.
 		if strings.HasPrefix(r.URL.Path, api.Prefix) {
 			observer.serve("api", w, r, s.api.ServeHTTP)
+			return
+		}
+		if s.console != nil && strings.HasPrefix(r.URL.Path, console.Prefix) {
+			observer.serve("console", w, r, s.console.ServeHTTP)
 			return
 		}
 		if route, ok := smarthttp.Match(r); ok {

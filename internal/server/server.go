@@ -24,6 +24,8 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/commit"
+	"kedge.dev/kedge/internal/console"
+	"kedge.dev/kedge/internal/console/survey"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/lfs"
@@ -93,6 +95,8 @@ type server struct {
 	git     *smarthttp.Handler
 	api     *api.Handler
 	lfs     *lfs.Handler
+	// console is nil in a [Local] server.
+	console *console.Handler
 
 	draining atomic.Bool
 }
@@ -161,6 +165,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Bucket: s.bucket, Copies: s.copies, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	copies.Store(s.copies)
+	s.console = console.New(console.Config{
+		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Log: s.Log,
+		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.copies.Standings}),
+	})
 	if s.SweepEvery > 0 {
 		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
 			return s.cluster.Rank(sweepTurn)[0] == s.cluster.Self()

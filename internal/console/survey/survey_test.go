@@ -1,0 +1,99 @@
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// fakePeers are "s0", which is this server, and others that say their standings.
+// Those that have none hang.
+type fakePeers struct {
+	size        int
+	standings   map[string]replica.Standing
+	calls, open atomic.Int64
+	tooMany     atomic.Bool
+}
+
+func (p *fakePeers) Self() cluster.Member { return p.Members()[0] }
+
+func (p *fakePeers) Members() (all []cluster.Member) {
+	for i := range p.size {
+		all = append(all, cluster.Member{Name: fmt.Sprint("s", i)})
+	}
+	return all
+}
+
+func (*fakePeers) Handle(string, func(context.Context, cluster.Member, []byte) ([]byte, error)) {}
+
+func (p *fakePeers) Call(ctx context.Context, to cluster.Member, _ string, _ []byte) ([]byte, error) {
+	p.calls.Add(1)
+	if p.open.Add(1) > maxCalls {
+		p.tooMany.Store(true)
+	}
+	defer p.open.Add(-1)
+	if standing, ok := p.standings[to.Name]; ok {
+		return json.Marshal(answer{Standings: []replica.Standing{standing}})
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func newSurveyor(peers *fakePeers, metrics *prometheus.Registry) *Surveyor {
+	return New(Config{Peers: peers, Metrics: metrics, Standings: func(int) []replica.Standing { return nil }})
+}
+
+func TestLagIsBehindTheFurthestKnownPosition(t *testing.T) {
+	report := newSurveyor(&fakePeers{size: 4, standings: map[string]replica.Standing{
+		"s1": {Repo: "a/b", Role: replica.Primary, Position: 9, Known: 10},
+		"s2": {Repo: "a/b", Role: replica.Follower, Position: 7, Known: 7, Parent: "s1"},
+		"s3": {Repo: "a/b", Role: replica.Resting, Position: 1, Known: 1},
+	}}, prometheus.NewRegistry()).Report()
+	want := []Copy{{"s1", replica.Primary, "", 1}, {"s2", replica.Follower, "s1", 3}, {"s3", replica.Resting, "", 0}}
+	if got := report.Repos[0]; got.Position != 10 || !reflect.DeepEqual(got.Copies, want) || report.Servers[2].Lag != 3 {
+		t.Errorf("%+v\n%+v", got, report.Servers)
+	}
+}
+
+func TestSurveysAreBoundedAndShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := &fakePeers{size: 400}
+		s, begun := newSurveyor(peers, prometheus.NewRegistry()), time.Now()
+		report := s.Report()
+		if took := time.Since(begun); took > surveyTimeout || peers.tooMany.Load() {
+			t.Errorf("took %v, too many calls at once: %v", took, peers.tooMany.Load())
+		}
+		if len(report.Servers) != 400 || report.Servers[0].Vitals == nil || report.Servers[1].Vitals != nil {
+			t.Errorf("%+v", report.Servers[:2])
+		}
+		shared := s.Report() == report
+		time.Sleep(time.Hour)
+		if calls := peers.calls.Load(); !shared || calls != 399 || s.Report() == report {
+			t.Errorf("shared: %v, after %d calls", shared, calls)
+		}
+	})
+}
+
+func TestSeriesAreAddedUp(t *testing.T) {
+	metrics := prometheus.NewRegistry()
+	seconds := promauto.With(metrics).NewHistogramVec(
+		prometheus.HistogramOpts{Name: "kedge_request_seconds", Buckets: []float64{1, 2}}, []string{"kind"})
+	for kind, took := range map[string]float64{"api": 0.5, "lfs": 1.5, "push-listing": 9, "push": 1, "console": 1} {
+		seconds.WithLabelValues(kind).Observe(took)
+	}
+	v := newSurveyor(&fakePeers{size: 1}, metrics).Report().Servers[0].Vitals
+	if !reflect.DeepEqual(v.Values, map[string]float64{"push": 1, "other": 3}) || !reflect.DeepEqual(v.Histograms["other"], []Bucket{{1, 1}, {2, 2}}) {
+		t.Errorf("%+v", v)
+	}
+}

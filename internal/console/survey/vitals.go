@@ -1,0 +1,87 @@
+package survey
+
+import (
+	"slices"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"kedge.dev/kedge/internal/replica"
+)
+
+// maxStandings bounds the copies that one server tells of.
+const maxStandings = 32
+
+// Vitals are some of one server's metrics, under the names in [sources].
+type Vitals struct {
+	// UnixMillis is by that server's clock.
+	UnixMillis int64 `json:"at"`
+	// Values has counters, gauges and the counts of histograms.
+	Values     map[string]float64  `json:"values"`
+	Histograms map[string][]Bucket `json:"histograms"`
+}
+
+// A Bucket is a number of seconds, and how many things took no longer.
+type Bucket [2]float64
+
+// An answer is what a server says of itself.
+type answer struct {
+	Vitals    Vitals
+	Standings []replica.Standing
+}
+
+// A source adds up the series of a metric: all, or those with one of some labels.
+type source struct {
+	name   string
+	labels []string
+}
+
+var sources = map[string][]source{
+	"kedge_request_seconds": {
+		{"push", []string{"push"}},
+		{"fetch", []string{"fetch"}},
+		{"other", []string{"push-listing", "fetch-listing", "api", "lfs"}},
+	},
+	"kedge_storage_request_seconds": {{name: "storage"}},
+	"kedge_storage_errors_total":    {{name: "storageErrors"}},
+	"kedge_commit_entries_total":    {{name: "entries"}},
+	"kedge_commit_swaps_total":      {{name: "swaps"}},
+	"kedge_copies":                  {{name: "copies"}},
+	"kedge_cache_bytes":             {{name: "cacheBytes"}},
+	"go_memstats_heap_inuse_bytes":  {{name: "heapBytes"}},
+	"process_cpu_seconds_total":     {{name: "cpuSeconds"}},
+	"process_start_time_seconds":    {{name: "started"}},
+}
+
+func (s source) wants(series *dto.Metric) bool {
+	return s.labels == nil || slices.ContainsFunc(series.GetLabel(), func(l *dto.LabelPair) bool {
+		return slices.Contains(s.labels, l.GetValue())
+	})
+}
+
+func (s *Surveyor) measure() *answer {
+	v := Vitals{UnixMillis: time.Now().UnixMilli(), Values: map[string]float64{}, Histograms: map[string][]Bucket{}}
+	families, _ := s.Metrics.Gather() // What could be gathered is returned even so.
+	for _, family := range families {
+		for _, source := range sources[family.GetName()] {
+			for _, series := range family.GetMetric() {
+				if source.wants(series) {
+					v.add(source.name, series)
+				}
+			}
+		}
+	}
+	return &answer{v, s.Standings(maxStandings)}
+}
+
+// add relies on a series being of one type, and reading as zero for the others.
+func (v Vitals) add(name string, series *dto.Metric) {
+	histogram := series.GetHistogram()
+	v.Values[name] += series.GetCounter().GetValue() + series.GetGauge().GetValue() + float64(histogram.GetSampleCount())
+	for i, b := range histogram.GetBucket() {
+		if i == len(v.Histograms[name]) {
+			v.Histograms[name] = append(v.Histograms[name], Bucket{b.GetUpperBound()})
+		}
+		v.Histograms[name][i][1] += float64(b.GetCumulativeCount())
+	}
+}

@@ -1,0 +1,143 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"kedge.dev/kedge/internal/access"
+	"kedge.dev/kedge/internal/admit"
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/history"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A visitor must take each writeChunkBytes of an answer within writeTimeout.
+const (
+	writeChunkBytes = 64 << 10
+	writeTimeout    = 30 * time.Second
+)
+
+var errNoPage = &access.Denial{Status: http.StatusNotFound, Reason: "there is no such page"}
+
+// A visit is one request and its answer.
+type visit struct {
+	*Handler
+	ctx     context.Context
+	r       *http.Request
+	query   url.Values
+	w       http.ResponseWriter
+	control *http.ResponseController
+	// begun says that the answer can no longer become an error.
+	begun bool
+
+	// grant is nil without a valid token, and caller outside a repository.
+	grant  *auth.Grant
+	caller *access.Caller
+	place  place
+	// leave gives up the visit's place in a lane.
+	leave func()
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
+	v := &visit{
+		Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(),
+		w: w, control: http.NewResponseController(w), leave: func() {},
+	}
+	defer func() {
+		v.leave()
+		if v.caller != nil {
+			v.caller.Close()
+		}
+	}()
+	for _, step := range steps {
+		if err := step(v); err != nil {
+			v.fail(err)
+			return
+		}
+	}
+}
+
+// enter moves the visit into a lane, until it ends or moves again.
+func (v *visit) enter(lane *admit.Lane) error {
+	v.leave()
+	var account string
+	if v.grant != nil {
+		account = v.grant.Subject
+	}
+	leave, err := lane.Enter(v.ctx, account)
+	if err == nil {
+		v.leave = leave
+	}
+	return err
+}
+
+// read calls fn, perhaps more than once, with the head of the repository.
+func (v *visit) read(lane *admit.Lane, fn func(*browse.Repository) error) error {
+	if err := v.enter(lane); err != nil {
+		return err
+	}
+	return browse.Read(v.ctx, v.caller, 0, func(r *browse.Repository) error {
+		v.place.describe(r)
+		return fn(r)
+	})
+}
+
+// Write sends part of the answer, and gives up on a visitor who stalls.
+func (v *visit) Write(p []byte) (total int, err error) {
+	for v.begun = true; total < len(p) && err == nil; {
+		_ = v.control.SetWriteDeadline(time.Now().Add(writeTimeout))
+		var n int
+		n, err = v.w.Write(p[total:min(len(p), total+writeChunkBytes)])
+		total += n
+	}
+	return total, err
+}
+
+// explain returns what a visitor may be told of an error, and logs our own.
+func (v *visit) explain(err error) (status int, reason string) {
+	if denial, ok := errors.AsType[*access.Denial](err); ok {
+		return denial.Status, denial.Reason
+	}
+	switch {
+	case errors.Is(err, browse.ErrNotFound):
+		return http.StatusNotFound, err.Error()
+	case errors.Is(err, browse.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge, err.Error()
+	case errors.Is(err, history.ErrExpired):
+		return http.StatusGone, err.Error()
+	case errors.Is(err, admit.ErrBusy):
+		return http.StatusServiceUnavailable, admit.ErrBusy.Error()
+	}
+	if v.ctx.Err() == nil {
+		v.Log.WarnContext(v.ctx, "page failed", "path", v.r.URL.Path, "error", err)
+	}
+	if errors.Is(err, replica.ErrUnconfirmed) {
+		return http.StatusServiceUnavailable, "storage is unreachable; try again shortly"
+	}
+	return http.StatusServiceUnavailable, "the server could not finish the page; try again shortly"
+}
+
+type errorPage struct {
+	Status int
+	Reason string
+}
+
+func (v *visit) fail(err error) {
+	if v.begun {
+		// Only breaking the connection keeps half an answer from passing for whole.
+		panic(http.ErrAbortHandler)
+	}
+	v.w.Header().Del("Content-Length")
+	v.w.Header().Del("Content-Disposition")
+	v.w.Header().Set("Content-Security-Policy", contentPolicy)
+	// If this fails too, there is nobody left to tell.
+	if status, reason := v.explain(err); status == http.StatusUnauthorized {
+		_ = v.askForToken(reason)
+	} else {
+		_ = v.render(status, "error", frame{Title: http.StatusText(status)}, errorPage{status, reason})
+	}
+}

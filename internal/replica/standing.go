@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/wal"
+)
+
+// A Role is what a server does for one repository.
+type Role string
+
+// The roles.
+const (
+	Primary  Role = "primary"  // commits, and does the upkeep
+	Follower Role = "follower" // is fed records as they are written
+	Relay    Role = "relay"    // is cold, and passes requests to a warm server
+	Resting  Role = "resting"  // catches up when it is next asked
+)
+
+// A Standing is how one copy is doing, for people to look at.
+type Standing struct {
+	Repo wal.Repo
+	Role Role
+	// Position is how far the copy has applied the log, and Known is how far it
+	// has heard that the log goes.
+	Position, Known wal.Position
+	// Parent names the server that feeds a follower.
+	Parent string
+
+	active time.Time
+}
+
+// Standings describes up to limit copies, those that changed or relayed last.
+func (s *Copies) Standings(limit int) []Standing {
+	var all []Standing
+	for _, c := range s.all() {
+		if standing := c.standing(); standing.Position > 0 || standing.Role != Resting {
+			all = append(all, standing)
+		}
+	}
+	slices.SortFunc(all, func(a, b Standing) int { return b.active.Compare(a.active) })
+	return all[:min(len(all), limit)]
+}
+
+func (c *Copy) standing() Standing {
+	leading := c.copies.Leading(c.repo)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := Standing{Repo: c.repo, Role: Resting, Parent: c.parent.Name, active: c.lastActivity}
+	if c.view != nil {
+		s.Position, s.Known = c.view.state.Position, c.head.Index.Position
+	}
+	switch {
+	case leading:
+		s.Role = Primary
+	case !c.warm && time.Since(c.lastRelay) < demandGap:
+		s.Role, s.active = Relay, c.lastRelay
+	case s.Parent != "":
+		s.Role = Follower
+	}
+	return s
+}
