@@ -18,10 +18,6 @@ const (
 	keepAliveIdle   = 10 * time.Second
 	keepAliveProbes = 5
 
-	// continueTimeout outlasts the patience of anyone who sends "Expect:
-	// 100-continue", so a body that was not asked for is never sent.
-	continueTimeout = time.Minute
-
 	maxIdleConns        = 1024
 	maxIdleConnsPerPeer = 256
 	maxIdleTime         = 45 * time.Second
@@ -43,15 +39,14 @@ func newTransport(config *tls.Config) *http.Transport {
 		config.NextProtos = nil
 	}
 	return &http.Transport{
-		DialContext:           dialer.DialContext,
-		TLSClientConfig:       config,
-		TLSHandshakeTimeout:   handshakeTimeout,
-		MaxIdleConns:          maxIdleConns,
-		MaxIdleConnsPerHost:   maxIdleConnsPerPeer,
-		IdleConnTimeout:       maxIdleTime,
-		WriteBufferSize:       writeBufferBytes,
-		DisableCompression:    true,
-		ExpectContinueTimeout: continueTimeout,
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: handshakeTimeout,
+		MaxIdleConns:        maxIdleConns,
+		MaxIdleConnsPerHost: maxIdleConnsPerPeer,
+		IdleConnTimeout:     maxIdleTime,
+		WriteBufferSize:     writeBufferBytes,
+		DisableCompression:  true,
 	}
 }
 

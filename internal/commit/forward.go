@@ -86,15 +86,7 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo, p wal.Proposal, known Head) (Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond)
 	defer cancel()
-	watchdog := time.AfterFunc(quietTime, func() {
-		for s.answers(to) {
-			if !sleep(ctx, quietTime) {
-				return
-			}
-		}
-		cancel()
-	})
-	defer watchdog.Stop()
+	defer s.Watch(to, cancel)()
 
 	if len(known.encoded) > maxHintBytes {
 		known = Head{}
@@ -142,6 +134,26 @@ func parseCommitCall(body []byte) (repo wal.Repo, known Head, p wal.Proposal, er
 type liveness struct {
 	heard sync.Map
 	pings singleflight.Group
+}
+
+// Watch calls silent, once, if a peer that the caller is waiting for turns out to
+// be paused or gone. It costs nothing if it is stopped within quietTime.
+func (s *Service) Watch(m cluster.Member, silent func()) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	timer := time.AfterFunc(quietTime, func() {
+		for s.answers(m) {
+			if !sleep(ctx, quietTime) {
+				return
+			}
+		}
+		if ctx.Err() == nil {
+			silent()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // answers reports whether a peer is running. If not, it leaves the rankings.

@@ -101,3 +101,27 @@ func TestHeadersLeaveBeforeTheEntry(t *testing.T) {
 		}
 	}
 }
+
+// The warm server is paused with the push's record on its way to the bucket. When
+// it wakes, the ref is back at its old value, so a second application would pass.
+func TestRelayedPushOutlivesAPauseAndAppliesOnce(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{10, 2 << 20} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := start(t, config{})
+			ann, warm := makeBusy(t, c), c.Servers[0]
+			cold := startCold(t, c, warm)
+			body, record := nextPush(ann, size), c.Fault("hold,key=.record,ops=put,count=1")
+			post := beginPost(t, cold, "/acme/web.git/git-receive-pack", c.Token, pushType, len(body), body)
+			record.Await(1)
+			warm.Signal(syscall.SIGSTOP)
+			record.End()
+			checkSays(t, readAll(t, post.headers()), "ok refs/heads/main")
+
+			ann.Git("push", "--force", cold.Remote("acme/web"), "main~:main")
+			warm.Signal(syscall.SIGCONT)
+			ann.Git("push", warm.Remote("acme/web"), "main:refs/heads/later")
+			checkRef(t, ann, cold.Remote("acme/web"), "refs/heads/main", "main~")
+		})
+	}
+}

@@ -27,6 +27,9 @@ const (
 
 // A Request is a push.
 type Request struct {
+	// ID, unless zero, lets several servers be given the same push. It applies at
+	// most once, and all that get a verdict from the log get the same one.
+	ID    wal.EntryID
 	Actor string
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
@@ -179,7 +182,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 	data := p.result.Bytes()
 	if len(data) <= wal.MaxInlinePackBytes {
 		e.Inline = data
-		return p.copy.Propose(ctx, p.snapshot.State, e)
+		return p.decide(ctx, e)
 	}
 	if p.uploaded == nil {
 		key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
@@ -200,5 +203,18 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		p.uploaded = &wal.Pack{Link: link}
 	}
 	e.Push.Pack = p.uploaded
-	return p.copy.Propose(ctx, p.snapshot.State, e)
+	return p.decide(ctx, e)
+}
+
+// decide moves on from a shared id only when the log has called that id stale, so
+// no two servers ever have different ids of one push open.
+func (p *pusher) decide(ctx context.Context, e wal.Entry) (wal.Verdict, error) {
+	if e.ID = p.ID; e.ID.Stamp > p.snapshot.Position {
+		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
+	}
+	verdict, err := p.copy.Propose(ctx, p.snapshot.State, e)
+	if verdict.Code == wal.Stale && p.ID != (wal.EntryID{}) {
+		p.ID = p.ID.Successor()
+	}
+	return verdict, err
 }

@@ -30,7 +30,8 @@ const (
 var ErrUnknown = errors.New("the outcome is unknown")
 
 // Propose puts an entry, which was prepared against base, into the log, and
-// returns its verdict. It fills in the entry's id, generation and time.
+// returns its verdict. It fills in the entry's generation and time, and its id
+// unless it has one.
 //
 // The verdict is always read from this copy's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
@@ -38,9 +39,12 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdi
 	begun := time.Now()
 	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation, e.UnixMillis = base.Generation, c.copies.config.Now().UnixMilli()
+	named := e.ID != wal.EntryID{}
 	for range maxStamps {
 		c.mu.Lock()
-		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+		if !named {
+			e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+		}
 		e.Seen = c.seen
 		c.mu.Unlock()
 		proposal, err := wal.Propose(&e)
@@ -50,7 +54,7 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdi
 		if verdict, err = c.decide(ctx, proposal); err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
-		if verdict.Code != wal.Void {
+		if verdict.Code != wal.Void || named {
 			break
 		}
 	}

@@ -68,6 +68,11 @@ func (c *Copy) Relay() (cluster.Member, bool) {
 	return peer, true
 }
 
+// Watch is [commit.Service.Watch], for a peer to which a request is relayed.
+func (c *Copy) Watch(peer cluster.Member, silent func()) (stop func()) {
+	return c.copies.commits.Watch(peer, silent)
+}
+
 // anyHolder returns a warm peer, or nothing.
 func (c *Copy) anyHolder() cluster.Member {
 	peers := c.copies.config.Peers

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -30,7 +31,6 @@ const (
 // Peers is what relaying needs of a [cluster.Cluster].
 type Peers interface {
 	Forward(cluster.Member) http.RoundTripper
-	Suspect(cluster.Member)
 }
 
 // A Handler serves the requests that [Match] accepts.
@@ -90,9 +90,10 @@ func (x *exchange) serve() error {
 	defer leave()
 	x.view = newView(x.Route.view, x.caller.Grant)
 
-	if relayed, err := x.relay(); relayed {
-		return err
-	}
+	return x.relayOr(x.answerHere)
+}
+
+func (x *exchange) answerHere() error {
 	switch {
 	case x.service == receivePack && x.listing:
 		return x.listForPush()
@@ -143,8 +144,9 @@ func (x *exchange) explain(err error) (status int, message string) {
 // maxRepairs bounds the damaged files that one request will wait for.
 const maxRepairs = 8
 
-// withSnapshot answers from a fresh snapshot. If that turns out to be damaged
-// before any of the answer has left, it starts again.
+// withSnapshot answers from a fresh snapshot. If that turns out to be damaged,
+// or a collection takes a wanted object while packs are still arriving, and none
+// of the answer has left, it starts again.
 func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, error), answer func(*replica.Snapshot) error) error {
 	for repairs := 0; ; repairs++ {
 		err := func() error {
@@ -155,7 +157,7 @@ func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, e
 			defer snapshot.Release()
 			return answer(snapshot)
 		}()
-		if !x.caller.Repair(err) || x.w.begun || repairs == maxRepairs {
+		if again := x.caller.Repair(err) || errors.Is(err, pack.ErrMissing); !again || x.w.begun || repairs == maxRepairs {
 			return err
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"strings"
 
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/push"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -39,12 +39,14 @@ func (x *exchange) receive() error {
 	c, err := x.push(body, lines, report)
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
 	switch {
-	case errors.Is(err, replica.ErrUnknown):
-		report.say("Storage did not confirm the push in time. It may or may not have been applied:\n" +
-			"fetch to find out, or push again.\n")
-		return err
 	case err == nil:
 		return report.accept(c)
+	case !x.mayRefuse(err):
+		if !cluster.Relayed(x.r) {
+			report.say("Storage did not confirm the push in time. It may or may not have been applied:\n" +
+				"fetch to find out, or push again.\n")
+		}
+		return err
 	case len(c.updates) == 0:
 		return x.refuseUnread(err, report)
 	}
@@ -84,9 +86,13 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 				strings.Join(x.caller.Grant.RefPrefixes, " or ")}
 		}
 	}
+	id, err := parsePushID(x.r.Header.Get(pushIDHeader))
+	if err != nil {
+		return c, err
+	}
 	report.keepAlive()
 	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
-		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
+		ID: id, Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err

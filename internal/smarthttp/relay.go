@@ -11,187 +11,182 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 const (
-	// maxRelayedFetchBytes is the largest fetch request that is relayed. It is
-	// kept, so that it can be answered here after all.
-	maxRelayedFetchBytes = 1 << 20
-	// A warm server has relayPatience to begin its answer, and relayStallTime
-	// for each part after that.
-	relayPatience    = 3 * time.Second
+	// This server answers by itself after maxRelays warm ones have failed, or once
+	// it has waited relayPatience for an answer that should be quick.
+	maxRelays     = 3
+	relayPatience = 3 * time.Second
+	// relayStallTime is how long a warm server that is running may say nothing.
 	relayStallTime   = 30 * time.Second
 	relayBufferBytes = 64 << 10
+	// relaySlackBytes is room for what a request holds besides a pack.
+	relaySlackBytes = 256 << 20
 )
 
 // relayedHeaders are the request's headers that matter to the warm server.
-var relayedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Git-Protocol", "User-Agent", "X-Request-Id"}
+var relayedHeaders = []string{
+	"Authorization", "Content-Type", "Content-Encoding", "Git-Protocol", "User-Agent", "X-Request-Id",
+	pushIDHeader, repeatHeader,
+}
 
-// relay has a warm server answer in the place of this cold one, and reports
-// whether the request has been dealt with. The warm server confirms its copy and
-// checks the token like any other, so relaying changes no promise.
-func (x *exchange) relay() (bool, error) {
+// errGone means that a warm server gave no answer, and another should be asked.
+var errGone = errors.New("the warm server is gone")
+
+// relayOr has a warm server answer in the place of this one, if this one is cold.
+// The warm server confirms its copy and checks the token like any other, so
+// relaying changes no promise. The request is kept, so that if that server dies
+// or is paused it can go to another, or in the end to answerHere.
+func (x *exchange) relayOr(answerHere func() error) error {
 	if cluster.Relayed(x.r) {
-		return false, nil
+		return answerHere()
 	}
 	peer, ok := x.caller.Relay()
 	if !ok {
-		return false, nil
+		return answerHere()
 	}
-	if x.Kind() == "push" {
-		return x.relayPush(peer)
-	}
-	raw := x.rawBody()
-	body, err := io.ReadAll(io.LimitReader(raw, maxRelayedFetchBytes+1))
-	if err != nil {
-		return true, badRequest("cannot read the request: %v", err)
-	}
-	if len(body) <= maxRelayedFetchBytes {
-		r := x.newRelay(peer)
-		defer r.close()
-		r.expect(relayPatience)
-		if err := r.run(bytes.NewReader(body)); err == nil || x.w.begun {
-			return true, err
-		}
-	}
-	x.r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), raw))
-	return false, nil
-}
-
-// relayPush sends nothing until the warm server has asked for the body. Up to
-// then the push can still be handled here. After that it cannot, because the warm
-// server may have begun to commit.
-//
-// That server proposes nothing until the body has ended, and it is not told of
-// the end before our headers have left, just as if the push were handled here.
-func (x *exchange) relayPush(peer cluster.Member) (bool, error) {
-	r := x.newRelay(peer)
-	defer r.close()
-	r.expect(relayPatience)
-	body := &lentBody{relay: r, raw: x.rawBody()}
-	body.raw.atEnd = x.w.flush
-	response, err := r.send(body)
-	if touched := body.takeBack(); !touched {
-		if err == nil {
-			response.Body.Close()
-		}
-		return false, nil
-	}
-	if err != nil {
-		return true, err
-	}
-	return true, r.copyBack(response)
-}
-
-// A lentBody is a push's body in the hands of a transport, which reads it on a
-// goroutine of its own and may still be doing so when it returns.
-type lentBody struct {
-	relay *relay
-	raw   *requestBody
-
-	mu             sync.Mutex
-	touched, taken bool
-}
-
-func (b *lentBody) Read(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.taken {
-		return 0, io.ErrClosedPipe
-	}
-	b.touched = true
-	b.relay.watchdog.Stop() // A slow client is not the warm server's fault.
-	n, err := b.raw.Read(p)
-	if err == nil {
-		b.relay.expect(stallTime + relayStallTime) // It may have to wait in a lane.
-	} else {
-		b.relay.expect(relayStallTime)
-	}
-	return n, err
-}
-
-func (b *lentBody) takeBack() (touched bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.taken = true
-	return b.touched
-}
-
-// A relay is one request to a warm server, which is cut off if it falls silent.
-type relay struct {
-	*exchange
-	peer     cluster.Member
-	ctx      context.Context
-	cancel   context.CancelFunc
-	watchdog *time.Timer
-}
-
-func (x *exchange) newRelay(peer cluster.Member) *relay {
-	r := &relay{exchange: x, peer: peer}
-	r.ctx, r.cancel = context.WithCancel(x.ctx)
-	r.watchdog = time.AfterFunc(relayStallTime, func() {
-		x.Peers.Suspect(peer)
-		r.cancel()
-	})
-	return r
-}
-
-func (r *relay) expect(within time.Duration) { r.watchdog.Reset(within) }
-
-func (r *relay) close() {
-	r.watchdog.Stop()
-	r.cancel()
-}
-
-func (r *relay) run(body io.Reader) error {
-	response, err := r.send(body)
+	space := scratch.NewSpace(x.caller.TempDir(), x.Limits.PackBytes+relaySlackBytes)
+	defer space.Close()
+	body, err := x.keepBody(space)
 	if err != nil {
 		return err
 	}
-	return r.copyBack(response)
-}
-
-func (r *relay) send(body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(r.ctx, r.r.Method, r.peer.URL+r.r.URL.RequestURI(), body)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range relayedHeaders {
-		if value := r.r.Header.Get(name); value != "" {
-			request.Header.Set(name, value)
+	relay := x.relayRead
+	if x.Kind() == "push" {
+		if err := x.namePush(); err != nil {
+			return err
 		}
+		relay = x.relayPush
 	}
-	if r.Kind() == "push" {
-		request.Header.Set("Expect", "100-continue")
+	deadline := time.Now().Add(relayPatience)
+	for tries := 0; ok && tries < maxRelays && time.Now().Before(deadline); tries++ {
+		if err := relay(peer, body); !errors.Is(err, errGone) {
+			return err
+		}
+		peer, ok = x.caller.Relay()
 	}
-	response, err := r.Peers.Forward(r.peer).RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("relay to %s: %w", r.peer.Name, err)
-	}
-	return response, nil
+	x.r.Body = io.NopCloser(bytes.NewReader(body))
+	return answerHere()
 }
 
-// copyBack passes on a successful answer. This server gives its own refusals.
-func (r *relay) copyBack(response *http.Response) error {
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("relay to %s: %s", r.peer.Name, response.Status)
+// keepBody reads the whole request. A long one takes its turn with other uploads.
+func (x *exchange) keepBody(space *scratch.Space) ([]byte, error) {
+	raw, kept := x.rawBody(), space.Spool()
+	_, err := io.CopyN(kept, raw, maxLightPushBytes)
+	if err == nil {
+		err = x.inLane(x.Lanes.Upload, func() error {
+			_, err := io.Copy(kept, raw)
+			return err
+		})
 	}
-	buffer := make([]byte, relayBufferBytes)
-	for {
-		r.expect(relayStallTime)
-		n, err := response.Body.Read(buffer)
-		r.watchdog.Stop()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("keep the request: %w", err)
+	}
+	return kept.Finish()
+}
+
+// relayRead passes on a successful answer. This server gives its own refusals.
+func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
+	ctx, cancel := context.WithCancel(x.ctx)
+	defer cancel()
+	stopWatching, patience := x.caller.Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
+	answer, err := x.ask(ctx, peer, body)
+	// Once the answer flows there is no going elsewhere, and so no hurry.
+	stopWatching()
+	if patience.Stop(); err != nil {
+		return errGone
+	}
+	defer answer.Close()
+	for buffer := make([]byte, relayBufferBytes); ; x.w.Flush() {
+		n, err := answer.Read(buffer)
 		if n > 0 {
-			if _, err := r.w.Write(buffer[:n]); err != nil {
+			if _, err := x.w.Write(buffer[:n]); err != nil {
 				return err
 			}
 		}
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
-			return fmt.Errorf("relay to %s: %w", r.peer.Name, err)
+		case err != nil && !x.w.begun:
+			return errGone
+		case err != nil:
+			return fmt.Errorf("relay to %s: %w", peer.Name, err)
 		}
-		r.w.Flush()
 	}
+}
+
+// ask sends the request to a peer, and returns the body of a successful answer.
+func (x *exchange) ask(ctx context.Context, peer cluster.Member, body []byte) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	lent := &lentBytes{rest: body}
+	answer := &relayedAnswer{cancel: cancel, request: lent, stall: time.AfterFunc(stallTime+relayStallTime, cancel)}
+	request, err := http.NewRequestWithContext(ctx, x.r.Method, peer.URL+x.r.URL.RequestURI(), http.NoBody)
+	if err != nil {
+		return nil, errors.Join(err, answer.Close())
+	}
+	if len(body) > 0 {
+		request.Body, request.ContentLength = io.NopCloser(lent), int64(len(body))
+	}
+	for _, name := range relayedHeaders {
+		if value := x.r.Header.Get(name); value != "" {
+			request.Header.Set(name, value)
+		}
+	}
+	response, err := x.Peers.Forward(peer).RoundTrip(request)
+	if err == nil {
+		if answer.body = response.Body; response.StatusCode == http.StatusOK {
+			return answer, nil
+		}
+		err = errors.New(response.Status)
+	}
+	return nil, errors.Join(fmt.Errorf("relay to %s: %w", peer.Name, err), answer.Close())
+}
+
+// A relayedAnswer is a warm server's answer, which is cut off if it stalls.
+type relayedAnswer struct {
+	body    io.ReadCloser
+	request *lentBytes
+	stall   *time.Timer
+	cancel  context.CancelFunc
+}
+
+func (a *relayedAnswer) Read(p []byte) (int, error) {
+	a.stall.Reset(relayStallTime)
+	defer a.stall.Stop() // A slow client is not the warm server's fault.
+	return a.body.Read(p)
+}
+
+func (a *relayedAnswer) Close() (err error) {
+	if a.body != nil {
+		err = a.body.Close()
+	}
+	a.stall.Stop()
+	a.cancel()
+	a.request.takeBack()
+	return err
+}
+
+// lentBytes are in the hands of a transport, which may still be reading them when
+// it returns. They must be taken back before they are unmapped.
+type lentBytes struct {
+	mu   sync.Mutex
+	rest []byte
+}
+
+func (b *lentBytes) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n := copy(p, b.rest)
+	if b.rest = b.rest[n:]; len(b.rest) == 0 {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (b *lentBytes) takeBack() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rest = nil
 }

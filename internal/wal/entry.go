@@ -18,6 +18,12 @@ type EntryID struct {
 	Nonce Nonce
 }
 
+// Successor returns the id that everyone who shares id uses once it is spent.
+func (id EntryID) Successor() EntryID {
+	id.Nonce[0]++
+	return id
+}
+
 func (id EntryID) less(other EntryID) bool {
 	return cmp.Or(cmp.Compare(id.Stamp, other.Stamp), bytes.Compare(id.Nonce[:], other.Nonce[:])) < 0
 }
