@@ -1,0 +1,30 @@
+# A push that a cold server relays
+
+## The problem
+
+A server without a copy of a large repository hands requests to one that has. The first version was a streaming proxy.
+The independent fault check paused a warm server for 20 s while a restarted one was relaying to it: 13 pushes waited out
+the pause and were then broken off, although the server that they had been sent to was healthy.
+
+The proxy could not try elsewhere. The paused server might have proposed the push already, and a second server would
+give it a second id. If the ref went back to its old value in between, the push would apply twice.
+
+## Options
+
+- **Never relay a push.** The cold server would have to download the repository, 30 GB, before it could check one.
+- **Relay only the check**, and propose from the cold server. That needs the refs there, 75 MB, to read the verdict.
+- **Use the API's idempotency keys.** They remember successes, so a refusal by the second server would not bind the first.
+- **Let the cold server choose the entry's id.** The log already applies an id once, and gives everyone the same verdict.
+
+## What was chosen
+
+The last. The cold server keeps the request, in a scratch file if it is large, names the entry, and watches the warm
+server with the pings that watch a committer. Two details took thought:
+
+- A collection can make an entry stale, and it is then proposed under a new id. Both servers must pick the same one, and
+  only after the log has called the old one stale. So the next id is a function of the last.
+- The second server may have reasons of its own to refuse, such as being busy. Those do not bind the first, so it may
+  pass on the log's verdict and nothing else.
+
+`TestRelayedPushOutlivesAPauseAndAppliesOnce` stages the pause with real processes. The price is that a large push is
+stored twice on its way, and that the cold server reads the index once to stamp the id.
