@@ -74,7 +74,7 @@ func read(ctx context.Context, caller *access.Caller, take func(context.Context)
 		if err != nil {
 			return err
 		}
-		r := Open(ctx, caller, snapshot)
+		r := open(ctx, caller, snapshot)
 		err = func() error {
 			defer snapshot.Release()
 			if err := r.rewind(at); err != nil {
@@ -108,8 +108,8 @@ func AwaitCheckpoint(ctx context.Context, c *replica.Copy) error {
 	return err
 }
 
-// Open returns the head of a snapshot that the caller has taken, and holds.
-func Open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
+// open returns the head of a snapshot that the caller has taken, and holds.
+func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
 	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: caller.Fetch}
 	if caller.Grant != nil && caller.Grant.View != "" {
 		r.view = auth.ViewPrefix(caller.Grant.View)
