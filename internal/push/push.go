@@ -200,6 +200,9 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("store the pack: %w", err)
 		}
+		if !p.result.Intact() {
+			return wal.Verdict{}, ingest.ErrRotted
+		}
 		p.uploaded = &wal.Pack{Link: link}
 	}
 	e.Push.Pack = p.uploaded

@@ -25,6 +25,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"kedge.dev/kedge/internal/git"
@@ -51,6 +52,9 @@ type Options struct {
 	Mend func(error) (live, condemned *pack.Set, ok bool)
 }
 
+// ErrRotted means that the local disk changed a push while it was being handled.
+var ErrRotted = errors.New("a scratch file was damaged")
+
 // An Error is a fault in what the client sent. Its text is for a person.
 type Error struct{ err error }
 
@@ -70,6 +74,7 @@ type Result struct {
 	options Options
 	needs   *needs
 	output  *scratch.Space
+	crc     uint32
 	// The client's pack is kept so that Check can start over.
 	input      []byte
 	inputSpace *scratch.Space
@@ -105,6 +110,11 @@ func (r *Result) Bytes() []byte {
 	return r.File.Bytes()
 }
 
+// Intact reports whether the stored pack is still as it was made. A large one
+// waits on a disk that is not trusted, and is about to become the only copy, so
+// ask once it has been sent.
+func (r *Result) Intact() bool { return crc32.ChecksumIEEE(r.Bytes()) == r.crc }
+
 // Check verifies the push again, against a later state of the repository. If
 // all that it depends on is still live this costs a lookup for each such
 // object. Otherwise the stored pack is made again, and may change.
@@ -128,6 +138,7 @@ func (r *Result) Close() {
 // build makes the stored pack. If it fails, r is as it was.
 func (r *Result) build(ctx context.Context, o Options) (changed bool, err error) {
 	j := newJob(ctx, r.input, o)
+	j.written = crc32.NewIEEE()
 	defer j.space.Close()
 	output := scratch.NewSpace(o.TempDir, o.Limits.scratchBytes())
 	file, err := j.run(output)
@@ -146,6 +157,6 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 	if r.output != nil {
 		r.output.Close()
 	}
-	r.File, r.output = file, output
+	r.File, r.output, r.crc = file, output, j.written.Sum32()
 	return true, nil
 }

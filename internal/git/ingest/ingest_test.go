@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -95,4 +96,19 @@ func TestThinPushesStayThin(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkAgainstGit(t, pack.NewSet(nil, file), repo, "main")
+}
+
+func TestRotInTheScratchFileIsSeen(t *testing.T) {
+	noise := make([]byte, 2<<20)
+	rand.Read(noise)
+	repo := gittest.New(t)
+	repo.Commit(map[string]string{"large": string(noise)})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{TempDir: t.TempDir()})
+	if err != nil || !result.Intact() {
+		t.Fatal("a sound pack is not intact:", err)
+	}
+	defer result.Close()
+	if result.Bytes()[1<<20] ^= 1; result.Intact() {
+		t.Error("a flipped bit went unseen")
+	}
 }

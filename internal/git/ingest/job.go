@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"hash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type job struct {
 	ctx   context.Context
 	input []byte
 	space *scratch.Space
+	// written sums the stored pack as it is made.
+	written hash.Hash32
 	// stored is Live and Condemned together, for reading bodies.
 	stored *pack.Set
 	needs  *needs

@@ -52,11 +52,15 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	if len(data) < pack.HeaderBytes+pack.TrailerBytes || !bytes.HasPrefix(data, []byte(pack.Signature)) {
 		return nil, refuse("the data is not a version 2 pack, or is truncated")
 	}
-	end := len(data) - pack.TrailerBytes
-	if sha1.Sum(data[:end]) != [pack.TrailerBytes]byte(data[end:]) {
+	if !matchesTrailer(data) {
 		return nil, refuse("the pack is truncated or corrupt: its checksum does not match")
 	}
 	return data, nil
+}
+
+func matchesTrailer(data []byte) bool {
+	end := len(data) - pack.TrailerBytes
+	return sha1.Sum(data[:end]) == [pack.TrailerBytes]byte(data[end:])
 }
 
 // scan finds the entries, which takes inflating each of them in turn, and puts

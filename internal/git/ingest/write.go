@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"io"
+
 	"cmp"
 	"slices"
 
@@ -21,7 +23,7 @@ func (j *job) write(output *scratch.Space) (*pack.File, error) {
 	if j.ids.Len() == len(j.entries) {
 		out.Grow(len(j.input) + count*indexBytesPerObject)
 	}
-	w, err := pack.NewWriter(out, count, j.space)
+	w, err := pack.NewWriter(io.MultiWriter(out, j.written), count, j.space)
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +40,9 @@ func (j *job) write(output *scratch.Space) (*pack.File, error) {
 	}
 	if err := w.Close(); err != nil {
 		return nil, err
+	}
+	if len(j.input) > scratch.HeapBytes && !matchesTrailer(j.input) {
+		return nil, ErrRotted
 	}
 	data, err := out.Finish()
 	if err != nil {
