@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
