@@ -104,6 +104,8 @@ func (c *Copy) failed(p *localPack, err error) {
 // waitForPacks is [Copy.wait] for someone who needs a download to finish. Only
 // a failure during the wait counts: a long download may well have begun badly.
 func (c *Copy) waitForPacks(ctx context.Context) error {
+	c.packWaiters.Add(1)
+	defer c.packWaiters.Add(-1)
 	failures, downloadFailures := c.failures, c.downloadFailures
 	c.startAdvance()
 	for _, p := range c.pending {

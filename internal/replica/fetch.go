@@ -93,6 +93,9 @@ type chunkRequest struct {
 func (c *Copy) askPeer(ctx context.Context, r route, link bucket.Link, dst []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
+	if r.timeout > waitedTimeout {
+		go c.giveUpIfAwaited(ctx, r, cancel)
+	}
 	if r.hurried != nil {
 		defer context.AfterFunc(r.hurried, cancel)()
 	}

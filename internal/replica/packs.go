@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -87,6 +88,8 @@ type holdings struct {
 	kept      []keptFile
 
 	downloading bool
+	// packWaiters counts the requests that are waiting for a download.
+	packWaiters atomic.Int64
 	// downloadFailure is the last that came after [downloadPatience] had run out.
 	downloadFailure  error
 	downloadFailures int

@@ -153,3 +153,23 @@ func FuzzChunkRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
+	for waiters, within := range []time.Duration{2 * longChunkTimeout, 2 * waitedTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, bucket.ChunkBytes+1))
+			stuck := func(ctx context.Context, _ []byte, _ io.Writer) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			c := newCopies(t, store, onePeer{answer: stuck}).Open(peerRepo)
+			c.packWaiters.Store(int64(waiters))
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			if _, err := c.Fetch(ctx, link); err != nil {
+				t.Errorf("with %d waiting: %v", waiters, err)
+			}
+		})
+	}
+}

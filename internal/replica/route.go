@@ -19,6 +19,9 @@ const (
 	recordTimeout    = 60 * time.Millisecond
 	fileTimeout      = time.Second
 	longChunkTimeout = 30 * time.Second
+	// waitedTimeout cuts that short while a request is waiting for packs. The peer
+	// may be paused, or be waiting itself on storage that it cannot reach.
+	waitedTimeout = 3 * time.Second
 	// shunTime is how long a copy leaves peers alone after one was too slow.
 	shunTime = time.Second
 )
@@ -85,6 +88,16 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 		return c.findParent(packFanout, peer) // Packs go down a tree even when there is no feed.
 	}
 	return peer
+}
+
+// giveUpIfAwaited ends a patient call once it is keeping a request waiting.
+func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
+	for wait := waitedTimeout; sleep(ctx, wait); wait = retryPause {
+		if c.packWaiters.Load() > 0 {
+			c.tooSlow(r)
+			giveUp()
+		}
+	}
 }
 
 // tooSlow turns to the bucket for a while, for all that has as little time as r
