@@ -17,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -144,9 +143,8 @@ func (x *exchange) explain(err error) (status int, message string) {
 // maxRepairs bounds the damaged files that one request will wait for.
 const maxRepairs = 8
 
-// withSnapshot answers from a fresh snapshot. If that turns out to be damaged,
-// or a collection takes a wanted object while packs are still arriving, and none
-// of the answer has left, it starts again.
+// withSnapshot answers from a fresh snapshot. If that turns out to be damaged
+// before any of the answer has left, it starts again.
 func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, error), answer func(*replica.Snapshot) error) error {
 	for repairs := 0; ; repairs++ {
 		err := func() error {
@@ -157,7 +155,7 @@ func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, e
 			defer snapshot.Release()
 			return answer(snapshot)
 		}()
-		if again := x.caller.Repair(err) || errors.Is(err, pack.ErrMissing); !again || x.w.begun || repairs == maxRepairs {
+		if !x.caller.Repair(err) || x.w.begun || repairs == maxRepairs {
 			return err
 		}
 	}

@@ -28,6 +28,26 @@ type fetch struct {
 	boundary history.Boundary
 }
 
+func notOurs(id git.ID) error { return refusef("upload-pack: not our ref %s", id) }
+
+// blameWants explains a missing object. While packs are arriving, a want can be
+// found in one that is on its way out, and be collected before it has been sent.
+func (f *fetch) blameWants(err error) error {
+	if !errors.Is(err, pack.ErrMissing) {
+		return err
+	}
+	settled, errSettled := f.objects.Settled()
+	if errSettled != nil {
+		return errSettled
+	}
+	for _, id := range f.wants {
+		if _, found, errFind := settled.Find(id); !found && errFind == nil {
+			return notOurs(id)
+		}
+	}
+	return err
+}
+
 // resolveWants sorts the wants into commits and the rest. It may wait for packs
 // to arrive, so it is put off, where it can be, until keep-alives may be sent.
 func (f *fetch) resolveWants() error {
@@ -38,7 +58,7 @@ func (f *fetch) resolveWants() error {
 	for _, id := range f.wants {
 		object, err := f.objects.Get(id)
 		if errors.Is(err, pack.ErrMissing) {
-			return refusef("upload-pack: not our ref %s", id)
+			return notOurs(id)
 		}
 		for ; err == nil && object.Type == git.TypeTag; object, err = f.tagged(object.ID) {
 			f.named = append(f.named, packer.Named{ID: object.ID, Type: object.Type})

@@ -109,7 +109,7 @@ func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req 
 	}
 	f.graph = history.NewGraph(ctx, f.objects, commits)
 	if req.version == 2 {
-		return f.answerV2()
+		return f.blameWants(f.answerV2())
 	}
-	return f.answerV0()
+	return f.blameWants(f.answerV0())
 }
