@@ -23,6 +23,9 @@ const (
 	mergeGrowth   = 8
 	crowdedGrowth = 2
 	crowdedPacks  = 48
+	// A pack over strandedBytes can never grow by mergeGrowth. Smaller ones will,
+	// so they are not hurried merely because a large repository has many others.
+	strandedBytes = maxPackBytes / mergeGrowth
 	// Any merge that writes at most trivialBytes is worth a request saved on
 	// each cold start.
 	trivialBytes = 256 << 10
@@ -92,18 +95,23 @@ func (j *job) merge(ctx context.Context, snap *replica.Snapshot, inputs []*wal.P
 
 // chooseMerge returns the longest run that is worth merging, or an empty one.
 func chooseMerge(sizes []int64) (start, end int) {
-	if start, end = longestRun(sizes, mergeGrowth); start == end && len(sizes) > crowdedPacks {
-		return longestRun(sizes, crowdedGrowth)
+	if start, end = longestRun(sizes, mergeGrowth, 0); start < end || len(sizes) <= crowdedPacks {
+		return start, end
 	}
-	return start, end
+	if small := slices.DeleteFunc(slices.Clone(sizes), func(n int64) bool { return n > strandedBytes }); len(small) > crowdedPacks {
+		return longestRun(sizes, crowdedGrowth, 0)
+	}
+	return longestRun(sizes, crowdedGrowth, strandedBytes)
 }
 
-func longestRun(sizes []int64, growth float64) (start, end int) {
+// longestRun looks only at runs that have a pack of more than overBytes.
+func longestRun(sizes []int64, growth float64, overBytes int64) (start, end int) {
 	for i, total := range sizes {
 		largest := total
 		for k := i + 1; k < len(sizes) && total+sizes[k] <= maxPackBytes; k++ {
 			total, largest = total+sizes[k], max(largest, sizes[k])
-			if (float64(total) >= growth*float64(largest) || total <= trivialBytes) && k+1-i > end-start {
+			pays := float64(total) >= growth*float64(largest) || total <= trivialBytes
+			if pays && largest > overBytes && k+1-i > end-start {
 				start, end = i, k+1
 			}
 		}

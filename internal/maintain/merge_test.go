@@ -39,8 +39,22 @@ func TestMergingWritesLittleAndLeavesFewPacks(t *testing.T) {
 			t.Errorf("%s: %.2f times the bytes are written, and there are %d packs", name, writes, packs)
 		}
 		for _, growth := range []float64{1.5, 2, 4, 8, 16} {
-			writes, packs := simulate(load.folds, load.foldBytes, func(s []int64) (int, int) { return longestRun(s, growth) })
+			writes, packs := simulate(load.folds, load.foldBytes, func(s []int64) (int, int) { return longestRun(s, growth, 0) })
 			t.Logf("%s: growth %v writes %.2f times, with up to %d packs", name, growth, writes, packs)
+		}
+	}
+}
+
+func TestOldPacksDoNotHurryTheMergingOfNewOnes(t *testing.T) {
+	for _, old := range []int{34, 46, 60} {
+		large := slices.Repeat([]int64{maxPackBytes}, old)
+		writes, packs := simulate(720, 2.5e6, func(young []int64) (int, int) {
+			start, end := chooseMerge(slices.Concat(large, young))
+			return start - old, end - old
+		})
+		t.Logf("after %d large packs: writes %.2f times, with up to %d more packs", old, writes, packs)
+		if writes > 4 || packs > crowdedPacks {
+			t.Errorf("after %d large packs, %.2f times the bytes are written, into %d packs", old, writes, packs)
 		}
 	}
 }
