@@ -17,6 +17,10 @@ const (
 	// downloadPatience is how long a download may keep failing before those who
 	// wait for it are told.
 	downloadPatience = 8 * time.Second
+	// A cold copy takes packs of over longDownloadBytes a few at a time, oldest
+	// first. If all shared the line, none would be of use until the very end.
+	longDownloadBytes = 128 << 20
+	maxLongDownloads  = 8
 )
 
 // startDownloads makes the copy fetch its packs, from now on. One that is only
@@ -27,7 +31,13 @@ func (c *Copy) startDownloads() {
 }
 
 func (c *Copy) downloadPending() {
+	long := 0
 	for _, p := range c.pending {
+		if !c.warm && p.link.Size > longDownloadBytes {
+			if long++; long > maxLongDownloads {
+				continue
+			}
+		}
 		if p.stopDownload == nil {
 			var ctx context.Context
 			ctx, p.stopDownload = context.WithCancel(c.ctx)

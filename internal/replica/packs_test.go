@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -33,6 +34,30 @@ func TestOnlyARequestThatNeedsAPackWaitsForIt(t *testing.T) {
 		reader.serves(small)
 		time.AfterFunc(time.Minute, letGo)
 		reader.serves(large)
+	})
+}
+
+func TestColdCopyTakesHugePacksAFewAtATime(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		const packs, chunks = 20, 32
+		small := writer.push(newBlob(1, 100))
+		for range packs {
+			key := writer.Repo().NewKey(0, wal.KindPack)
+			link := bucket.Link{Key: key, Size: chunks * bucket.ChunkBytes, Sums: make([]bucket.Sum, chunks)}
+			writer.log(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: link}}})
+		}
+		reader.when(packReads, func(ctx context.Context, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		reader.serves(small)
+		synctest.Wait()
+		if begun := reader.metric("kedge_cache_bytes") / (chunks * bucket.ChunkBytes); begun == 0 || begun > packs/2 {
+			t.Errorf("%d downloads have begun", begun)
+		}
+		if missing := reader.metric("kedge_copy_missing_bytes"); missing != packs*chunks*bucket.ChunkBytes {
+			t.Errorf("%d bytes are said to be missing", missing)
+		}
 	})
 }
 
