@@ -166,7 +166,7 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		id = ref.ID
 	}
 	id, kind, err := walk.Peel(r.Objects(), id)
-	if errors.Is(err, pack.ErrMissing) || err == nil && kind != git.TypeCommit {
+	if errors.Is(err, pack.ErrMissing) || errors.Is(err, walk.ErrTagChain) || err == nil && kind != git.TypeCommit {
 		return Commit{}, fmt.Errorf("commit %.200q %w", revision, ErrNotFound)
 	} else if err != nil {
 		return Commit{}, err

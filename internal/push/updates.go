@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -65,7 +66,9 @@ func (p *pusher) describeUpdates(ctx context.Context) error {
 			continue
 		}
 		target, kind, err := walk.Peel(objects, u.New)
-		if err != nil {
+		if errors.Is(err, walk.ErrTagChain) {
+			return refuse(i, "%v", err)
+		} else if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		if target != u.New {

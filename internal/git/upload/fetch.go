@@ -55,17 +55,21 @@ func (f *fetch) resolveWants() error {
 		return nil
 	}
 	f.resolved = true
+	// Wants that lie on one chain of tags must not each go down all of it.
+	followed := map[git.ID]bool{}
 	for _, id := range f.wants {
 		object, err := f.objects.Get(id)
 		if errors.Is(err, pack.ErrMissing) {
 			return notOurs(id)
 		}
-		for ; err == nil && object.Type == git.TypeTag; object, err = f.tagged(object.ID) {
+		for ; err == nil && object.Type == git.TypeTag && !followed[object.ID]; object, err = f.tagged(object.ID) {
+			followed[object.ID] = true
 			f.named = append(f.named, packer.Named{ID: object.ID, Type: object.Type})
 		}
 		switch {
 		case err != nil:
 			return err
+		case object.Type == git.TypeTag:
 		case object.Type == git.TypeCommit:
 			f.span.Wants = append(f.span.Wants, object.ID)
 		default:

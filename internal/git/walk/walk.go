@@ -8,9 +8,16 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
+// maxTagChain bounds the tags of tags that are followed, since each ref of a push
+// could otherwise go down one chain of millions.
+const maxTagChain = 64
+
+// ErrTagChain is fit to show to a client.
+var ErrTagChain = fmt.Errorf("tags are nested more than %d deep", maxTagChain)
+
 // Peel follows annotated tags from id to the first object that is not one.
 func Peel(set *pack.Set, id git.ID) (git.ID, git.Type, error) {
-	for {
+	for range maxTagChain + 1 {
 		o, err := set.Get(id)
 		if err != nil || o.Type != git.TypeTag {
 			return id, o.Type, err
@@ -25,6 +32,7 @@ func Peel(set *pack.Set, id git.ID) (git.ID, git.Type, error) {
 		}
 		id = tag.Object
 	}
+	return id, 0, ErrTagChain
 }
 
 // IsAncestor reports whether ancestor is tip or in its history. It is false

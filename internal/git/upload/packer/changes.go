@@ -48,7 +48,7 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 	if !d.seen.add(c.tree) {
 		return nil
 	}
-	if len(d.found) == maxPlanChanges {
+	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries {
 		return errTooLarge
 	}
 	previous := c.olds[0]

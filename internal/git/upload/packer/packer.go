@@ -87,13 +87,15 @@ type job struct {
 	Order
 	*Memos
 	ctx context.Context
+	// pathBytes is the size of the trees that a comparison is now inside.
+	pathBytes int
 }
 
 // Write writes the pack that order asks for.
 func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 	// The filter shows a partial client, which may lack any tree or blob.
 	order.Thin = order.Thin && order.Filter == Filter{}
-	j := &job{order, m, ctx}
+	j := &job{Order: order, Memos: m, ctx: ctx}
 	if j.suitsPlan() {
 		p, err := j.plan()
 		if err == nil {

@@ -8,6 +8,7 @@ type snapshot struct {
 	*idList
 	blobs     [][]git.ID // of the trees that were just added
 	blobCount int
+	entries   int // of the same trees
 }
 
 // addTree adds a tree and whatever under it passes filter: first the trees and
@@ -18,7 +19,7 @@ func (s *snapshot) addTree(tree git.ID, filter Filter) error {
 		s.add(tree)
 		return nil
 	}
-	s.blobs, s.blobCount = s.blobs[:0], 0
+	s.blobs, s.blobCount, s.entries = s.blobs[:0], 0, 0
 	if err := s.descend(tree, 0); err != nil || filter.omits(git.TypeBlob) {
 		return err
 	}
@@ -48,6 +49,9 @@ func (s *snapshot) descend(tree git.ID, depth int) error {
 	l, err := s.listing(tree, depth)
 	if err != nil {
 		return err
+	}
+	if s.entries += len(l.trees) + len(l.blobs); s.entries > maxPlanEntries {
+		return errTooLarge
 	}
 	s.blobs, s.blobCount = append(s.blobs, l.blobs), s.blobCount+len(l.blobs)
 	for _, id := range l.trees {

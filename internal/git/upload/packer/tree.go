@@ -8,8 +8,14 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// maxTreeDepth is as deep as Git itself will go.
-const maxTreeDepth = 4096
+const (
+	// maxTreeDepth is as deep as Git itself will go.
+	maxTreeDepth = 4096
+	// A small push can nest trees of tens of megabytes. So maxPathBytes bounds
+	// those that a walk is inside, and maxPlanEntries the entries that a plan holds.
+	maxPathBytes   = 256 << 20
+	maxPlanEntries = 4 * maxPlanObjects
+)
 
 // A listing is the ids that one tree names, submodules aside.
 type listing struct{ trees, blobs []git.ID }
@@ -77,6 +83,11 @@ func (j *job) compare(c comparison, depth int, changed func(git.Type, comparison
 			return err
 		}
 		olds[i].removed = removed
+	}
+	held := len(body) + len(olds[0].rest) + len(olds[1].rest)
+	defer func() { j.pathBytes -= held }()
+	if j.pathBytes += held; j.pathBytes > maxPathBytes {
+		return fmt.Errorf("tree %s: the trees on one path are over %d bytes", c.tree, maxPathBytes)
 	}
 	for it := (cursor{rest: body}); len(it.rest) > 0; {
 		entry, raw := it.peek()
