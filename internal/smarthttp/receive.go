@@ -86,7 +86,7 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 				strings.Join(x.caller.Grant.RefPrefixes, " or ")}
 		}
 	}
-	id, err := parsePushID(x.r.Header.Get(pushIDHeader))
+	id, err := x.pushID(c.updates)
 	if err != nil {
 		return c, err
 	}

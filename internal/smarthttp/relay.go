@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -47,7 +48,11 @@ func (x *exchange) relayOr(answerHere func() error) error {
 	if !ok {
 		return answerHere()
 	}
-	space := scratch.NewSpace(x.caller.TempDir(), x.Limits.PackBytes+relaySlackBytes)
+	limit := int64(relaySlackBytes)
+	if x.Kind() == "push" {
+		limit += x.Limits.PackBytes
+	}
+	space := scratch.NewSpace(x.caller.TempDir(), limit)
 	defer space.Close()
 	body, err := x.keepBody(space)
 	if err != nil {
@@ -81,7 +86,9 @@ func (x *exchange) keepBody(space *scratch.Space) ([]byte, error) {
 			return err
 		})
 	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	if errors.Is(err, scratch.ErrLimit) {
+		return nil, &access.Denial{Status: http.StatusRequestEntityTooLarge, Reason: "the request is too large"}
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("keep the request: %w", err)
 	}
 	return kept.Finish()

@@ -3,6 +3,7 @@ package smarthttp
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,6 @@ import (
 // many servers are given it. A warm server that fails says nothing, and leaves the
 // push to the next. That one is told it is not the first, and then refuses only
 // with the log's verdict: its own reasons would not bind the others.
-// A client that sets these headers can confuse nobody but itself.
 const (
 	pushIDHeader = "Kedge-Push-Id"
 	repeatHeader = "Kedge-Push-Repeated"
@@ -49,7 +49,11 @@ func (x *exchange) mayRefuse(err error) bool {
 	return !errors.Is(err, replica.ErrUnknown)
 }
 
-func parsePushID(header string) (id wal.EntryID, err error) {
+// pushID returns the id that the request was given, if any. A client can set the
+// header too, so it names only this caller's push of these updates, and can
+// neither take nor be told the verdict of any other entry.
+func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
+	header := x.r.Header.Get(pushIDHeader)
 	if header == "" {
 		return id, nil
 	}
@@ -57,7 +61,12 @@ func parsePushID(header string) (id wal.EntryID, err error) {
 	if _, err := fmt.Sscanf(header, "%d %x", &id.Stamp, &nonce); err != nil || len(nonce) != len(id.Nonce) {
 		return id, badRequest("malformed %s", pushIDHeader)
 	}
-	id.Nonce = wal.Nonce(nonce)
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%x %q", nonce, x.caller.Actor())
+	for _, u := range updates {
+		fmt.Fprintf(hash, " %s %s %q", u.Old, u.New, u.Name)
+	}
+	id.Nonce = wal.Nonce(hash.Sum(nil))
 	return id, nil
 }
 
