@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxParents bounds how many times a grant can be narrowed in a row.
-	maxParents = 8
+	// MaxParents bounds how many times a grant can be narrowed in a row.
+	MaxParents = 8
 
 	// maxNameBytes bounds a grant's id and subject, which are written to logs.
 	maxNameBytes = 256
@@ -152,8 +152,8 @@ func (g *Grant) check() error {
 		return errors.New("no expiry")
 	case len(g.ID) > maxNameBytes || len(g.Subject) > maxNameBytes:
 		return fmt.Errorf("id or subject longer than %d bytes", maxNameBytes)
-	case len(g.Parents) > maxParents:
-		return fmt.Errorf("narrowed more than %d times", maxParents)
+	case len(g.Parents) > MaxParents:
+		return fmt.Errorf("narrowed more than %d times", MaxParents)
 	}
 	for _, pattern := range g.Repos {
 		if pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {

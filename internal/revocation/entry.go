@@ -24,9 +24,10 @@ const (
 	// three are hashes, and the last is in Unix seconds.
 	refPrefix = "refs/revoked/"
 
-	// maxPerSubject bounds what the holder of one token can add to every server's
-	// memory. Revoking one's own token is allowed up to twice that.
-	maxPerSubject = 4096
+	// A subject can add sharedPlaces revocations to every server's memory, and about
+	// as many again that are set aside in lots of reservedPlaces. See [Request.room].
+	sharedPlaces   = 4096
+	reservedPlaces = 256
 	// A revocation is dropped once its token has been expired for clockSlack, by
 	// the next one, which drops up to maxDropped.
 	clockSlack = 24 * time.Hour
@@ -106,10 +107,21 @@ func (r Request) updates(s *wal.State, mark git.ID, now time.Time) ([]wal.Update
 			count++
 		}
 	}
-	if !Unlimited(r.By) && (count >= 2*maxPerSubject || count >= maxPerSubject && r.ID != r.By.ID) {
+	if !Unlimited(r.By) && count >= r.room() {
 		return nil, ErrFull
 	}
 	return updates, nil
+}
+
+// room returns how many revocations the subject may have. A narrowed token shares
+// its parent's subject, so each has places that its descendants cannot fill, and
+// more that it can use only on itself.
+func (r Request) room() int {
+	lots := 2 * (auth.MaxParents - len(r.By.Parents))
+	if r.ID == r.By.ID {
+		lots++
+	}
+	return sharedPlaces + lots*reservedPlaces
 }
 
 func hash(text string) string {

@@ -3,6 +3,7 @@ package revocation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,10 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/refs"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/wal"
 )
 
 var token = &auth.Grant{ID: "token", Parents: []string{"grandparent", "parent"}}
@@ -110,4 +114,25 @@ func TestExpiredRevocationsAreDropped(t *testing.T) {
 			t.Errorf("%d revocations are left after it", n)
 		}
 	})
+}
+
+func TestDescendantsCannotUseUpTheRoomToRevokeThem(t *testing.T) {
+	parent := &auth.Grant{ID: "parent", Parents: []string{"grandparent"}}
+	s, now := wal.NewState(logRepo), time.Now()
+	fits := func(r Request) bool {
+		r.Until = now.Add(time.Hour)
+		_, err := r.updates(s, git.ID{1}, now)
+		return err == nil
+	}
+	count := 0
+	for fits(Request{By: token, ID: token.ID}) {
+		for range reservedPlaces {
+			count++
+			name := fmt.Sprintf("%s%s/%d/x/%d", refPrefix, hash(token.Subject), count, now.Unix())
+			s.Refs.Set(refs.Ref{Ref: git.Ref{Name: name, ID: git.ID{1}}}, 1)
+		}
+	}
+	if !fits(Request{By: parent, ID: token.ID}) {
+		t.Errorf("after %d revocations by its child, a token cannot revoke it", count)
+	}
 }
