@@ -22,6 +22,9 @@ const (
 	maxChangeBytes = 16 << 20
 	maxLargeBodies = 4
 	maxKeyBytes    = 256
+	// maxValues bounds the values in such a body, since "{}" takes thirty times its
+	// length once it is parsed. It leaves room for [push.MaxUpdates] updates.
+	maxValues = 3*push.MaxUpdates + 1000
 	// maxRebuilds bounds the pushes that may overtake a commit with no old value.
 	maxRebuilds = 64
 )
@@ -79,7 +82,25 @@ func (x *exchange) decodeChange(v any) error {
 	if err != nil {
 		return err
 	}
+	if countValues(data) > maxValues {
+		return problem(http.StatusRequestEntityTooLarge, "the body has over %d values", maxValues)
+	}
 	return parse(data, v)
+}
+
+// countValues counts the commas of a JSON text that are outside its strings.
+func countValues(data []byte) (count int) {
+	for i, quoted := 0, false; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == ',' && !quoted:
+			count++
+		}
+	}
+	return count
 }
 
 // A change is a request that becomes a push.

@@ -139,18 +139,20 @@ func (s Settings) check() (out wal.Settings, err error) {
 // replaced whole, which decoding into the old one would not do.
 func (s Settings) patched(patch []byte) (Settings, error) {
 	var fields map[string]json.RawMessage
-	old, err := json.Marshal(s)
+	old, err := json.Marshal(SettingsAt{Settings: s})
 	if err == nil {
 		err = json.Unmarshal(old, &fields)
 	}
 	if err != nil {
 		return s, err
 	}
+	known := len(fields)
 	if err := parse(patch, &fields); err != nil {
 		return s, err
 	}
-	if fields == nil {
-		return s, invalid("the body must be an object")
+	// Decoding ignores case, and would let the old value win over "Public_Read".
+	if len(fields) != known {
+		return s, invalid("the body must be an object, with no fields but those of the settings")
 	}
 	merged, err := json.Marshal(fields)
 	if err != nil {

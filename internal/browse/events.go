@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A page of events ends once it holds maxPageUpdates, or has looked at
-	// maxScannedEvents. An event is never split.
+	// A page of events ends once it holds maxPageUpdates, or maxPageTextBytes of names
+	// and options, or has looked at maxScannedEvents. An event is never split.
+	maxPageTextBytes = 2 << 20
 	maxPageUpdates   = 10_000
 	maxScannedEvents = 1_000_000
 )
@@ -48,13 +49,14 @@ type EventPage struct {
 
 	Events []Event
 	// Through is the position of the last event that was offered.
-	Through          wal.Position
-	updates, scanned int
+	Through                     wal.Position
+	updates, textBytes, scanned int
 }
 
 // Full reports whether no more events should be offered.
 func (p *EventPage) Full() bool {
-	return len(p.Events) >= p.Limit || p.updates >= maxPageUpdates || p.scanned >= maxScannedEvents
+	return len(p.Events) >= p.Limit || p.updates >= maxPageUpdates || p.textBytes >= maxPageTextBytes ||
+		p.scanned >= maxScannedEvents
 }
 
 // Offer adds what is wanted of an event.
@@ -68,10 +70,14 @@ func (p *EventPage) Offer(e wal.Event) {
 	for _, u := range e.Updates {
 		if p.Wants(u.Name) {
 			event.Updates = append(event.Updates, Update{Ref: u.Name, Old: u.Old, New: u.New, Forced: u.Forced})
+			p.textBytes += len(u.Name)
 		}
 	}
 	if e.Kind != wal.EventPush || len(event.Updates) > 0 {
 		p.Events, p.updates = append(p.Events, event), p.updates+len(event.Updates)
+		for _, option := range e.Options {
+			p.textBytes += len(option)
+		}
 	}
 }
 
