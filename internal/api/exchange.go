@@ -72,15 +72,18 @@ func (x *exchange) close() {
 // enter moves the request into a lane, until it ends or moves again.
 func (x *exchange) enter(lane *admit.Lane) error {
 	x.leave()
-	var account string
-	if x.grant != nil {
-		account = x.grant.Subject
-	}
-	leave, err := lane.Enter(x.ctx, account)
+	leave, err := lane.Enter(x.ctx, x.account())
 	if err == nil {
 		x.leave = leave
 	}
 	return err
+}
+
+func (x *exchange) account() string {
+	if x.grant == nil {
+		return ""
+	}
+	return x.grant.Subject
 }
 
 // browse answers from the position that the request asks for. An earlier one
@@ -136,6 +139,11 @@ func (x *exchange) flag(name string) bool {
 
 // body reads the request's body, whatever its Content-Type says.
 func (x *exchange) body(limit int64) ([]byte, error) {
+	leave, err := x.Lanes.Open.Enter(x.ctx, x.account())
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	_ = x.control.SetReadDeadline(time.Now().Add(bodyTimeout))
 	data, err := io.ReadAll(http.MaxBytesReader(x.w, x.r.Body, limit))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {

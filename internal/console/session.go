@@ -91,6 +91,9 @@ func (v *visit) askForToken(reason string) error {
 }
 
 func (v *visit) signIn() error {
+	if err := v.enter(v.Lanes.Open); err != nil {
+		return err
+	}
 	_ = v.control.SetReadDeadline(time.Now().Add(formTimeout))
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxFormBytes)
 	_ = v.r.ParseForm() // A broken form has no token.

@@ -76,20 +76,36 @@ func readBatch(body io.Reader) (*batchRequest, error) {
 	return b, nil
 }
 
+// admitBatch needs the body to know what access to ask for. It waits for one only
+// from a reader, and counts the wait against that reader's share of the server.
+func (x *exchange) admitBatch() (*batchRequest, error) {
+	if err := x.admit(auth.Read); err != nil {
+		return nil, err
+	}
+	leave, err := x.Lanes.Open.Enter(x.r.Context(), x.caller.Account())
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	request, err := readBatch(promptBody{x})
+	if err != nil || request.Operation != "upload" {
+		return request, err
+	}
+	defer x.caller.Close()
+	return request, x.admit(auth.Write)
+}
+
 func (x *exchange) batch() error {
 	if kind, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type")); kind != mediaType {
 		return refuse(http.StatusUnsupportedMediaType, "the Content-Type must be %s", mediaType)
 	}
-	request, err := readBatch(promptBody{x})
+	request, err := x.admitBatch()
 	if err != nil {
 		return err
 	}
-	need, take := auth.Read, x.shelfToRead
+	take := x.shelfToRead
 	if request.Operation == "upload" {
-		need, take = auth.Write, x.shelfToWrite
-	}
-	if err := x.admit(need); err != nil {
-		return err
+		take = x.shelfToWrite
 	}
 	leave, err := x.Lanes.Light.Enter(x.r.Context(), x.caller.Account())
 	if err != nil {
