@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -146,13 +147,18 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 	if err != nil {
 		return s, err
 	}
-	known := len(fields)
+	known := maps.Clone(fields)
 	if err := parse(patch, &fields); err != nil {
 		return s, err
 	}
+	if fields == nil {
+		return s, invalid("the body must be an object")
+	}
 	// Decoding ignores case, and would let the old value win over "Public_Read".
-	if len(fields) != known {
-		return s, invalid("the body must be an object, with no fields but those of the settings")
+	for name := range fields {
+		if known[name] == nil {
+			return s, invalid("unknown field %.100q", name)
+		}
 	}
 	merged, err := json.Marshal(fields)
 	if err != nil {
