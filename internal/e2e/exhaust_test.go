@@ -43,6 +43,12 @@ func TestNestedTreesCannotFillTheHeap(t *testing.T) {
 	ann.Fails("", "clone", "--bare", s.Remote("acme/web"), t.TempDir())
 	checkSays(t, s.Log(), "the trees on one path")
 	c.Clone(t, "--single-branch", s.Remote("acme/web"))
+	for _, job := range []string{"gc", "verify"} {
+		_, lines := s.Do(http.MethodPost, "/api/v1/repos/acme/web/"+job, c.Token, nil)
+		checkSays(t, lines, `"report"`)
+	}
+	ann.Git("push", s.Remote("acme/web"), ":refs/heads/nest")
+	checkSame(t, c, ann, s.Remote("acme/web"))
 }
 
 func TestColdServerKeepsLittleOfAReadersRequest(t *testing.T) {
