@@ -53,7 +53,7 @@ type tortureLoad struct {
 
 type tortureTarget struct {
 	URL   []string `required:"" help:"The servers, such as http://host:7401."`
-	Token string   `required:"" help:"A token that may create and write the repositories."`
+	Token string   `required:"" help:"A token with admin access to the repositories and to new ones beside them."`
 	Name  string   `default:"r" help:"Must differ among recorders that share repositories."`
 	Out   string   `required:"" help:"The history to write."`
 }
@@ -155,12 +155,14 @@ type tortureRecord struct {
 	tortureTarget
 	tortureLoad
 	Duration time.Duration `default:"2m"`
+	GitOnly  bool          `help:"Leave out the API, forks, policy, the feed, tokens and LFS."`
+	Hook     string        `placeholder:"HOST:PORT" help:"Receive a webhook at this address, which the servers must be allowed to reach."`
 }
 
 func (c *tortureRecord) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
-	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Retain: c.Retain}
+	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Retain: c.Retain, API: !c.GitOnly, HookAddress: c.Hook}
 	return c.record(config, func(r *record.Recorder) error { r.Run(ctx); return nil })
 }
 

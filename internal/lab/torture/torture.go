@@ -26,7 +26,7 @@ import (
 // Cluster.Dir, and if it fails the bucket and the caches too.
 type Trial struct {
 	Cluster rig.Config
-	// Load needs no URLs, token or retention: they are the cluster's.
+	// Load needs no URLs, token, retention or use of the API: they are the cluster's.
 	Load  record.Config
 	Check check.Options
 	// Out takes progress and the report.
@@ -84,6 +84,7 @@ func (t Trial) run(ctx context.Context, scenario func(*rig.Rig, *record.Recorder
 	fmt.Fprintf(t.Out, "seed %d, %d servers, in %s\n", t.Load.Seed, t.Cluster.Servers, t.Cluster.Dir)
 	t.Load.URLs, t.Load.Token = cluster.URLs(), cluster.Token
 	t.Load.Retain, t.Check.Retain = t.Cluster.Retain, t.Cluster.Retain
+	t.Load.API, t.Load.HookAddress = true, "127.0.0.1:0"
 	stalls := watchStalls()
 	err = t.record("clients.jsonl", func(recorder *record.Recorder) error { return scenario(cluster, recorder) })
 	fmt.Fprintln(t.Out, stalls())

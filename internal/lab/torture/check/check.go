@@ -7,6 +7,9 @@
 // listing that shows two families at different positions, so a second check
 // looks for a cycle in the order that unique values and real time force on a
 // whole repository (order.go). The rest are direct rules (values.go, live.go).
+//
+// The API names positions and its feed claims to be the log, so the feed is put
+// together and every other answer held against it (feed.go, positions.go).
 package check
 
 import (
@@ -42,6 +45,10 @@ const (
 	Whole        Rule = "whole"
 	WellFormed   Rule = "well-formed"
 	Confirmed    Rule = "confirmed"
+	SameAnswer   Rule = "same-answer"
+	TrueFeed     Rule = "true-feed"
+	Binding      Rule = "binding"
+	Revoked      Rule = "revoked"
 )
 
 // The liveness rules.
@@ -74,12 +81,17 @@ func Run(events []*history.Event, opts Options) *Report {
 			continue
 		}
 		operations = append(operations, e)
+		if e.Origin != nil {
+			e = asParentsListing(e, opts.ClockError)
+		}
 		repos[e.Repo] = append(repos[e.Repo], e)
 	}
 
 	var families []*family
 	for _, name := range slices.Sorted(maps.Keys(repos)) {
-		repo := repos[name]
+		repo, disagreements := mergeRepeats(repos[name])
+		report.add(disagreements...)
+		report.add(checkLog(repo, report)...)
 		values := indexValues(repo)
 		report.add(checkAnswers(repo, values, opts.Retain)...)
 		report.add(checkOrder(repo, values)...)
@@ -88,11 +100,24 @@ func Run(events []*history.Event, opts Options) *Report {
 	report.Repos, report.Families = len(repos), len(families)
 	report.add(checkFamilies(families)...)
 	report.add(checkConfirmed(operations, faults)...)
+	report.add(checkRevocations(operations)...)
 	if !opts.SafetyOnly {
 		checkLiveness(operations, faults, cmp.Or(opts.MaxWait, starvation), report)
 	}
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return report
+}
+
+// asParentsListing turns a listing of an untouched fork, however much later,
+// into what it claims to be: a listing of the parent while it was being forked.
+func asParentsListing(e *history.Event, clockError time.Duration) *history.Event {
+	listing := *e
+	listing.Repo, listing.How = e.Origin.Parent, "fork "+e.Repo
+	if e.Outcome == history.OK {
+		listing.Start, listing.End = e.Origin.Start.Add(-clockError/2), e.Origin.End.Add(clockError/2)
+		listing.Position = e.Origin.Position
+	}
+	return &listing
 }
 
 func violation(rule Rule, sentence string, proof ...*history.Event) Violation {

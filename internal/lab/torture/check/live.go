@@ -27,7 +27,7 @@ func checkConfirmed(operations, faults []*history.Event) []Violation {
 		}
 		for _, e := range operations {
 			decided := e.Outcome == history.OK || e.Outcome == history.Conflict
-			if e.Kind != history.Fetch && decided && cut.Active < e.Start && e.End < cut.Healing {
+			if needsStorage(e) && decided && cut.Active < e.Start && e.End < cut.Healing {
 				found = append(found, violation(Confirmed, "a server answered without storage", e, cut))
 			}
 		}
@@ -35,11 +35,19 @@ func checkConfirmed(operations, faults []*history.Event) []Violation {
 	return found
 }
 
+// needsStorage reports whether an operation's answer claims to be current.
+func needsStorage(e *history.Event) bool {
+	return slices.Contains([]history.Kind{history.Push, history.List, history.Feed, history.Policy, history.Revoke}, e.Kind)
+}
+
 // checkLiveness holds each operation to what the state of its own server
 // allows. What happens to other servers, or between them, excuses nothing.
 func checkLiveness(operations, faults []*history.Event, maxWait time.Duration, report *Report) {
 	var begun []*history.Event
 	for _, e := range operations {
+		if e.Kind == history.Delivery {
+			continue
+		}
 		for len(faults) > 0 && faults[0].Start <= e.End {
 			begun, faults = append(begun, faults[0]), faults[1:]
 		}
@@ -77,7 +85,7 @@ func judgeLiveness(e *history.Event, excuses []*history.Event, maxWait time.Dura
 		if min(e.End, cut.Healing).Sub(e.Start) > refusalDeadline {
 			return []Violation{violation(PromptRefusal, "a server without storage kept a request waiting", e, cut)}
 		}
-		if cut.Server == "" && e.Kind != history.Fetch && e.Outcome == history.Unknown && e.End < cut.Healing {
+		if cut.Server == "" && needsStorage(e) && e.Outcome == history.Unknown && e.End < cut.Healing {
 			return []Violation{violation(PromptRefusal, "a server without storage gave no plain refusal", e, cut)}
 		}
 	}

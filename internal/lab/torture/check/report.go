@@ -21,6 +21,8 @@ type Report struct {
 	Operations, Faults, Repos, Families int
 	// Acknowledged counts the pushes that succeeded.
 	Acknowledged int
+	// InFeed counts the acknowledged pushes that were looked for in the change feed.
+	InFeed int
 	// Healthy counts the operations whose server had no fault to excuse it,
 	// and SlowestHealthy is the longest of them.
 	Healthy        int
@@ -74,6 +76,9 @@ func (r *Report) String() string {
 		}
 	}
 	fmt.Fprintf(&b, "\n%d operations, %d faults, %d repositories, %d families of refs\n", r.Operations, r.Faults, r.Repos, r.Families)
+	if r.InFeed > 0 {
+		fmt.Fprintf(&b, "%d acknowledged pushes were looked for in the change feed\n", r.InFeed)
+	}
 	if r.Healthy > 0 {
 		fmt.Fprintf(&b, "%d operations met a healthy server; the slowest took %v\n", r.Healthy, r.SlowestHealthy.Round(time.Millisecond))
 	}
@@ -85,7 +90,7 @@ func (r *Report) String() string {
 }
 
 func (r *Report) writeCounts(b *strings.Builder) {
-	outcomes := []history.Outcome{history.OK, history.Conflict, history.Missing, history.Refused, history.Unknown, history.Wrong}
+	outcomes := []history.Outcome{history.OK, history.Conflict, history.Missing, history.Denied, history.Refused, history.Unknown, history.Wrong}
 	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, "request")
 	for _, outcome := range outcomes {

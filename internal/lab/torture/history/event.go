@@ -31,13 +31,27 @@ func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:0
 // Kind is what an event records.
 type Kind string
 
-// The kinds of event. All but Fault are operations of clients.
+// The kinds of event. All but Fault and Delivery are requests of clients.
 const (
 	Push  Kind = "push"
 	List  Kind = "list"
 	Fetch Kind = "fetch"
 	Fault Kind = "fault"
+	// Past is a listing at an earlier position.
+	Past Kind = "past"
+	// Feed is a page of the change feed, and Delivery one that a webhook got.
+	Feed     Kind = "feed"
+	Delivery Kind = "delivery"
+	// Policy reads or changes whether a repository's refs are locked.
+	Policy Kind = "policy"
+	// Revoke ends a token, and Use tries it or one narrowed from it.
+	Revoke Kind = "revoke"
+	Use    Kind = "use"
+	// Call is any other request. Its answer is judged by the recorder alone.
+	Call Kind = "call"
 )
+
+var kinds = []Kind{Push, List, Fetch, Fault, Past, Feed, Delivery, Policy, Revoke, Use, Call}
 
 // Outcome is what a client learned.
 type Outcome string
@@ -49,6 +63,8 @@ const (
 	Conflict Outcome = "conflict"
 	// Missing is a refusal because the server does not have an object.
 	Missing Outcome = "missing"
+	// Denied is a push that policy forbids, or a token that is not accepted.
+	Denied Outcome = "denied"
 	// Refused is any other refusal, or a request that was never sent.
 	Refused Outcome = "refused"
 	// Unknown is an answer that was cut off or never came. Such a push may
@@ -84,6 +100,20 @@ type Ref struct {
 	Value string `json:"v"`
 }
 
+// Change is one event of the change feed. Only pushes have updates.
+type Change struct {
+	Position uint64   `json:"position"`
+	Updates  []Update `json:"updates,omitempty"`
+}
+
+// Origin is the request that made a fork.
+type Origin struct {
+	Parent   string `json:"parent"`
+	Position uint64 `json:"position"`
+	Start    Time   `json:"start"`
+	End      Time   `json:"end"`
+}
+
 // Event is one operation or one fault.
 type Event struct {
 	Kind Kind `json:"kind"`
@@ -112,6 +142,20 @@ type Event struct {
 	// known to be a ref's value. They are promised for the retention from then.
 	// It is zero for a push that carries all that it needs.
 	Seen Time `json:"seen,omitempty"`
+
+	// Position is the place in the log that an answer of the API named.
+	Position uint64 `json:"position,omitempty"`
+	// Key is a push's idempotency key, or the id of the token to be revoked.
+	Key string `json:"key,omitempty"`
+	// Changes claim to be all that lie after After, up to and including Through.
+	Changes []Change `json:"changes,omitempty"`
+	After   uint64   `json:"after,omitempty"`
+	Through uint64   `json:"through,omitempty"`
+	// Locked is what the policy has been since the position Revision.
+	Locked   bool   `json:"locked,omitempty"`
+	Revision uint64 `json:"revision,omitempty"`
+	// Origin marks a listing of a fork that nobody has pushed to.
+	Origin *Origin `json:"origin,omitempty"`
 
 	Effect Effect `json:"effect,omitempty"`
 	// A fault was certainly in force from Active to Healing.
@@ -156,6 +200,15 @@ func (e *Event) String() string {
 	}
 	if e.Want != "" {
 		fmt.Fprintf(&b, " %s", e.Want)
+	}
+	if e.Key != "" {
+		fmt.Fprintf(&b, " key %s", e.Key)
+	}
+	if e.Kind == Feed || e.Kind == Delivery {
+		fmt.Fprintf(&b, " (%d, %d]", e.After, e.Through)
+	}
+	if e.Position != 0 {
+		fmt.Fprintf(&b, " at %d", e.Position)
 	}
 	fmt.Fprintf(&b, ": %s%s", e.Outcome, e.Effect)
 	if e.Message != "" {

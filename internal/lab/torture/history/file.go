@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"unique"
 )
@@ -100,7 +101,7 @@ func (e *Event) validate() error {
 		return errors.New("event ends before it starts")
 	case e.Kind == Fault && e.Effect != Harmless && e.Effect != Impaired && e.Effect != CutOff:
 		return fmt.Errorf("unknown effect %q", e.Effect)
-	case e.Kind != Push && e.Kind != List && e.Kind != Fetch && e.Kind != Fault:
+	case !slices.Contains(kinds, e.Kind):
 		return fmt.Errorf("unknown kind %q", e.Kind)
 	case e.Kind == Push && len(e.Updates) == 0:
 		return errors.New("push updates nothing")

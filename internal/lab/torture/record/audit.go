@@ -11,7 +11,7 @@ import (
 
 const concurrentAudits = 8
 
-// Audit clones every repository that the events mention, and lists the
+// Audit clones every repository that the events push to, and lists the
 // long-lived ones on every server. It fails unless each request succeeds.
 // Whether the answers hold every acknowledged push is for the checker to say.
 func (r *Recorder) Audit(events []*history.Event) error {
@@ -19,7 +19,7 @@ func (r *Recorder) Audit(events []*history.Event) error {
 	audits.SetLimit(concurrentAudits)
 	audited := map[string]bool{"": true}
 	for _, e := range events {
-		if !audited[e.Repo] {
+		if !audited[e.Repo] && e.Kind == history.Push {
 			audited[e.Repo] = true
 			audits.Go(func() error { return r.newActor("audit-" + e.Repo).audit(e.Repo) })
 		}

@@ -70,11 +70,13 @@ func (a *actor) newCommit(parent, like *commit, largeBytes int) *commit {
 		c.depth = parent.depth + 1
 		header += fmt.Sprintf("parent %v\n", parent.id)
 	}
-	who := fmt.Sprintf("Torture <torture@example.com> %d +0000", 1700000000+c.depth)
+	who := fmt.Sprintf("Torture <torture@example.com> %d +0000", c.date())
 	self := newObject(wire.Commit, fmt.Appendf(nil, "%sauthor %s\ncommitter %s\n\n%s", header, who, who, unique))
 	c.id, c.objects = self.id, append(c.objects, root, self)
 	return c
 }
+
+func (c *commit) date() int64 { return 1700000000 + int64(c.depth) }
 
 // since returns the objects that c reaches and its ancestor does not. The ancestor may be nil.
 func (c *commit) since(ancestor *commit) []object {

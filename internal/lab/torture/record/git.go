@@ -46,9 +46,12 @@ func (a *actor) keepCloning(ctx context.Context) {
 }
 
 // cloneWithGit records a clone as a listing of the refs that arrived, once they pass fsck.
-func (a *actor) cloneWithGit(to route) *history.Event {
+func (a *actor) cloneWithGit(to route) *history.Event { return a.cloneFork(to, nil) }
+
+// cloneFork is cloneWithGit for a repository whose refs are its origin's, if it has one.
+func (a *actor) cloneFork(to route, origin *history.Origin) *history.Event {
 	protocol := []string{"0", "2", "2"}[a.random.IntN(3)]
-	e := &history.Event{Kind: history.List, How: "git-clone-v" + protocol, Prefixes: []string{everything}, Seen: history.Now()}
+	e := &history.Event{Kind: history.List, How: "git-clone-v" + protocol, Prefixes: []string{everything}, Seen: history.Now(), Origin: origin}
 	a.perform(to, e, func() error {
 		return inScratch(func(ctx context.Context, git client.Git) error {
 			_, err := git.Run(ctx, "-c", "protocol.version="+protocol, "clone", "--quiet", "--mirror", "--template=", a.remote(to).WithPassword(), "clone")

@@ -11,10 +11,11 @@ import (
 )
 
 // Git's protocol gives a refusal's reason only in words. A push's refusal that
-// matches neither of these is taken to be for a wrong old value, which is the
+// matches none of these is taken to be for a wrong old value, which is the
 // reading that the checker holds to the most.
 var (
 	saysMissing     = regexp.MustCompile(`(?i)not our ref|neither in the pack nor|neither it nor the repository|missing`)
+	saysProtected   = regexp.MustCompile(`(?i)protected`)
 	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error`)
 )
 
@@ -31,6 +32,9 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" || errors.Is(err, errUnlisted) {
 		return history.Refused
 	}
+	if failure, ok := errors.AsType[*apiError](err); ok {
+		return failure.outcome(kind)
+	}
 	if status, ok := errors.AsType[*client.StatusError](err); ok {
 		if status.Code == http.StatusNotFound && kind == history.Fetch {
 			return history.Missing
@@ -41,6 +45,8 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	switch {
 	case !ok, kind == history.Push && !refusal.Reported:
 		return history.Unknown
+	case kind == history.Push && saysProtected.MatchString(refusal.Message):
+		return history.Denied
 	case saysMissing.MatchString(refusal.Message):
 		return history.Missing
 	case kind != history.Push || saysUnavailable.MatchString(refusal.Message):

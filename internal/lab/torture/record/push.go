@@ -59,7 +59,11 @@ func (a *actor) setFresh(p *proposal, how, ref string, parent, like *commit) {
 	case roll <= 20:
 		how, size = "large", 100<<10+a.random.IntN(200<<10)
 	}
-	c := a.newCommit(parent, like, size)
+	p.setNew(how, ref, a.newCommit(parent, like, size), like)
+}
+
+// setNew moves a ref to a commit that the push carries.
+func (p *proposal) setNew(how, ref string, c, like *commit) {
 	p.family.remember(c)
 	p.fresh = append(p.fresh, c)
 	if like != nil {
@@ -69,8 +73,8 @@ func (a *actor) setFresh(p *proposal, how, ref string, parent, like *commit) {
 		p.bases[c.text.id] = like.text
 		p.needs = append(p.needs, like)
 	}
-	if parent != nil {
-		p.needs = append(p.needs, parent)
+	if c.parent != nil {
+		p.needs = append(p.needs, c.parent)
 	}
 	p.set(how, ref, c.id)
 }

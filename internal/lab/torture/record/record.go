@@ -45,6 +45,10 @@ type Config struct {
 	Rate float64
 	// Retain is the servers' retention window, which revivals aim at the end of.
 	Retain time.Duration
+	// API adds all that is not plain Git: the JSON API, forks, policy, the feed, tokens and LFS.
+	API bool
+	// HookAddress, if not empty, is where to listen for a webhook's posts.
+	HookAddress string
 }
 
 // Recorder writes one history.
@@ -82,6 +86,9 @@ func (r *Recorder) Run(ctx context.Context) {
 	}
 	all.Go(func() { r.newActor("cloner").keepCloning(ctx) })
 	all.Go(func() { r.raceToCreate(ctx) })
+	if r.API {
+		all.Go(func() { r.runAPI(ctx) })
+	}
 }
 
 // actor is one client. It makes one request at a time.
@@ -147,6 +154,26 @@ func (a *actor) perform(to route, e *history.Event, request func() error) {
 	a.history.Add(e)
 	if e.Outcome == history.Refused || e.Outcome == history.Unknown {
 		time.Sleep(failureRest)
+	}
+}
+
+// insist repeats a request for as long as it is refused, which changes nothing,
+// and reports whether it succeeded.
+func insist(ctx context.Context, request func() *history.Event) bool {
+	for ctx.Err() == nil {
+		if outcome := request().Outcome; outcome != history.Refused {
+			return outcome == history.OK
+		}
+	}
+	return false
+}
+
+// keepStarting runs a script with a new actor after each gap, and waits for all of them.
+func (r *Recorder) keepStarting(ctx context.Context, name string, gap time.Duration, script func(*actor, context.Context)) {
+	var scripts sync.WaitGroup
+	defer scripts.Wait()
+	for n := 0; rest(ctx, gap); n++ {
+		scripts.Go(func() { script(r.newActor(fmt.Sprint(name, "-", n)), ctx) })
 	}
 }
 

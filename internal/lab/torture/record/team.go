@@ -18,6 +18,8 @@ const (
 	maxPushesPerFamily  = 200
 	maxUnknownPerFamily = 4
 
+	// apiTurns is the fraction of a team's turns that go through the JSON API.
+	apiTurns = 0.12
 	// keptFamilies is the fraction left in place for later listings and the
 	// audit to find. The rest are deleted, and become garbage.
 	keptFamilies = 1.0 / 16
@@ -63,6 +65,10 @@ func (t *team) turn(a *actor) {
 	f, retired := t.current(a)
 	if retired != nil && !a.chance(keptFamilies) {
 		t.erase(a, retired)
+	}
+	if a.API && a.chance(apiTurns) {
+		t.useAPI(a, f)
+		return
 	}
 	switch roll := a.random.IntN(100); {
 	case roll < 55:

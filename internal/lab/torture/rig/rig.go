@@ -102,7 +102,7 @@ func (r *Rig) start(ctx context.Context) (err error) {
 func (r *Rig) addServer(name string) (err error) {
 	s := &server{cache: r.data(name)}
 	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.store.url+"/kedge", "--cache", s.cache,
-		"--secret", r.secret, "--dev", "--retain", r.config.Retain.String(), "--idle-after", "5s")
+		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s")
 	if err != nil {
 		return err
 	}
