@@ -111,13 +111,13 @@ func TestKeyRotation(t *testing.T) {
 }
 
 // balance stands for a load balancer that sends each request to the first server
-// that is ready, and never retries. It returns its URL.
-func balance(t *testing.T, c *cluster) string {
+// that is ready, counting from the favourite, and never retries. It returns its URL.
+func balance(t *testing.T, c *cluster, favourite *atomic.Int64) string {
 	proxy := &httputil.ReverseProxy{
 		Transport: c.Client().Transport, FlushInterval: -1,
 		Rewrite: func(r *httputil.ProxyRequest) {
-			for _, s := range c.Servers {
-				if s.Ready() {
+			for i := range c.Servers {
+				if s := c.Servers[(int(favourite.Load())+i)%len(c.Servers)]; s.Ready() {
 					r.Out.URL.Scheme, r.Out.URL.Host = "http", s.Address
 					return
 				}
@@ -131,16 +131,26 @@ func balance(t *testing.T, c *cluster) string {
 
 func TestDrainFailsNoRequest(t *testing.T) {
 	c := start(t, config{Servers: 3, Flags: []string{"--drain-grace=2s"}})
-	front := testcluster.WithToken(balance(t, c), c.Token)
+	var favourite atomic.Int64
+	front := testcluster.WithToken(balance(t, c, &favourite), c.Token)
 	big := seed(t, c, front+"/acme/big.git", files{"a": noise(24 << 20)})
 
 	var agents sync.WaitGroup
 	var stop atomic.Bool
 	defer agents.Wait()
 	defer stop.Store(true)
-	for n := range 3 {
+	var rounds [3]atomic.Int64
+	awaitRounds := func() {
+		for n := range rounds {
+			before := rounds[n].Load()
+			testcluster.Eventually(t, "an agent pushes", func() bool { return rounds[n].Load() > before+1 || t.Failed() })
+		}
+	}
+	remotes := map[string]*repo{}
+	for n := range rounds {
 		// Each repository has its own ranking, so each server commits for some.
 		remote, r := fmt.Sprintf("%s/acme/web%d.git", front, n), c.Init(t)
+		remotes[remote] = r
 		agents.Go(func() {
 			for !stop.Load() {
 				for _, args := range [][]string{{"commit", "--allow-empty", "-m", "x"}, {"push", remote, "main"}, {"fetch", remote}} {
@@ -149,10 +159,14 @@ func TestDrainFailsNoRequest(t *testing.T) {
 						return
 					}
 				}
+				rounds[n].Add(1)
 			}
 		})
 	}
-	for _, s := range c.Servers {
+	for i, s := range c.Servers {
+		// Each server is drained while it has all the agents' requests.
+		favourite.Store(int64(i))
+		awaitRounds()
 		clone := beginClone(t, s, c.Token, "acme/big", big.ID("main")).headers()
 		s.Signal(syscall.SIGTERM)
 		testcluster.Eventually(t, "the port closes", func() bool {
@@ -165,6 +179,12 @@ func TestDrainFailsNoRequest(t *testing.T) {
 		if err := s.Wait(); err != nil {
 			t.Fatal(err)
 		}
+		awaitRounds()
 		s.Start()
+	}
+	stop.Store(true)
+	agents.Wait()
+	for remote, r := range remotes {
+		checkSame(t, c, r, remote)
 	}
 }

@@ -81,12 +81,19 @@ func TestStorageFallsSilentDuringAPush(t *testing.T) {
 			client.Wait()
 			first.End()
 			rest.End()
-			ann.Git("branch", "after")
+			// This push needs every kind of write, even if the first has landed.
+			ann.Git("checkout", "-b", "after")
+			ann.Commit(files{"b": noise(512 << 10)})
 			ann.Git("push", remote, "after")
+			unknown := strings.Contains(at.want, "may or may not")
+			if !unknown {
+				checkRef(t, ann, remote, "refs/heads/main", "main~")
+			}
 			// A push of unknown outcome may yet land, even while it is being repeated.
-			if _, err := ann.Try(nil, "push", remote, "main"); err != nil {
-				checkSays(t, at.want, "may or may not")
+			if _, err := ann.Try(nil, "push", remote, "main"); err != nil && unknown {
 				checkSays(t, err.Error(), "does not have the expected value")
+			} else if err != nil {
+				t.Error(err)
 			}
 			checkSame(t, c, ann, remote)
 		})

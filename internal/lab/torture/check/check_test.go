@@ -1,8 +1,6 @@
 package check
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,14 +88,7 @@ func TestRules(t *testing.T) {
 	}
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
-			report := Run(append(story.events, push(0, 1, ok, "f/a:>A")), Options{Retain: 30 * time.Second})
-			broken := map[Rule]bool{}
-			for _, v := range report.Violations {
-				broken[v.Rule] = true
-			}
-			if got := slices.Sorted(maps.Keys(broken)); !slices.Equal(got, story.broken) {
-				t.Errorf("broken rules are %v, want %v\n%v", got, story.broken, report)
-			}
+			checkBroken(t, Run(append(story.events, push(0, 1, ok, "f/a:>A")), Options{Retain: 30 * time.Second}), story.broken)
 		})
 	}
 }
