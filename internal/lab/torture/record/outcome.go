@@ -32,13 +32,13 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" || errors.Is(err, errUnlisted) {
 		return history.Refused
 	}
+	if kind == history.Fetch && notFound(err) {
+		return history.Missing
+	}
 	if failure, ok := errors.AsType[*apiError](err); ok {
 		return failure.outcome(kind)
 	}
-	if status, ok := errors.AsType[*client.StatusError](err); ok {
-		if status.Code == http.StatusNotFound && kind == history.Fetch {
-			return history.Missing
-		}
+	if _, ok := errors.AsType[*client.StatusError](err); ok {
 		return history.Refused
 	}
 	refusal, ok := errors.AsType[*client.RefusedError](err)
@@ -56,7 +56,11 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	}
 }
 
+// notFound recognises "no such repository", which in protocol v2 may come after the handshake.
 func notFound(err error) bool {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
+		return refusal.Message == "repository not found"
+	}
 	status, ok := errors.AsType[*client.StatusError](err)
 	return ok && status.Code == http.StatusNotFound
 }
