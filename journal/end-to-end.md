@@ -56,6 +56,20 @@ One push of 100 MB peaks at 15 MiB of heap.
 - **A push of unknown outcome may land while it is being repeated,** and the repeat is then rightly refused. The test
   now requires a new push to pass at once, and the ref to end at the pushed value.
 
+Someone who had written neither test nor the server checked both corrections.
+
+- **The drain test's is right, and loosens nothing:** the proxy still never retries, and any failed command still fails
+  the test. (Its first form was never committed, so only the present one could be read.) But the test was weaker than
+  its name. The balancer sent everything to the first server, so the other two were drained with no agent's request on
+  them; nothing showed that the agents ran during a drain; and nothing read their pushes back. Now each server is drained
+  while it takes all the traffic, every agent must finish a round before and after, and the clones must match.
+- **The storage test's is right, but lost a little.** The refusal that it allows is true, and the ref must still end at
+  the pushed value. However, the new push named the same commit as the interrupted one, so if that had landed it carried
+  no pack, and did not show that uploads work again. It now has a large commit of its own. The push that is plainly
+  refused must now also be seen not to have applied, which neither form had required.
+
+Both passed three times running as they are now.
+
 ## What is left
 
 - Damage that is found after a fetch's answer has begun fails that one fetch with "try again".
