@@ -21,6 +21,10 @@ const (
 	maxListedMarkers = 1000
 	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
+	// Each marker of the last adoptedTime adds gapPerMarker to the time between
+	// records, up to maxCrowdGap.
+	gapPerMarker = 200 * time.Microsecond
+	maxCrowdGap  = 150 * time.Millisecond
 )
 
 // A marker is an object that holds proposals for anyone to commit. Its key
@@ -33,6 +37,8 @@ type marker struct {
 	key string
 	// open counts the proposals that are not known to be in the log.
 	open int
+	// since is when this server wrote it, if it did.
+	since time.Time
 }
 
 func markerKey(repo wal.Repo, stamp wal.Position) string {
@@ -66,7 +72,7 @@ func (c *committer) announce() {
 	if add(c.queue); m.open == 0 {
 		return
 	}
-	m.key = markerKey(c.repo, stamp) + wal.NewNonce().String()
+	m.key, m.since = markerKey(c.repo, stamp)+wal.NewNonce().String(), time.Now()
 	c.metrics.announced.Add(float64(m.open))
 	c.start(func(ctx context.Context) func() {
 		err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body)))
@@ -91,6 +97,16 @@ type adoption struct {
 	seen map[string]time.Time
 	// spent holds the markers whose proposals are all in the log.
 	spent []string
+}
+
+// crowdGap is the least time between records. Whoever announces has no feed, and
+// reads every record from the bucket, so a crowd of them needs fewer and larger
+// records. The odd marker changes nothing.
+func (a *adoption) crowdGap() time.Duration {
+	if time.Since(a.lastFound) > eagerTime {
+		return 0
+	}
+	return min(maxCrowdGap, time.Duration(len(a.seen))*gapPerMarker)
 }
 
 func (c *committer) settleMarker(r *request, logged bool) {

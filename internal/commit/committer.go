@@ -259,6 +259,9 @@ func (c *committer) failAll(err error) {
 // swap is ready just in time for the next, and takes all that could possibly make
 // that swap. Another is begun sooner only if a write is overdue.
 func (c *committer) recordDue() bool {
+	if gap := c.crowdGap(); gap > c.writeTime {
+		return c.due(c.lastRecord.Add(gap))
+	}
 	swapBegins := len(c.ready) > 0 && !c.swapping
 	idle := len(c.ready) == 0 && c.writing == 0
 	return swapBegins || idle || c.due(c.lastRecord.Add(c.writeTime*5/4))

@@ -18,6 +18,10 @@ const (
 	// takes, and longer for each further loss.
 	yieldWrites = 12
 	maxYield    = 2 * time.Second
+	// One that has announced goes on yielding, for up to adoptionPatience, while
+	// the index moves by steadySwaps during each yield.
+	adoptionPatience = time.Second
+	steadySwaps      = 2
 )
 
 // race is how a committer's swaps have been going. It decides who presses on
@@ -73,6 +77,19 @@ func (c *committer) arrive(r *request) {
 		}
 	case r.origin == local && c.losses > 0 && c.wins == 0 && !c.hasWork() && !c.swapping:
 		// Someone else was winning a moment ago, and probably still is.
+		c.losses = 1
+		c.yield()
+	}
+}
+
+// awaitAdoption yields again if someone is committing steadily, and so is about to
+// adopt what this server has announced. To win a swap in one of its pauses would
+// only unsettle it, and give every copy another record to read.
+func (c *committer) awaitAdoption(before, now Head) {
+	if c.losses == 0 || len(c.queue) == 0 || !before.Known() || now.Index.Swaps < before.Index.Swaps+steadySwaps {
+		return
+	}
+	if m := c.queue[0].marker; m != nil && time.Since(m.since) < adoptionPatience {
 		c.losses = 1
 		c.yield()
 	}

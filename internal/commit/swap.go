@@ -149,6 +149,7 @@ func (c *committer) read() {
 				}
 				return landed
 			})
+			c.awaitAdoption(known, head)
 		}
 	})
 }

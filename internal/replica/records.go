@@ -11,7 +11,7 @@ import (
 
 // A replay reads ahead by at most this many records, and bytes.
 const (
-	readAheadRecords = 64
+	readAheadRecords = 32
 	readAheadBytes   = 32 << 20
 )
 
