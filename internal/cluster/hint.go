@@ -16,6 +16,10 @@ const (
 	// server sends at most a thousand a second however many copies there are.
 	minHintPause       = 50 * time.Millisecond
 	hintPausePerPacket = time.Millisecond
+
+	// The last round is sent again if no other follows within hintRepeatPause,
+	// since nothing else would tell a copy that missed it.
+	hintRepeatPause = 2 * time.Second
 )
 
 type hint struct {
@@ -65,18 +69,33 @@ func (h *hints) receive(message []byte) {
 }
 
 func (c *Cluster) sendHints(ctx context.Context) {
-	for c.hints.added.wait(ctx) {
-		var pause time.Duration
-		for repo, position := range c.hints.take() {
-			message := encode(hint{Repo: repo, Position: position})
-			for _, holder := range c.Holders(repo) {
-				if holder != c.self {
-					peer, _ := c.roster.lookup(holder.Name)
-					c.gossip.send(peer, message)
-					pause += hintPausePerPacket
-				}
+	var (
+		last   map[string]uint64
+		repeat <-chan time.Time
+	)
+	for ctx.Err() == nil {
+		if await(ctx, c.hints.added, repeat) {
+			c.sendRound(ctx, last)
+			last, repeat = nil, nil
+		} else if round := c.hints.take(); c.sendRound(ctx, round) {
+			last, repeat = round, time.After(hintRepeatPause)
+		}
+	}
+}
+
+// sendRound sends hints and pauses. It reports whether anyone was to be told.
+func (c *Cluster) sendRound(ctx context.Context, round map[string]uint64) bool {
+	var pause time.Duration
+	for repo, position := range round {
+		message := encode(hint{Repo: repo, Position: position})
+		for _, holder := range c.Holders(repo) {
+			if holder != c.self {
+				peer, _ := c.roster.lookup(holder.Name)
+				c.gossip.send(peer, message)
+				pause += hintPausePerPacket
 			}
 		}
-		sleep(ctx, max(pause, minHintPause))
 	}
+	sleep(ctx, max(pause, minHintPause))
+	return pause > 0
 }

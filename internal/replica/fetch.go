@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -148,6 +149,9 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 			}
 			_, err := w.Write(data)
 			return err
+		}
+		if r.Expect {
+			s.Hinted(string(r.Repo), math.MaxUint64) // The child may have heard what this copy missed.
 		}
 		if c == nil || !r.Expect || time.Now().After(deadline) || !sleep(ctx, expectGap) {
 			return errNotHere
