@@ -17,8 +17,10 @@ const (
 	// eagerTime after it has found one.
 	listGap   = 250 * time.Millisecond
 	eagerTime = 5 * time.Second
-	// maxListedMarkers bounds the markers that are adopted at once.
-	maxListedMarkers = 1000
+	// maxListedMarkers bounds the markers that are adopted at once. A committer that
+	// has only just won takes few, since the next swap may well be another's.
+	maxListedMarkers = 256
+	maxTrialMarkers  = 16
 	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
 	// Each marker of the last adoptedTime adds gapPerMarker to the time between
@@ -102,11 +104,11 @@ type adoption struct {
 // crowdGap is the least time between records. Whoever announces has no feed, and
 // reads every record from the bucket, so a crowd of them needs fewer and larger
 // records. The odd marker changes nothing.
-func (a *adoption) crowdGap() time.Duration {
-	if time.Since(a.lastFound) > eagerTime {
+func (c *committer) crowdGap() time.Duration {
+	if !c.busy() || time.Since(c.lastFound) > eagerTime {
 		return 0
 	}
-	return min(maxCrowdGap, time.Duration(len(a.seen))*gapPerMarker)
+	return min(maxCrowdGap, time.Duration(len(c.seen))*gapPerMarker)
 }
 
 func (c *committer) settleMarker(r *request, logged bool) {
@@ -130,8 +132,12 @@ func (c *committer) adopt() {
 	}
 	c.listing, c.lastList = true, time.Now()
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
+	limit := maxTrialMarkers
+	if c.busy() {
+		limit = maxListedMarkers
+	}
 	c.start(func(ctx context.Context) func() {
-		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), maxListedMarkers)
+		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), limit)
 		if err != nil {
 			c.config.Log.Warn("cannot list markers", "repo", c.repo, "error", err)
 		}

@@ -182,7 +182,11 @@ func (c *Copy) restore(ctx context.Context, next *step) error {
 func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepare func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	records := c.readRecords(ctx, next.head.Index, from)
+	ahead := int64(readAheadRecords)
+	if prepare != nil {
+		ahead = coldReadAheadRecords
+	}
+	records := c.readRecords(ctx, next.head.Index, from, ahead)
 	if prepare != nil {
 		if err := prepare(); err != nil {
 			return err

@@ -13,6 +13,7 @@ type alone struct{}
 func (alone) Self() cluster.Member            { return cluster.Member{Name: "alone"} }
 func (a alone) Rank(string) []cluster.Member  { return []cluster.Member{a.Self()} }
 func (alone) Holders(string) []cluster.Member { return nil }
+func (alone) Isolated() bool                  { return false }
 func (alone) Suspect(cluster.Member)          {}
 func (alone) Hold(string, bool)               {}
 func (alone) Hint(string, uint64)             {}

@@ -48,6 +48,7 @@ const (
 type Peers interface {
 	commit.Peers
 	Holders(repo string) []cluster.Member
+	Isolated() bool
 	Hold(repo string, held bool)
 	Hint(repo string, position uint64)
 	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)

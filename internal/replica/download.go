@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -21,6 +22,8 @@ const (
 	// first. If all shared the line, none would be of use until the very end.
 	longDownloadBytes = 128 << 20
 	maxLongDownloads  = 8
+	// maxStagger bounds how long an isolated copy puts off a download.
+	maxStagger = 6 * time.Second
 )
 
 // startDownloads makes the copy fetch its packs, from now on. One that is only
@@ -46,9 +49,23 @@ func (c *Copy) downloadPending() {
 			if c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
 				p.hurried, p.hurry = context.WithCancel(context.Background())
 			}
-			c.spawn(func() { c.download(ctx, p) })
+			delay := c.stagger(p)
+			c.spawn(func() {
+				if delay == 0 || sleep(ctx, delay) {
+					c.download(ctx, p)
+				}
+			})
 		}
 	}
+}
+
+// stagger returns how long a download should wait. Servers that reach no peer all
+// take a repack's output from the bucket, and should not at the same moment.
+func (c *Copy) stagger(p *localPack) time.Duration {
+	if !c.warm || p.pushed || len(c.leftovers) == 0 || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
+		return 0
+	}
+	return chance.Below(maxStagger)
 }
 
 // download tries until the pack is here or is no longer wanted.

@@ -9,10 +9,13 @@ import (
 	"kedge.dev/kedge/internal/wal"
 )
 
-// A replay reads ahead by at most this many records, and bytes.
+// A replay reads ahead by at most this many records, and bytes. A cold copy of a
+// small repository reads all of its records in one round. A copy that has fallen
+// behind takes fewer, since hundreds may have, and each read needs a connection.
 const (
-	readAheadRecords = 32
-	readAheadBytes   = 32 << 20
+	coldReadAheadRecords = 64
+	readAheadRecords     = 16
+	readAheadBytes       = 32 << 20
 )
 
 // A recordRead is a record on its way. Its fields are set when done is closed.
@@ -25,9 +28,9 @@ type recordRead struct {
 
 // readRecords starts to read the records after a position, many at a time, and
 // yields their entries in order. The caller must end ctx when it has finished.
-func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Position) iter.Seq2[[]*wal.Entry, error] {
+func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Position, ahead int64) iter.Seq2[[]*wal.Entry, error] {
 	var (
-		reads  = make(chan *recordRead, readAheadRecords)
+		reads  = make(chan *recordRead, ahead)
 		budget = semaphore.NewWeighted(readAheadBytes)
 		// failure is why reads was closed early, if it was.
 		failure error
@@ -38,7 +41,7 @@ func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Posit
 		records, _, failure = index.RecordsAfter(ctx, from, c.Fetch)
 		for _, record := range records {
 			// The least weight keeps the channel from ever being full.
-			weight := min(readAheadBytes, max(record.Size, readAheadBytes/readAheadRecords))
+			weight := min(readAheadBytes, max(record.Size, readAheadBytes/ahead))
 			if failure = budget.Acquire(ctx, weight); failure != nil {
 				return
 			}

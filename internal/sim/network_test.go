@@ -32,6 +32,8 @@ func newPeers(s *server) *peers { return &peers{s: s, handlers: map[string]handl
 
 func (p *peers) Self() cluster.Member { return p.s.Member }
 
+func (p *peers) Isolated() bool { return len(p.Rank("")) == 1 }
+
 // Rank leaves out whoever is suspected. A server that has lost the store leaves
 // its own ranking, though its peers have not heard.
 func (p *peers) Rank(string) (rank []cluster.Member) {
