@@ -17,10 +17,10 @@ const (
 	// eagerTime after it has found one.
 	listGap   = 250 * time.Millisecond
 	eagerTime = 5 * time.Second
-	// maxListedMarkers bounds the markers that are adopted at once. A committer that
-	// has only just won takes few, since the next swap may well be another's.
-	maxListedMarkers = 256
-	maxTrialMarkers  = 16
+	// maxListedMarkers bounds the markers that are listed at once. A committer
+	// starts with firstMarkers and works its way up, since it may not last.
+	maxListedMarkers = 1000
+	firstMarkers     = 16
 	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
 	// Each marker of the last adoptedTime adds gapPerMarker to the time between
@@ -111,6 +111,11 @@ func (c *committer) crowdGap() time.Duration {
 	return min(maxCrowdGap, time.Duration(len(c.seen))*gapPerMarker)
 }
 
+// holding reports whether records are being held back for a crowd. Swaps then go
+// on with nothing to link, because in any pause one of the crowd would win, and
+// with hundreds racing nobody would again lead for long enough to adopt the rest.
+func (c *committer) holding() bool { return c.crowdGap() > c.writeTime }
+
 func (c *committer) settleMarker(r *request, logged bool) {
 	if r.marker == nil || !logged {
 		return
@@ -132,10 +137,7 @@ func (c *committer) adopt() {
 	}
 	c.listing, c.lastList = true, time.Now()
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
-	limit := maxTrialMarkers
-	if c.busy() {
-		limit = maxListedMarkers
-	}
+	limit := min(maxListedMarkers, firstMarkers+2*len(c.seen))
 	c.start(func(ctx context.Context) func() {
 		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), limit)
 		if err != nil {

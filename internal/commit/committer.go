@@ -259,8 +259,8 @@ func (c *committer) failAll(err error) {
 // swap is ready just in time for the next, and takes all that could possibly make
 // that swap. Another is begun sooner only if a write is overdue.
 func (c *committer) recordDue() bool {
-	if gap := c.crowdGap(); gap > c.writeTime {
-		return c.due(c.lastRecord.Add(gap))
+	if c.holding() {
+		return c.due(c.lastRecord.Add(c.crowdGap()))
 	}
 	swapBegins := len(c.ready) > 0 && !c.swapping
 	idle := len(c.ready) == 0 && c.writing == 0

@@ -53,7 +53,7 @@ func (c *committer) won() {
 func (c *committer) lost() {
 	c.losses++
 	c.lastLoss = time.Now()
-	rightful := c.busy() || time.Since(c.lastForward) < busyGap
+	rightful := c.busy() || time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
 	if !rightful || c.losses > boldLosses {
 		c.yield()
 	}

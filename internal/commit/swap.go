@@ -28,11 +28,12 @@ type attempt struct {
 // swap links everything that is ready.
 func (c *committer) swap() {
 	// A quiet repository's next swap may be days away, so it waits for its page.
-	if c.swapping || len(c.ready)+len(c.checkpoints) == 0 || c.spilling && !c.busy() {
+	holding := c.holding()
+	if c.swapping || len(c.ready)+len(c.checkpoints) == 0 && !holding || c.spilling && !c.busy() {
 		return
 	}
 	a, old := c.prepare(), c.head
-	if len(a.batches)+len(a.checkpoints) == 0 {
+	if len(a.batches)+len(a.checkpoints) == 0 && !holding {
 		c.writeRecord()
 		c.writePage()
 		return

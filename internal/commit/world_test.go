@@ -80,8 +80,11 @@ func newServer(w *world, name string) *server {
 		if call.Op == buckettest.Put || call.Op == buckettest.Swap {
 			latency = writeTime
 		}
+		if call.Op == buckettest.Delete {
+			latency = 0 // The hook runs for each key, where a store takes them all at once.
+		}
 		if call.Op == buckettest.Swap {
-			if s.swaps.Add(1); s.lonely.Load() {
+			if s.swaps.Add(1); s.lonely.Load() && slices.ContainsFunc(w.servers, (*server).hasPeers) {
 				latency *= 2 // So that luck never wins it a race.
 			}
 		}
@@ -101,6 +104,8 @@ func newServer(w *world, name string) *server {
 
 func (s *server) Self() cluster.Member     { return s.self }
 func (s *server) Suspect(m cluster.Member) { s.suspected.Store(m, true) }
+
+func (s *server) hasPeers() bool { return !s.lonely.Load() }
 
 func (s *server) Rank(string) (rank []cluster.Member) {
 	for _, peer := range s.w.servers {
