@@ -42,25 +42,35 @@ func (c *Copy) downloadPending() {
 			}
 		}
 		if p.stopDownload == nil {
-			var ctx context.Context
-			ctx, p.stopDownload = context.WithCancel(c.ctx)
-			// A pushed pack takes a while to reach the bottom of the tree. It is often
-			// wanted at once, but on one server or two, which take it from the bucket.
-			if c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
-				p.hurried, p.hurry = context.WithCancel(context.Background())
-			}
-			delay := c.stagger(p)
-			c.spawn(func() {
-				if delay == 0 || sleep(ctx, delay) {
-					c.download(ctx, p)
-				}
-			})
+			c.startDownload(p)
 		}
 	}
 }
 
-// stagger returns how long a download should wait. Servers that reach no peer all
-// take a repack's output from the bucket, and should not at the same moment.
+func (c *Copy) startDownload(p *localPack) {
+	var ctx context.Context
+	ctx, p.stopDownload = context.WithCancel(c.ctx)
+	// A pushed pack takes a while to reach the bottom of the tree. It is often
+	// wanted at once, but on one server or two, which take it from the bucket.
+	delay := c.stagger(p)
+	if delay > 0 || c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
+		p.hurried, p.hurry = context.WithCancel(context.Background())
+	}
+	c.spawn(func() {
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-p.hurried.Done():
+			case <-ctx.Done():
+			}
+		}
+		c.download(ctx, p)
+	})
+}
+
+// stagger returns how long a download should wait, unless it is hurried. Servers
+// that reach no peer all take a repack's output from the bucket, and should not
+// do so at the same moment.
 func (c *Copy) stagger(p *localPack) time.Duration {
 	if !c.warm || p.pushed || len(c.leftovers) == 0 || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
 		return 0

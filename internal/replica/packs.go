@@ -33,8 +33,8 @@ type localPack struct {
 	heirs []*localPack
 
 	stopDownload context.CancelFunc
-	// hurried ends once a request is waiting for the pack. It is nil for one that
-	// is too large to be worth taking from the bucket for that.
+	// hurried ends once a request is waiting for the pack. It is nil if that
+	// would change nothing, as for a pack too large to take from the bucket.
 	hurried      context.Context
 	hurry        context.CancelFunc
 	dropped      bool
@@ -159,7 +159,7 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 	for _, p := range held {
 		switch {
 		case unlisted[p.name] == nil:
-		case p.file == nil && p.hurry == nil || old == nil || old.Born != c.of.Born:
+		case p.file == nil && (p.hurry == nil || !p.pushed) || old == nil || old.Born != c.of.Born:
 			c.dropPack(p)
 		default:
 			c.leftovers = append(c.leftovers, p)
