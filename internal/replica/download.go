@@ -15,6 +15,8 @@ import (
 
 const (
 	retryPause = 500 * time.Millisecond
+	// maxAnticipatedNames covers the forms in which Git asks for a few refs.
+	maxAnticipatedNames = 32
 	// downloadPatience is how long a download may keep failing before those who
 	// wait for it are told.
 	downloadPatience = 8 * time.Second
@@ -138,6 +140,41 @@ func (c *Copy) failed(p *localPack, err error) {
 	c.notify()
 }
 
+func (c *Copy) hurryDownloads() {
+	for _, p := range c.pending {
+		if p.hurry != nil {
+			p.hurry()
+		}
+	}
+}
+
+// Anticipate hears of refs that a client is about to fetch. If their objects are
+// still on the way it hurries them now, two reads of the index before the fetch
+// would. Names that are not refs are ignored.
+func (c *Copy) Anticipate(names []string) {
+	c.mu.Lock()
+	if c.view == nil || len(c.view.pending) == 0 || len(names) > maxAnticipatedNames {
+		c.mu.Unlock()
+		return
+	}
+	s := c.snapshot()
+	c.mu.Unlock()
+	defer s.Release()
+	onTheWay := func(name string) bool {
+		ref, exists, _ := s.Refs.Get(name) // The request itself will meet any damage.
+		if !exists {
+			return false
+		}
+		_, here, _ := s.view.all.Find(ref.ID)
+		return !here
+	}
+	if slices.ContainsFunc(names, onTheWay) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.hurryDownloads()
+	}
+}
+
 // waitForPacks is [Copy.wait] for someone who needs a download to finish. Only
 // a failure during the wait counts: a long download may well have begun badly.
 func (c *Copy) waitForPacks(ctx context.Context) error {
@@ -145,11 +182,7 @@ func (c *Copy) waitForPacks(ctx context.Context) error {
 	defer c.packWaiters.Add(-1)
 	failures, downloadFailures := c.failures, c.downloadFailures
 	c.startAdvance()
-	for _, p := range c.pending {
-		if p.hurry != nil {
-			p.hurry()
-		}
-	}
+	c.hurryDownloads()
 	if err := c.wait(ctx); err != nil {
 		return err
 	}

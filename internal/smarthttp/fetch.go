@@ -70,6 +70,7 @@ func (x *exchange) fetch() error {
 		x.w.sendError(err.Error())
 		return nil
 	}
+	x.caller.Anticipate(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Preload()
 		repo := x.show(s)
