@@ -15,7 +15,7 @@ func startCold(t *testing.T, c *cluster, warm *server) *server {
 	var cold *server
 	testcluster.Eventually(t, "a new server relays", func() bool {
 		if cold != nil {
-			cold.Kill()
+			cold.Stop() // A killed one would stay in the bucket, for the next to wait on.
 		}
 		cold = c.Add()
 		before := warm.Metric("kedge_requests_total", `kind="push-listing"`)

@@ -177,7 +177,7 @@ func TestTailClonesWhatItCreated(t *testing.T) {
 	cluster, stop, err := target.StartStock(root)
 	must(t, err)
 	defer stop()
-	tail := Tail{Cluster: cluster, Progress: func(string) {}, Seed: 9, Count: 5, Clients: 2, Timeout: time.Minute}
+	tail := Tail{Cluster: cluster, Progress: func(string) {}, Seed: 9, Count: 5, Files: 3, Commits: 2, Clients: 2, Timeout: time.Minute}
 	for i := range tail.Count { // stock Git creates nothing by a push
 		_, err := client.InitBare(t.Context(), filepath.Join(root, fmt.Sprintf("tail9-0/r%d.git", i)))
 		must(t, err)
