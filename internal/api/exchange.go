@@ -48,8 +48,7 @@ type exchange struct {
 	// grant is nil for a caller with no token, and caller outside a repository.
 	grant  *auth.Grant
 	caller *access.Caller
-	// leave gives up the request's place in a lane.
-	leave func()
+	seat   admit.Seat
 }
 
 func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
@@ -58,26 +57,19 @@ func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange 
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	return &exchange{
 		Handler: h, ctx: r.Context(), r: r, query: r.URL.Query(),
-		w: w, control: http.NewResponseController(w), leave: func() {},
+		w: w, control: http.NewResponseController(w),
 	}
 }
 
 func (x *exchange) close() {
-	x.leave()
+	x.seat.Leave()
 	if x.caller != nil {
 		x.caller.Close()
 	}
 }
 
 // enter moves the request into a lane, until it ends or moves again.
-func (x *exchange) enter(lane *admit.Lane) error {
-	x.leave()
-	leave, err := lane.Enter(x.ctx, x.account())
-	if err == nil {
-		x.leave = leave
-	}
-	return err
-}
+func (x *exchange) enter(lane *admit.Lane) error { return x.seat.Take(x.ctx, lane, x.account()) }
 
 func (x *exchange) account() string {
 	if x.grant == nil {

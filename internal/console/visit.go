@@ -38,17 +38,16 @@ type visit struct {
 	grant  *auth.Grant
 	caller *access.Caller
 	place  place
-	// leave gives up the visit's place in a lane.
-	leave func()
+	seat   admit.Seat
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
 	v := &visit{
 		Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(),
-		w: w, control: http.NewResponseController(w), leave: func() {},
+		w: w, control: http.NewResponseController(w),
 	}
 	defer func() {
-		v.leave()
+		v.seat.Leave()
 		if v.caller != nil {
 			v.caller.Close()
 		}
@@ -63,16 +62,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*v
 
 // enter moves the visit into a lane, until it ends or moves again.
 func (v *visit) enter(lane *admit.Lane) error {
-	v.leave()
 	var account string
 	if v.grant != nil {
 		account = v.grant.Subject
 	}
-	leave, err := lane.Enter(v.ctx, account)
-	if err == nil {
-		v.leave = leave
-	}
-	return err
+	return v.seat.Take(v.ctx, lane, account)
 }
 
 // read calls fn, perhaps more than once, with the head of the repository.
