@@ -149,12 +149,12 @@ func inheritedEnv() []string {
 	})
 }
 
-// processorsEach gives each child twice its share of the machine. One that took
-// all the processors for its own would keep a pool of buffers for each, and wake
-// them all for every collection of garbage.
+// processorsEach gives each child four times its share of the machine, which is
+// enough for uneven traffic. One that took all the processors for its own would
+// keep a pool of buffers for each, and wake them all for every collection.
 func processorsEach(servers int) int {
 	all := runtime.GOMAXPROCS(0)
-	return min(all, max(4, 2*all/servers))
+	return min(all, max(4, 4*all/servers))
 }
 
 func (c *cluster) run(ctx context.Context) error {
