@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,6 +38,8 @@ type lister struct {
 	req  *Request
 	ends *sectionEnds
 	disk *memo.Disk
+	// tags holds the sections that every fetch wants, to spare them the disk.
+	tags *memo.Map[memo.Key, []byte]
 	// section is the bytes of the present section.
 	section []byte
 }
@@ -91,13 +94,20 @@ func (l *lister) recall(prefix, first string) (end string, known bool, err error
 		return "", false, nil
 	}
 	key, known, err := l.key(prefix, first, end)
-	if known {
+	if !known {
+		return "", false, err
+	}
+	section, known := l.tags.Get(key)
+	if !known {
 		l.section, known = l.disk.Get(key, l.section)
+		if section = l.section; known && prefix == "refs/tags/" {
+			l.tags.Put(key, bytes.Clone(section))
+		}
 	}
 	if known {
-		l.out.lines(l.section)
+		l.out.lines(section)
 	}
-	return end, known, err
+	return end, known, nil
 }
 
 // scan writes the section that starts at first, and remembers it.
