@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"net/http"
 
@@ -97,6 +98,13 @@ func (x *exchange) createCommit() (err error) {
 
 func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []compose.Edit) (p push.Request, err error) {
 	old, parent, err := request.start(r)
+	if errors.Is(err, errOldIsGone) {
+		// No commit can be made, but the refusal must still be the log's, to be
+		// remembered under the key. So it is asked for a value that no ref has.
+		var never git.ID
+		rand.Read(never[:])
+		return push.Request{Updates: []wal.Update{{Name: request.Branch, Old: never}}}, nil
+	}
 	if err != nil {
 		return p, err
 	}
@@ -121,8 +129,10 @@ func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []comp
 	}, err
 }
 
+var errOldIsGone = errors.New("the expected value is not stored")
+
 // start returns the branch's expected value, and the parent, which may be zero.
-// A value that is not the present one is left for the log to refuse, if it can be.
+// A value that is not the present one is left for the log to refuse.
 func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit, err error) {
 	current, _, err := r.Now.Refs.Get(n.Branch)
 	if err != nil {
@@ -135,9 +145,7 @@ func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit
 		return old, parent, err
 	}
 	if parent, err = r.Resolve(old.String()); errors.Is(err, browse.ErrNotFound) && old != current.ID {
-		e := refusal(wal.Verdict{Code: wal.Moved, Position: r.Position})
-		e.Ref = n.Branch
-		return old, parent, e
+		return old, parent, errOldIsGone
 	}
 	return old, parent, err
 }
