@@ -72,7 +72,9 @@ Both passed three times running as they are now.
 
 ## What is left
 
-- Damage that is found after a fetch's answer has begun fails that one fetch with "try again".
+- Damage that was found after a fetch's answer had begun failed that one fetch. The fault check later counted that as a
+  violation, and a pack is now mended where it lies, under its reader. Damage to a ref table in the middle of a long
+  listing still ends that listing with "try again".
   A file that is cut short between the check of an entry and its use still ends the process.
 - If storage falls silent after a push's entry has left, the client is told within 15 s that the outcome is unknown. Git
   follows that with "Everything up-to-date", though it exits with an error.

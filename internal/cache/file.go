@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/singleflight"
+
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -32,6 +34,7 @@ type File struct {
 	// writing lets writers sleep here, rather than spin on the kernel's lock for
 	// the file, which admits one at a time anyway.
 	writing sync.Mutex
+	mending singleflight.Group
 
 	// These need cache.mu.
 	filling bool

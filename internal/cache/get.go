@@ -116,6 +116,39 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 	return group.Wait()
 }
 
+// Mend fetches the chunks that have rotted and writes them where they were, so
+// that the mapping shows them. Concurrent callers share the work.
+func (f *File) Mend(ctx context.Context, fetch Fetch) error {
+	_, err, _ := f.mending.Do("", func() (any, error) {
+		disk, err := os.OpenFile(f.space.path, os.O_RDWR, 0)
+		if err != nil {
+			return nil, err
+		}
+		return nil, cmp.Or(f.mendChunks(ctx, disk, fetch), disk.Close())
+	})
+	return err
+}
+
+func (f *File) mendChunks(ctx context.Context, disk *os.File, fetch Fetch) error {
+	buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)
+	if err != nil {
+		return err
+	}
+	defer giveBack()
+	for i := range f.link.Sums {
+		start, end := f.link.Chunk(i)
+		if chunk := buf[:end-start]; !f.hasChunk(disk, i, chunk) {
+			if err := fetch(ctx, f.link, i, chunk); err != nil {
+				return err
+			}
+			if err := f.write(disk, chunk, start); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // hasChunk reports whether chunk i is on the disk already.
 func (f *File) hasChunk(disk *os.File, i int, buf []byte) bool {
 	start, _ := f.link.Chunk(i)

@@ -104,11 +104,8 @@ func TestDamagedCache(t *testing.T) {
 				t.Fatal("there is no file to damage")
 			}
 
-			// Damage that is found in the middle of an answer ends that answer.
+			// Damage that is found in the middle of an answer is mended under it.
 			damageCache(s, damage)
-			if _, err := ann.Try(nil, "clone", "--bare", remote, t.TempDir()); err != nil {
-				checkSays(t, err.Error(), "try again")
-			}
 			checkSame(t, c, ann, remote)
 
 			damageCache(s, damage)

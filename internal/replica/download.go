@@ -87,6 +87,9 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 		local, err := c.load(ctx, p.link)
 		if err == nil {
 			if file, err = pack.Open(local.data); err == nil {
+				if local.mapped != nil {
+					file.Mend = func() bool { return c.mend(local.mapped) }
+				}
 				c.arrived(p, local, file)
 				return
 			}
@@ -99,6 +102,15 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 		c.failed(p, err)
 		sleep(ctx, retryPause)
 	}
+}
+
+// mend repairs a pack under a request that is reading it, and may have sent half
+// its answer. If that fails the request does too, and calls [Copy.Repair].
+func (c *Copy) mend(file *cache.File) bool {
+	c.copies.metrics.repairs.Inc()
+	err := file.Mend(c.ctx, c.fetchChunk)
+	c.copies.config.Log.Warn("local file is damaged", "repo", c.repo, "mended", err == nil, "error", err)
+	return err == nil
 }
 
 func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -177,11 +178,27 @@ func TestRequestFailsOnlyWhileItsDownloadKeepsFailing(t *testing.T) {
 	})
 }
 
+func TestRottenPackIsMendedUnderItsReader(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		reader.serves(b)
+		snap := reader.confirm()
+		defer snap.Release()
+		reader.rot()
+		if err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestRottenPackIsFetchedAgain(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		reader.serves(b)
 		reader.rot()
+		for _, path := range reader.files() { // A file with no name cannot be mended.
+			os.Remove(path)
+		}
 		snap := reader.confirm()
 		defer snap.Release()
 		err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b)

@@ -11,6 +11,11 @@ import (
 
 // A File is an open stored pack. It is immutable and safe for concurrent use.
 type File struct {
+	// Mend, if set before the File is used, is called when damage is found. It
+	// reports whether it has put the bytes right where they lie, and the read
+	// then goes on as if nothing had happened.
+	Mend func() bool
+
 	data  []byte
 	pack  []byte
 	rows  []byte
@@ -80,7 +85,17 @@ func (f *File) At(n int) (o Object, err error) {
 	return o, err
 }
 
-func (f *File) load(n int, o *Object) (err error) {
+func (f *File) mended(err error) bool { return err != nil && f.Mend != nil && f.Mend() }
+
+func (f *File) load(n int, o *Object) error {
+	err := f.loadOnce(n, o)
+	if f.mended(err) {
+		return f.loadOnce(n, o)
+	}
+	return err
+}
+
+func (f *File) loadOnce(n int, o *Object) (err error) {
 	defer f.survive(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
@@ -122,7 +137,15 @@ func (f *File) Find(id git.ID) (Object, bool, error) {
 }
 
 // find may overwrite o even if it fails.
-func (f *File) find(id *git.ID, o *Object) (found bool, err error) {
+func (f *File) find(id *git.ID, o *Object) (bool, error) {
+	found, err := f.findOnce(id, o)
+	if f.mended(err) {
+		return f.findOnce(id, o)
+	}
+	return found, err
+}
+
+func (f *File) findOnce(id *git.ID, o *Object) (found bool, err error) {
 	defer f.survive(debug.SetPanicOnFault(true), &err)
 	t := &f.table
 	if t.len() == 0 {
@@ -136,7 +159,7 @@ func (f *File) find(id *git.ID, o *Object) (found bool, err error) {
 		}
 		for i := 0; i < bucketCRC; i += 4 {
 			if slot := le.Uint32(b[i:]); slot&^t.rowMask == tag && slot != 0 {
-				if err := f.load(int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
+				if err := f.loadOnce(int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
 					return err == nil, err
 				}
 			}
@@ -151,7 +174,7 @@ func (f *File) find(id *git.ID, o *Object) (found bool, err error) {
 
 func (f *File) scan(id *git.ID, o *Object) (bool, error) {
 	for n := range f.count {
-		if err := f.load(n, o); err != nil || o.ID == *id {
+		if err := f.loadOnce(n, o); err != nil || o.ID == *id {
 			return err == nil, err
 		}
 	}
@@ -187,7 +210,15 @@ type Entry struct {
 }
 
 // Entry checks the object's bytes and returns them, inflating nothing.
-func (o Object) Entry() (e Entry, err error) {
+func (o Object) Entry() (Entry, error) {
+	e, err := o.entryOnce()
+	if o.File.mended(err) {
+		return o.entryOnce()
+	}
+	return e, err
+}
+
+func (o Object) entryOnce() (e Entry, err error) {
 	defer o.File.survive(debug.SetPanicOnFault(true), &err)
 	raw := o.File.pack[o.Offset : o.Offset+o.Length]
 	h, n, err := ParseHeader(raw)

@@ -38,7 +38,7 @@ func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id[:]) * groupSalt >
 func appendKeys(keys []groupKey, f *File, n int) ([]groupKey, bool) {
 	var o Object
 	for row := range f.count {
-		if f.load(row, &o) != nil {
+		if f.loadOnce(row, &o) != nil { // Making a Set must not wait for a repair.
 			return keys[:len(keys)-row], false
 		}
 		keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(n<<keyRowBits|(row+1)))
