@@ -24,6 +24,8 @@ type Copy struct {
 	cancel context.CancelFunc
 	// served is what fetches remember of each other's work.
 	served upload.Cache
+	// packReads holds a token for each small pack that is coming from the bucket.
+	packReads chan struct{}
 
 	// These three belong to copies.mu.
 	users       int
@@ -52,7 +54,7 @@ type Copy struct {
 }
 
 func newCopy(s *Copies, repo wal.Repo) *Copy {
-	c := &Copy{copies: s, repo: repo, changed: make(chan struct{})}
+	c := &Copy{copies: s, repo: repo, changed: make(chan struct{}), packReads: make(chan struct{}, maxPackReads)}
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
 }

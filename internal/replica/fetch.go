@@ -18,6 +18,8 @@ import (
 const (
 	chunkCall = "chunk"
 
+	maxPackReads = 4
+
 	// A parent waits up to expectTime for its own copy to start on a file,
 	// since its children hear of the file at the same moment as it does.
 	expectTime = 250 * time.Millisecond
@@ -57,11 +59,33 @@ func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []by
 		s.metrics.fromPeers.Add(float64(len(dst)))
 		return nil
 	}
+	leave, err := c.awaitTurn(ctx, link)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if err := bucket.ReadChunk(ctx, s.config.Bucket, link, i, dst); err != nil {
 		return fmt.Errorf("%w: %w", errFetch, err)
 	}
 	s.metrics.fromBucket.Add(float64(len(dst)))
 	return nil
+}
+
+// awaitTurn bounds the small packs that a warm copy reads from the bucket at once.
+// After a burst of pushes, every copy may turn to it for dozens of them.
+func (c *Copy) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
+	c.mu.Lock()
+	warm := c.warm
+	c.mu.Unlock()
+	if !warm || len(link.Sums) > 1 || !is(link, wal.KindPack) {
+		return func() {}, nil
+	}
+	select {
+	case c.packReads <- struct{}{}:
+		return func() { <-c.packReads }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // askPeers reports whether a peer has filled dst. It tries a second if the first

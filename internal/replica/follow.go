@@ -29,8 +29,8 @@ const (
 
 // following is a copy's place among the other copies. The copies of a busy
 // repository form a tree, in order of rank, with the committer at its root.
-// Records and packs flow down it, so no server feeds more than a few others and
-// the bucket is asked once.
+// Records flow down it, and packs down a narrower one, so no server feeds more than
+// a few others and the bucket is asked once.
 type following struct {
 	heads        int
 	lastActivity time.Time
