@@ -26,7 +26,8 @@ cell is bytes written for a byte pushed, folds included, and the most packs at a
 
 Collection adds up to one more write of each byte, so the eager policies miss the target. A large growth strands packs
 that cannot grow so much under the cap, which is what the last row's second rule is for. A pushed pack of 16 MiB or
-more is not folded, and is merged only by the same rule as any other.
+more is not folded, and is merged only by the same rule as any other. That rule was later narrowed for large
+repositories, which made the last cell 3.68, 48: see [cold-rebuild.md](cold-rebuild.md).
 
 ## On a cluster
 
