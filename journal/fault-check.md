@@ -60,14 +60,15 @@ command's error. Seed 5 asked for collections through the API.
    relayed pushes to a warm one, which was then paused. Thirteen hung for about 20 s, though the relaying
    servers were healthy and had logged their peer as silent. It took a restart and a pause three seconds apart, which
    `failover` does not stage. The next run also lost a relayed push's answer when the warm server was killed.
-   Relayed requests are now watched and tried elsewhere; no run above has that fix.
+   Relayed requests are now watched and tried elsewhere.
 3. **A commit that is just being collected gets "try again".** Rule `available`, 5 times in 33,000 fetches of old
    commits, all past the retention window: the answer should be "not our ref".
-   No run above has its fix.
 4. **Fetches wait 30 s.** Rule `no-starvation`, 122 requests. Those examined were fetches by id through healthy servers,
    begun while the committer was cut off from storage and another server was paused. That one then took 27 s to drain,
-   and the fetches ended when it did. In the same run a server with one push pending ignored SIGTERM for 45 s. The cause
-   is not known; waiting on a silent peer is the guess.
+   and the fetches ended when it did. In the same run a server with one push pending ignored SIGTERM for 45 s. A copy
+   was waiting on a peer whose own download was stuck; it now gives it 3 s.
+
+Bugs 2 to 4 were gone when seed 5 was run again, below.
 
 ## Mistakes in the check
 
@@ -86,8 +87,70 @@ command's error. Seed 5 asked for collections through the API.
 - (f) While one server drained, another cluster on the machine held its port for 2 s and refused 120 requests for their
   token. They changed nothing, and fell inside a fault. Runs that share a machine can collide in this way.
 
+## The second check
+
+After the API had been written, someone else who had not read the server listed the promises again and extended the
+check. It needed no new search. The attempts under one idempotency key are merged into one push. A clone of a fork is a
+listing of its parent, dated to the request that made it. In a repository with one ref, forking and deleting are pushes.
+And the change feed claims to be the log itself, so it is put together from all pages and posts, and each acknowledged
+push, listing and change of policy is held against it. That covers about nine in ten acknowledged pushes; the rest fall
+where every follower was out of the 10 s window.
+
+Every run, in order. "Machines" are virtual, with 8 cores each; the others ran on the shared machine.
+
+| run | build | operations | faults | result |
+|---|---|---|---|---|
+| seed 100, 15 s, 4 servers | dba389e | 9,083 | 10 | failed: the recorder sent LFS the wrong content type |
+| seed 11, 150 s | dba389e | 228,255 | 127 | no violation; the audit failed: mistake (g) |
+| *collection*, below | 4989025 | 120,889 | 108 | no violation |
+| seed 5, 11 min, 72 teams, `--rate 2200` | 4989025 | 1,316,757 | 517 | failed: bugs 5 and 6 |
+| failover | 4989025 | 35,837 | 5 | no violation; slowest 710 ms |
+| seed 12, 150 s, 3 s retention, only damaged disks and pauses | 018d363 | 203,671 | 101 | no violation |
+| seed 21, 7 min, 6 servers on 6 machines | 403bff0 | 743,189 | 50 | failed: bug 7, and (h) 3 times |
+| seed 5, as above | 403bff0 | 1,304,133 | 517 | no safety violation; failed: bug 8 |
+| failover | 403bff0 | 35,867 | 5 | no violation; slowest 567 ms |
+| seed 22, 6 min, 320 servers on 20 machines | 403bff0 | 476,296 | 13 | no safety violation; failed: bugs 8 and 9, (h) and (i) |
+| seed 13, 100 s, one machine, only cuts from storage and peers, 8 s apart | 403bff0, 4989025 | 88,963 and 89,048 | 13 | no violation |
+| the same, 3 s apart, with 3 s retention | 403bff0, 4989025 | 80,685 and 79,730 | 30 | failed: bug 10 in both, and bug 5 in the older |
+| seed 14, 90 s, one machine, 3 s retention, two mixes of cuts, to provoke bug 8 | 403bff0, 4989025 | 41,832 to 85,567 | 65 and 72 | no violation in the four |
+
+5. **One key, several refusals.** Rule `same-answer`, 5 times. A commit whose `old` had been collected was refused
+   without the log, so each repeat got a new answer, and might have applied had `old` come back. Fixed in 5fa59b3.
+6. **A damaged cache failed a clone** in the middle of its pack, 7 s after the bits were flipped. Rule `available`, once.
+   Fixed in 018d363: the pack is mended under its reader.
+7. **The feed from position 0 never expires.** Rule `true-feed`, once. With `after=0` the answer starts at the oldest
+   retained event and does not say that earlier ones are gone. **Open.**
+8. **A copy waits for a pack that has been swept.** Rule `available`, 974 times, and most of 842. A server that had fallen behind,
+   cut off from storage or from its peers, went on asking the bucket for a pack that had been deleted, and answered "try
+   again" to most requests for that repository: for 30 s in one case, until it happened to be restarted. The window was
+   10 s, so with the usual day a server should have to fall much further behind.
+   The same seed did not meet it on 4989025, and no short run has. **Open.**
+9. **A push's refusal is cut off.** Rule `available`, 45 times, all with 320 servers. In the one that was traced, the
+   server refused the push for a missing object, and the client saw the connection end. **Open.**
+10. **A peer's lack of storage is passed on.** Rule `available`. A healthy server answered "storage is unreachable",
+    which only a peer that had just been cut off had logged; it seems to have relayed the read there. **Open.**
+
+- (g) In protocol v2, "repository not found" can come after the handshake. The recorder took it for a failure. It is now
+  a listing of nothing, which is held to more.
+- (h) Four commands of the `git` program waited 61 s, against `no-starvation`. Each began within 0.1 s of its server's
+  machine losing power, which closes no connection, and 60 s is Git's TCP keep-alive. Kedge could not have
+  answered. The rule was left as it is, and these count as failures above.
+- (i) On separate machines, a server was excused whenever a probe on its own machine missed the store for 0.6 s. With 320
+  servers the store ran out of its 20,000 open files at times, and the probe excused more than the faults
+  themselves: 77% of operations were held to the rules of availability, and 75% with 6 servers.
+
 ## What it can miss
 
 Bugs planted in the server showed that a short run with every fault is a blunt tool. In 90 s at 800 operations a second
 it missed a read that joins one in flight (caught with `--only slow-storage --tier slow`), and two bugs in collection.
-The [simulation](simulation.md) is the better check of such narrow races. No run has used separate machines yet.
+The [simulation](simulation.md) is the better check of such narrow races.
+
+The extended check was tried on three planted bugs. In 90 s it caught `sweep-ignores-forks`, through LFS objects and the
+audit, and missed `checkpoint-forgets-ids`. It caught `push-ignores-collection`, which had always been missed, with 33
+violations of `whole`, in a run that slows the store and shortens the window so that many more revivals meet a
+collection. That is the run called *collection*:
+
+    kedge-lab torture --duration 150s --servers 4 --rate 800 --tier slow --retain 2s --repos torture/a,torture/b \
+        --only slow-storage,lose-committer-answers,isolate,stutter-committer
+
+The rules `binding`, `revoked` and `true-feed` are shown to fail by written histories, not by planted bugs.
