@@ -137,11 +137,13 @@ func (c *Copy) failed(p *localPack, err error) {
 		p.failingSince = time.Now()
 		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
-	if time.Since(p.failingSince) > downloadPatience {
+	if time.Since(p.failingSince) > downloadPatience && !slices.Contains(c.leftovers, p) {
 		c.downloadFailure = fmt.Errorf("download a pack of %s: %w", c.repo, err)
 		c.downloadFailures++
 	}
 	switch {
+	case errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.leftovers, p):
+		c.abandonLeftover(p)
 	case errors.Is(err, bucket.ErrNotFound):
 		c.nextRead() // A newer index names what replaced it.
 	case errors.Is(err, cache.ErrFull):
@@ -150,6 +152,16 @@ func (c *Copy) failed(p *localPack, err error) {
 		c.republish()
 	}
 	c.notify()
+}
+
+// abandonLeftover stops waiting for a replaced pack that was swept before it
+// arrived. Its objects will come with what replaced it.
+func (c *Copy) abandonLeftover(p *localPack) {
+	is := func(other *localPack) bool { return other == p }
+	c.dropPack(p)
+	c.leftovers = slices.DeleteFunc(slices.Clone(c.leftovers), is)
+	c.pending = slices.DeleteFunc(slices.Clone(c.pending), is)
+	c.republish()
 }
 
 func (c *Copy) hurryDownloads() {
