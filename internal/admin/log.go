@@ -75,7 +75,10 @@ func (f *feed) skipToLatest(ctx context.Context) error {
 
 func (f *feed) read(ctx context.Context) error {
 	for {
-		query := url.Values{"ref": {f.Ref}, "limit": {pageEvents}, "after": {fmt.Sprint(f.after)}}
+		query := url.Values{"ref": {f.Ref}, "limit": {pageEvents}}
+		if f.after > 0 {
+			query.Set("after", fmt.Sprint(f.after))
+		}
 		if f.Follow && f.pages > 0 {
 			query.Set("wait", followWait)
 		}

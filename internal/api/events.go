@@ -79,6 +79,7 @@ func (x *exchange) eventQuery() (q browse.EventQuery, err error) {
 		return q, err
 	}
 	q.After, err = x.position("after")
+	q.FromStart = x.query.Get("after") != ""
 	return q, err
 }
 

@@ -86,6 +86,9 @@ type EventQuery struct {
 	// After is where the page starts, or with Newest, where it must end. Zero
 	// means as far back as is retained.
 	After wal.Position
+	// FromStart says that a zero After means the repository's first event, even
+	// if that has expired.
+	FromStart bool
 	// Newest turns the order around, to start just before Before, unless that is
 	// zero, or else at the repository's position.
 	Newest bool
@@ -101,7 +104,7 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	page := &EventPage{Limit: q.Limit, Wants: func(ref string) bool {
 		return r.Shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
-	if q.After == 0 {
+	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
 		q.After = history.Oldest(r.Now.State)
 	}
 	events := history.After(r.ctx, r.Now.State, r.fetch, q.After)
