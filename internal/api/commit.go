@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"net/http"
 
@@ -100,10 +99,8 @@ func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []comp
 	old, parent, err := request.start(r)
 	if errors.Is(err, errOldIsGone) {
 		// No commit can be made, but the refusal must still be the log's, to be
-		// remembered under the key. So it is asked for a value that no ref has.
-		var never git.ID
-		rand.Read(never[:])
-		return push.Request{Updates: []wal.Update{{Name: request.Branch, Old: never}}}, nil
+		// remembered under the key.
+		return push.Request{Updates: push.Impossible(request.Branch)}, nil
 	}
 	if err != nil {
 		return p, err

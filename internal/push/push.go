@@ -29,8 +29,10 @@ const (
 type Request struct {
 	// ID, unless zero, lets several servers be given the same push. It applies at
 	// most once, and all that get a verdict from the log get the same one.
-	ID    wal.EntryID
-	Actor string
+	ID wal.EntryID
+	// Repeated says that another server may have been given the push already.
+	Repeated bool
+	Actor    string
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
@@ -56,7 +58,7 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 	p := &pusher{Request: r, copy: c}
 	defer p.close()
 	if err := p.receive(ctx); err != nil {
-		return 0, explain(err)
+		return p.settle(ctx, explain(err))
 	}
 	for attempt := range maxAttempts {
 		verdict, err := p.propose(ctx, attempt > 0)
@@ -73,6 +75,25 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 		}
 	}
 	return 0, errors.New("collections kept overtaking the push")
+}
+
+// settle makes this server's refusal bind any other that has the push, by spending
+// the shared id on an entry that cannot apply. If the other's came first, its
+// verdict stands.
+func (p *pusher) settle(ctx context.Context, err error) (wal.Position, error) {
+	refusal, byClient := errors.AsType[*Refusal](err)
+	if !byClient || !p.Repeated || p.ID == (wal.EntryID{}) {
+		return 0, err
+	}
+	verdict, errLog := p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}})
+	switch {
+	case errLog != nil || verdict.Code == wal.Stale:
+		return 0, fmt.Errorf("%w: another server has the push", replica.ErrUnknown)
+	case verdict.Code == wal.Accepted:
+		return verdict.Position, nil
+	}
+	refusal.Verdict.Position = verdict.Position
+	return 0, refusal
 }
 
 // A pusher is one push in progress.

@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"strings"
 
@@ -23,6 +24,14 @@ const (
 	// MaxOptionBytes bounds each of them.
 	MaxOptionBytes = 1024
 )
+
+// Impossible returns an update that expects a value which no ref has. It is how a
+// refusal that was found outside the log gets a place in it.
+func Impossible(name string) []wal.Update {
+	u := wal.Update{Name: name}
+	rand.Read(u.Old[:])
+	return []wal.Update{u}
+}
 
 // checkForm refuses what can be seen to be wrong without the repository.
 func checkForm(r Request) error {

@@ -112,8 +112,9 @@ func (x *exchange) fail(err error) {
 		// Only breaking the connection keeps half an answer from passing for whole.
 		x.w.Flush()
 		panic(http.ErrAbortHandler)
-	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusServiceUnavailable):
-		// Git does not show the body of a failed POST.
+	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusServiceUnavailable && !cluster.Relayed(x.r)):
+		// Git does not show the body of a failed POST. A server that relays needs
+		// the status, to know that it should ask elsewhere.
 		x.w.sendError(message)
 	default:
 		if status == http.StatusUnauthorized {

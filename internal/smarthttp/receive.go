@@ -92,7 +92,8 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 	}
 	report.keepAlive()
 	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
-		ID: id, Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
+		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
+		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
