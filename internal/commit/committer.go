@@ -58,6 +58,7 @@ type committer struct {
 	ready        []*batch
 	checkpoints  []*request
 	swapping     bool
+	lastSwap     time.Time
 	page         *spill
 	spilling     bool
 	// writeTime is a running estimate of how long a small write takes.

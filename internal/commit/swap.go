@@ -17,6 +17,10 @@ const (
 	minSwapTimeout = 400 * time.Millisecond
 )
 
+// minWriteTime keeps every pause that is measured in writes from vanishing on a
+// store that answers at once, and a committer from spinning there.
+const minWriteTime = time.Millisecond
+
 // An attempt is the index that one swap would write, and whom it would serve.
 type attempt struct {
 	index       *wal.Index
@@ -33,11 +37,12 @@ func (c *committer) swap() {
 		return
 	}
 	a, old := c.prepare(), c.head
-	if len(a.batches)+len(a.checkpoints) == 0 && !holding {
+	if len(a.batches)+len(a.checkpoints) == 0 && (!holding || !c.due(c.lastSwap.Add(minWriteTime))) {
 		c.writeRecord()
 		c.writePage()
 		return
 	}
+	c.lastSwap = time.Now()
 	c.swapping = true
 	timeout := max(minSwapTimeout, swapPatience*c.writeTime) << min(c.unanswered, 4)
 	c.start(func(ctx context.Context) func() {
@@ -52,7 +57,7 @@ func (c *committer) swap() {
 				c.setback(a, err)
 				return
 			}
-			c.writeTime += (min(took, 2*c.writeTime) - c.writeTime) / 8
+			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
 			c.committed(a, Head{Index: a.index, Version: version, encoded: encoded})
 		}
 	})
