@@ -29,3 +29,9 @@ been written before the runs. Over twelve runs its p99 was 448 to 636 ms.
 
 **The stagger** spreads the download of each fold over six seconds. We thought that nobody waits for a fold. But a copy
 with no feed often learns of a push and its fold in one step, and then has the objects nowhere else.
+
+## A spin that this caused
+
+Swaps with nothing to link had no pause between them, and the estimate of a write's time could fall to zero. On a store
+that answers at once the committer spun. A test on a fake clock hung, in one run of CI and then in four of four series of
+60 runs. The estimate now has a floor of 1 ms, and empty swaps are at least that far apart; 240 runs then passed.

@@ -28,3 +28,10 @@ server with the pings that watch a committer. Two details took thought:
 
 `TestRelayedPushOutlivesAPauseAndAppliesOnce` stages the pause with real processes. The price is that a large push is
 stored twice on its way, and that the cold server reads the index once to stamp the id.
+
+## Afterwards
+
+A later fault check found pushes that the second server had good reason to refuse, for a missing object, ending with no
+answer. It now spends the shared id on an entry that cannot apply, which makes its refusal the log's. Three pushes in
+453,000 operations on 320 servers still ended with an unknown outcome, when a partition cut a relay in two. That is safe,
+and is open.

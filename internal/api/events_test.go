@@ -103,6 +103,7 @@ func TestFeedIsPagedAndExpires(t *testing.T) {
 		return get[Repo](a, web).Oldest > 2
 	})
 	a.fails("expired", "GET "+web+"/events?after=2", "")
+	a.fails("expired", "GET "+web+"/events?after=0", "")
 	a.fails("expired", "GET "+web+"/events?after=2&stream=true", "")
 	a.fails("expired", "GET "+web+"/refs?at=2", "")
 	a.fails("not_found", "GET "+web+"/events?after=9999", "")

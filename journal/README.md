@@ -1,0 +1,57 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice. Figures
+are as they were measured then, often on a busy machine. [docs/performance.md](../docs/performance.md) has the present ones.
+
+## The log
+
+- [Who commits: racing, announcing or forwarding](commit-designs.md)
+- [When the committer begins a record](record-pacing.md)
+- [Which requests read the index](confirming-reads.md)
+- [Three hundred servers that cannot reach each other](no-peers.md)
+- [A push that a cold server relays](relayed-pushes.md)
+
+## Refs and objects
+
+- [Ref tables: our own small format, not pebble's sstable](ref-tables.md)
+- [What a push is shown](push-listing.md)
+- [Listing 100,000 tags at every fetch](long-listings.md)
+- [Stored packs: an index that rides along, and the depth rule](pack-format.md)
+- [Checking a push in time proportional to its size](ingest.md)
+- [Serving fetches and clones](serving-fetches.md)
+- [Where the CPU and the heap go](cpu-and-heap.md)
+
+## Upkeep
+
+- [Collection that never takes what someone still needs](collection.md)
+- [When to merge packs](merge-policy.md)
+- [Filling the cache: buffers and pwrite, not a writable mapping](cache-downloads.md)
+- [What 30 GB showed](cold-rebuild.md)
+
+## Storage and the cluster
+
+- [The storage client: cheap reads, single swaps, and a probe that catches a bad store](storage-client.md)
+- [The stand-in store: honest about durability, time and space](stand-in-store.md)
+- [Membership: gossip proposes, a ping decides](membership.md)
+- [Peer calls are sealed frames over plain HTTP](peer-calls.md)
+- [How records and packs reach 400 copies](spreading.md)
+- [Three million idle repositories](long-tail.md)
+
+## Around Git
+
+- [Forks hold their parent's files, and then look again](forks.md)
+- [Idempotency keys are part of the log's state](idempotency.md)
+- [Webhooks: a cursor in the log, and a marker for each hook](webhooks.md)
+- [Revocations are refs, pushed to all servers and polled only while in use](revocation.md)
+- [Patches come from an anchored diff](diffs.md)
+- [Where LFS objects live, and when they go](lfs-objects.md)
+- [One path for the administrative commands](admin-commands.md)
+- [The console renders hostile text on a leash, and keeps no history](console.md)
+
+## Checking
+
+- [A load generator that checks everything and stays out of the way](load-generator.md)
+- [The fault check](fault-check.md)
+- [A simulation of the servers, and what it found](simulation.md)
+- [Testing the server from outside](end-to-end.md)
+- [A security review of every route](security-review.md)
