@@ -265,3 +265,27 @@ func TestSuccessorOfADeletedRepositoryServesNothingOfIt(t *testing.T) {
 		}
 	})
 }
+
+// A pushed pack that is still on its way when it is replaced stays wanted, since
+// it should come sooner than its replacement. Here it is swept instead.
+func TestPackThatIsSweptOnItsWayIsGivenUp(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		reader.serves(writer.push(newBlob(1, 100)))
+		reader.Preload()
+		time.Sleep(2 * time.Second) // The copy is warm.
+		letGo := reader.holdBack(packReads)
+		garbage := writer.push(newBlob(2, largeBytes))
+		writer.log(wal.Entry{Condemn: &wal.Condemn{}})
+		reader.confirm().Release()
+		writer.expire(garbage)
+		writer.gc()
+		reader.confirm().Release()
+		letGo()
+		time.Sleep(time.Minute)
+		snap := reader.confirm()
+		defer snap.Release()
+		if !snap.Complete() {
+			t.Fatal("the copy is still waiting for a pack")
+		}
+	})
+}
