@@ -119,16 +119,16 @@ Every run, in order. "Machines" are virtual, with 8 cores each; the others ran o
 6. **A damaged cache failed a clone** in the middle of its pack, 7 s after the bits were flipped. Rule `available`, once.
    Fixed in 018d363: the pack is mended under its reader.
 7. **The feed from position 0 never expires.** Rule `true-feed`, once. With `after=0` the answer starts at the oldest
-   retained event and does not say that earlier ones are gone. **Open.**
+   retained event and does not say that earlier ones are gone. Fixed in fc7fd26.
 8. **A copy waits for a pack that has been swept.** Rule `available`, 974 times, and most of 842. A server that had fallen behind,
    cut off from storage or from its peers, went on asking the bucket for a pack that had been deleted, and answered "try
    again" to most requests for that repository: for 30 s in one case, until it happened to be restarted. The window was
    10 s, so with the usual day a server should have to fall much further behind.
-   The same seed did not meet it on 4989025, and no short run has. **Open.**
+   The same seed did not meet it on 4989025, and no short run has. Fixed in 39bc912.
 9. **A push's refusal is cut off.** Rule `available`, 45 times, all with 320 servers. In the one that was traced, the
-   server refused the push for a missing object, and the client saw the connection end. **Open.**
+   server refused the push for a missing object, and the client saw the connection end. Addressed in 44e5b41; see bug 13.
 10. **A peer's lack of storage is passed on.** Rule `available`. A healthy server answered "storage is unreachable",
-    which only a peer that had just been cut off had logged; it seems to have relayed the read there. **Open.**
+    which only a peer that had just been cut off had logged; it seems to have relayed the read there. Fixed in 44e5b41.
 
 - (g) In protocol v2, "repository not found" can come after the handshake. The recorder took it for a failure. It is now
   a listing of nothing, which is held to more.
@@ -138,6 +138,45 @@ Every run, in order. "Machines" are virtual, with 8 cores each; the others ran o
 - (i) On separate machines, a server was excused whenever a probe on its own machine missed the store for 0.6 s. With 320
   servers the store ran out of its 20,000 open files at times, and the probe excused more than the faults
   themselves: 77% of operations were held to the rules of availability, and 75% with 6 servers.
+
+## The check after the fixes
+
+A third person who had not read the server repeated the check on 74e873f, with no rule changed. The runs were made side
+by side, once each, on virtual machines of 8 cores.
+
+| run | operations | faults | result |
+|---|---|---|---|
+| seed 5, 11 min, 72 teams, `--rate 2200`, 256 collections | 1,335,789 | 517 | no violation; slowest on a healthy server 7.0 s |
+| seed 31, the same, 233 collections | 1,241,091 | 505 | no violation; 8.1 s |
+| seed 32, the same, 270 collections | 1,279,499 | 503 | no violation; 8.3 s |
+| failover | 35,874 | 5 | no violation; slowest 617 ms |
+| seed 13, 100 s, cuts 3 s apart, 3 s retention | 81,096 | 30 | no violation |
+| seed 22, 6 min, 320 servers on 16 machines, 286 collections | 453,196 | 13 | no push or listing wrong; failed: bugs 11, 12 and 13 |
+
+The last run is like the earlier one with that seed, but is not a replay. Its schedule of faults was written anew, it
+used the recorder's default load, and it had 20 servers on a machine rather than 16. As in (i), the store ran out of open
+files at times, and 88% of operations were held to the rules of availability.
+
+- Bug 7 is gone: no run met it, and asked by hand after the last run, `after=0` got 410 `expired`.
+- Bug 8 is gone from both runs that had met it. With 320 servers the logs still show 1,014 downloads of a swept pack,
+  but no request failed with that error.
+- Bug 10 is gone from the run that had met it on two builds.
+- Where bug 9 had broken off 45 pushes, 3 were broken off, for the reason in bug 13.
+
+The new ones were traced from the history and the logs alone:
+
+11. **The server that answers a revocation can still accept the token.** Rule `revoked`, once. It had been cut off from
+    storage for 20 s. The revocation took 11 s and was answered 3 s after the partition healed. A read with that token,
+    sent to the same server straight afterwards, succeeded 10 s later. The servers that were asked next refused it.
+    **Open.**
+12. **A webhook is told of missed events when there were none.** Rule `well-formed`, twice, for one batch. While 60
+    servers were paused, the repository had no event for 16 s, longer than the window, though its position advanced. The
+    receiver had acknowledged position 6492, and the next post began after 6504. It was posted twice, and the repeat can
+    only have broken the rule by saying `missed`. The feed shows no event between those positions, so nothing was lost.
+    But a hook's position is meant to be kept a week longer than others. **Open.**
+13. **A push that was handed to a peer is broken off in a partition.** Rule `available`, 3 times, after 0.5 to 3.8 s.
+    The server was healthy, and logged "the outcome is unknown: another server has the push". That answer is safe, but
+    a server that reaches storage is promised to serve. **Open.**
 
 ## What it can miss
 
