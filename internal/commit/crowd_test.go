@@ -30,6 +30,8 @@ func TestCrowdWithoutPeersFindsOneCommitterAndWritesFewRecords(t *testing.T) {
 			clients.Go(func() { waits[i] = log.submit(s) })
 		}
 		clients.Wait()
+		log.mu.Lock() // Swaps go on after the last client has left.
+		defer log.mu.Unlock()
 		slices.Sort(waits)
 		p99 := waits[len(waits)*99/100]
 		w.Logf("p50 %v, p99 %v, worst %v, %d records", waits[len(waits)/2], p99, waits[len(waits)-1], log.records)
