@@ -108,14 +108,11 @@ func (x *exchange) explain(err error) *Error {
 	if x.ctx.Err() == nil {
 		x.Log.WarnContext(x.ctx, "request failed", "route", x.r.Pattern, "path", x.r.URL.Path, "error", err)
 	}
-	switch {
-	case errors.Is(err, replica.ErrUnknown):
+	if errors.Is(err, replica.ErrUnknown) {
 		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
 			"have been made: look, or repeat the request with the same idempotency key")
-	case errors.Is(err, replica.ErrUnconfirmed):
-		return problem(http.StatusServiceUnavailable, "storage is unreachable; try again shortly")
 	}
-	return problem(http.StatusServiceUnavailable, "the server could not finish the request; try again shortly")
+	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
 }
 
 func (x *exchange) fail(err error) {

@@ -109,10 +109,7 @@ func (v *visit) explain(err error) (status int, reason string) {
 	if v.ctx.Err() == nil {
 		v.Log.WarnContext(v.ctx, "page failed", "path", v.r.URL.Path, "error", err)
 	}
-	if errors.Is(err, replica.ErrUnconfirmed) {
-		return http.StatusServiceUnavailable, "storage is unreachable; try again shortly"
-	}
-	return http.StatusServiceUnavailable, "the server could not finish the page; try again shortly"
+	return http.StatusServiceUnavailable, replica.Explain(err)
 }
 
 type errorPage struct {

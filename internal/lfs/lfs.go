@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/admit"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -121,7 +122,7 @@ func (x *exchange) fail(err error) {
 		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: admit.ErrBusy.Error()}
 	default:
 		x.warn(err)
-		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: "the server could not finish the request; try again shortly"}
+		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}
 	}
 	if denial.Status == http.StatusUnauthorized {
 		// Unlike WWW-Authenticate, this does not make a browser ask for a password.

@@ -69,6 +69,9 @@ type extent struct{ offset, size int }
 
 func (e extent) end() int { return e.offset + e.size }
 
+// ErrVersion means that a table is sound, and of a later format.
+var ErrVersion = errors.New("unknown ref table version")
+
 // OpenTable returns the table that data holds. Data must stay mapped for as
 // long as the table is read.
 func OpenTable(data []byte) (*Table, error) {
@@ -83,7 +86,7 @@ func OpenTable(data []byte) (*Table, error) {
 		return nil, corrupt
 	}
 	if footer[13] != version {
-		return nil, fmt.Errorf("ref table has unknown version %d", footer[13])
+		return nil, fmt.Errorf("%w %d", ErrVersion, footer[13])
 	}
 	rootBytes, entries := binary.LittleEndian.Uint32(footer), binary.LittleEndian.Uint64(footer[4:])
 	t.height = int(footer[12])

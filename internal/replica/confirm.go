@@ -151,7 +151,9 @@ func (c *Copy) send(read *indexRead) {
 	switch {
 	case i < 0: // A later read has answered for this one.
 	case err != nil:
-		read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		if read.err = err; !errors.Is(err, wal.ErrFormat) {
+			read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		}
 		close(read.done)
 		c.sent = slices.Delete(c.sent, i, i+1)
 	default:

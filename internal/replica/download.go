@@ -137,7 +137,8 @@ func (c *Copy) failed(p *localPack, err error) {
 		p.failingSince = time.Now()
 		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
-	if time.Since(p.failingSince) > downloadPatience && !slices.Contains(c.leftovers, p) {
+	lasting := time.Since(p.failingSince) > downloadPatience || errors.Is(err, pack.ErrVersion)
+	if lasting && !slices.Contains(c.leftovers, p) {
 		c.downloadFailure = fmt.Errorf("download a pack of %s: %w", c.repo, err)
 		c.downloadFailures++
 	}

@@ -135,10 +135,7 @@ func (x *exchange) explain(err error) (status int, message string) {
 	if x.ctx.Err() == nil {
 		x.Log.WarnContext(x.ctx, "request failed", "kind", x.Kind(), "repo", x.repo, "error", err)
 	}
-	if errors.Is(err, replica.ErrUnconfirmed) {
-		return http.StatusServiceUnavailable, "storage is unreachable, so the server cannot tell what is current; try again shortly"
-	}
-	return http.StatusServiceUnavailable, "the server could not finish the request; try again shortly"
+	return http.StatusServiceUnavailable, replica.Explain(err)
 }
 
 // maxRepairs bounds the damaged files that one request will wait for.

@@ -23,9 +23,12 @@ const (
 	magicHistory  = "KHIS"
 )
 
-// ErrFormat means that bytes from the bucket or a peer are damaged, or were
-// written by a newer Kedge.
-var ErrFormat = errors.New("unreadable format")
+var (
+	// ErrFormat means that bytes from the bucket or a peer cannot be read.
+	ErrFormat = errors.New("unreadable format")
+	// ErrVersion is the ErrFormat of bytes with an unknown version or field.
+	ErrVersion = fmt.Errorf("%w, written by a newer Kedge", ErrFormat)
+)
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -61,7 +64,7 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 	}
 	if version := data[len(magic)]; version != formatVersion {
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
-			ErrFormat, magic, version, formatVersion)
+			ErrVersion, magic, version, formatVersion)
 	}
 	return data[headerBytes:], nil
 }
@@ -81,9 +84,18 @@ func unseal(magic string, data []byte, v any) error {
 		return fmt.Errorf("%w: %s fails its checksum", ErrFormat, magic)
 	}
 	if err := decoding.Unmarshal(body[:len(body)-crc32.Size], v); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrFormat, magic, err)
+		return undecodable(magic, err)
 	}
 	return nil
+}
+
+// undecodable classifies an error of decoding.
+func undecodable(what string, err error) error {
+	kind := ErrFormat
+	if _, unknown := errors.AsType[*cbor.UnknownFieldError](err); unknown {
+		kind = ErrVersion
+	}
+	return fmt.Errorf("%w: %s: %w", kind, what, err)
 }
 
 // AppendField appends field after its length.

@@ -137,7 +137,7 @@ func cutEntry(data []byte) (*Entry, []byte, error) {
 		err = e.validate()
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: entry: %w", ErrFormat, err)
+		return nil, nil, undecodable("entry", err)
 	}
 	return e, rest, nil
 }

@@ -12,6 +12,8 @@ var (
 	ErrMissing = errors.New("missing object")
 	// ErrCorrupt matches every *CorruptError.
 	ErrCorrupt = errors.New("corrupt pack")
+	// ErrVersion means that a stored pack is sound, and of a later format.
+	ErrVersion = errors.New("unknown stored pack version")
 )
 
 // A CorruptError means that the local bytes of a stored pack are damaged, and

@@ -33,7 +33,7 @@ func Open(data []byte) (*File, error) {
 		return nil, &CorruptError{Part: "footer"}
 	}
 	if v := footer[footerVersion:footerCRC]; string(v) != version {
-		return nil, fmt.Errorf("unknown stored pack version %q", v)
+		return nil, fmt.Errorf("%w %q", ErrVersion, v)
 	}
 	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
 	l := layoutOf(int64(packBytes), count)

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"errors"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/refs"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// Explain returns what any client may be told of a failure that is the server's
+// own. The error's text is for the log, since it may name keys and hosts.
+func Explain(err error) string {
+	switch {
+	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
+		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
+	case errors.Is(err, wal.ErrFormat):
+		return "the repository's stored data is damaged; the server's log says where"
+	case errors.Is(err, ErrUnconfirmed):
+		return "storage is unreachable, so the server cannot tell what is current; try again shortly"
+	}
+	return "the server could not finish the request; try again shortly"
+}
