@@ -136,3 +136,21 @@ func TestDescendantsCannotUseUpTheRoomToRevokeThem(t *testing.T) {
 		t.Errorf("after %d revocations by its child, a token cannot revoke it", count)
 	}
 }
+
+func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, buckettest.NewMemory())
+		// A read that was begun during an outage keeps all others waiting.
+		if err := l.turn.Acquire(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		}
+		revoke(t, l, "parent", "")
+		l.turn.Release(1)
+		for range 2 * MaxAge / time.Second {
+			if err := l.Check(t.Context(), token); !errors.Is(err, errRevoked) {
+				t.Fatalf("the server that revoked the token says %v", err)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
