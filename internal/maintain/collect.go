@@ -47,7 +47,7 @@ func (j *job) horizon(s *wal.State, now time.Time) wal.Position {
 	horizon := s.Timeline.Reached(now.Add(-j.config.Retain))
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
-			horizon = min(horizon, max(hook.Cursor, s.Timeline.Reached(now.Add(-j.config.Retain-hookGrace))))
+			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(now.Add(-j.config.Retain-hookGrace))))
 		}
 	}
 	return max(history.Oldest(s), horizon)

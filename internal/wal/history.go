@@ -38,6 +38,7 @@ func (s *State) record(e *Entry, event Event) {
 		s.eventsEnd.Store(n + 1)
 	}
 	s.Events = append(s.Events, event)
+	s.wakeHooks()
 	s.Changed = s.Position
 }
 

@@ -21,6 +21,26 @@ type Hook struct {
 	Pattern string `cbor:"4,keyasint,omitempty"`
 	// Cursor is the position up to which the receiver has acknowledged.
 	Cursor Position `cbor:"5,keyasint,omitempty"`
+	// Quiet, if it is after Cursor, says that no event lies between the two. Those
+	// positions may expire, and the receiver has missed nothing.
+	Quiet Position `cbor:"6,keyasint,omitempty"`
+}
+
+// Done returns the position up to which no event awaits delivery.
+func (h Hook) Done() Position { return max(h.Cursor, h.Quiet) }
+
+// wakeHooks notes the end of a quiet spell, just before an event is recorded.
+func (s *State) wakeHooks() {
+	caughtUp := func(h Hook) bool { return h.Cursor >= s.Changed }
+	if !slices.ContainsFunc(s.Hooks, caughtUp) {
+		return
+	}
+	s.Hooks = slices.Clone(s.Hooks)
+	for i, h := range s.Hooks {
+		if caughtUp(h) {
+			s.Hooks[i].Quiet = s.Position - 1
+		}
+	}
 }
 
 // Hook returns the hook with an id.

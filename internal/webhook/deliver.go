@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
@@ -73,7 +74,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 		if sent = ok && hook.Cursor < state.Changed; !sent {
 			return nil
 		}
-		d, err := s.collect(c, state, hook)
+		d, err := collect(s.ctx, state, c.Fetch, hook)
 		if err == nil && (len(d.Events) > 0 || d.Missed) {
 			err = s.post(hook, d)
 		}
@@ -85,16 +86,16 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 	return sent, err
 }
 
-func (s *Service) collect(c *replica.Copy, state *wal.State, hook wal.Hook) (Delivery, error) {
+func collect(ctx context.Context, state *wal.State, fetch wal.Fetch, hook wal.Hook) (Delivery, error) {
 	oldest := history.Oldest(state)
-	d := Delivery{
-		Repo: state.Repo, Hook: hook.ID, After: max(hook.Cursor, oldest), Through: state.Position,
-		Missed: hook.Cursor < oldest,
+	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: state.Position}
+	if hook.Done() < oldest {
+		d.After, d.Missed = oldest, true
 	}
 	page := browse.EventPage{Limit: maxDeliveryEvents, Events: []browse.Event{}, Wants: func(ref string) bool {
 		return hook.Pattern == "" || wal.Matches(hook.Pattern, ref)
 	}}
-	for event, err := range history.After(s.ctx, state, c.Fetch, d.After) {
+	for event, err := range history.After(ctx, state, fetch, max(d.After, oldest)) {
 		if err != nil {
 			return d, err
 		}
