@@ -57,8 +57,16 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 	}
 	p := &pusher{Request: r, copy: c}
 	defer p.close()
+	position, err := p.do(ctx)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && r.Repeated && r.ID != (wal.EntryID{}) {
+		return p.settle(ctx, refusal)
+	}
+	return position, err
+}
+
+func (p *pusher) do(ctx context.Context) (wal.Position, error) {
 	if err := p.receive(ctx); err != nil {
-		return p.settle(ctx, explain(err))
+		return 0, explain(err)
 	}
 	for attempt := range maxAttempts {
 		verdict, err := p.propose(ctx, attempt > 0)
@@ -79,21 +87,23 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 
 // settle makes this server's refusal bind any other that has the push, by spending
 // the shared id on an entry that cannot apply. If the other's came first, its
-// verdict stands.
-func (p *pusher) settle(ctx context.Context, err error) (wal.Position, error) {
-	refusal, byClient := errors.AsType[*Refusal](err)
-	if !byClient || !p.Repeated || p.ID == (wal.EntryID{}) {
-		return 0, err
+// verdict stands. A stale id binds nobody, so its successor must be spent too.
+func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
+	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
+		var verdict wal.Verdict
+		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}})
+		switch {
+		case err != nil:
+		case verdict.Code == wal.Stale:
+			err = p.renewSnapshot(ctx)
+		case verdict.Code == wal.Accepted:
+			return verdict.Position, nil
+		default:
+			refusal.Verdict.Position = verdict.Position
+			return 0, refusal
+		}
 	}
-	verdict, errLog := p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}})
-	switch {
-	case errLog != nil || verdict.Code == wal.Stale:
-		return 0, fmt.Errorf("%w: another server has the push", replica.ErrUnknown)
-	case verdict.Code == wal.Accepted:
-		return verdict.Position, nil
-	}
-	refusal.Verdict.Position = verdict.Position
-	return 0, refusal
+	return 0, fmt.Errorf("%w: another server has the push", replica.ErrUnknown)
 }
 
 // A pusher is one push in progress.
@@ -182,16 +192,22 @@ func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
 	return limits
 }
 
+func (p *pusher) renewSnapshot(ctx context.Context) error {
+	snapshot, err := p.copy.Recent(ctx)
+	if err == nil {
+		p.snapshot.Release()
+		p.snapshot = snapshot
+	}
+	return err
+}
+
 // recheck checks the push against the present generation.
 func (p *pusher) recheck(ctx context.Context) error {
-	snapshot, err := p.copy.Recent(ctx)
-	if err != nil {
+	if err := p.renewSnapshot(ctx); err != nil {
 		return err
 	}
-	p.snapshot.Release()
-	p.snapshot = snapshot
-	changed, err := p.result.Check(ctx, snapshot.Live(ctx), snapshot.Spare(ctx))
-	if p.uploaded != nil && (changed || !snapshot.Intends(p.uploaded.Link.Key)) {
+	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Spare(ctx))
+	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key)) {
 		p.uploaded = nil
 	}
 	p.copy.Repair(err)
