@@ -37,7 +37,7 @@ All are fixed. The figures are from the tests, run on the code as it was.
 | who | could | now |
 |---|---|---|
 | A reader | Ask for every tag of one chain of tags, and have each followed to its end. 4,000 tags allocated 967 MB, and it grows as the square. A writer has to push the chain first. | Each tag is followed once. A ref may lead through 64. |
-| A writer | Nest large trees, all of which a clone then holds at once. 36 trees of 8 MiB left the server at 341 MiB, and the only limit was a depth of 4,096. | 256 MiB on one path. A plan that holds too many entries gives way to a sweep. |
+| A writer | Nest large trees, all of which a clone then holds at once. 36 trees of 8 MiB left the server at 341 MiB, and the only limit was a depth of 4,096. | A sweep holds one tree at a time, and a plan that holds too much gives way to one. A bound on one path came first, but let a writer push what could not be cloned. Refusing that at the push would need the height of every stored tree. |
 | A writer | Post 15 MiB of `{},` to the API. The server grew by 1,061 MiB, and four can run at once. | Values are counted before they are parsed. |
 | A reader | Have a cold server keep a fetch of 64 GiB on its disk, in order to relay it. Found by reading. | 256 MiB, as for any fetch. |
 | A stranger | Hold all 4,096 places for requests by trickling LFS batches, which were read before the token was. Sign-in forms and the API's small bodies were in no lane either. | The token comes first, and all three count against the caller's share. |

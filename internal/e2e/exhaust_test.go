@@ -11,11 +11,11 @@ import (
 	"kedge.dev/kedge/internal/lab/wire"
 )
 
-// nestedTrees returns a commit of folders within folders, each of 8 MiB, and its pack.
-func nestedTrees(depth int) (commit wire.ID, pack []byte) {
+// nestedTrees returns a commit of folders within folders, and its pack.
+func nestedTrees(depth, folderBytes int) (commit wire.ID, pack []byte) {
 	file := wire.Hash(wire.Blob, nil)
 	var siblings []byte
-	for i := 0; len(siblings) < 8<<20; i++ {
+	for i := 0; len(siblings) < folderBytes; i++ {
 		siblings = fmt.Appendf(siblings, "100644 %0200d\x00%s", i, file[:])
 	}
 	pack = packOf(depth+2, func(w *wire.PackWriter) {
@@ -33,22 +33,29 @@ func nestedTrees(depth int) (commit wire.ID, pack []byte) {
 	return commit, pack
 }
 
-// A walk holds each folder while it is inside it, and pushes can nest them without end.
-func TestNestedTreesCannotFillTheHeap(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
-	commit, pack := nestedTrees(36)
-	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", commit, " refs/heads/nest"))), "ok refs/")
-	ann.Fails("", "clone", "--bare", s.Remote("acme/web"), t.TempDir())
-	checkSays(t, s.Log(), "the trees on one path")
-	c.Clone(t, "--single-branch", s.Remote("acme/web"))
-	for _, job := range []string{"gc", "verify"} {
-		_, lines := s.Do(http.MethodPost, "/api/v1/repos/acme/web/"+job, c.Token, nil)
-		checkSays(t, lines, `"report"`)
+// Pushes can nest folders without end, one on another, and are checked each by
+// itself. So whatever they add up to must be served.
+func TestNestedTreesAreServed(t *testing.T) {
+	t.Parallel()
+	for name, nest := range map[string]struct{ depth, folderBytes int }{"large": {36, 8 << 20}, "deep": {4200, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, config{})
+			s := c.Servers[0]
+			seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+			commit, pack := nestedTrees(nest.depth, nest.folderBytes)
+			checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", commit, " refs/heads/nest"))), "ok refs/")
+			clone := func(how string) { // Git checks that the pack is complete.
+				c.Clone(t, "-c", "core.maxTreeDepth=9999", "--bare", "--branch=nest", how, s.Remote("acme/web"))
+			}
+			clone("--no-single-branch")
+			checkHeap(t, s, 256<<20)
+			clone("--depth=1")
+			for _, job := range []string{"gc", "verify"} {
+				_, lines := s.Do(http.MethodPost, "/api/v1/repos/acme/web/"+job, c.Token, nil)
+				checkSays(t, lines, `"report"`)
+			}
+		})
 	}
-	ann.Git("push", s.Remote("acme/web"), ":refs/heads/nest")
-	checkSame(t, c, ann, s.Remote("acme/web"))
 }
 
 func TestColdServerKeepsLittleOfAReadersRequest(t *testing.T) {

@@ -48,7 +48,7 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 	if !d.seen.add(c.tree) {
 		return nil
 	}
-	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries {
+	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries || depth > maxPlanDepth {
 		return errTooLarge
 	}
 	previous := c.olds[0]
@@ -59,7 +59,7 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 	if t == git.TypeBlob {
 		return nil
 	}
-	return d.compare(c, depth,
+	return d.compare(c,
 		func(t git.Type, c comparison) error { return d.descend(t, c, depth+1) },
 		func(e git.TreeEntry) { d.removed = append(d.removed, Named{e.ID, e.Mode.Type()}) })
 }

@@ -17,6 +17,13 @@ type marker struct {
 	depthLimit int
 	depths     map[git.ID]int
 	skipTrees  bool
+	// unread is the trees that are marked and not yet looked into, each once.
+	unread []unreadTree
+}
+
+type unreadTree struct {
+	comparison
+	depth int
 }
 
 // mark marks one object and reports whether that is news.
@@ -61,10 +68,23 @@ func (m *marker) markTree(tree, like git.ID) error {
 	if m.skipTrees || tree == like {
 		return nil
 	}
-	return m.descend(git.TypeTree, comparison{tree, [2]git.ID{like}}, 0)
+	return m.descend(comparison{tree, [2]git.ID{like}}, 0)
 }
 
-func (m *marker) descend(t git.Type, c comparison, depth int) error {
+// descend marks a tree and all that is under it. It is inside one tree at a time,
+// so no nesting of trees is too deep or too large for it.
+func (m *marker) descend(root comparison, depth int) error {
+	err := m.meet(git.TypeTree, root, depth)
+	for err == nil && len(m.unread) > 0 {
+		next := m.unread[len(m.unread)-1]
+		m.unread = m.unread[:len(m.unread)-1]
+		err = m.compare(next.comparison, func(t git.Type, c comparison) error { return m.meet(t, c, next.depth+1) }, nil)
+	}
+	return err
+}
+
+// meet marks a tree or blob, and notes a tree that has to be looked into.
+func (m *marker) meet(t git.Type, c comparison, depth int) error {
 	news, err := m.mark(c.tree)
 	if err != nil || t == git.TypeBlob {
 		return err
@@ -75,8 +95,8 @@ func (m *marker) descend(t git.Type, c comparison, depth int) error {
 			m.depths[c.tree] = depth
 		}
 	}
-	if !news {
-		return nil
+	if news {
+		m.unread = append(m.unread, unreadTree{c, depth})
 	}
-	return m.compare(c, depth, func(t git.Type, c comparison) error { return m.descend(t, c, depth+1) }, nil)
+	return nil
 }

@@ -43,10 +43,10 @@ func (s *snapshot) descend(tree git.ID, depth int) error {
 	if !s.add(tree) {
 		return nil
 	}
-	if len(s.ids) > maxPlanObjects {
+	if len(s.ids) > maxPlanObjects || depth > maxPlanDepth {
 		return errTooLarge
 	}
-	l, err := s.listing(tree, depth)
+	l, err := s.listing(tree)
 	if err != nil {
 		return err
 	}

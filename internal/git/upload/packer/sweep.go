@@ -1,6 +1,8 @@
 package packer
 
 import (
+	"math"
+
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload/history"
 )
@@ -41,7 +43,7 @@ func (s *sweep) marker(into marks) *marker {
 func (s *sweep) markWanted() (edges []*history.Commit, err error) {
 	m := s.marker(s.send)
 	if s.Filter.depth > 0 {
-		m.depthLimit, m.depths = int(min(s.Filter.depth, maxTreeDepth+1)), map[git.ID]int{}
+		m.depthLimit, m.depths = int(min(s.Filter.depth, math.MaxInt32)), map[git.ID]int{}
 	}
 	if s.isFullClone() && m.depthLimit == 0 && !m.skipTrees {
 		if err := s.Ladder.climb(m); err != nil {
@@ -56,7 +58,7 @@ func (s *sweep) markWanted() (edges []*history.Commit, err error) {
 			continue
 		}
 		// As in Git, depth is counted from the entries of a named tree.
-		if err := m.descend(git.TypeTree, comparison{tree: object.ID}, -1); err != nil {
+		if err := m.descend(comparison{tree: object.ID}, -1); err != nil {
 			return nil, err
 		}
 	}

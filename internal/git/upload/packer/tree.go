@@ -8,11 +8,11 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
+// Small pushes can nest any number of trees, of tens of megabytes each. A plan
+// recurses, so it gives way to a sweep at these bounds: on the trees that it is
+// inside, and on the entries that it holds.
 const (
-	// maxTreeDepth is as deep as Git itself will go.
-	maxTreeDepth = 4096
-	// A small push can nest trees of tens of megabytes. So maxPathBytes bounds
-	// those that a walk is inside, and maxPlanEntries the entries that a plan holds.
+	maxPlanDepth   = 4096
 	maxPathBytes   = 256 << 20
 	maxPlanEntries = 4 * maxPlanObjects
 )
@@ -22,11 +22,11 @@ type listing struct{ trees, blobs []git.ID }
 
 func (l *listing) size() int { return 48 + git.IDBytes*(len(l.trees)+len(l.blobs)) }
 
-func (j *job) listing(tree git.ID, depth int) (*listing, error) {
-	if l, ok := j.listings.Get(tree); ok && depth < maxTreeDepth {
+func (j *job) listing(tree git.ID) (*listing, error) {
+	if l, ok := j.listings.Get(tree); ok {
 		return l, nil
 	}
-	body, err := j.readTree(tree, depth)
+	body, err := j.readTree(tree)
 	if err != nil {
 		return nil, err
 	}
@@ -49,12 +49,9 @@ func (j *job) listing(tree git.ID, depth int) (*listing, error) {
 }
 
 // readTree returns the body of a tree. The zero id reads as an empty one.
-func (j *job) readTree(id git.ID, depth int) ([]byte, error) {
+func (j *job) readTree(id git.ID) ([]byte, error) {
 	if err := j.ctx.Err(); err != nil || id.IsZero() {
 		return nil, err
-	}
-	if depth >= maxTreeDepth {
-		return nil, fmt.Errorf("tree %s: nested over %d deep", id, maxTreeDepth)
 	}
 	_, body, err := j.Objects.Read(id)
 	return body, err
@@ -72,14 +69,14 @@ func (c comparison) unchanged() bool { return c.tree == c.olds[0] || c.tree == c
 // that no old version has under the same name, giving it the versions that they
 // do have. If removed is not nil, it is called for what the old versions have
 // under names that are gone.
-func (j *job) compare(c comparison, depth int, changed func(git.Type, comparison) error, removed func(git.TreeEntry)) error {
-	body, err := j.readTree(c.tree, depth)
+func (j *job) compare(c comparison, changed func(git.Type, comparison) error, removed func(git.TreeEntry)) error {
+	body, err := j.readTree(c.tree)
 	if err != nil {
 		return err
 	}
 	var olds [2]cursor
 	for i, id := range c.olds {
-		if olds[i].rest, err = j.readTree(id, depth); err != nil {
+		if olds[i].rest, err = j.readTree(id); err != nil {
 			return err
 		}
 		olds[i].removed = removed
@@ -87,7 +84,7 @@ func (j *job) compare(c comparison, depth int, changed func(git.Type, comparison
 	held := len(body) + len(olds[0].rest) + len(olds[1].rest)
 	defer func() { j.pathBytes -= held }()
 	if j.pathBytes += held; j.pathBytes > maxPathBytes {
-		return fmt.Errorf("tree %s: the trees on one path are over %d bytes", c.tree, maxPathBytes)
+		return errTooLarge
 	}
 	for it := (cursor{rest: body}); len(it.rest) > 0; {
 		entry, raw := it.peek()
