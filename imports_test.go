@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp"},
 	{"internal/webhook", "internal/revocation"},
 	{"internal/browse", "internal/maintain"},
-	{"internal/push", "internal/access", "internal/admit"},
+	{"internal/push", "internal/access", "internal/admit", "internal/reply"},
 	{"internal/replica"},
 	{"internal/commit"},
 	{"internal/cluster"},

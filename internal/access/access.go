@@ -86,6 +86,16 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 	return caller, nil
 }
 
+// Readmit fails if a request that is still being answered could no longer read the
+// repository, as when its token has expired or been revoked.
+func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
+	caller, err := g.Admit(r, repo, auth.Read)
+	if err == nil {
+		caller.Close()
+	}
+	return err
+}
+
 // isPublic may go on saying no for [replica.Lately] after a repository is opened
 // to all. Git's every fetch starts with a request that has no token, and reading
 // the index to refuse it would add a read to the main job. A yes only admits the
@@ -113,6 +123,20 @@ func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
 // ReadRecent is Read for a snapshot that was fresh a moment ago.
 func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
 	return c.checked(c.Recent(ctx))
+}
+
+// ReadEvenDeleted is Read, but lets an administrator see a deleted repository, and
+// so export it, until it is purged.
+func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error) {
+	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Admin) {
+		return c.Read(ctx)
+	}
+	snapshot, err := c.Confirm(ctx)
+	if err == nil && snapshot.Life == wal.Unborn {
+		snapshot.Release()
+		return nil, ErrNotFound
+	}
+	return snapshot, err
 }
 
 func (c *Caller) checked(snapshot *replica.Snapshot, err error) (*replica.Snapshot, error) {
@@ -144,6 +168,15 @@ func (c *Caller) Actor() string {
 	return c.Grant.Subject
 }
 
-// Account is what the caller's share of a busy server is counted by. A token and
-// those narrowed from it by its holder share one, or minting would jump queues.
-func (c *Caller) Account() string { return c.Actor() }
+// Account is [AccountOf] the caller's grant.
+func (c *Caller) Account() string { return AccountOf(c.Grant) }
+
+// AccountOf returns what a share of a busy server is counted by. A token and those
+// narrowed from it by its holder have one, or minting would jump queues. So have
+// all strangers, whose grant is nil.
+func AccountOf(grant *auth.Grant) string {
+	if grant == nil {
+		return ""
+	}
+	return grant.Subject
+}

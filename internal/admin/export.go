@@ -115,7 +115,7 @@ func (x *exporter) create(ctx context.Context, head string) error {
 		return err
 	}
 	if git.CheckRefName(head) != nil {
-		head = "refs/heads/main"
+		head = git.DefaultBranch
 	}
 	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", head)
 }

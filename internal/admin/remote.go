@@ -34,7 +34,7 @@ func (r *Remote) send(ctx context.Context, method, path, contentType string, bod
 	if r.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+r.Token)
 	}
-	answer, err := cmp.Or(r.HTTP, http.DefaultClient).Do(request)
+	answer, err := http.DefaultClient.Do(request)
 	if err != nil || answer.StatusCode == http.StatusOK {
 		return answer, err
 	}
@@ -70,12 +70,4 @@ func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name strin
 		return fmt.Errorf("all refs are imported, but %s is not yet the default branch: %w", name, err)
 	}
 	return nil
-}
-
-// fullName takes a name that does not start with refs/ for that of a branch.
-func fullName(name string) string {
-	if strings.HasPrefix(name, "refs/") {
-		return name
-	}
-	return "refs/heads/" + name
 }

@@ -22,7 +22,7 @@ type Restored struct {
 // just before it was last force-pushed or deleted. It does so by a new push, to
 // which protections apply, and which fails if the ref moves meanwhile.
 func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (done Restored, err error) {
-	done = Restored{Ref: fullName(ref), From: at}
+	done = Restored{Ref: git.FullRefName(ref), From: at}
 	if err := git.CheckRefName(done.Ref); err != nil {
 		return done, err
 	}

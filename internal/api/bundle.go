@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"slices"
 
-	"kedge.dev/kedge/internal/access"
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -18,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/history"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/reply"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -41,13 +40,8 @@ func (x *exchange) bundle() error {
 	if err := x.enter(x.Lanes.Bulk); err != nil {
 		return err
 	}
-	// An administrator can rescue a deleted repository until it is purged.
-	take := x.caller.Read
-	if x.grant != nil && x.grant.Allows(string(x.caller.Repo()), auth.Admin) {
-		take = x.caller.Confirm
-	}
 	for restarts := 0; ; restarts++ {
-		snapshot, err := take(x.ctx)
+		snapshot, err := x.caller.ReadEvenDeleted(x.ctx)
 		if err != nil {
 			return err
 		}
@@ -56,7 +50,7 @@ func (x *exchange) bundle() error {
 			return x.sendBundle(snapshot, cmp.Or(at, snapshot.Position))
 		}()
 		overtaken := errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded)
-		if !x.caller.Repair(err) && !overtaken || x.begun || restarts == maxBundleRestarts {
+		if !x.caller.Repair(err) && !overtaken || x.w.Begun() || restarts == maxBundleRestarts {
 			return err
 		}
 		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Copy); err != nil {
@@ -66,10 +60,7 @@ func (x *exchange) bundle() error {
 }
 
 func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
-	switch {
-	case s.Life == wal.Unborn:
-		return access.ErrNotFound
-	case at > s.Position:
+	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}
 	undone, err := history.Undo(x.ctx, s.State, x.caller.Fetch, at)
@@ -82,8 +73,8 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	}
 	x.setPosition(at)
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.Head)
-	x.stream("application/x-git-bundle")
-	out := bufio.NewWriterSize(x, writeChunkBytes)
+	x.w.Stream("application/x-git-bundle")
+	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
 	tips, err := writeBundleRefs(out, history.Refs(s.State, undone), s.Facts.Head)
 	if err != nil {
 		return err

@@ -17,14 +17,8 @@ import (
 )
 
 const (
-	// maxChangeBytes bounds the body of a request that changes refs. Only
-	// maxLargeBodies that are not small are in memory at once.
-	maxChangeBytes = 16 << 20
-	maxLargeBodies = 4
-	maxKeyBytes    = 256
-	// maxValues bounds the values in such a body, since "{}" takes thirty times its
-	// length once it is parsed. It leaves room for [push.MaxUpdates] updates.
-	maxValues = 3*push.MaxUpdates + 1000
+	// maxKeyBytes bounds an idempotency key.
+	maxKeyBytes = 256
 	// maxRebuilds bounds the pushes that may overtake a commit with no old value.
 	maxRebuilds = 64
 )
@@ -56,7 +50,7 @@ func (x *exchange) updateRefs() error {
 		if u.Delete != u.New.IsZero() {
 			return invalid("the update of %.200q needs either new or delete", u.Ref)
 		}
-		updates[i] = wal.Update{Name: fullName(u.Ref), Old: u.Old, New: u.New}
+		updates[i] = wal.Update{Name: git.FullRefName(u.Ref), Old: u.Old, New: u.New}
 		c.refs = append(c.refs, updates[i].Name)
 	}
 	request.IdempotencyKey = ""
@@ -68,39 +62,6 @@ func (x *exchange) updateRefs() error {
 		return err
 	}
 	return x.reply(http.StatusOK, Logged{receipt.Verdict.Position})
-}
-
-func (x *exchange) decodeChange(v any) error {
-	lane := x.largeBodies
-	if x.r.ContentLength >= 0 && x.r.ContentLength <= maxSmallBodyBytes {
-		lane = x.Lanes.Light
-	}
-	if err := x.enter(lane); err != nil {
-		return err
-	}
-	data, err := x.body(maxChangeBytes)
-	if err != nil {
-		return err
-	}
-	if countValues(data) > maxValues {
-		return problem(http.StatusRequestEntityTooLarge, "the body has over %d values", maxValues)
-	}
-	return parse(data, v)
-}
-
-// countValues counts the commas of a JSON text that are outside its strings.
-func countValues(data []byte) (count int) {
-	for i, quoted := 0, false; i < len(data); i++ {
-		switch c := data[i]; {
-		case c == '\\':
-			i++
-		case c == '"':
-			quoted = !quoted
-		case c == ',' && !quoted:
-			count++
-		}
-	}
-	return count
 }
 
 // A change is a request that becomes a push.

@@ -84,7 +84,7 @@ func (x *exchange) createCommit() (err error) {
 		}
 	}
 	key := request.IdempotencyKey
-	request.Branch, request.IdempotencyKey = fullName(request.Branch), ""
+	request.Branch, request.IdempotencyKey = git.FullRefName(request.Branch), ""
 	receipt, err := x.change(change{
 		refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil,
 		prepare: func(r *browse.Repository) (push.Request, error) { return x.compose(r, request, edits) },

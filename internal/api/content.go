@@ -82,7 +82,7 @@ func (x *exchange) getFile() error {
 		header.Set("Content-Length", strconv.FormatInt(file.Size, 10))
 		header.Set("ETag", strconv.Quote(file.ID.String()))
 		header.Set("Kedge-Commit", c.ID.String())
-		return r.Stream(x, file)
+		return r.Stream(x.w, file)
 	})
 }
 
@@ -104,6 +104,6 @@ func (x *exchange) archive() error {
 		header.Set("Content-Disposition",
 			mime.FormatMediaType("attachment", map[string]string{"filename": folder + "." + string(format)}))
 		header.Set("Kedge-Commit", c.ID.String())
-		return r.Archive(x, c, folder, format)
+		return r.Archive(x.w, c, folder, format)
 	})
 }

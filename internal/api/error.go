@@ -117,12 +117,7 @@ func (x *exchange) explain(err error) *Error {
 
 func (x *exchange) fail(err error) {
 	e := x.explain(err)
-	if x.begun {
-		// Only breaking the connection keeps half an answer from passing for whole.
-		panic(http.ErrAbortHandler)
-	}
-	x.w.Header().Del("Content-Length")
-	x.w.Header().Del("Content-Disposition")
+	x.w.Retract()
 	switch e.Status {
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", `Basic realm="Kedge"`)

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -134,11 +133,9 @@ func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, la
 	if err := browse.Wait(patience, x.caller, q.After); err != nil {
 		return Events{}, err
 	}
-	again, err := x.Gate.Admit(x.r, x.caller.Repo(), auth.Read)
-	if err != nil {
+	if err := x.Gate.Readmit(x.r, x.caller.Repo()); err != nil {
 		return Events{}, err
 	}
-	again.Close()
 	err = browse.Follow(x.ctx, x.caller, page.filler(q))
 	return page, err
 }
@@ -155,14 +152,14 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 		return err
 	}
 	x.setPosition(page.Position)
-	x.stream("text/event-stream")
+	x.w.Stream("text/event-stream")
 	for err == nil {
 		var part []byte
 		for _, event := range page.Events {
 			data, _ := json.Marshal(event)
 			part = fmt.Appendf(part, "id: %d\ndata: %s\n\n", event.Position, data)
 		}
-		if err := x.send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
+		if err := x.w.Send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
 			return nil
 		}
 		patience, cancel := context.WithTimeout(x.ctx, keepAliveGap)
@@ -170,6 +167,6 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 		cancel()
 	}
 	data, _ := json.Marshal(Failure{x.explain(err)})
-	_ = x.send(fmt.Appendf(nil, "event: error\ndata: %s\n\n", data))
+	_ = x.w.Send(fmt.Appendf(nil, "event: error\ndata: %s\n\n", data))
 	return nil
 }

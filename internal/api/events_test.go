@@ -24,7 +24,7 @@ import (
 func (c caller) watch(query string, lastID wal.Position) (next func() string) {
 	request, _ := http.NewRequestWithContext(c.Context(), http.MethodGet, c.server.URL+Prefix+web+"/events?"+query, nil)
 	request.Header = http.Header{"Authorization": {"Bearer " + c.token}, "Accept": {"text/event-stream"}}
-	request.Header.Set("Last-Event-ID", formatPosition(lastID))
+	request.Header.Set("Last-Event-ID", fmt.Sprint(lastID))
 	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
 	if err != nil || response.StatusCode != http.StatusOK {
 		c.Fatal(response, err)

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"strings"
 
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/git"
@@ -32,31 +31,23 @@ func (x *exchange) listCommits() error {
 		if err != nil {
 			return err
 		}
-		commits, tips, err := r.Log(from, file, x.limit())
+		commits, next, err := r.Log(from, file, x.limit())
 		if err != nil {
 			return err
 		}
-		var next []byte
-		for _, id := range tips {
-			next = id.AppendHex(append(next, '.'))
-		}
-		return x.reply(http.StatusOK, Commits{Page{r.Position, strings.TrimPrefix(string(next), ".")}, list(commits)})
+		return x.reply(http.StatusOK, Commits{Page{r.Position, next.String()}, list(commits)})
 	})
 }
 
-func (x *exchange) logStart(r *browse.Repository) (from []git.ID, err error) {
+func (x *exchange) logStart(r *browse.Repository) (browse.LogCursor, error) {
 	if x.after() == "" {
 		c, err := r.Resolve(x.query.Get("ref"))
-		return []git.ID{c.ID}, err
+		return browse.LogCursor{c.ID}, err
 	}
-	for text := range strings.SplitSeq(x.after(), ".") {
-		id, err := git.ParseID(text)
-		if err != nil {
-			return nil, invalid(`after must be the "next" of an earlier page`)
-		}
-		from = append(from, id)
+	if from, ok := browse.ParseLogCursor(x.after()); ok {
+		return from, nil
 	}
-	return from, nil
+	return nil, invalid(`after must be the "next" of an earlier page`)
 }
 
 func (x *exchange) getCommit() error {

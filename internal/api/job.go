@@ -29,9 +29,9 @@ func runJob[Report any](x *exchange, work func(progress func(string)) (Report, e
 		sending.Lock()
 		defer sending.Unlock()
 		data, _ := json.Marshal(line)
-		_ = x.send(append(data, '\n')) // If the client has gone, the context ends.
+		_ = x.w.Send(append(data, '\n')) // If the client has gone, the context ends.
 	}
-	x.stream(jobLinesType)
+	x.w.Stream(jobLinesType)
 	say(JobLine[Report]{})
 	done := make(chan struct{})
 	ticking.Go(func() {

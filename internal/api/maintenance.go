@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/maintain"
 )
@@ -84,10 +84,10 @@ func (x *exchange) relayToPrimary(query string) (bool, error) {
 	if answer.StatusCode != http.StatusOK {
 		return false, nil
 	}
-	x.stream(jobLinesType)
+	x.w.Stream(jobLinesType)
 	lines := bufio.NewScanner(answer.Body)
 	for watchdog.Reset(3 * keepAliveGap); lines.Scan(); watchdog.Reset(3 * keepAliveGap) {
-		if err := x.send([]byte(lines.Text() + "\n")); err != nil {
+		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil {
 			return true, err
 		}
 	}
@@ -112,7 +112,7 @@ func (x *exchange) verify() error {
 }
 
 func (x *exchange) sweep() error {
-	if need(x.grant.Access) < admin || !slices.Contains(x.grant.Repos, "*") {
+	if !x.grant.Allows("*", auth.Admin) {
 		return problem(http.StatusForbidden, "a sweep needs admin access to all repositories")
 	}
 	if err := x.requireAllRefs(); err != nil {

@@ -7,6 +7,11 @@ import (
 	"kedge.dev/kedge/internal/wal"
 )
 
+const (
+	defaultPageItems = 100
+	maxPageItems     = 1000
+)
+
 // A Page is what every listing of a repository starts with.
 type Page struct {
 	Position wal.Position `json:"position"`
@@ -37,4 +42,21 @@ func (x *exchange) after() string {
 		return name
 	}
 	return cursor
+}
+
+// limit returns the size of a page. One that makes no sense is the default.
+func (x *exchange) limit() int {
+	n, err := strconv.Atoi(x.query.Get("limit"))
+	if err != nil || n <= 0 {
+		return defaultPageItems
+	}
+	return min(n, maxPageItems)
+}
+
+// list keeps an empty list from being written as null.
+func list[T any](items []T) []T {
+	if items == nil {
+		return []T{}
+	}
+	return items
 }

@@ -42,7 +42,7 @@ func refOf(ref refs.Ref) Ref {
 func (x *exchange) listRefs() error {
 	q := browse.RefQuery{Prefix: x.query.Get("prefix"), Search: x.query.Get("search"), After: x.after(), Limit: x.limit()}
 	if !strings.HasPrefix("refs/", q.Prefix) {
-		q.Prefix = fullName(q.Prefix)
+		q.Prefix = git.FullRefName(q.Prefix)
 	}
 	lane := x.Lanes.Light
 	if q.Search != "" {

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -94,13 +96,10 @@ func (x *exchange) create(request NewRepo) (err error) {
 		return err
 	}
 	settings.Revision = verdict.Position
-	publish(settings)
+	awaitPublic(settings)
 	created := Repo{
 		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
-		DefaultBranch: "refs/heads/main", Settings: settingsOf(settings),
-	}
-	if settings.DefaultBranch != "" {
-		created.DefaultBranch = settings.DefaultBranch
+		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
 	}
 	return x.reply(http.StatusCreated, created)
 }
@@ -111,55 +110,4 @@ func (x *exchange) deleteRepo() error {
 		return err
 	}
 	return x.reply(http.StatusOK, Logged{verdict.Position})
-}
-
-// maxProposals bounds the rivals that may overtake one change.
-const maxProposals = 16
-
-// A draft makes an entry from a fresh state.
-type draft func(*wal.State) (wal.Entry, error)
-
-// ifAlive keeps a request for a repository that does not exist from starting a log.
-func ifAlive(next draft) draft {
-	return func(s *wal.State) (wal.Entry, error) {
-		if s.Life != wal.Alive {
-			return wal.Entry{}, refusal(wal.Verdict{Code: wal.NoRepository})
-		}
-		return next(s)
-	}
-}
-
-// propose logs an entry, and drafts it again if it is overtaken. It fails unless
-// the entry is accepted.
-func (x *exchange) propose(prepare draft) (verdict wal.Verdict, err error) {
-	if err := x.enter(x.Lanes.Light); err != nil {
-		return verdict, err
-	}
-	for range maxProposals {
-		if verdict, err = x.proposeOnce(prepare); err != nil {
-			return verdict, err
-		}
-		if verdict.Code == wal.Accepted {
-			x.setPosition(verdict.Position)
-			return verdict, nil
-		}
-		if verdict.Code != wal.Outdated && verdict.Code != wal.Stale {
-			break
-		}
-	}
-	return verdict, refusal(verdict)
-}
-
-func (x *exchange) proposeOnce(prepare draft) (wal.Verdict, error) {
-	snapshot, err := x.caller.Confirm(x.ctx)
-	if err != nil {
-		return wal.Verdict{}, err
-	}
-	defer snapshot.Release()
-	e, err := prepare(snapshot.State)
-	if err != nil {
-		return wal.Verdict{}, err
-	}
-	e.Actor = x.caller.Actor()
-	return x.caller.Propose(x.ctx, snapshot.State, e)
 }

@@ -129,6 +129,6 @@ var description []byte
 
 func (x *exchange) describeAPI() error {
 	x.w.Header().Set("Content-Type", "application/json")
-	_, err := x.Write(description)
+	_, err := x.w.Write(description)
 	return err
 }

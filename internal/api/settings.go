@@ -75,17 +75,9 @@ func settingsOf(s wal.Settings) Settings {
 	return out
 }
 
-// fullName takes a name that does not start with refs/ for that of a branch.
-func fullName(name string) string {
-	if strings.HasPrefix(name, "refs/") {
-		return name
-	}
-	return "refs/heads/" + name
-}
-
 // checkPattern returns the full form of a ref name, or of a prefix and a star.
 func checkPattern(pattern string) (string, error) {
-	full := fullName(pattern)
+	full := git.FullRefName(pattern)
 	example := full
 	if prefix, wild := strings.CutSuffix(full, "*"); wild {
 		example = prefix + "x"
@@ -103,7 +95,7 @@ func (s Settings) check() (out wal.Settings, err error) {
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes,
 	}
 	if s.DefaultBranch != "" {
-		out.DefaultBranch = fullName(s.DefaultBranch)
+		out.DefaultBranch = git.FullRefName(s.DefaultBranch)
 		if git.CheckRefName(out.DefaultBranch) != nil || !strings.HasPrefix(out.DefaultBranch, "refs/heads/") {
 			return out, invalid("default_branch %.200q is not the name of a branch", s.DefaultBranch)
 		}
@@ -169,9 +161,9 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 	return next.Settings, err
 }
 
-// publish waits until no server can still refuse a stranger on the strength of an
+// awaitPublic waits until no server can still refuse a stranger on the strength of an
 // index from before the settings made the repository public.
-func publish(settings wal.Settings) {
+func awaitPublic(settings wal.Settings) {
 	if settings.PublicRead {
 		time.Sleep(replica.Lately)
 	}
@@ -204,6 +196,6 @@ func (x *exchange) changeSettings() error {
 		return err
 	}
 	settings.Revision = verdict.Position
-	publish(settings)
+	awaitPublic(settings)
 	return x.reply(http.StatusOK, SettingsAt{verdict.Position, settingsOf(settings)})
 }

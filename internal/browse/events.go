@@ -102,7 +102,7 @@ type EventQuery struct {
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	page := &EventPage{Limit: q.Limit, Wants: func(ref string) bool {
-		return r.Shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
+		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
 		q.After = history.Oldest(r.Now.State)

@@ -83,10 +83,34 @@ type tip struct {
 	level uint32
 }
 
+// A LogCursor is the commits from which a page of a log starts.
+type LogCursor []git.ID
+
+// String returns the cursor as it travels in a URL, which is empty at the end.
+func (c LogCursor) String() string {
+	ids := make([]string, len(c))
+	for i, id := range c {
+		ids[i] = id.String()
+	}
+	return strings.Join(ids, ".")
+}
+
+// ParseLogCursor is the inverse of [LogCursor.String].
+func ParseLogCursor(text string) (c LogCursor, ok bool) {
+	for part := range strings.SplitSeq(text, ".") {
+		id, err := git.ParseID(part)
+		if err != nil {
+			return nil, false
+		}
+		c = append(c, id)
+	}
+	return c, true
+}
+
 // Log returns up to limit commits from the history of the given ones, each before
 // its parents, and the commits from which the next page starts. With a path, it
 // returns those that differ there from all their parents, and a page may be short.
-func (r *Repository) Log(from []git.ID, path string, limit int) (page []Commit, next []git.ID, err error) {
+func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit, next LogCursor, err error) {
 	tips, err := r.addTips(nil, from)
 	for end := r.parsedBytes + maxLogBytes; err == nil && len(tips) > 0 && len(page) < limit && r.parsedBytes < end; {
 		c, err := r.commit(tips[len(tips)-1].id)

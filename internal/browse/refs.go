@@ -33,17 +33,17 @@ func (q RefQuery) matches(name string) bool {
 }
 
 // Head returns the full name of the present default branch. It may not exist.
-func (r *Repository) Head() string { return cmp.Or(r.Now.Facts.Head, "refs/heads/main") }
+func (r *Repository) Head() string { return cmp.Or(r.Now.Facts.Head, git.DefaultBranch) }
 
-// Shows reports whether a ref is in the caller's view.
-func (r *Repository) Shows(name string) bool {
+// shows reports whether a ref is in the caller's view.
+func (r *Repository) shows(name string) bool {
 	return name == r.Head() || strings.HasPrefix(name, r.view)
 }
 
 // Refs returns a page of refs in order of name, and whether there are more. A
 // ref that has changed since the position has no time of writing.
 func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
-	apart, err := r.undo(func(name string) bool { return q.matches(name) && r.Shows(name) })
+	apart, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
 	if err != nil {
 		return nil, false, err
 	}
@@ -65,7 +65,7 @@ func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
 // scan returns enough of the present refs for a page, but for those set apart.
 func (r *Repository) scan(q RefQuery, apart map[string]git.ID) (page []refs.Ref, err error) {
 	add := func(ref refs.Ref) {
-		if q.matches(ref.Name) && r.Shows(ref.Name) {
+		if q.matches(ref.Name) && r.shows(ref.Name) {
 			if _, changed := apart[ref.Name]; !changed {
 				page = append(page, ref)
 			}
@@ -135,7 +135,7 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 		name = r.Head()
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
-	names = slices.DeleteFunc(names, func(full string) bool { return !r.Shows(full) })
+	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })
 	past, err := r.undo(func(full string) bool { return slices.Contains(names, full) })
 	if err != nil {
 		return refs.Ref{}, err

@@ -12,5 +12,5 @@ func (v *visit) clusterReport() error {
 		return err
 	}
 	v.w.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(v).Encode(v.Surveyor.Report())
+	return json.NewEncoder(v.w).Encode(v.Surveyor.Report())
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/browse"
-	"kedge.dev/kedge/internal/git"
 )
 
 const (
@@ -27,7 +26,7 @@ func (v *visit) commits() error {
 	if page.Path != "" {
 		lane = v.Lanes.Bulk
 	}
-	var next []git.ID
+	var next browse.LogCursor
 	err := v.read(lane, func(r *browse.Repository) error {
 		from, err := v.startOfHistory(r)
 		if err == nil {
@@ -39,32 +38,24 @@ func (v *visit) commits() error {
 		return err
 	}
 	if len(next) > 0 {
-		var ids []string
-		for _, id := range next {
-			ids = append(ids, id.String())
-		}
-		page.Next = v.place.URL("commits", "ref", v.place.Ref, "path", page.Path, "from", strings.Join(ids, "."))
+		page.Next = v.place.URL("commits", "ref", v.place.Ref, "path", page.Path, "from", next.String())
 	}
 	return v.show("commits", frame{Title: "Commits", Tab: "commits"}, page)
 }
 
 // startOfHistory returns where the page before left off, or else the revision.
-func (v *visit) startOfHistory(r *browse.Repository) (from []git.ID, err error) {
+func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 	if v.query.Get("from") == "" {
 		commit, err := r.Resolve(v.place.Ref)
 		if v.isUnborn(err) {
 			return nil, nil
 		}
-		return []git.ID{commit.ID}, err
+		return browse.LogCursor{commit.ID}, err
 	}
-	for text := range strings.SplitSeq(v.query.Get("from"), ".") {
-		id, err := git.ParseID(text)
-		if err != nil {
-			return nil, errNoPage
-		}
-		from = append(from, id)
+	if from, ok := browse.ParseLogCursor(v.query.Get("from")); ok {
+		return from, nil
 	}
-	return from, nil
+	return nil, errNoPage
 }
 
 type commitPage struct {

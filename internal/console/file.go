@@ -135,6 +135,6 @@ func (v *visit) raw() error {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": entry.Name}))
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		header.Set("Content-Length", strconv.FormatInt(entry.Size, 10))
-		return r.Stream(v, entry)
+		return r.Stream(v.w, entry)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/browse"
+	"kedge.dev/kedge/internal/reply"
 )
 
 const (
@@ -45,7 +46,7 @@ func (v *visit) path() string { return path.Clean("/" + v.query.Get("path"))[1:]
 func (v *visit) files() error {
 	var page *filesPage
 	err := v.read(v.Lanes.Light, func(r *browse.Repository) error {
-		page = &filesPage{Path: v.path(), CloneURL: v.scheme() + "://" + v.r.Host + "/" + string(v.place.Repo) + ".git"}
+		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.place.Repo) + ".git"}
 		commit, err := r.Resolve(v.place.Ref)
 		if v.isUnborn(err) {
 			return nil

@@ -54,7 +54,7 @@ func (v *visit) render(status int, name string, f frame, page any) error {
 	}
 	v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	v.w.WriteHeader(status)
-	_, err = v.Write(html)
+	_, err = v.w.Write(html)
 	return err
 }
 

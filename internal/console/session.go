@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/reply"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -59,7 +59,7 @@ func (v *visit) admitOperator() error {
 
 // isOperator reports whether a grant may see the cluster, and so every name in it.
 func isOperator(g *auth.Grant) bool {
-	return g != nil && g.Access >= auth.Admin && slices.Contains(g.Repos, "*")
+	return g != nil && g.Allows("*", auth.Admin)
 }
 
 func (v *visit) admitReader() error {
@@ -94,7 +94,7 @@ func (v *visit) signIn() error {
 	if err := v.enter(v.Lanes.Open); err != nil {
 		return err
 	}
-	_ = v.control.SetReadDeadline(time.Now().Add(formTimeout))
+	v.w.SetReadDeadline(time.Now().Add(formTimeout))
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxFormBytes)
 	_ = v.r.ParseForm() // A broken form has no token.
 	token, page := strings.TrimSpace(v.r.PostForm.Get("token")), signInPage{Next: v.r.PostForm.Get("next")}
@@ -121,20 +121,12 @@ func (v *visit) signOut() error {
 func (v *visit) setSession(token string) {
 	cookie := &http.Cookie{
 		Name: cookieName, Value: token, Path: Prefix,
-		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: v.scheme() == "https",
+		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: reply.Scheme(v.r) == "https",
 	}
 	if token == "" {
 		cookie.MaxAge = -1
 	}
 	http.SetCookie(v.w, cookie)
-}
-
-// scheme believes a proxy's header, as a false one misleads only its sender.
-func (v *visit) scheme() string {
-	if v.r.TLS != nil || v.r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https"
-	}
-	return "http"
 }
 
 // localURL returns the page of the console that a URL names, or else the first.

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -90,7 +89,7 @@ type timelinePart struct {
 func (v *visit) liveTimeline() error {
 	after := parsePosition(cmp.Or(v.r.Header.Get("Last-Event-ID"), v.query.Get("after")))
 	err := v.sendEvents(after)
-	if !v.begun {
+	if !v.w.Begun() {
 		return err
 	}
 	for err == nil && v.watching.Err() == nil {
@@ -111,15 +110,11 @@ func (v *visit) sendEvents(after wal.Position) error {
 		return err
 	}
 	data, err := json.Marshal(timelinePart{v.place.Position, string(rows), page.Next != ""})
-	if err := cmp.Or(err, v.admitAgain(), v.enter(v.watchers)); err != nil {
+	if err := cmp.Or(err, v.Gate.Readmit(v.r, v.place.Repo), v.enter(v.watchers)); err != nil {
 		return err
 	}
-	v.w.Header().Set("Content-Type", "text/event-stream")
-	v.w.Header().Set("X-Accel-Buffering", "no")
-	if _, err := fmt.Fprintf(v, "id: %d\ndata: %s\n\n", v.place.Position, data); err != nil {
-		return err
-	}
-	return v.control.Flush()
+	v.w.Stream("text/event-stream")
+	return v.w.Send(fmt.Appendf(nil, "id: %d\ndata: %s\n\n", v.place.Position, data))
 }
 
 // awaitEvents returns when it is time for the next part.
@@ -129,13 +124,4 @@ func (v *visit) awaitEvents() error {
 	defer context.AfterFunc(v.watching, cancel)()
 	time.Sleep(partGap)
 	return browse.Wait(patience, v.caller, v.place.Position)
-}
-
-// admitAgain fails if the token has expired or been revoked since the visit began.
-func (v *visit) admitAgain() error {
-	again, err := v.Gate.Admit(v.r, v.place.Repo, auth.Read)
-	if err == nil {
-		again.Close()
-	}
-	return err
 }

@@ -13,26 +13,21 @@ import (
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/history"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/reply"
 )
 
-// A visitor must take each writeChunkBytes of an answer within writeTimeout.
-const (
-	writeChunkBytes = 64 << 10
-	writeTimeout    = 30 * time.Second
-)
+// writeTimeout is how long a visitor has to take each chunk of an answer.
+const writeTimeout = 30 * time.Second
 
 var errNoPage = &access.Denial{Status: http.StatusNotFound, Reason: "there is no such page"}
 
 // A visit is one request and its answer.
 type visit struct {
 	*Handler
-	ctx     context.Context
-	r       *http.Request
-	query   url.Values
-	w       http.ResponseWriter
-	control *http.ResponseController
-	// begun says that the answer can no longer become an error.
-	begun bool
+	ctx   context.Context
+	r     *http.Request
+	query url.Values
+	w     *reply.Writer
 
 	// grant is nil without a valid token, and caller outside a repository.
 	grant  *auth.Grant
@@ -42,10 +37,7 @@ type visit struct {
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
-	v := &visit{
-		Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(),
-		w: w, control: http.NewResponseController(w),
-	}
+	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w, writeTimeout)}
 	defer func() {
 		v.seat.Leave()
 		if v.caller != nil {
@@ -62,11 +54,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*v
 
 // enter moves the visit into a lane, until it ends or moves again.
 func (v *visit) enter(lane *admit.Lane) error {
-	var account string
-	if v.grant != nil {
-		account = v.grant.Subject
-	}
-	return v.seat.Take(v.ctx, lane, account)
+	return v.seat.Take(v.ctx, lane, access.AccountOf(v.grant))
 }
 
 // read calls fn, perhaps more than once, with the head of the repository.
@@ -78,17 +66,6 @@ func (v *visit) read(lane *admit.Lane, fn func(*browse.Repository) error) error 
 		v.place.describe(r)
 		return fn(r)
 	})
-}
-
-// Write sends part of the answer, and gives up on a visitor who stalls.
-func (v *visit) Write(p []byte) (total int, err error) {
-	for v.begun = true; total < len(p) && err == nil; {
-		_ = v.control.SetWriteDeadline(time.Now().Add(writeTimeout))
-		var n int
-		n, err = v.w.Write(p[total:min(len(p), total+writeChunkBytes)])
-		total += n
-	}
-	return total, err
 }
 
 // explain returns what a visitor may be told of an error, and logs our own.
@@ -118,12 +95,7 @@ type errorPage struct {
 }
 
 func (v *visit) fail(err error) {
-	if v.begun {
-		// Only breaking the connection keeps half an answer from passing for whole.
-		panic(http.ErrAbortHandler)
-	}
-	v.w.Header().Del("Content-Length")
-	v.w.Header().Del("Content-Disposition")
+	v.w.Retract()
 	v.w.Header().Set("Content-Security-Policy", contentPolicy)
 	// If this fails too, there is nobody left to tell.
 	if status, reason := v.explain(err); status == http.StatusUnauthorized {

@@ -8,6 +8,17 @@ import (
 // MaxRefNameBytes bounds the full name of a ref.
 const MaxRefNameBytes = 1024
 
+// DefaultBranch is what HEAD names in a repository that has no branch.
+const DefaultBranch = "refs/heads/main"
+
+// FullRefName takes a name that does not start with refs/ for that of a branch.
+func FullRefName(name string) string {
+	if strings.HasPrefix(name, "refs/") {
+		return name
+	}
+	return "refs/heads/" + name
+}
+
 // CheckRefName applies the rules of git check-ref-format to a full name, which
 // must also start with "refs/".
 func CheckRefName(name string) error {

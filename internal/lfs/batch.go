@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/reply"
 )
 
 const (
@@ -91,7 +92,8 @@ func (x *exchange) admitBatch() (*batchRequest, error) {
 	if err != nil || request.Operation != "upload" {
 		return request, err
 	}
-	defer x.caller.Close()
+	reader := x.caller
+	defer reader.Close()
 	return request, x.admit(auth.Write)
 }
 
@@ -158,10 +160,7 @@ func (x *exchange) advise(ctx context.Context, s shelf, operation string, p poin
 
 // actionFor sends the client back the way it came, with the token that it brought.
 func (x *exchange) actionFor(oid string) action {
-	href := url.URL{Scheme: "http", Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
-	if x.r.TLS != nil || x.r.Header.Get("X-Forwarded-Proto") == "https" {
-		href.Scheme = "https"
-	}
+	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
 	a := action{Href: href.String()}
 	if credentials := x.r.Header.Get("Authorization"); credentials != "" {
 		a.Header = map[string]string{"Authorization": credentials}

@@ -88,7 +88,7 @@ func (x *exchange) send(ctx context.Context, object bucket.Info, from int64) err
 		if err := x.Bucket.ReadAt(ctx, object.Key, piece, from); err != nil {
 			return fmt.Errorf("read %s: %w", object.Key, err)
 		}
-		if err := x.writePromptly(piece); err != nil {
+		if _, err := x.w.Write(piece); err != nil {
 			return err
 		}
 		from += int64(len(piece))

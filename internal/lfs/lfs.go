@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/reply"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -64,7 +65,7 @@ func Match(r *http.Request) (Route, bool) {
 // An exchange is one request.
 type exchange struct {
 	*Handler
-	w    http.ResponseWriter
+	w    *reply.Writer
 	r    *http.Request
 	repo wal.Repo
 	// caller is set by admit.
@@ -73,7 +74,7 @@ type exchange struct {
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, w: w, r: r}
+	x := &exchange{Handler: h, w: reply.NewWriter(w, stallTimeout), r: r}
 	defer func() {
 		if x.caller != nil {
 			x.caller.Close()
@@ -141,6 +142,5 @@ func (x *exchange) reply(status int, body any) {
 	x.w.Header().Set("Content-Type", mediaType)
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.WriteHeader(status)
-	_ = x.extendWrite()
 	_ = json.NewEncoder(x.w).Encode(body) // A client that has gone needs no answer.
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"kedge.dev/kedge/internal/access"
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -44,20 +42,12 @@ func (x *exchange) shelfOf(s *replica.Snapshot) shelf {
 	return found
 }
 
-// shelfToRead lets an administrator see a deleted repository, in order to export it.
 func (x *exchange) shelfToRead(ctx context.Context) (shelf, error) {
-	take := x.caller.Read
-	if grant := x.caller.Grant; grant != nil && grant.Allows(string(x.repo), auth.Admin) {
-		take = x.caller.Confirm
-	}
-	s, err := take(ctx)
+	s, err := x.caller.ReadEvenDeleted(ctx)
 	if err != nil {
 		return shelf{}, err
 	}
 	defer s.Release()
-	if s.Life == wal.Unborn {
-		return shelf{}, access.ErrNotFound
-	}
 	return x.shelfOf(s), nil
 }
 

@@ -4,16 +4,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 )
 
-// A client is cut off if it sends nothing, or takes less than writeBytes, for
+// A client is cut off if it sends nothing, or takes less than a chunk, for
 // stallTimeout. Otherwise it could keep its place in a lane for ever.
-const (
-	stallTimeout = 30 * time.Second
-	writeBytes   = 64 << 10
-)
+const stallTimeout = 30 * time.Second
 
 // maxDrainBytes bounds what is read of a request that has already failed.
 const maxDrainBytes = 4 << 20
@@ -22,16 +18,12 @@ const maxDrainBytes = 4 << 20
 type promptBody struct{ *exchange }
 
 func (b promptBody) Read(p []byte) (int, error) {
-	connection := http.NewResponseController(b.w)
-	if err := connection.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
-	}
+	b.w.SetReadDeadline(time.Now().Add(stallTimeout))
 	n, err := b.r.Body.Read(p)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return n, refuse(http.StatusBadRequest, "the request was cut short")
 	}
-	// A deadline that outlived the body would cancel the request's context.
-	_ = connection.SetReadDeadline(time.Time{})
+	b.w.SetReadDeadline(time.Time{})
 	return n, err
 }
 
@@ -42,20 +34,4 @@ func (x *exchange) drain() {
 	if x.caller != nil && x.caller.Grant != nil {
 		_, _ = io.CopyN(io.Discard, promptBody{x}, maxDrainBytes)
 	}
-}
-
-func (x *exchange) extendWrite() error {
-	return http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(stallTimeout))
-}
-
-func (x *exchange) writePromptly(data []byte) error {
-	for piece := range slices.Chunk(data, writeBytes) {
-		if err := x.extendWrite(); err != nil {
-			return err
-		}
-		if _, err := x.w.Write(piece); err != nil {
-			return err
-		}
-	}
-	return nil
 }

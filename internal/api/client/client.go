@@ -3,7 +3,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,8 +23,6 @@ type Client struct {
 	// Server is a URL with no path, such as http://127.0.0.1:7401.
 	Server string
 	Token  string
-	// HTTP may be nil.
-	HTTP *http.Client
 }
 
 // Open sends a request to a path under [api.Prefix], with a body in JSON unless
@@ -47,7 +44,7 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	response, err := http.DefaultClient.Do(request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}
@@ -103,11 +100,6 @@ func (c *Client) Refs(ctx context.Context, repo string, query url.Values) (api.R
 // Events returns a page of the change feed.
 func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api.Events, error) {
 	return Call[api.Events](ctx, c, http.MethodGet, "repos/"+repo+"/events", query, nil)
-}
-
-// UpdateRefs changes refs, all of them or none.
-func (c *Client) UpdateRefs(ctx context.Context, repo string, updates api.RefUpdates) (api.Logged, error) {
-	return Call[api.Logged](ctx, c, http.MethodPost, "repos/"+repo+"/refs", nil, updates)
 }
 
 // Fork makes a repository with the refs of another.
