@@ -1,19 +1,17 @@
 package buckettest
 
 import (
-	"bytes"
 	"encoding/json"
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/gotool"
 )
 
 const dialInterval = 10 * time.Millisecond
@@ -39,23 +37,12 @@ func StartVersity(t testing.TB, clients ...string) string {
 }
 
 var buildVersity = sync.OnceValues(func() (string, error) {
-	module, err := runGo("env", "GOMOD")
+	root, err := gotool.Root()
 	if err != nil {
 		return "", err
 	}
-	return runGo("-C", filepath.Join(filepath.Dir(module), "tools"), "tool", "-n", "versitygw")
+	return gotool.Build(filepath.Join(root, "tools"), "versitygw")
 })
-
-func runGo(args ...string) (string, error) {
-	var stderr bytes.Buffer
-	cmd := exec.Command("go", args...)
-	cmd.Stderr = &stderr
-	out, err := cmd.Output()
-	if err != nil {
-		return "", fmt.Errorf("%s: %w\n%s", cmd, err, &stderr)
-	}
-	return strings.TrimSpace(string(out)), nil
-}
 
 // StartVersityProgram is StartVersity for a given build of versitygw.
 func StartVersityProgram(t testing.TB, program string, clients ...string) string {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"kedge.dev/kedge/internal/gotool"
 )
 
 // Program returns the path of the kedge program, as the source now is. With
@@ -25,32 +27,20 @@ func Program(t testing.TB) string {
 	return program
 }
 
-// build leaves the program in Go's build cache, so nothing needs removing.
 var build = sync.OnceValues(func() (string, error) {
-	module, err := runGo("env", "GOMOD")
+	root, err := gotool.Root()
 	if err != nil {
 		return "", err
 	}
 	// Go reuses a test's result until a file that the test looked at changes.
 	for _, folder := range []string{"cmd", "internal"} {
 		pass := func(_ string, _ fs.DirEntry, err error) error { return err }
-		if err := filepath.WalkDir(filepath.Join(filepath.Dir(module), folder), pass); err != nil {
+		if err := filepath.WalkDir(filepath.Join(root, folder), pass); err != nil {
 			return "", err
 		}
 	}
-	return runGo("tool", "-n", "kedge")
+	return gotool.Build(root, "kedge")
 })
-
-func runGo(args ...string) (string, error) {
-	var stderr bytes.Buffer
-	cmd := exec.Command("go", args...)
-	cmd.Stderr = &stderr
-	out, err := cmd.Output()
-	if err != nil {
-		return "", fmt.Errorf("%s: %w\n%s", cmd, err, &stderr)
-	}
-	return strings.TrimSpace(string(out)), nil
-}
 
 // Kedge runs the program to its end, with nothing in its environment that is not
 // the cluster's Env. It returns standard output, and standard error in the error.
