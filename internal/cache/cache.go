@@ -89,8 +89,8 @@ func (c *Cache) Usage() int64 {
 	return c.usedBytes
 }
 
-// TempDir returns a folder for scratch files, which Open empties and from which
-// Adopt can take. Call it for each use: it restores a folder that was wiped.
+// TempDir returns a folder for scratch files, which Open empties. Call it for each
+// use: it restores a folder that was wiped.
 func (c *Cache) TempDir() string {
 	_ = c.folder.prepare() // The caller meets the same error on creating a file.
 	return c.folder.tempDir

@@ -153,17 +153,15 @@ func TestDiscardMendsTheBadChunk(t *testing.T) {
 	expect(t, c, 0, 0)
 }
 
-func TestPutAndAdopt(t *testing.T) {
+func TestPut(t *testing.T) {
 	c, a, b := open(t, t.TempDir(), 0), newSource("a", 100), newSource("b", 200)
 	for range 2 {
 		put, err := c.Put(a.link, a.data)
 		must(t, err)
 		defer put.Release()
-		path := filepath.Join(c.TempDir(), "b")
-		must(t, os.WriteFile(path, b.data, 0o600))
-		adopted, err := c.Adopt(b.link, path)
+		other, err := c.Put(b.link, b.data)
 		must(t, err)
-		defer adopted.Release()
+		defer other.Release()
 
 		a.get(t, c).Release()
 		b.get(t, c).Release()

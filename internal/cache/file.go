@@ -15,8 +15,8 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// maxWriteBytes bounds one write. On a virtual machine whose memory had been
-// idle, writing whole chunks took about twice as long.
+// maxWriteBytes bounds one write. On a virtual machine whose memory has been
+// idle, writing whole chunks takes about twice as long.
 const maxWriteBytes = 256 << 10
 
 // A File is the bytes of one link, mapped read-only.
