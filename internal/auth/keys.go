@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// MinSecretBytes is the shortest secret accepted. Whoever holds a token
+	// minSecretBytes is the shortest secret accepted. Whoever holds a token
 	// can test guesses at the secret offline.
-	MinSecretBytes = 16
+	minSecretBytes = 16
 
 	// maxSecrets bounds the keys that a forged signature is tried against.
 	maxSecrets = 4
@@ -51,8 +51,8 @@ func ParseKeys(secret string) (*Keys, error) {
 	k := &Keys{Now: time.Now}
 	for _, s := range secrets {
 		s = strings.TrimSpace(s)
-		if len(s) < MinSecretBytes {
-			return nil, fmt.Errorf("a secret needs at least %d characters; make one with: openssl rand -hex 32", MinSecretBytes)
+		if len(s) < minSecretBytes {
+			return nil, fmt.Errorf("a secret needs at least %d characters; make one with: openssl rand -hex 32", minSecretBytes)
 		}
 		k.secrets = append(k.secrets, []byte(s))
 	}

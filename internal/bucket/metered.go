@@ -22,10 +22,10 @@ const (
 // storage has answered lately. A call counts once, however many attempts,
 // pages or parts it takes.
 type Metered struct {
-	inner                                  Bucket
-	get, read, put, swap, list, del, sweep meter
-	sent, received                         prometheus.Counter
-	answered                               atomic.Pointer[time.Time] // nil if the latest call failed
+	inner                                    Bucket
+	get, read, put, swap, list, del, uploads meter
+	sent, received                           prometheus.Counter
+	answered                                 atomic.Pointer[time.Time] // nil if the latest call failed
 }
 
 var _ Bucket = (*Metered)(nil)
@@ -55,7 +55,7 @@ func NewMetered(inner Bucket, r prometheus.Registerer) *Metered {
 	return &Metered{
 		inner: inner,
 		get:   op("get"), read: op("read"), put: op("put"), swap: op("swap"),
-		list: op("list"), del: op("delete"), sweep: op("uploads"),
+		list: op("list"), del: op("delete"), uploads: op("uploads"),
 		sent: bytes.WithLabelValues("sent"), received: bytes.WithLabelValues("received"),
 	}
 }
@@ -145,12 +145,12 @@ func (m *Metered) Delete(ctx context.Context, keys ...string) (err error) {
 
 // Uploads implements Bucket.
 func (m *Metered) Uploads(ctx context.Context, prefix string) (_ []Upload, err error) {
-	defer m.observe(m.sweep, time.Now(), &err)
+	defer m.observe(m.uploads, time.Now(), &err)
 	return m.inner.Uploads(ctx, prefix)
 }
 
 // Abort implements Bucket.
 func (m *Metered) Abort(ctx context.Context, upload Upload) (err error) {
-	defer m.observe(m.sweep, time.Now(), &err)
+	defer m.observe(m.uploads, time.Now(), &err)
 	return m.inner.Abort(ctx, upload)
 }

@@ -46,7 +46,7 @@ func (c *Cluster) Call(ctx context.Context, member Member, name string, body []b
 		return nil, err
 	}
 	defer a.Close()
-	if err := a.next(MaxBodyBytes); err != nil {
+	if err := a.next(maxBodyBytes); err != nil {
 		return nil, err
 	}
 	if !a.ended {
@@ -90,8 +90,8 @@ func (c *Cluster) send(ctx context.Context, member Member, name string, body []b
 }
 
 func (c *Cluster) newRequest(ctx context.Context, to Member, name string, body []byte) (*http.Request, []byte, error) {
-	if len(body) > MaxBodyBytes {
-		return nil, nil, fmt.Errorf("body exceeds %d bytes", MaxBodyBytes)
+	if len(body) > maxBodyBytes {
+		return nil, nil, fmt.Errorf("body exceeds %d bytes", maxBodyBytes)
 	}
 	e := envelope{
 		method:    http.MethodPost,

@@ -88,7 +88,7 @@ func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
 func (c *Cluster) authenticate(r *http.Request) (from Member, callKey []byte, ok bool) {
 	name, nameErr := url.PathUnescape(r.Header.Get(nameHeader))
 	claimed, proofErr := hex.DecodeString(r.Header.Get(proofHeader))
-	if nameErr != nil || proofErr != nil || r.ContentLength > MaxBodyBytes+frameOverheadBytes {
+	if nameErr != nil || proofErr != nil || r.ContentLength > maxBodyBytes+frameOverheadBytes {
 		return Member{}, nil, false
 	}
 	e := envelope{
@@ -114,8 +114,8 @@ func (c *Cluster) dispatch(r *http.Request, from Member, body []byte, w *frameWr
 		return nil, fmt.Errorf("no handler for %s", r.URL.Path)
 	}
 	payload, err := handle(r.Context(), from, body, w)
-	if len(payload) > MaxBodyBytes {
-		return nil, fmt.Errorf("answer exceeds %d bytes", MaxBodyBytes)
+	if len(payload) > maxBodyBytes {
+		return nil, fmt.Errorf("answer exceeds %d bytes", maxBodyBytes)
 	}
 	return payload, err
 }

@@ -89,17 +89,6 @@ func (c *Cluster) probe(ctx context.Context, p *peer) {
 	}
 }
 
-// await reports whether the time came before a wake-up or the end of ctx.
-func await(ctx context.Context, wake signal, due <-chan time.Time) bool {
-	select {
-	case <-due:
-		return true
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return false
-}
-
 // scout tests the conclusion that this server is cut off, for as long as it
 // stands, on peers that played no part in it: those that did may all be dead.
 func (c *Cluster) scout(ctx context.Context) {

@@ -29,8 +29,8 @@ import (
 // Nothing stops a replay, which would take clocks or state. Calls must be
 // harmless to repeat anyway, and whoever replays one cannot read the answer.
 
-// MaxBodyBytes bounds the body of a call, and of a buffered answer.
-const MaxBodyBytes = 256 << 20
+// maxBodyBytes bounds the body of a call, and of a buffered answer.
+const maxBodyBytes = 256 << 20
 
 const (
 	frameHeaderBytes   = 5 // the kind, and the payload's length

@@ -61,7 +61,7 @@ func ParseTag(body []byte) (Tag, error) {
 	}
 	name, _ := h.take("type")
 	var ok bool
-	if t.Type, ok = ParseType(string(name)); !ok {
+	if t.Type, ok = parseType(string(name)); !ok {
 		return Tag{}, errors.New("missing or bad type line")
 	}
 	if t.Name, ok = h.take("tag"); !ok {

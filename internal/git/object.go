@@ -23,8 +23,8 @@ func AppendHeader(dst []byte, t Type, size int64) []byte {
 	return append(strconv.AppendInt(dst, size, 10), 0)
 }
 
-// ParseType is the inverse of Type.String.
-func ParseType(name string) (Type, bool) {
+// parseType is the inverse of Type.String.
+func parseType(name string) (Type, bool) {
 	for t := TypeCommit; t <= TypeTag; t++ {
 		if name == t.String() {
 			return t, true

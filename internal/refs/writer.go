@@ -81,7 +81,7 @@ func (t *tableWriter) write(body []byte) (extent, error) {
 }
 
 func (t *tableWriter) finish() error {
-	for level := 0; level < len(t.levels)-1; level++ { //nolint:intrange // Ending a block may add a level.
+	for level := 0; level < len(t.levels)-1; level++ { // Ending a block may add a level.
 		if err := t.endBlock(level); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 	heads := []Ref{{Name: Main, ID: r.Tip().ID}}
 	packs := []func(io.Writer) error{
 		slice{Main, nil, r.Tip()}.writePack,
-		func(w io.Writer) error { return writeTagPack(w, r.OldRefs()) },
+		func(w io.Writer) error { return writeTagPack(w, r.oldRefs()) },
 	}
 	for s := range r.bulkSlices() {
 		heads = []Ref{{Name: Bulk, ID: s.tip.ID}, heads[len(heads)-1]}
@@ -52,7 +52,7 @@ func (r *Repository) writePackedRefs(name string, heads []Ref) error {
 	for _, ref := range heads {
 		fmt.Fprintf(w, "%s %s\n", ref.ID, ref.Name)
 	}
-	for ref := range r.OldRefs() {
+	for ref := range r.oldRefs() {
 		fmt.Fprintf(w, "%s %s\n", ref.ID, ref.Name)
 		if ref.Peeled != (wire.ID{}) {
 			fmt.Fprintf(w, "^%s\n", ref.Peeled)

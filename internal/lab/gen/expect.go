@@ -46,7 +46,7 @@ func Held(have, since, tip *Commit) wire.Held {
 		// object of the pack itself. Only otherwise search all of history.
 		for added, replaced := range Diff(since.Root, tip.Root) {
 			if replaced.ID == id {
-				return replaced.Type(), replaced.AppendBody(nil), true
+				return replaced.Type(), replaced.appendBody(nil), true
 			} else if added.ID == id {
 				return 0, nil, false
 			}
@@ -68,7 +68,7 @@ func (c *Commit) find(id wire.ID) (wire.Type, []byte, bool) {
 		}
 		for node := range Diff(c.parentRoot(), c.Root) {
 			if node.ID == id {
-				return node.Type(), node.AppendBody(nil), true
+				return node.Type(), node.appendBody(nil), true
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func (r *Repository) pushRefs(ctx context.Context, remote client.Remote) error {
 		})
 	}
 	var batch []Ref
-	for ref := range r.OldRefs() {
+	for ref := range r.oldRefs() {
 		if batch = append(batch, ref); len(batch) == sliceRefs {
 			push(batch)
 			batch = nil

@@ -34,8 +34,8 @@ func (n *Node) Type() wire.Type {
 	return wire.Blob
 }
 
-// AppendBody appends the body of the node's object.
-func (n *Node) AppendBody(dst []byte) []byte {
+// appendBody appends the body of the node's object.
+func (n *Node) appendBody(dst []byte) []byte {
 	if n.noiseBytes > 0 {
 		return n.hunks[0].appendNoise(dst, n.noiseBytes)
 	}
@@ -58,7 +58,7 @@ func (n *Node) seal(scratch []byte) []byte {
 	for _, kid := range n.kids {
 		scratch = kid.seal(scratch)
 	}
-	scratch = n.AppendBody(scratch[:0])
+	scratch = n.appendBody(scratch[:0])
 	n.ID = wire.Hash(n.Type(), scratch)
 	return scratch
 }

@@ -18,11 +18,11 @@ var deltaMakers = sync.Pool{New: func() any { return new(deltaMaker) }}
 // encode leaves the node's body in m.body, and reports whether m.delta holds a
 // delta against base that Git would think worth having. Base may be nil.
 func (m *deltaMaker) encode(node, base *Node) bool {
-	m.body = node.AppendBody(m.body[:0])
+	m.body = node.appendBody(m.body[:0])
 	if base == nil || node.noiseBytes > 0 || base.noiseBytes > 0 {
 		return false
 	}
-	m.base = base.AppendBody(m.base[:0])
+	m.base = base.appendBody(m.base[:0])
 	m.delta = wire.AppendDelta(m.delta[:0], m.base, m.body)
 	return len(m.delta) < len(m.body)/2-len(wire.ID{})
 }

@@ -18,10 +18,10 @@ type Ref struct {
 	tagBody []byte
 }
 
-// OldRefs yields Spec.Refs refs in sorted order: 25% branches, 70% under
+// oldRefs yields Spec.Refs refs in sorted order: 25% branches, 70% under
 // refs/pull, and 5% tags, of which one in ten is annotated. Each points at some
 // commit of the history. All sort after Main and Bulk.
-func (r *Repository) OldRefs() iter.Seq[Ref] {
+func (r *Repository) oldRefs() iter.Seq[Ref] {
 	branches, tags := r.Refs/4, r.Refs/20
 	pulls := r.Refs - branches - tags
 	return func(yield func(Ref) bool) {

@@ -27,11 +27,6 @@ type Client struct{ url string }
 // New returns a client for the store at a URL such as "http://127.0.0.1:7400".
 func New(storeURL string) *Client { return &Client{strings.TrimSuffix(storeURL, "/")} }
 
-// Health returns nil if the store is serving. Faults do not affect it.
-func (c *Client) Health(ctx context.Context) error {
-	return c.call(ctx, http.MethodGet, "health", nil, nil)
-}
-
 // Latency returns the latency in force.
 func (c *Client) Latency(ctx context.Context) (Latency, error) {
 	return fetch[Latency](ctx, c, "latency")
