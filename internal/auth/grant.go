@@ -74,9 +74,9 @@ func (g *Grant) reaches(ref string) bool {
 }
 
 // ViewPrefix returns the prefix of the refs that a view shows: the view itself
-// if it starts with "refs", and otherwise that prefix of the branches.
+// if it is "refs" or under it, and otherwise that prefix of the branches.
 func ViewPrefix(view string) string {
-	if strings.HasPrefix(view, "refs") {
+	if view == "refs" || strings.HasPrefix(view, "refs/") {
 		return view
 	}
 	return "refs/heads/" + view

@@ -26,6 +26,16 @@ func TestGrantScope(t *testing.T) {
 	}
 }
 
+func TestViewPrefix(t *testing.T) {
+	for view, want := range map[string]string{
+		"agent/42": "refs/heads/agent/42", "refs": "refs", "refs/tags": "refs/tags", "refsync/": "refs/heads/refsync/",
+	} {
+		if got := ViewPrefix(view); got != want {
+			t.Errorf("%q shows %q, want %q", view, got, want)
+		}
+	}
+}
+
 func TestNarrow(t *testing.T) {
 	parent := agentGrant()
 	got, err := parent.Narrow(Grant{ID: "id", Repos: []string{"acme/w*"}, View: "refs/heads/agent/4", Parents: []string{"chosen"}})
