@@ -3,7 +3,7 @@
 ## The problem
 
 The HTTP layer, access, admission and the wiring were written in one go, and had served only well-behaved clients. They
-were read by someone who had not written them, and each suspicion became a test in `internal/e2e`: real `kedge serve`
+were read in an automated review, independent of their writing, and each suspicion became a test in `internal/e2e`: real `kedge serve`
 processes, and stock Git wherever a person would be reading the answer. To show Git the answer to bytes that it would
 never send, a proxy changes its push on the way.
 
@@ -56,7 +56,7 @@ One push of 100 MB peaks at 15 MiB of heap.
 - **A push of unknown outcome may land while it is being repeated,** and the repeat is then rightly refused. The test
   now requires a new push to pass at once, and the ref to end at the pushed value.
 
-Someone who had written neither test nor the server checked both corrections.
+An automated review, which had written neither test nor the server, checked both corrections.
 
 - **The drain test's is right, and loosens nothing:** the proxy still never retries, and any failed command still fails
   the test. (Its first form was never committed, so only the present one could be read.) But the test was weaker than

@@ -89,7 +89,7 @@ Bugs 2 to 4 were gone when seed 5 was run again, below.
 
 ## The second check
 
-After the API had been written, someone else who had not read the server listed the promises again and extended the
+After the API had been written, a second automated check, which had not read the server, listed the promises again and extended the
 check. It needed no new search. The attempts under one idempotency key are merged into one push. A clone of a fork is a
 listing of its parent, dated to the request that made it. In a repository with one ref, forking and deleting are pushes.
 And the change feed claims to be the log itself, so it is put together from all pages and posts, and each acknowledged
@@ -141,7 +141,7 @@ Every run, in order. "Machines" are virtual, with 8 cores each; the others ran o
 
 ## The check after the fixes
 
-A third person who had not read the server repeated the check on 74e873f, with no rule changed. The runs were made side
+A third automated check, which had not read the server, repeated the runs on 74e873f, with no rule changed. The runs were made side
 by side, once each, on virtual machines of 8 cores.
 
 | run | operations | faults | result |
@@ -157,7 +157,7 @@ The last run is like the earlier one with that seed, but is not a replay. Its sc
 used the recorder's default load, and it had 20 servers on a machine rather than 16. As in (i), the store ran out of open
 files at times, and 88% of operations were held to the rules of availability.
 
-- Bug 7 is gone: no run met it, and asked by hand after the last run, `after=0` got 410 `expired`.
+- Bug 7 is gone: no run met it, and asked directly after the last run, `after=0` got 410 `expired`.
 - Bug 8 is gone from both runs that had met it. With 320 servers the logs still show 1,014 downloads of a swept pack,
   but no request failed with that error.
 - Bug 10 is gone from the run that had met it on two builds.
