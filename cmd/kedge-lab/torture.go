@@ -61,7 +61,7 @@ type tortureTarget struct {
 func (c tortureCluster) config(retain time.Duration) (rig.Config, error) {
 	kedge, err := exec.LookPath(c.Kedge)
 	if err != nil {
-		return rig.Config{}, fmt.Errorf("%w; run go build ./cmd/kedge and pass --kedge ./kedge", err)
+		return rig.Config{}, fmt.Errorf("%w; run go build -o bin/ ./cmd/... and pass --kedge bin/kedge", err)
 	}
 	if c.Dir == "" {
 		c.Dir, err = os.MkdirTemp("", "kedge-torture")
