@@ -140,7 +140,7 @@ func (c *committer) adopt() {
 	limit := min(maxListedMarkers, firstMarkers+2*len(c.seen))
 	c.start(func(ctx context.Context) func() {
 		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), limit)
-		if err != nil {
+		if err != nil && c.ctx.Err() == nil {
 			c.config.Log.Warn("cannot list markers", "repo", c.repo, "error", err)
 		}
 		return func() {

@@ -131,6 +131,9 @@ func (c *Copy) poll() (stop func()) {
 
 // Install makes a checkpoint the repository's. It reports whether the repository
 // now has that one, or a rival's that is as new.
+//
+// A checkpoint is neither forwarded nor announced, so beside a busy committer it
+// may time out, with [ErrUnknown]. That committer is the primary, and writes its own.
 func (c *Copy) Install(ctx context.Context, checkpoint wal.Checkpoint) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
@@ -139,7 +142,7 @@ func (c *Copy) Install(ctx context.Context, checkpoint wal.Checkpoint) (bool, er
 	c.mu.Unlock()
 	head, err := c.copies.commits.Install(ctx, c.repo, checkpoint, known)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
