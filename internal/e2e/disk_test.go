@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"kedge.dev/kedge/internal/e2e/testcluster"
+	"kedge.dev/kedge/internal/lab/wire"
 )
 
 func restartWiped(c *cluster) {
@@ -117,6 +120,33 @@ func TestDamagedCache(t *testing.T) {
 			ann.Git("push", remote, "main")
 			checkSame(t, c, ann, c.Servers[1].Remote("acme/web"))
 		})
+	}
+}
+
+func TestDamageAheadOfARunningClone(t *testing.T) {
+	c := start(t, config{})
+	s, content := c.Servers[0], files{}
+	for i := range 48 { // Far more than the sockets hold.
+		content[fmt.Sprint(i)] = noise(1 << 20)
+	}
+	ann := seed(t, c, s.Remote("acme/web"), content)
+	response := beginClone(t, s, c.Token, "acme/web", ann.ID("main")).headers()
+	damageCache(s, damages["late byte"])
+
+	var pack bytes.Buffer
+	for rest := readAll(t, response); len(rest) > len(wire.Flush); {
+		size, _ := strconv.ParseInt(rest[:4], 16, 0)
+		if rest[4] == 1 { // The band of data.
+			pack.WriteString(rest[5:size])
+		}
+		rest = rest[size:]
+	}
+	clone := c.Init(t)
+	if _, err := clone.Try(pack.Bytes(), "index-pack", "--stdin", "--strict"); err != nil {
+		t.Fatal(err)
+	}
+	if clone.Git("rev-list", "--objects", ann.ID("main").String()); s.Metric("kedge_copy_repairs_total") == 0 {
+		t.Error("the clone did not meet the damage")
 	}
 }
 

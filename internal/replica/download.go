@@ -104,7 +104,7 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 	}
 }
 
-// mend repairs a pack under a request that is reading it, and may have sent half
+// mend repairs a file under a request that is reading it, and may have sent half
 // its answer. If that fails the request does too, and calls [Copy.Repair].
 func (c *Copy) mend(file *cache.File) bool {
 	c.copies.metrics.repairs.Inc()

@@ -3,15 +3,12 @@ package replica_test
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -175,79 +172,6 @@ func TestRequestFailsOnlyWhileItsDownloadKeepsFailing(t *testing.T) {
 		time.Sleep(time.Second)
 		time.AfterFunc(time.Second, reader.tick)
 		reader.serves(b)
-	})
-}
-
-func TestRottenPackIsMendedUnderItsReader(t *testing.T) {
-	inWorld(t, func(t *testing.T, writer, reader *server) {
-		b := writer.push(newBlob(1, largeBytes))
-		reader.serves(b)
-		snap := reader.confirm()
-		defer snap.Release()
-		reader.rot()
-		if err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b); err != nil {
-			t.Fatal(err)
-		}
-	})
-}
-
-func TestRottenPackIsFetchedAgain(t *testing.T) {
-	inWorld(t, func(t *testing.T, writer, reader *server) {
-		b := writer.push(newBlob(1, largeBytes))
-		reader.serves(b)
-		reader.rot()
-		for _, path := range reader.files() { // A file with no name cannot be mended.
-			os.Remove(path)
-		}
-		snap := reader.confirm()
-		defer snap.Release()
-		err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b)
-		if !reader.Repair(err) || reader.Repair(errStore) {
-			t.Fatalf("got %v", err)
-		}
-		mended := reader.confirm()
-		defer mended.Release()
-		if err := read(pack.NewSet(nil, must(mended.Files(t.Context(), mended.Packs))...), b); err != nil {
-			t.Fatal(err)
-		}
-	})
-}
-
-func TestRottenRefTableIsFetchedAgain(t *testing.T) {
-	inWorld(t, func(t *testing.T, writer, reader *server) {
-		b, bulk := writer.push(newBlob(1, 100)), new(wal.Push)
-		for i := range 12000 {
-			bulk.Updates = append(bulk.Updates, wal.Update{Name: fmt.Sprint("refs/", wal.NewNonce(), i), New: b.id()})
-		}
-		writer.log(wal.Entry{Push: bulk})
-		writer.gc()
-		list := func() (n int, failure error) {
-			snap := reader.confirm()
-			defer snap.Release()
-			for _, err := range snap.Refs.Scan("", "") {
-				n, failure = n+1, err
-			}
-			return n, failure
-		}
-		must(list())
-		reader.rot()
-		if _, err := list(); !reader.Repair(err) {
-			t.Fatalf("got %v", err)
-		}
-		if n := must(list()); n != len(bulk.Updates)+1 {
-			t.Fatalf("%d refs are listed", n)
-		}
-
-		// Damage that applying an entry runs into is mended with no caller's help.
-		reader.rot()
-		for i := range bulk.Updates {
-			u := &bulk.Updates[i]
-			u.Old, u.New = u.New, u.Old
-		}
-		writer.log(wal.Entry{Push: bulk})
-		if n := must(list()); n != 1 {
-			t.Fatalf("%d refs are listed", n)
-		}
 	})
 }
 

@@ -34,6 +34,8 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 			tables[i] = &localTable{localFile: file}
 			if tables[i].table, err = refs.OpenTable(file.data); err != nil {
 				file.discard()
+			} else if file.mapped != nil {
+				tables[i].table.Mend = func() bool { return c.mend(file.mapped) }
 			}
 			return err
 		})

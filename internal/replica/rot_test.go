@@ -1,0 +1,134 @@
+package replica_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// unlink takes away the files' names, without which they cannot be mended.
+func (s *server) unlink() {
+	for _, path := range s.files() {
+		os.Remove(path)
+	}
+}
+
+func TestRottenPackIsMendedUnderItsReader(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		reader.serves(b)
+		snap := reader.confirm()
+		defer snap.Release()
+		reader.rot()
+		if err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestRottenPackIsFetchedAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		reader.serves(b)
+		reader.rot()
+		reader.unlink()
+		snap := reader.confirm()
+		defer snap.Release()
+		err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b)
+		if !reader.Repair(err) || reader.Repair(errStore) {
+			t.Fatalf("got %v", err)
+		}
+		mended := reader.confirm()
+		defer mended.Release()
+		if err := read(pack.NewSet(nil, must(mended.Files(t.Context(), mended.Packs))...), b); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, 2*bucket.ChunkBytes+largeBytes))
+		reader.serves(b)
+		clone := reader.confirm()
+		defer clone.Release()
+		reader.rot()
+		reader.when(packReads, func(context.Context, func() error) error { return errStore })
+		err := read(clone.Objects(t.Context()), b)
+		chunks := reader.count(packReads)
+		if !reader.Repair(err) {
+			t.Fatalf("got %v", err)
+		}
+		if reader.serves(b); chunks.Load() != 1 || len(reader.files()) != 1 {
+			t.Errorf("%d chunks were fetched, into %v", chunks.Load(), reader.files())
+		}
+		if err := read(clone.Objects(t.Context()), b); err != nil {
+			t.Errorf("the earlier snapshot: %v", err)
+		}
+	})
+}
+
+// pushManyRefs returns a push whose refs are now in a table that is kept on disk.
+func (s *server) pushManyRefs() *wal.Push {
+	b, bulk := s.push(newBlob(1, 100)), new(wal.Push)
+	for i := range 12000 {
+		bulk.Updates = append(bulk.Updates, wal.Update{Name: fmt.Sprint("refs/", wal.NewNonce(), i), New: b.id()})
+	}
+	s.log(wal.Entry{Push: bulk})
+	s.gc()
+	return bulk
+}
+
+// list counts the refs, and calls begun once it has the first.
+func (s *server) list(begun func()) (n int, failure error) {
+	snap := s.confirm()
+	defer snap.Release()
+	for _, err := range snap.Refs.Scan("", "") {
+		if n, failure = n+1, err; n == 1 {
+			begun()
+		}
+	}
+	return n, failure
+}
+
+func TestRottenRefTableIsMendedUnderAListing(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		bulk := writer.pushManyRefs()
+		n, err := reader.list(reader.rot)
+		if repairs := reader.metric("kedge_copy_repairs_total"); err != nil || n != len(bulk.Updates)+1 || repairs != 1 {
+			t.Fatalf("%d refs are listed, with %d repairs: %v", n, repairs, err)
+		}
+	})
+}
+
+func TestRottenRefTableIsFetchedAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		bulk := writer.pushManyRefs()
+		ruin := func() {
+			reader.rot()
+			reader.unlink()
+		}
+		if _, err := reader.list(ruin); !reader.Repair(err) {
+			t.Fatalf("got %v", err)
+		}
+		if n := must(reader.list(func() {})); n != len(bulk.Updates)+1 {
+			t.Fatalf("%d refs are listed", n)
+		}
+
+		// Damage that applying an entry runs into is mended with no caller's help.
+		ruin()
+		for i := range bulk.Updates {
+			u := &bulk.Updates[i]
+			u.Old, u.New = u.New, u.Old
+		}
+		writer.log(wal.Entry{Push: bulk})
+		if n := must(reader.list(func() {})); n != 1 {
+			t.Fatalf("%d refs are listed", n)
+		}
+	})
+}
