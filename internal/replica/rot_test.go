@@ -64,7 +64,9 @@ func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
 		if !reader.Repair(err) {
 			t.Fatalf("got %v", err)
 		}
-		if reader.serves(b); chunks.Load() != 1 || len(reader.files()) != 1 {
+		mended := reader.confirm()
+		defer mended.Release()
+		if must(mended.Files(t.Context(), mended.Packs)); chunks.Load() != 1 || len(reader.files()) != 1 {
 			t.Errorf("%d chunks were fetched, into %v", chunks.Load(), reader.files())
 		}
 		if err := read(clone.Objects(t.Context()), b); err != nil {
