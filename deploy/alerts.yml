@@ -17,9 +17,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. The others carry its load."
 
+      # 501 is no failure: it tells each new LFS client that there are no locks.
       - alert: KedgeRequestsFailing
         expr: |
-          sum(rate(kedge_requests_total{status=~"5..|aborted"}[5m])) / sum(rate(kedge_requests_total[5m])) > 0.02
+          sum(rate(kedge_requests_total{status=~"5..|aborted", status!="501"}[5m]))
+            / sum(rate(kedge_requests_total[5m])) > 0.02
         for: 5m
         labels: {severity: page}
         annotations:

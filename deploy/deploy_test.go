@@ -106,6 +106,26 @@ func TestQueriesParse(t *testing.T) {
 	check(t, "rules.yml", rules, "promtool", "check", "rules")
 }
 
+func TestOnlyRealFailuresPage(t *testing.T) {
+	const test = `
+rule_files: [%q]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'kedge_requests_total{status="200"}', values: 0+100x20}
+      - {series: 'kedge_requests_total{status="%d"}', values: 0+100x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="KedgeRequestsFailing"}) or vector(0)', eval_time: 15m, exp_samples: [{value: %d}]}
+`
+	rules, err := filepath.Abs("alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for status, alerts := range map[int]int{501: 0, 503: 1} {
+		check(t, "test.yml", fmt.Sprintf(test, rules, status, alerts), "promtool", "test", "rules")
+	}
+}
+
 func TestUnitIsValid(t *testing.T) {
 	unit := strings.ReplaceAll(read(t, "kedge.service"), "/usr/local/bin/kedge", testcluster.Program(t))
 	// A misspelled key is only a warning.
