@@ -49,6 +49,8 @@ func (f *targetFlags) use(ctx context.Context, do func(*target.Cluster) error) (
 	switch {
 	case !f.given():
 		return errNoTarget
+	case f.Tier != "" && len(f.URL) > 0 && f.Store == "":
+		return errors.New("with --url, --tier needs --store")
 	case f.Cluster != "":
 		if cluster, err = target.ReadCluster(f.Cluster); err != nil {
 			return err
