@@ -3,9 +3,9 @@
 ## The problem
 
 The HTTP layer, access, admission and the wiring were written in one go, and had served only well-behaved clients. They
-were read in an automated review, independent of their writing, and each suspicion became a test in `internal/e2e`: real `kedge serve`
-processes, and stock Git wherever a person would be reading the answer. To show Git the answer to bytes that it would
-never send, a proxy changes its push on the way.
+were read in an automated review, independent of their writing, and each suspicion became a test in `internal/e2e`: real
+`kedge serve` processes, and stock Git wherever a person would be reading the answer. To show Git the answer to bytes
+that it would never send, a proxy changes its push on the way.
 
 The tests are plain Go, not scripts. Most need a fault, a signal or a bare socket at an exact moment.
 

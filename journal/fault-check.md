@@ -89,12 +89,12 @@ Bugs 2 to 4 were gone when seed 5 was run again, below.
 
 ## The second check
 
-After the API had been written, a second automated check, which had not read the server, listed the promises again and extended the
-check. It needed no new search. The attempts under one idempotency key are merged into one push. A clone of a fork is a
-listing of its parent, dated to the request that made it. In a repository with one ref, forking and deleting are pushes.
-And the change feed claims to be the log itself, so it is put together from all pages and posts, and each acknowledged
-push, listing and change of policy is held against it. That covers about nine in ten acknowledged pushes; the rest fall
-where every follower was out of the 10 s window.
+After the API had been written, a second automated check, which had not read the server, listed the promises again and
+extended the check. It needed no new search. The attempts under one idempotency key are merged into one push. A clone of
+a fork is a listing of its parent, dated to the request that made it. In a repository with one ref, forking and deleting
+are pushes. And the change feed claims to be the log itself, so it is put together from all pages and posts, and each
+acknowledged push, listing and change of policy is held against it. That covers about nine in ten acknowledged pushes;
+the rest fall where every follower was out of the 10 s window.
 
 Every run, in order. "Machines" are virtual, with 8 cores each; the others ran on the shared machine.
 
@@ -141,8 +141,8 @@ Every run, in order. "Machines" are virtual, with 8 cores each; the others ran o
 
 ## The check after the fixes
 
-A third automated check, which had not read the server, repeated the runs on 74e873f, with no rule changed. The runs were made side
-by side, once each, on virtual machines of 8 cores.
+A third automated check, which had not read the server, repeated the runs on 74e873f, with no rule changed. The runs
+were made side by side, once each, on virtual machines of 8 cores.
 
 | run | operations | faults | result |
 |---|---|---|---|

@@ -1,7 +1,8 @@
 # A security review of every route
 
-The review was automated, and independent: it had written none of the code. The method was to read each route from the socket to the log, and then to
-try what looked open against real servers on loopback. Each attack that worked is now a test.
+The review was automated, and independent: it had written none of the code. The method was to read each route from the
+socket to the log, and then to try what looked open against real servers on loopback. Each attack that worked is now a
+test.
 
 ## What was examined
 
