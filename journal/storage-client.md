@@ -43,3 +43,20 @@ against it (`TestProbeCatchesRacyVersity` says how), eight racers a race:
 We expected larger bodies to widen the window between check and write. They hid the flaw instead. The time budget keeps
 the probe cheap on a slow store, at the cost of fewer races there: at 30 ms writes one probe took 0.38 s, and 400 at once
 took 0.9 s and 15,600 requests.
+
+## Connections after a stall
+
+With 320 servers the stand-in ran out of its 20,000 open files, which is 62 for each. We suspected idle connections, and
+counted the store's files each second with `kedge dev --servers 8` under `kedge-lab bench --pushes 250 --reads 250`,
+stopping the store for 3 s with SIGSTOP.
+
+| | steady | for 15 s after the stall |
+|---|---|---|
+| before | 65 to 90 | 607 |
+| after | 68 to 88 | 200 |
+
+Idle connections were only what kept the count up. What raised it was the reads of the index: while none was answered, a
+new one left every 3 ms, each on a new connection, and a store that is short of files stalls the more. Now the gap doubles
+once 12 are unanswered, a server keeps at most 32 idle connections, and the stand-in closes one that has been idle for
+20 s. Neither bound is reached in the steady state. Peers hold none of the store's files, and were left alone. The run
+with 320 servers has not been repeated.

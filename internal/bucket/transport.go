@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	maxIdleConnections = 1024
+	// maxIdleConnections bounds what a burst leaves open, since hundreds of servers
+	// share one store. It does not bound the connections that are in use.
+	maxIdleConnections = 32
 	// S3 closes a connection that has been idle for about 20 s. Closing first
 	// spares a swap from racing that, and ending with an unknown outcome.
 	idleTimeout = 15 * time.Second

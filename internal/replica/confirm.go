@@ -15,6 +15,10 @@ const (
 	// readGap is the least time between two reads of one index that are in
 	// flight together. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
+	// With over eagerReads unanswered the store has stalled, and each holds one of
+	// its connections. The gap then doubles with every read, up to maxGapDoublings times.
+	eagerReads      = 12
+	maxGapDoublings = 7
 	// confirmTimeout bounds a read of the index, retries included. With what
 	// a request may spend before and after, a client hears within 15 seconds.
 	confirmTimeout = 8 * time.Second
@@ -119,16 +123,31 @@ func (c *Copy) nextRead() *indexRead {
 		return c.next
 	}
 	read := &indexRead{done: make(chan struct{})}
-	var delay time.Duration
-	if len(c.sent) > 0 {
-		delay = readGap - time.Since(c.lastSent)
-	}
+	wait := c.gapBeforeRead()
 	c.next = read
 	c.spawn(func() {
-		time.Sleep(delay)
+		wait()
 		c.send(read)
 	})
 	return read
+}
+
+// gapBeforeRead returns how to wait until a read may be sent. The lock is held.
+func (c *Copy) gapBeforeRead() (wait func()) {
+	if len(c.sent) == 0 {
+		return func() {}
+	}
+	since, oldest := time.Since(c.lastSent), c.sent[0]
+	if len(c.sent) <= eagerReads {
+		return func() { time.Sleep(readGap - since) }
+	}
+	gap := readGap << min(len(c.sent)-eagerReads, maxGapDoublings)
+	return func() {
+		select {
+		case <-time.After(gap - since):
+		case <-oldest.done:
+		}
+	}
 }
 
 func (c *Copy) send(read *indexRead) {

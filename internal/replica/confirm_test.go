@@ -61,6 +61,33 @@ func TestLaterReadAnswersForOneThatHangs(t *testing.T) {
 	})
 }
 
+// Each read in flight holds a connection, and a fleet shares one store.
+func TestStalledStoreIsNotFloodedWithReads(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		var reads atomic.Int64
+		stall := make(chan struct{})
+		reader.when(indexReads, func(_ context.Context, apply func() error) error {
+			reads.Add(1)
+			<-stall
+			return apply()
+		})
+		var requests sync.WaitGroup
+		for range 3000 {
+			requests.Go(func() { must(reader.ConfirmHead(t.Context())) })
+			time.Sleep(time.Millisecond)
+		}
+		if reads.Load() > 32 {
+			t.Errorf("%d reads are in flight", reads.Load())
+		}
+		close(stall)
+		resumed := time.Now()
+		if requests.Wait(); time.Since(resumed) > 0 {
+			t.Errorf("requests waited %v longer than the store", time.Since(resumed))
+		}
+	})
+}
+
 func TestWarmCopyRefusesWhileItCannotConfirm(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, 100))

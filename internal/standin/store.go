@@ -26,7 +26,12 @@ import (
 	"kedge.dev/kedge/internal/standin/control"
 )
 
-const readHeaderTimeout = time.Minute
+const (
+	readHeaderTimeout = time.Minute
+	// idleTimeout is about S3's. It also frees the connections of a machine that
+	// has lost power, which closes none.
+	idleTimeout = 20 * time.Second
+)
 
 // Config is what a store starts with. The control API can change all but Dir.
 type Config struct {
@@ -71,7 +76,7 @@ func open(fs vfs.FS, c Config) (*Store, error) {
 	s.api = s.controlAPI()
 	s.server.Handler = http.HandlerFunc(s.serveHTTP)
 	s.server.BaseContext = func(net.Listener) context.Context { return s.running }
-	s.server.ReadHeaderTimeout = readHeaderTimeout
+	s.server.ReadHeaderTimeout, s.server.IdleTimeout = readHeaderTimeout, idleTimeout
 
 	s.inUse.RLock()
 	go func() {
