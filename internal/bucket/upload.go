@@ -25,6 +25,17 @@ const (
 	abortTimeout  = 2 * time.Second
 )
 
+type leisureKey struct{}
+
+// AtLeisure marks work for which nobody waits. Its uploads go one part at a time,
+// so that they leave the network and the store to the writes that commit pushes.
+func AtLeisure(ctx context.Context) context.Context {
+	return context.WithValue(ctx, leisureKey{}, true)
+}
+
+// IsAtLeisure reports whether ctx comes from [AtLeisure].
+func IsAtLeisure(ctx context.Context) bool { return ctx.Value(leisureKey{}) != nil }
+
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
 	if size <= PartBytes {
@@ -82,6 +93,9 @@ func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, siz
 	parts := make([]types.CompletedPart, (size-1)/partBytes+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelParts)
+	if IsAtLeisure(ctx) {
+		group.SetLimit(1)
+	}
 	for i := range parts {
 		number, start := new(int32(i+1)), int64(i)*partBytes
 		send := func(ctx context.Context) error {

@@ -20,9 +20,9 @@ const (
 	mediumCeilingBytes = 144 << 20
 	largeCeilingBytes  = 128 << 20
 
-	// mediumChunksAtOnce keeps the everyday downloads, which no request waits
+	// everydayChunksAtOnce keeps the everyday downloads, which no request waits
 	// for long, from using all the memory that a cold rebuild may.
-	mediumChunksAtOnce = 3
+	everydayChunksAtOnce = 2
 )
 
 // buffers has a pool for each power of two up to a chunk.

@@ -89,8 +89,8 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if f.link.Size <= mediumFileBytes {
-		group.SetLimit(mediumChunksAtOnce)
+	if f.link.Size <= mediumFileBytes || bucket.IsAtLeisure(ctx) {
+		group.SetLimit(everydayChunksAtOnce)
 	}
 	for i := range f.chunkReady {
 		buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)

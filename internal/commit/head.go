@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -45,11 +47,31 @@ func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (
 	case err != nil:
 		return Head{}, fmt.Errorf("read index: %w", err)
 	}
-	index, err := wal.DecodeIndex(data)
+	index, err := decodeIndex(data)
 	if err != nil {
 		return Head{}, fmt.Errorf("index of %s: %w", repo, err)
 	}
 	return Head{Index: index, Version: info.Version, Modified: info.Modified, encoded: data}, nil
+}
+
+// lately holds a few indexes, by their last byte, which is of a checksum. A server
+// is sent each index many times: by its parent, in the answer to each push, and by
+// the bucket.
+var lately [16]atomic.Pointer[Head]
+
+func decodeIndex(encoded []byte) (*wal.Index, error) {
+	if len(encoded) == 0 {
+		return wal.DecodeIndex(encoded)
+	}
+	slot := &lately[int(encoded[len(encoded)-1])%len(lately)]
+	if h := slot.Load(); h != nil && bytes.Equal(h.encoded, encoded) {
+		return h.Index, nil
+	}
+	index, err := wal.DecodeIndex(encoded)
+	if err == nil {
+		slot.Store(&Head{Index: index, encoded: encoded})
+	}
+	return index, err
 }
 
 // AppendTo appends the head in the form that peers exchange.
@@ -72,7 +94,7 @@ func ParseHead(data []byte) (Head, error) {
 	if len(version) == 0 {
 		return Head{Index: new(wal.Index)}, nil
 	}
-	index, err := wal.DecodeIndex(encoded)
+	index, err := decodeIndex(encoded)
 	if err != nil {
 		return Head{}, err
 	}

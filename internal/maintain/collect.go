@@ -118,25 +118,38 @@ func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 }
 
 // stage puts the survivors of some surveyed packs ahead of them, and returns
-// their size. The default branch's come first, so that a clone is whole files.
+// their size. Freight comes first, and then what the default branch reaches, so
+// that a clone reads whole files. Either gets a pack only if it is large enough.
 func (j *job) stage(ctx context.Context, v *survey, start, end int) (int64, error) {
-	live, trunk := v.live.Slice(start, end), v.trunk.Slice(start, end)
-	if live.Len() == 0 {
+	rest := v.live.Slice(start, end)
+	if rest.Len() == 0 {
 		return 0, nil
 	}
-	j.say("Writing %d live objects", live.Len())
-	trunkBytes, err := trunk.Bytes()
-	if err != nil {
-		return 0, err
-	}
-	selections := []prune.Selection{live}
-	if trunkBytes >= trunkPackBytes {
-		selections = []prune.Selection{trunk, live.Without(trunk)}
-	}
+	j.say("Writing %d live objects", rest.Len())
 	space := j.newSpace()
 	defer space.Close()
 	r := &repack{inputs: v.packs[start:end], stage: true, beneath: v.state.Packs[:v.first+start]}
-	if err := r.keep(ctx, space, pack.NewSet(nil, v.files[:v.first+start]...), v.source, selections...); err != nil {
+	before := pack.NewSet(nil, v.files[:v.first+start]...)
+	setApart := func(part prune.Selection, minBytes int64) error {
+		size, err := part.Bytes()
+		if err == nil && size >= minBytes {
+			before, err = r.keep(ctx, space, before, v.source, part)
+			rest = rest.Without(part)
+		}
+		return err
+	}
+	freight, err := rest.Only(isFreight)
+	if err != nil {
+		return 0, err
+	}
+	if err := setApart(freight, minFreightPackBytes); err != nil {
+		return 0, err
+	}
+	r.freight = len(r.drafts)
+	if err := setApart(rest.Within(v.trunk.Slice(start, end)), trunkPackBytes); err != nil {
+		return 0, err
+	}
+	if err := setApart(rest, 0); err != nil {
 		return 0, err
 	}
 	return r.bytes(), j.publish(ctx, v.state, r)
@@ -167,26 +180,24 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	// Nothing else can be condemned before this run is dropped, so the earlier
 	// packs keep all that they have, and need not be named as beneath.
 	r := &repack{inputs: snap.Packs[start:end]}
-	if err := r.keep(ctx, space, before, source, marker.Marked()); err != nil {
+	if _, err := r.keep(ctx, space, before, source, marker.Marked()); err != nil {
 		return err
 	}
 	return j.publish(ctx, snap.State, r)
 }
 
-// keep drafts the selections, in order, as packs that follow before.
-func (r *repack) keep(ctx context.Context, space *scratch.Space, before, source *pack.Set, selections ...prune.Selection) error {
-	for _, selection := range selections {
-		parts, err := selection.Split(maxPackBytes)
-		if err != nil {
-			return err
-		}
-		for _, part := range parts {
-			file, err := r.add(space, func(w io.Writer) error { return part.Write(ctx, w, before, source, space) })
-			if err != nil {
-				return err
-			}
-			before = before.With(file)
-		}
+// keep drafts a selection as packs that follow before, and returns before with them.
+func (r *repack) keep(ctx context.Context, space *scratch.Space, before, source *pack.Set, selection prune.Selection) (*pack.Set, error) {
+	parts, err := selection.Split(maxPackBytes)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	for _, part := range parts {
+		file, err := r.add(space, func(w io.Writer) error { return part.Write(ctx, w, before, source, space) })
+		if err != nil {
+			return nil, err
+		}
+		before = before.With(file)
+	}
+	return before, nil
 }

@@ -137,7 +137,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head,
 		}
 		for _, p := range snap.Packs {
-			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked})
+			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight})
 		}
 		return nil
 	})

@@ -167,7 +167,8 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 			}
 			return err
 		})
-		if report := s.gc(); uploads.Load() != 1 || report.Packs != 1 {
+		// One pack is of the freight, and one of the rest.
+		if report := s.gc(); uploads.Load() != 2 || report.Packs != 2 {
 			w.Errorf("%d uploads made %d packs", uploads.Load(), report.Packs)
 		}
 		w.check(main)

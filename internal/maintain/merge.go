@@ -52,7 +52,7 @@ func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
 			end, total = end+1, total+snap.Packs[end].Link.Size
 		}
 		if end > start {
-			if err := j.merge(ctx, snap, snap.Packs[start:end]); err != nil {
+			if err := j.merge(ctx, snap, &repack{inputs: snap.Packs[start:end]}); err != nil {
 				return err
 			}
 		}
@@ -65,11 +65,11 @@ func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
 func (j *job) mergeAll(ctx context.Context) error {
 	for more := true; more; {
 		err := j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
-			start, end := chooseMerge(sizes(settled(snap.State)))
-			if more = start < end && !collecting(snap.State); !more {
+			r := planMerge(settled(snap.State))
+			if more = r != nil && !collecting(snap.State); !more {
 				return nil
 			}
-			return j.merge(ctx, snap, snap.Packs[start:end])
+			return j.merge(ctx, snap, r)
 		})
 		if err != nil {
 			return err
@@ -78,17 +78,41 @@ func (j *job) mergeAll(ctx context.Context) error {
 	return nil
 }
 
-func (j *job) merge(ctx context.Context, snap *replica.Snapshot, inputs []*wal.Pack) error {
-	j.say("Merging %d packs of %d bytes", len(inputs), sum(sizes(inputs)))
-	files, err := snap.Files(ctx, inputs)
+// planMerge returns a merge that is worthwhile, with no drafts yet, or nil.
+func planMerge(packs []*wal.Pack) *repack {
+	ordinary := withoutFreight(packs)
+	if start, end := chooseMerge(sizes(ordinary)); start < end {
+		run := packs[slices.Index(packs, ordinary[start]) : slices.Index(packs, ordinary[end-1])+1]
+		return &repack{inputs: run, keepFreight: true}
+	}
+	if len(packs)-len(ordinary) > crowdedFreightPacks {
+		if start, end := longestRun(sizes(packs), mergeGrowth, 0); start < end {
+			return &repack{inputs: packs[start:end]}
+		}
+	}
+	return nil
+}
+
+func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	rewritten := r.inputs
+	if r.keepFreight {
+		rewritten = withoutFreight(r.inputs)
+	}
+	j.say("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))
+	files, err := snap.Files(ctx, rewritten)
 	if err != nil {
 		return err
 	}
 	space := j.newSpace()
 	defer space.Close()
-	r := &repack{inputs: inputs}
-	if _, err := r.add(space, func(w io.Writer) error { return pack.Merge(ctx, w, files, space) }); err != nil {
+	omissions, err := r.divide(files)
+	if err != nil {
 		return err
+	}
+	for _, omit := range omissions {
+		if _, err := r.add(space, func(w io.Writer) error { return pack.Merge(ctx, w, files, omit, space) }); err != nil {
+			return err
+		}
 	}
 	return j.publish(ctx, snap.State, r)
 }

@@ -68,6 +68,10 @@ func (j *job) upload(ctx context.Context, key string, d draft) (bucket.Link, err
 type repack struct {
 	inputs []*wal.Pack
 	drafts []draft
+	// freight is how many of the drafts, from the first, are freight packs.
+	freight int
+	// keepFreight leaves the freight among the inputs as it is.
+	keepFreight bool
 	// stage keeps the inputs, behind the drafts.
 	stage bool
 	// beneath is the packs that must stay live, and as they are, until the
@@ -115,7 +119,7 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 	r.forked = base.Forked
 	outputs := make([]*wal.Pack, len(r.drafts))
 	for i := range outputs {
-		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs)}
+		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), Freight: i < r.freight}
 	}
 	defer func() {
 		if err != nil && r.bytes() >= shieldedBytes {
@@ -157,7 +161,9 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 		}
 		out.Link = link
 	}
-	return j.ask(ctx, s, wal.Entry{Repack: &wal.Repack{Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, Forked: r.forked}})
+	return j.ask(ctx, s, wal.Entry{Repack: &wal.Repack{
+		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepFreight: r.keepFreight, Forked: r.forked,
+	}})
 }
 
 // withdraw revokes the intents of a repack that has failed. If it is only slow

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -161,7 +162,7 @@ func (s *Service) awaitRound(repo wal.Repo, t *tending) (wanted bool) {
 func (s *Service) background(repo wal.Repo, work func(context.Context, *job) error) {
 	j := s.newJob(repo, backgroundAttempts, func(string) {})
 	defer j.close()
-	if err := work(s.ctx, j); err != nil && s.ctx.Err() == nil {
+	if err := work(bucket.AtLeisure(s.ctx), j); err != nil && s.ctx.Err() == nil {
 		s.config.Log.Warn("maintenance is put off", "repo", repo, "error", err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // walkCacheBytes bounds the resolved objects of one walk. It has a cache of its
 // own, so that it does not flush out what requests are using.
-const walkCacheBytes = 32 << 20
+const walkCacheBytes = 16 << 20
 
 func newSource(files []*pack.File) *pack.Set {
 	return pack.NewSet(pack.NewCache(walkCacheBytes), files...)

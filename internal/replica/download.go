@@ -52,6 +52,9 @@ func (c *Copy) downloadPending() {
 func (c *Copy) startDownload(p *localPack) {
 	var ctx context.Context
 	ctx, p.stopDownload = context.WithCancel(c.ctx)
+	if c.warm && !p.pushed && len(c.leftovers) > 0 {
+		ctx = bucket.AtLeisure(ctx)
+	}
 	// A pushed pack takes a while to reach the bottom of the tree. It is often
 	// wanted at once, but on one server or two, which take it from the bucket.
 	delay := c.stagger(p)

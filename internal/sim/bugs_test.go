@@ -108,7 +108,7 @@ var bugs = []bug{
 	{
 		// The drop keeps only what was staged before the run was condemned.
 		"collect-without-rescue", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"maintain/collect.go", "r.keep(ctx, space, before, source, marker.Marked())", "r.keep(ctx, space, before, source)"}},
+		[]edit{{"maintain/collect.go", "r.keep(ctx, space, before, source, marker.Marked())", "r.keep(ctx, space, before, source, marker.Marked().Without(marker.Marked()))"}},
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),

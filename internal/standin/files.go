@@ -15,6 +15,7 @@ const (
 	// Larger objects are files, whose space is free the moment they are deleted.
 	maxInlineBytes  = 32 << 10
 	copyBufferBytes = 256 << 10
+	writeBackBytes  = 512 << 10
 )
 
 // makeDir durably creates a folder and opens it.
@@ -54,6 +55,8 @@ func (d *disk) fileDraft(r io.Reader, size int64) (*draft, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Writing back as the bytes arrive spares small writes a wait behind all of them.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
 	hash := md5.New()
 	_, err = io.CopyBuffer(io.MultiWriter(hash, file), r, make([]byte, min(size+1, copyBufferBytes)))
 	h := header{Size: size, ETag: etag(hash.Sum(nil))}

@@ -20,6 +20,9 @@ type Pack struct {
 	// Newest is, for a repack's output, a position by which all of its objects
 	// had been pushed. It tells the collector where garbage is likely.
 	Newest Position `cbor:"4,keyasint,omitempty"`
+	// Freight packs hold only whole blobs. They need no other pack, so the list
+	// stays closed when they move towards its front.
+	Freight bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (p *Pack) valid() bool { return p != nil && p.Link.Valid() && !p.Condemned }
@@ -39,6 +42,9 @@ type Repack struct {
 	// Forked is that of the state from which the outputs were worked out. A later
 	// fork can bring the inputs' names back, with other refs that need them.
 	Forked Position `cbor:"4,keyasint,omitempty"`
+	// KeepFreight leaves the freight packs of a live run as they are, ahead of the
+	// outputs, which need hold only the objects of the others.
+	KeepFreight bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
@@ -49,13 +55,14 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	if !ok || r.Forked != s.Forked {
 		return verdict(Outdated)
 	}
-	if from, to := s.Condemned(); start < to && from < end && (r.Stage || start != from || end != to) {
+	if from, to := s.Condemned(); start < to && from < end && (r.Stage || r.KeepFreight || start != from || end != to) {
 		return verdict(Outdated)
 	}
 	if r.Stage {
 		end = start
 	}
-	s.Packs = slices.Concat(s.Packs[:start], r.Outputs, s.Packs[end:])
+	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.Freight || !r.KeepFreight })
+	s.Packs = slices.Concat(s.Packs[:start], kept, r.Outputs, s.Packs[end:])
 	s.fulfil(r.Outputs...)
 	return verdict(Accepted)
 }

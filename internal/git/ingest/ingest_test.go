@@ -89,7 +89,7 @@ func TestThinPushesStayThin(t *testing.T) {
 	}
 
 	var merged bytes.Buffer
-	if err := pack.Merge(t.Context(), &merged, set.Files(), nil); err != nil {
+	if err := pack.Merge(t.Context(), &merged, set.Files(), nil, nil); err != nil {
 		t.Fatal(err)
 	}
 	file, err := pack.Open(merged.Bytes())

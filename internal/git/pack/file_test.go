@@ -183,7 +183,7 @@ func FuzzStoredPack(f *testing.F) {
 				_ = s.Stream(io.Discard, o)
 			}
 		}
-		_ = Merge(t.Context(), io.Discard, s.Files(), nil)
+		_ = Merge(t.Context(), io.Discard, s.Files(), nil, nil)
 	})
 }
 

@@ -29,6 +29,25 @@ func (s Selection) Without(other Selection) Selection {
 	return s.mapRows(func(i int, rows *roaring.Bitmap) *roaring.Bitmap { return roaring.AndNot(rows, other.rows[i]) })
 }
 
+// Within returns the objects that are in other too, which is of the same packs.
+func (s Selection) Within(other Selection) Selection { return s.Without(s.Without(other)) }
+
+// Only returns the objects that pass a test.
+func (s Selection) Only(passes func(pack.Object) bool) (Selection, error) {
+	only := s.mapRows(func(int, *roaring.Bitmap) *roaring.Bitmap { return roaring.New() })
+	for i, rows := range only.rows {
+		for o, err := range s.Slice(i, i+1).all() {
+			if err != nil {
+				return Selection{}, err
+			}
+			if passes(o) {
+				rows.Add(o.Row)
+			}
+		}
+	}
+	return only, nil
+}
+
 func (s Selection) mapRows(fn func(int, *roaring.Bitmap) *roaring.Bitmap) Selection {
 	mapped := Selection{files: s.files, forms: s.forms}
 	for i, rows := range s.rows {

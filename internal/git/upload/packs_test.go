@@ -17,7 +17,7 @@ func (h *host) merge(first, last int) {
 	old := h.snapshot()
 	files := old.objects.Files()
 	var out bytes.Buffer
-	if err := pack.Merge(h.t.Context(), &out, files[first:last+1], nil); err != nil {
+	if err := pack.Merge(h.t.Context(), &out, files[first:last+1], nil, nil); err != nil {
 		h.t.Fatal(err)
 	}
 	merged, err := pack.Open(out.Bytes())
