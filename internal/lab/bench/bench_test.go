@@ -7,6 +7,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -168,6 +170,34 @@ func TestCostCoversEveryKind(t *testing.T) {
 	for i, kind := range costKinds {
 		if c := costs[i]; c.Kind != kind || c.CPUMillis <= 0 || c.ReceivedBytes == 0 {
 			t.Errorf("%s: %+v", kind, c)
+		}
+	}
+}
+
+func TestCostWaitsUntilRepackingEnds(t *testing.T) {
+	load, subject := testLoad, serve(t, nil)
+	load.Branches, load.Duration, load.Interval = 4, time.Millisecond, time.Millisecond
+	// This server uses much CPU at first, and then a second for each HTTP request.
+	var scrapes, requests atomic.Int64
+	stock, err := url.Parse(subject.Cluster.Servers[0].URL)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(stock)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/metrics" {
+			fmt.Fprintln(w, "process_cpu_seconds_total", 100*min(scrapes.Add(1), 4)+requests.Load())
+			return
+		}
+		requests.Add(1)
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		proxy.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	subject.Cluster.Servers = []target.Process{{URL: server.URL}}
+	costs, err := Cost(t.Context(), subject, load, 2)
+	must(t, err)
+	for _, c := range costs {
+		if c.CPUMillis < 1000 || c.CPUMillis > 5000 {
+			t.Errorf("%s costs %.0f ms", c.Kind, c.CPUMillis)
 		}
 	}
 }

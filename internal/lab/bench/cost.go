@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +14,15 @@ import (
 	"kedge.dev/kedge/internal/lab/report"
 )
 
-// settleTime lets the work that a request leaves behind, such as copies
-// following a push, be counted with it.
-const settleTime = 500 * time.Millisecond
+const (
+	// settleTime lets the work that a request leaves behind, such as copies
+	// following a push, be counted with it.
+	settleTime = 500 * time.Millisecond
+	// A server that uses over quietCores is not idle, but repacking what was
+	// loaded. That is waited for, for up to quietPatience.
+	quietCores    = 0.05
+	quietPatience = 30 * time.Minute
+)
 
 var costKinds = []report.Kind{
 	report.Push, report.Fetch, report.FetchByID, report.Shallow, report.Blobless, report.FullClone,
@@ -37,7 +45,10 @@ func Cost(ctx context.Context, subject Subject, load Load, clients int) ([]repor
 		return nil, fmt.Errorf("warm up: %w", err)
 	}
 	sleepUntil(ctx, time.Now().Add(load.WarmUp))
-	idle := w.metered(ctx, func() { sleepUntil(ctx, time.Now().Add(load.Duration)) })
+	idle, err := w.awaitQuiet(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var costs []report.Cost
 	for _, kind := range costKinds {
 		w.Progress(fmt.Sprint("measuring ", kind))
@@ -54,13 +65,28 @@ func Cost(ctx context.Context, subject Subject, load Load, clients int) ([]repor
 type reading struct {
 	report.Usage
 	seconds float64
+	// busiestCores is the most CPU that any one server used, per second.
+	busiestCores float64
+}
+
+// awaitQuiet returns the first reading in which every server was idle.
+func (w *workspace) awaitQuiet(ctx context.Context) (reading, error) {
+	for end := time.Now().Add(quietPatience); time.Now().Before(end); {
+		r := w.metered(ctx, func() { sleepUntil(ctx, time.Now().Add(w.load.Duration)) })
+		if r.busiestCores <= quietCores || ctx.Err() != nil {
+			return r, ctx.Err()
+		}
+		w.Progress(fmt.Sprintf("waiting for quiet: a server is using %.2f cores", r.busiestCores))
+	}
+	return reading{}, fmt.Errorf("the servers were never idle in %v", quietPatience)
 }
 
 func (w *workspace) metered(ctx context.Context, do func()) reading {
 	meter, start := w.Cluster.NewMeter(ctx), time.Now()
 	do()
 	sleepUntil(ctx, time.Now().Add(settleTime))
-	return reading{meter.Read(ctx), time.Since(start).Seconds()}
+	usage, seconds := meter.Read(ctx), time.Since(start).Seconds()
+	return reading{usage, seconds, slices.Max(meter.CPUSeconds) / seconds}
 }
 
 func (w *workspace) costOf(ctx context.Context, kind report.Kind, clients int, idle reading) (cost report.Cost, err error) {
@@ -73,7 +99,11 @@ func (w *workspace) costOf(ctx context.Context, kind report.Kind, clients int, i
 	}
 	count, idleShare := cost.Latency.Count(), busy.seconds/idle.seconds
 	cost.CPUMillis = (busy.CPUSeconds - idle.CPUSeconds*idleShare) * 1000 / float64(count)
-	cost.StorageRequests = (busy.StorageRequests - idle.StorageRequests*idleShare) / float64(count)
+	if cost.CPUMillis < 0 {
+		return cost, errors.New("the servers used less CPU than when idle; measure for longer, or with more branches")
+	}
+	// A chore that fell into the idle reading can outweigh requests that need no storage.
+	cost.StorageRequests = max(0, busy.StorageRequests-idle.StorageRequests*idleShare) / float64(count)
 	cost.SentBytes, cost.ReceivedBytes = w.sent.Load()/count, w.received.Load()/count
 	return cost, nil
 }
