@@ -12,7 +12,7 @@ type verifyCommand struct {
 }
 
 func (*verifyCommand) Help() string {
-	return `It reads all that the log names from the bucket, and checks every hash, every object, and that each retained ref value is whole. It writes nothing, and fails if anything is wrong. Example:
+	return `It reads all that the log names from the bucket, and checks every hash, every Git and LFS object, and that each retained ref value is whole. It writes nothing, and fails if anything is wrong. Example:
 
     kedge verify acme/web --bucket s3://acme-git`
 }
@@ -23,7 +23,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.print(v, "%s is sound at positions %d to %d: %d refs, %d events, %d objects in %d packs, %s in %d files",
-			v.Repo, v.Oldest, v.Position, v.Refs, v.Events, v.Objects, v.Packs, byteSize(v.Bytes), v.Files)
+		return c.print(v, "%s is sound at positions %d to %d: %d refs, %d events, %d objects in %d packs, %s in %d files, %d LFS objects",
+			v.Repo, v.Oldest, v.Position, v.Refs, v.Events, v.Objects, v.Packs, byteSize(v.Bytes), v.Files, v.LFSObjects)
 	})
 }

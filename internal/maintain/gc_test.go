@@ -3,6 +3,7 @@ package maintain
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -195,6 +196,16 @@ func TestVerifyFindsDamage(t *testing.T) {
 		"changed file": func(s *server) {
 			link := lastPack(s).Link
 			must(bucket.Write(s.Context(), s.bucket, link.Key, bytes.Repeat([]byte{1}, int(link.Size))))
+		},
+		"changed LFS object": func(s *server) {
+			key, content := s.state().Incarnation().LFSKey, bytes.Repeat([]byte{1}, bucket.ChunkBytes+1)
+			oid := fmt.Sprintf("%x", sha256.Sum256(content))
+			must(bucket.Write(s.Context(), s.bucket, key(oid), content))
+			if v := must(s.Verify(s.Context(), testRepo, func(string) {})); v.LFSObjects != 1 {
+				s.Errorf("%d LFS objects were checked", v.LFSObjects)
+			}
+			content[len(content)-1]++
+			must(bucket.Write(s.Context(), s.bucket, key(oid), content))
 		},
 		"missing ref value":  func(s *server) { drop(s, lastPack(s)) },
 		"missing delta base": func(s *server) { drop(s, s.state().Packs[0]) },

@@ -36,12 +36,15 @@ type Verification struct {
 	Objects  int          `json:"objects"`
 	Refs     int64        `json:"refs"`
 	Events   int          `json:"events"`
+	// LFSObjects includes those of the ancestors, which a fork serves too.
+	LFSObjects int `json:"lfs_objects"`
 }
 
 // Verify checks a repository, and writes nothing. All that the index leads to
 // must be in the bucket and match its hash. Every stored object must match its
 // id, and every prefix of the packs must be closed and obey the depth rule. The
-// events must lead to the present refs, and every retained value be stored.
+// events must lead to the present refs, and every retained value be stored. Every
+// LFS object must match its name.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
@@ -60,7 +63,10 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 		if err := j.verifyRefs(ctx, snap.State, pack.NewSet(nil, files...), &v); err != nil {
 			return err
 		}
-		return j.verifyPacks(ctx, snap.Packs, files, &v)
+		if err := j.verifyPacks(ctx, snap.Packs, files, &v); err != nil {
+			return err
+		}
+		return j.verifyLFS(ctx, snap.State, &v)
 	})
 	return v, err
 }
