@@ -72,12 +72,7 @@ func (s *Session) ListRefs(prefixes []string, visit Visitor) error {
 	if err := s.command("ls-refs\n", arguments); err != nil {
 		return err
 	}
-	return readLines(s.packets, func(line []byte) error {
-		if bytes.HasPrefix(line, []byte("unborn ")) {
-			return nil
-		}
-		return visitRef(line, ' ', visit)
-	})
+	return readListing(s.packets, visit)
 }
 
 // Refs returns the refs that start with prefix.

@@ -90,9 +90,49 @@ func Find(ref string, id *wire.ID) Visitor {
 	}
 }
 
+// readListing shows visit each ref in the answer to ls-refs.
+func readListing(r *bufio.Reader, visit Visitor) error {
+	for {
+		buffered, _ := r.Peek(r.Buffered()) // Neither call can fail.
+		_, _ = r.Discard(visitPlainRefs(buffered, visit))
+		line, err := readLine(r)
+		if err == nil && !bytes.HasPrefix(line, []byte("unborn ")) {
+			err = visitRef(line, ' ', visit)
+		}
+		if errors.Is(err, wire.ErrFlush) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// visitPlainRefs is a short cut through the 40 million lines a second that plain
+// URLs bring. It stops at a packet that is incomplete or could be anything but a
+// ref, and returns how many bytes came before it.
+func visitPlainRefs(packets []byte, visit Visitor) int {
+	rest := packets
+	for len(rest) > 4+idEnd {
+		length := wire.PacketLength(rest)
+		if length <= 4+idEnd+1 || length > len(rest) ||
+			rest[4] == 'E' || rest[4] == 'u' || rest[4+idEnd] != ' ' || rest[length-1] != '\n' {
+			break
+		}
+		name := rest[4+idEnd+1 : length-1]
+		if i := bytes.IndexByte(name, ' '); i >= 0 {
+			name = name[:i]
+		}
+		visit(name, rest[4:4+idEnd])
+		rest = rest[length:]
+	}
+	return len(packets) - len(rest)
+}
+
+// idEnd is the length of an id in hexadecimal.
+const idEnd = 2 * len(wire.ID{})
+
 // visitRef splits "id name", which end follows if anything does.
 func visitRef(line []byte, end byte, visit Visitor) error {
-	const idEnd = 2 * len(wire.ID{})
 	if len(line) <= idEnd || line[idEnd] != ' ' {
 		return fmt.Errorf("malformed ref line %q", line)
 	}

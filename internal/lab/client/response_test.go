@@ -2,8 +2,11 @@ package client
 
 import (
 	"bufio"
+	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"kedge.dev/kedge/internal/lab/wire"
 )
@@ -42,6 +45,24 @@ func FuzzAnswers(f *testing.F) {
 		_ = checkReport(reader(answer), nil)
 		if r := reader(answer); skipToPack(r, Want{}) == nil {
 			_, _ = readBands(r, nil)
+		}
+	})
+}
+
+// Read a byte at a time, a listing never has a whole packet for the short cut.
+func FuzzListingShortCut(f *testing.F) {
+	id := wire.ID{}.String()
+	f.Add(packets("unborn HEAD\n", id+" refs/heads/a\n", id+" refs/tags/b peeled:"+id+"\n", id+" c", id+" \n"))
+	f.Add(packets(id+" refs/heads/a\n", "unborn "+id[7:]+" b\n", "ERR "+id[4:]+" c\n"))
+	f.Add(packets(id+" refs/heads/a\n", id+"0 refs/heads/b\n"))
+	f.Fuzz(func(t *testing.T, answer string) {
+		read := func(source io.Reader) (seen string) {
+			r := bufio.NewReaderSize(source, 2*wire.MaxPacketBytes)
+			err := readListing(r, func(name, hexID []byte) { seen += fmt.Sprintf("%q %q\n", name, hexID) })
+			return fmt.Sprint(seen, err)
+		}
+		if got, want := read(strings.NewReader(answer)), read(iotest.OneByteReader(strings.NewReader(answer))); got != want {
+			t.Errorf("got %s, want %s", got, want)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 )
 
 // The special packets that end a message and a section.
@@ -35,16 +36,9 @@ func ReadPacket(r *bufio.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, unexpected(err)
 	}
-	length := 0
-	for _, c := range header {
-		switch {
-		case '0' <= c && c <= '9':
-			length = length<<4 | int(c-'0')
-		case 'a' <= c && c <= 'f':
-			length = length<<4 | int(c-'a'+10)
-		default:
-			return nil, fmt.Errorf("bad packet length %q", header)
-		}
+	length := PacketLength(header)
+	if length < 0 {
+		return nil, fmt.Errorf("bad packet length %q", header)
 	}
 	packet, err := r.Peek(max(length, 4))
 	if err != nil {
@@ -60,6 +54,20 @@ func ReadPacket(r *bufio.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("bad packet length %d", length)
 	}
 	return packet[4:], nil
+}
+
+// digits holds the value of each hexadecimal digit, and -1 for other bytes.
+var digits = func() (values [256]int8) {
+	for c := range values {
+		values[c] = int8(strings.IndexByte("0123456789abcdef", byte(c)))
+	}
+	return values
+}()
+
+// PacketLength reads the first four bytes of a packet. It is negative if they
+// are not a length.
+func PacketLength(b []byte) int {
+	return int(digits[b[3]]) | int(digits[b[2]])<<4 | int(digits[b[1]])<<8 | int(digits[b[0]])<<12
 }
 
 func unexpected(err error) error {
