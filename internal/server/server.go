@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) error {
 
 	web := &http.Server{
 		Handler:           s.routes(),
+		ConnContext:       smarthttp.WithSocket,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

@@ -78,7 +78,7 @@ func (x *exchange) fetch() error {
 			if err := x.noticeFetched(s, request); err != nil {
 				return err
 			}
-			return x.Uploads.Serve(x.ctx, x.w, repo, request, x.caller.Served())
+			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, x.caller.Served())
 		})
 	})
 }

@@ -211,6 +211,9 @@ func (f *fetch) sendPack() (err error) {
 		Span: f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
+	if f.objects.Len() >= minMemoObjects {
+		order.Outlines = &f.cache.outlines
+	}
 	for _, commit := range f.boundary.Unshallow {
 		order.Span.Haves = append(order.Span.Haves, commit.ID)
 		order.Span.Wants = append(order.Span.Wants, commit.Parents...)

@@ -15,10 +15,7 @@ var sectionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // listRefs answers ls-refs.
 func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
 	section := sectionBuffers.Get().(*[]byte)
-	l := lister{
-		ctx: ctx, out: out, repo: repo, req: req,
-		ends: &cache.sections, disk: s.listings, tags: s.tagListings, section: *section,
-	}
+	l := lister{ctx: ctx, out: out, repo: repo, req: req, ends: &cache.sections, disk: s.listings, section: *section}
 	defer func() {
 		*section = l.section
 		sectionBuffers.Put(section)

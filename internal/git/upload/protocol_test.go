@@ -35,12 +35,26 @@ func v2Request(command string, arguments ...string) []byte {
 	return slices.Concat(packets("command="+command), []byte(pktline.Delim), packets(arguments...), packets(""))
 }
 
+// A partBuffer is an upload.PartWriter. Answers over HTTP go without one.
+type partBuffer struct{ bytes.Buffer }
+
+func (b *partBuffer) WriteParts(parts []upload.Part) error {
+	for _, part := range parts {
+		if b.Write(part.Bytes); part.Value.Len() > 0 {
+			if _, err := part.Value.WriteTo(b); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (h *host) try(ctx context.Context, repo *snapshot, version int, body []byte) ([]byte, error) {
 	req, err := upload.ReadRequest(bytes.NewReader(body), version)
 	if err != nil {
 		return nil, err
 	}
-	var out bytes.Buffer
+	var out partBuffer
 	err = h.server.Serve(ctx, &out, repo, req, &h.cache)
 	return out.Bytes(), err
 }

@@ -38,6 +38,7 @@ type response struct {
 	// mu guards what follows from beginPack on, when the timer shares it.
 	mu      sync.Mutex
 	buffer  []byte
+	parts   parts
 	open    int  // where in buffer the unfinished packet of pack data starts
 	started bool // something has been written
 	err     error
@@ -87,13 +88,17 @@ func (r *response) punctuate(packet string) { r.buffer = append(r.buffer, packet
 func (r *response) failure() error { return r.err }
 
 func (r *response) drainIfFull() {
-	if len(r.buffer) >= writeBytes {
+	if len(r.buffer) >= writeBytes || r.parts.valueBytes >= maxGatheredBytes {
 		r.drain()
 	}
 }
 
 func (r *response) drain() {
-	r.send(r.buffer)
+	if len(r.parts.list) > 0 {
+		r.sendParts()
+	} else {
+		r.send(r.buffer)
+	}
 	r.buffer = r.buffer[:0]
 }
 
@@ -104,7 +109,7 @@ func (r *response) send(data []byte) {
 	}
 }
 
-// beginPack ends the lines: only Write and close may follow.
+// beginPack ends the lines: only Write, WriteValue and close may follow.
 func (r *response) beginPack(packetBytes int, quiet bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -114,7 +119,8 @@ func (r *response) beginPack(packetBytes int, quiet bool) {
 	}
 }
 
-// Write adds bytes of the pack, framing them in place.
+// Write adds bytes of the pack, framing them in place. Before the pack, it adds
+// packets that are already framed.
 func (r *response) Write(data []byte) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -205,7 +211,7 @@ func (r *response) close(err error) error {
 func (r *response) abort(message string) {
 	switch {
 	case !r.started:
-		r.buffer = pktline.AppendError(r.buffer[:0], message)
+		r.buffer, r.parts = pktline.AppendError(r.buffer[:0], message), parts{}
 	case !r.inPack:
 		r.buffer = pktline.AppendError(r.buffer, message)
 	case r.packetBytes > 0:

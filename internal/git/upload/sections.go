@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -38,8 +37,6 @@ type lister struct {
 	req  *Request
 	ends *sectionEnds
 	disk *memo.Disk
-	// tags holds the sections that every fetch wants, to spare them the disk.
-	tags *memo.Map[memo.Key, []byte]
 	// section is the bytes of the present section.
 	section []byte
 }
@@ -97,17 +94,11 @@ func (l *lister) recall(prefix, first string) (end string, known bool, err error
 	if !known {
 		return "", false, err
 	}
-	section, known := l.tags.Get(key)
-	if !known {
-		l.section, known = l.disk.Get(key, l.section)
-		if section = l.section; known && prefix == "refs/tags/" {
-			l.tags.Put(key, bytes.Clone(section))
-		}
-	}
+	section, known := l.disk.Get(key)
 	if known {
-		l.out.lines(section)
+		err = l.out.WriteValue(section)
 	}
-	return end, known, nil
+	return end, known, err
 }
 
 // scan writes the section that starts at first, and remembers it.

@@ -26,8 +26,6 @@ const (
 
 	// commitMemoBytes is the heap given to parsed commits.
 	commitMemoBytes = 12 << 20
-	// tagListingBytes is the heap given to listings of tags.
-	tagListingBytes = 20 << 20
 	// minMemoObjects is the size below which a repository is served without
 	// memos, so that a crowd of small ones leaves nothing behind.
 	minMemoObjects = 512
@@ -56,22 +54,20 @@ type Repository interface {
 }
 
 // A Server answers requests for any number of repositories, and holds the memos
-// that they share: about 80 MiB of heap at most. It is safe for concurrent use.
+// that they share: about 60 MiB of heap at most. It is safe for concurrent use.
 type Server struct {
-	commits     *history.Memo
-	packs       *packer.Memos
-	listings    *memo.Disk
-	tagListings *memo.Map[memo.Key, []byte]
+	commits  *history.Memo
+	packs    *packer.Memos
+	listings *memo.Disk
 }
 
 // NewServer returns a Server that uses up to diskLimitBytes under tempDir.
 // Clones of a snapshot are fastest with room for four of them.
 func NewServer(tempDir string, diskLimitBytes int64) *Server {
 	return &Server{
-		commits:     history.NewMemo(commitMemoBytes),
-		packs:       packer.NewMemos(tempDir, diskLimitBytes-diskLimitBytes/listingShare),
-		listings:    memo.NewDisk(tempDir, diskLimitBytes/listingShare),
-		tagListings: memo.NewMap[memo.Key](tagListingBytes, func(section []byte) int { return len(section) }),
+		commits:  history.NewMemo(commitMemoBytes),
+		packs:    packer.NewMemos(tempDir, diskLimitBytes-diskLimitBytes/listingShare),
+		listings: memo.NewDisk(tempDir, diskLimitBytes/listingShare),
 	}
 }
 
@@ -86,13 +82,15 @@ func (s *Server) Close() {
 type Cache struct {
 	tags     tagCache
 	ladder   packer.Ladder
+	outlines packer.Outlines
 	sections sectionEnds
 }
 
 // Serve answers req. A client's mistake is explained to the client and is not
 // an error. If Serve fails before the answer has begun to leave, nothing is
 // written, so the caller may repair its copy and call again. If w has a Flush
-// method, keep-alives are flushed.
+// method, keep-alives are flushed. If it is a [PartWriter], what is remembered
+// is not copied.
 func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *Request, cache *Cache) error {
 	out := newResponse(w)
 	switch req.Command {

@@ -1,16 +1,14 @@
 package memo
 
 import (
+	"bytes"
 	"hash/crc32"
-	"os"
-	"slices"
+	"io"
 	"sync"
 )
 
 // maxHalfValues bounds the index of one half of a Disk, which is in the heap.
 const maxHalfValues = 1 << 16
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Key names a value on disk by a hash of what the value was made from.
 type Key [20]byte
@@ -28,7 +26,7 @@ type Disk struct {
 }
 
 type half struct {
-	file    *os.File // nil until the first Put
+	file    *mapping // nil until the first Put
 	size    int64
 	extents map[Key]extent
 }
@@ -38,15 +36,16 @@ type extent struct {
 	length, crc uint32
 }
 
-// NewDisk returns a Disk that uses at most limitBytes under dir.
+// NewDisk returns a Disk that uses limitBytes under dir. A half that is dropped
+// takes room until the next garbage collection after its last Value is sent.
 func NewDisk(dir string, limitBytes int64) *Disk {
 	return &Disk{dir: dir, halfBytes: limitBytes / 2}
 }
 
-// Get reads the value remembered for key into buffer, growing it if need be.
-func (d *Disk) Get(key Key, buffer []byte) ([]byte, bool) {
+// Get returns the value remembered for key, having verified it.
+func (d *Disk) Get(key Key) (Value, bool) {
 	if d == nil {
-		return buffer, false
+		return Value{}, false
 	}
 	d.mu.RLock()
 	file := d.young.file
@@ -58,73 +57,61 @@ func (d *Disk) Get(key Key, buffer []byte) ([]byte, bool) {
 	}
 	d.mu.RUnlock()
 	if !found {
-		return buffer, false
+		return Value{}, false
 	}
-	buffer = slices.Grow(buffer[:0], int(at.length))[:at.length]
-	if _, err := file.ReadAt(buffer, at.offset); err != nil || crc32.Checksum(buffer, castagnoli) != at.crc {
-		return buffer, false
+	value, sum := Value{file, at.offset, int(at.length)}, crc32.NewIEEE()
+	if _, err := value.WriteTo(sum); err != nil || sum.Sum32() != at.crc {
+		return Value{}, false
 	}
 	if !young {
-		d.Put(key, buffer)
+		d.put(key, value.length, at.crc, value)
 	}
-	return buffer, true
+	return value, true
 }
 
 // Put remembers value, unless it would crowd out much else.
 func (d *Disk) Put(key Key, value []byte) {
-	if d == nil || int64(len(value)) >= min(d.halfBytes/4, 1<<32) {
-		return
-	}
-	file, offset := d.reserve(int64(len(value)))
-	if file == nil {
-		return
-	}
-	if _, err := file.WriteAt(value, offset); err != nil {
-		return
-	}
-	at := extent{offset, uint32(len(value)), crc32.Checksum(value, castagnoli)}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.young.file == file {
-		d.young.extents[key] = at
+	if d != nil && int64(len(value)) < min(d.halfBytes/4, 1<<32) {
+		d.put(key, len(value), crc32.ChecksumIEEE(value), bytes.NewReader(value))
 	}
 }
 
-// reserve finds room in the young half. The file is nil if there is none.
-func (d *Disk) reserve(length int64) (*os.File, int64) {
+func (d *Disk) put(key Key, length int, crc uint32, value io.WriterTo) {
+	to, offset, err := d.reserve(int64(length))
+	if err != nil {
+		return
+	}
+	if _, err := value.WriteTo(io.NewOffsetWriter(to.file, offset)); err != nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.young.file == to {
+		d.young.extents[key] = extent{offset, uint32(length), crc}
+	}
+}
+
+// reserve finds room in the young half.
+func (d *Disk) reserve(length int64) (*mapping, int64, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.young.size+length > d.halfBytes || len(d.young.extents) >= maxHalfValues {
-		// Closing waits for reads in flight, and freeing the blocks is slow.
-		go d.old.close()
 		d.young, d.old = half{}, d.young
 	}
 	if d.young.file == nil {
-		if os.MkdirAll(d.dir, 0o700) != nil {
-			return nil, 0
-		}
-		file, err := os.CreateTemp(d.dir, "memo-")
+		file, err := newMapping(d.dir, d.halfBytes)
 		if err != nil {
-			return nil, 0
+			return nil, 0, err
 		}
-		_ = os.Remove(file.Name()) // If this fails, the file goes with its folder.
 		d.young = half{file: file, extents: map[Key]extent{}}
 	}
 	d.young.size += length
-	return d.young.file, d.young.size - length
+	return d.young.file, d.young.size - length, nil
 }
 
-// Close forgets everything and frees the space.
+// Close forgets everything.
 func (d *Disk) Close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.young.close()
-	d.old.close()
 	d.young, d.old = half{}, half{}
-}
-
-func (h half) close() {
-	if h.file != nil {
-		_ = h.file.Close() // Nothing in it will be read again.
-	}
 }

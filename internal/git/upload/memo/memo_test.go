@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
 )
 
@@ -22,6 +24,13 @@ func TestMapKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
 	}
 }
 
+func read(d *Disk, key Key) (string, bool) {
+	var text strings.Builder
+	value, ok := d.Get(key)
+	ok = ok && value.Send(&text) == nil
+	return text.String(), ok
+}
+
 func TestDiskKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
 	const limitBytes = 100_000
 	dir := t.TempDir()
@@ -33,7 +42,7 @@ func TestDiskKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
 		if err := os.RemoveAll(dir); err != nil {
 			t.Fatal(err)
 		}
-		if value, ok := d.Get(Key{}, nil); !ok || string(value) != "used" {
+		if value, ok := read(d, Key{}); !ok || value != "used" {
 			t.Fatalf("after %d others, got %q", i, value)
 		}
 	}
@@ -46,14 +55,14 @@ func TestDiskMissesOnDamage(t *testing.T) {
 	d := NewDisk(t.TempDir(), 1<<20)
 	defer d.Close()
 	d.Put(Key{}, []byte("value"))
-	if _, err := d.young.file.WriteAt([]byte("V"), 0); err != nil {
+	if _, err := d.young.file.file.WriteAt([]byte("V"), 0); err != nil {
 		t.Fatal(err)
 	}
-	if value, ok := d.Get(Key{}, nil); ok {
+	if value, ok := read(d, Key{}); ok {
 		t.Errorf("got %q", value)
 	}
 	d.Put(Key{}, []byte("value"))
-	if value, ok := d.Get(Key{}, nil); !ok || string(value) != "value" {
+	if value, ok := read(d, Key{}); !ok || value != "value" {
 		t.Errorf("after a new Put, got %q", value)
 	}
 }
@@ -62,7 +71,37 @@ func TestDiskThatCannotWriteOnlyMisses(t *testing.T) {
 	d := NewDisk(filepath.Join(os.DevNull, "folder"), 1<<20)
 	defer d.Close()
 	d.Put(Key{}, []byte("value"))
-	if value, ok := d.Get(Key{}, nil); ok {
+	if value, ok := read(d, Key{}); ok {
 		t.Errorf("got %q", value)
+	}
+}
+
+func TestDiskSurvivesAFileCutShort(t *testing.T) {
+	d := NewDisk(t.TempDir(), 1<<20)
+	defer d.Close()
+	d.Put(Key{}, []byte("value"))
+	value, _ := d.Get(Key{})
+	if err := d.young.file.file.Truncate(0); err != nil {
+		t.Fatal(err)
+	}
+	if err := value.Send(new(bytes.Buffer)); err == nil {
+		t.Error("sent a value that is gone")
+	}
+	if value, ok := read(d, Key{}); ok {
+		t.Errorf("got %q", value)
+	}
+}
+
+func TestValueOutlastsItsDisk(t *testing.T) {
+	d := NewDisk(t.TempDir(), 1<<20)
+	d.Put(Key{}, []byte("value"))
+	value, _ := d.Get(Key{})
+	d.Close()
+	for range 10 {
+		runtime.GC()
+		var text strings.Builder
+		if err := value.Send(&text); err != nil || text.String() != "value" {
+			t.Fatalf("got %q, %v", &text, err)
+		}
 	}
 }

@@ -1,96 +1,210 @@
 package packer
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"io"
+	"slices"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
 const (
-	// meanChunkObjects trades the cost of reading each chunk against that of
-	// making again each one that a commit touches. It divides 256.
+	// meanChunkObjects trades the cost of sending each chunk against that of
+	// making again each one that a new outline changes. It divides 256.
 	meanChunkObjects = 64
 	maxChunkObjects  = 8 * meanChunkObjects
 	// maxChunkBytes bounds the chunks that are remembered.
 	maxChunkBytes = 4 << 20
 )
 
-// writeChunks writes the objects of a snapshot.
+var errChunkTooLarge = errors.New("too large for a chunk")
+
+// A chunk is a run of an outline's objects.
 //
-// The list is cut after each id of a certain form, so the snapshots of two
-// commits are cut at the same places and differ only in the few chunks that hold
-// a changed object. A chunk's entries need nothing outside it and say nothing of
-// where they are, so its bytes can be remembered under a hash of its ids and
-// sent again with no lookup, however the stored packs have changed.
-func (j *job) writeChunks(out *stream, ids []git.ID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	buffer := takeBuffer()
-	defer returnBuffer(buffer)
+// The list is cut after each id of a certain form, so two outlines are cut at the
+// same places and differ only in the chunks that hold a changed object. A chunk's
+// entries need nothing outside it and say nothing of where they are, so they can
+// be remembered under a hash of its ids and sent again with no lookup, however
+// the stored packs have changed. They are followed by a row for each, by which
+// those that a commit does not hold are left out.
+type chunk struct {
+	start, end int
+	key        memo.Key
+	tooLarge   atomic.Bool
+}
+
+// A row describes an entry. It numbers objects from the start of their chunk.
+type row struct {
+	object uint16
+	base   uint16 // the object itself, if the entry is whole
+	length uint32
+}
+
+const rowBytes = 8
+
+func (r row) append(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(dst, uint64(r.object)<<48|uint64(r.base)<<32|uint64(r.length))
+}
+
+func parseRow(data []byte) row {
+	n := binary.BigEndian.Uint64(data)
+	return row{uint16(n >> 48), uint16(n >> 32), uint32(n)}
+}
+
+func cutChunks(ids []git.ID) (chunks []chunk) {
 	flat := make([]byte, 0, maxChunkObjects*git.IDBytes)
 	start := 0
 	for i := range ids {
 		flat = append(flat, ids[i][:]...)
 		if end := i + 1; ids[i][git.IDBytes-1]%meanChunkObjects == 0 || end-start == maxChunkObjects || end == len(ids) {
 			sum := sha256.Sum256(flat)
-			if err := j.writeChunk(out, memo.Key(sum[:]), ids[start:end], buffer); err != nil {
-				return err
-			}
+			chunks = append(chunks, chunk{start: start, end: end, key: memo.Key(sum[:])})
 			start, flat = end, flat[:0]
+		}
+	}
+	return chunks
+}
+
+// writeSelection writes the chosen objects, in a form that any client reads.
+func (j *job) writeSelection(out *stream, s *selection) error {
+	if s.len() == 0 {
+		return nil
+	}
+	var rows bytes.Buffer
+	for i := range s.outline.chunks {
+		c := &s.outline.chunks[i]
+		ids, chosen := s.outline.ids[c.start:c.end], s.chosen[c.start:c.end]
+		if !slices.Contains(chosen, true) {
+			continue
+		}
+		value, known := j.disk.Get(c.key)
+		// A tree that is cloned only once is not worth a write to the disk.
+		if !known && s.reused && j.remember(c, ids) {
+			value, known = j.disk.Get(c.key)
+		}
+		var err error
+		if known {
+			err = j.writeRemembered(out, value, ids, chosen, &rows)
+		} else {
+			_, err = j.writeApart(out, ids, chosen)
+		}
+		if err = cmp.Or(err, j.ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (j *job) writeChunk(out *stream, key memo.Key, ids []git.ID, buffer *[]byte) error {
-	if err := j.ctx.Err(); err != nil {
+// writeRemembered writes the chosen objects from the value of their chunk.
+func (j *job) writeRemembered(out *stream, value memo.Value, ids []git.ID, chosen []bool, rows *bytes.Buffer) error {
+	entries, table := value.Cut(value.Len() - len(ids)*rowBytes)
+	if !slices.Contains(chosen, false) {
+		return entries.Send(out)
+	}
+	rows.Reset()
+	if _, err := table.WriteTo(rows); err != nil {
 		return err
 	}
-	var known bool
-	if *buffer, known = j.disk.Get(key, *buffer); known {
-		_, err := out.Write(*buffer)
-		return err
+	usableBytes := 0 // at the start of entries
+	for data := range slices.Chunk(rows.Bytes(), rowBytes) {
+		r := parseRow(data)
+		if chosen[r.object] && chosen[r.base] {
+			usableBytes += int(r.length)
+			continue
+		}
+		usable, _ := entries.Cut(usableBytes)
+		_, entries = entries.Cut(usableBytes + int(r.length))
+		usableBytes = 0
+		err := usable.Send(out)
+		if err == nil && chosen[r.object] {
+			_, err = j.writeApart(out, ids[r.object:][:1], nil)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	// A chunk that is asked for once is likely to belong to one short-lived
-	// branch, and is not worth a write to the disk.
-	if _, again := j.sightings.Get(key); !again {
-		j.sightings.Put(key, struct{}{})
-		return j.makeChunk(out, ids)
-	}
-	copied := &recorder{w: out, bytes: (*buffer)[:0]}
-	if err := j.makeChunk(copied, ids); err != nil {
-		return err
-	}
-	if *buffer = copied.bytes; !copied.overflowed {
-		j.disk.Put(key, copied.bytes)
-	}
-	return nil
+	return entries.Send(out)
 }
 
-// makeChunk writes ids as a plan of their own, in a form that any client reads.
-func (j *job) makeChunk(out io.Writer, ids []git.ID) error {
-	p := &plan{job: j, previous: make([]git.ID, len(ids))}
+// writeApart writes those of ids that are chosen, or all if that is nil, as a
+// plan of their own. Its offsets count from 1.
+func (j *job) writeApart(out io.Writer, ids []git.ID, chosen []bool) (*listWriter, error) {
+	p := &plan{job: j, previous: make([]git.ID, 0, len(ids))}
 	p.reserve(len(ids))
-	for _, id := range ids {
-		p.add(id)
+	for i, id := range ids {
+		if chosen == nil || chosen[i] {
+			p.append(id, git.ID{})
+		}
 	}
-	w := listWriter{plan: p, out: &stream{w: out, offset: unwritten + 1}}
-	return w.writeAll()
+	w := &listWriter{plan: p, out: &stream{w: out, offset: 1}}
+	return w, w.writeAll()
 }
 
-// A recorder keeps a copy of what passes through it, up to maxChunkBytes.
-type recorder struct {
-	w          io.Writer
-	bytes      []byte
-	overflowed bool
+// remember reports whether it could make the value of a chunk. A failure is no
+// error, since it may be due to an object that the client does not want.
+func (j *job) remember(c *chunk, ids []git.ID) bool {
+	isGone := func(id git.ID) bool {
+		_, found, _ := j.Objects.Find(id)
+		return !found
+	}
+	if c.tooLarge.Load() || slices.ContainsFunc(ids, isGone) {
+		return false
+	}
+	buffer := takeBuffer()
+	defer returnBuffer(buffer)
+	made := chunkBuffer((*buffer)[:0])
+	w, err := j.writeApart(&made, ids, nil)
+	if err == nil {
+		*buffer, err = appendRows(made, w)
+	}
+	if err != nil {
+		c.tooLarge.Store(errors.Is(err, errChunkTooLarge))
+		return false
+	}
+	j.disk.Put(c.key, *buffer)
+	return true
 }
 
-func (r *recorder) Write(data []byte) (int, error) {
-	if r.overflowed = r.overflowed || len(r.bytes)+len(data) > maxChunkBytes; !r.overflowed {
-		r.bytes = append(r.bytes, data...)
+// appendRows adds a row for each of the entries that w wrote, in their order.
+func appendRows(entries []byte, w *listWriter) ([]byte, error) {
+	order := make([]int, len(w.ids))
+	for i := range order {
+		order[i] = i
 	}
-	return r.w.Write(data)
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(w.offsets[a], w.offsets[b]) })
+	value := entries
+	for n, i := range order {
+		entry := entries[w.offsets[i]-1:]
+		if n+1 < len(order) {
+			entry = entry[:w.offsets[order[n+1]]-w.offsets[i]]
+		}
+		header, _, err := pack.ParseHeader(entry)
+		if err != nil {
+			return nil, err
+		}
+		base := i
+		if header.IsDelta() {
+			base = w.index(header.BaseID)
+		}
+		value = row{uint16(i), uint16(base), uint32(len(entry))}.append(value)
+	}
+	return value, nil
+}
+
+// A chunkBuffer takes up to maxChunkBytes.
+type chunkBuffer []byte
+
+func (b *chunkBuffer) Write(data []byte) (int, error) {
+	if len(*b)+len(data) > maxChunkBytes {
+		return 0, errChunkTooLarge
+	}
+	*b = append(*b, data...)
+	return len(data), nil
 }

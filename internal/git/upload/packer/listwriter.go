@@ -9,7 +9,7 @@ import (
 // sought.
 const minRedeltaBytes = 256
 
-// A listWriter writes the part of a plan that follows the snapshot.
+// A listWriter writes the list of a plan.
 type listWriter struct {
 	*plan
 	out          *stream
@@ -36,13 +36,13 @@ func (w *listWriter) writeAll() error {
 	return nil
 }
 
-// writeOne writes the i'th object after the snapshot, unless that is done.
+// writeOne writes the i'th object of the list, unless that is done.
 func (w *listWriter) writeOne(i int) error {
 	if w.offsets[i] != unwritten {
 		return nil
 	}
 	w.offsets[i] = underway
-	object, err := w.Objects.Get(w.ids[w.snapshotLen+i])
+	object, err := w.Objects.Get(w.ids[i])
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (w *listWriter) writeOne(i int) error {
 	previous := w.previous[i]
 	var from base
 	if entry.IsDelta() {
-		if at := w.index(entry.BaseID) - w.snapshotLen; at >= 0 {
+		if at := w.index(entry.BaseID); at >= 0 {
 			if err := w.writeOne(at); err != nil {
 				return err
 			}
@@ -102,14 +102,12 @@ func (w *listWriter) writeAfresh(object pack.Object, entry pack.Entry, previous 
 func (w *listWriter) base(id, previous git.ID) base {
 	at := w.index(id)
 	switch {
-	case at < 0 && w.Thin && (id == previous || w.wasReplaced(id)):
+	case at < 0 && (w.kept.has(id) || w.Thin && (id == previous || w.wasReplaced(id))):
 		return base{id: id}
 	case at < 0:
 		return base{}
-	case at < w.snapshotLen:
-		return base{id: id}
 	}
-	switch offset := w.offsets[at-w.snapshotLen]; {
+	switch offset := w.offsets[at]; {
 	case offset == unwritten || offset == underway:
 		return base{}
 	case w.offsetDeltas:

@@ -2,11 +2,13 @@
 // copying compressed bytes from stored packs wherever the client can use them.
 //
 // There are two ways to choose. A plan is a list of ids: what each commit
-// changed, and before that, for a shallow clone, one whole snapshot. It costs
-// in proportion to what is sent, and is built from memos keyed by content, which
-// no repack can outdate. A sweep marks one bit for each stored object, so it
-// fits in memory whatever the size of the history. It serves full clones, which
-// start from the marks of an earlier one, and anything too large for a plan.
+// changed, and before that, for a shallow clone, one whole snapshot, most of
+// which it selects from an outline. It costs in proportion to what is sent, and
+// is built from memos keyed by content, which no repack can outdate.
+//
+// A sweep marks one bit for each stored object, so it fits in memory whatever the
+// size of the history. It serves full clones, which start from the marks of an
+// earlier one, and anything too large for a plan.
 //
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and certainly held by the client. So no pack has a cycle, and none
@@ -29,7 +31,6 @@ const (
 	listingMemoBytes = 20 << 20
 	changeMemoBytes  = 10 << 20
 	deltaMemoBytes   = 8 << 20
-	sightingBytes    = 4 << 20
 )
 
 // An Order says what a pack must hold, and what the client can read.
@@ -37,6 +38,8 @@ type Order struct {
 	Objects *pack.Set
 	Graph   *history.Graph
 	Ladder  *Ladder
+	// Outlines may be nil.
+	Outlines *Outlines
 
 	Span  history.Span
 	Named []Named
@@ -61,21 +64,19 @@ type Tag struct{ ID, Target git.ID }
 // Memos holds what is remembered between packs, for all repositories. The zero
 // Memos remembers nothing.
 type Memos struct {
-	listings  *memo.Map[git.ID, *listing]
-	changes   *memo.Map[comparison, []change]
-	deltas    *memo.Map[change, madeDelta]
-	sightings *memo.Map[memo.Key, struct{}] // chunks that were asked for and not kept
-	disk      *memo.Disk                    // chunks, and objects that were made whole
+	listings *memo.Map[git.ID, *listing]
+	changes  *memo.Map[comparison, []change]
+	deltas   *memo.Map[change, madeDelta]
+	disk     *memo.Disk // chunks, and objects that were made whole
 }
 
 // NewMemos returns Memos that use up to diskLimitBytes under tempDir.
 func NewMemos(tempDir string, diskLimitBytes int64) *Memos {
 	return &Memos{
-		listings:  memo.NewMap[git.ID](listingMemoBytes, (*listing).size),
-		changes:   memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
-		deltas:    memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
-		sightings: memo.NewMap[memo.Key](sightingBytes, func(struct{}) int { return 0 }),
-		disk:      memo.NewDisk(tempDir, diskLimitBytes),
+		listings: memo.NewMap[git.ID](listingMemoBytes, (*listing).size),
+		changes:  memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
+		deltas:   memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
+		disk:     memo.NewDisk(tempDir, diskLimitBytes),
 	}
 }
 
@@ -99,7 +100,7 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 	if j.suitsPlan() {
 		p, err := j.plan()
 		if err == nil {
-			return writePack(w, len(p.ids), p.write)
+			return writePack(w, p.kept.len()+len(p.ids), p.write)
 		}
 		if !errors.Is(err, errTooLarge) {
 			return err

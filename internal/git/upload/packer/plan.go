@@ -21,10 +21,12 @@ var errTooLarge = errors.New("too large for a plan")
 // then each commit, oldest first, followed by what it changed.
 type plan struct {
 	*job
+	// kept is the part of the snapshot that an outline has, and the list is all else.
+	kept *selection
 	idList
-	snapshotLen int
-	// previous holds, for each id after the snapshot, the object that it
-	// replaced or zero. Each is under a commit that the client has or is sent.
+	snapshotLen int // of the list
+	// previous holds, for each id of the list, the object that it replaced or
+	// zero. Each is under a commit that the client has or is sent.
 	previous []git.ID
 }
 
@@ -73,9 +75,15 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 }
 
 // addSnapshot adds the trees that there is nothing to compare with.
-func (p *plan) addSnapshot(commits []*history.Commit) error {
+func (p *plan) addSnapshot(commits []*history.Commit) (err error) {
 	s := snapshot{job: p.job, idList: &p.idList}
 	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
+		if p.Outlines != nil {
+			if p.kept, err = p.Outlines.selection(p.job, commits[0].Tree); err != nil {
+				return err
+			}
+			s.kept = p.kept
+		}
 		if err := s.addTree(commits[0].Tree, p.Filter); err != nil {
 			return err
 		}
@@ -88,7 +96,10 @@ func (p *plan) addSnapshot(commits []*history.Commit) error {
 			return err
 		}
 	}
-	p.snapshotLen = len(p.ids)
+	p.snapshotLen, p.previous = len(p.ids), make([]git.ID, len(p.ids))
+	if p.kept != nil {
+		p.kept.outline.strays.Add(int64(p.snapshotLen))
+	}
 	return nil
 }
 
@@ -145,7 +156,7 @@ func (p *plan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 	if err != nil {
 		return err
 	}
-	if len(p.previous)+len(changes) > maxPlanChanges {
+	if len(p.ids)-p.snapshotLen+len(changes) > maxPlanChanges {
 		return errTooLarge
 	}
 	for _, c := range changes {
@@ -163,17 +174,19 @@ func (p *plan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 }
 
 func (p *plan) append(id, previous git.ID) {
-	if p.add(id) {
+	if !p.kept.has(id) && p.add(id) {
 		p.previous = append(p.previous, previous)
 	}
 }
+
+func (p *plan) holds(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
 // addTags adds the tags that point into the plan, going through the plan or
 // the tags, whichever is quicker.
 func (p *plan) addTags() error {
 	const searchCost = 16 // of one binary search, in lookups in the plan
 	tags := p.Tags
-	if len(p.ids)*searchCost < len(tags) {
+	if p.kept == nil && len(p.ids)*searchCost < len(tags) {
 		tags = nil
 		for _, id := range p.ids {
 			i, _ := slices.BinarySearchFunc(p.Tags, id, func(t Tag, id git.ID) int { return t.Target.Compare(id) })
@@ -183,7 +196,7 @@ func (p *plan) addTags() error {
 		}
 	}
 	for _, tag := range tags {
-		if !p.has(tag.Target) || p.has(tag.ID) {
+		if !p.holds(tag.Target) || p.holds(tag.ID) {
 			continue
 		}
 		if err := p.followTag(tag.ID, func(id git.ID) error { p.append(id, git.ID{}); return nil }); err != nil {
@@ -194,7 +207,7 @@ func (p *plan) addTags() error {
 }
 
 func (p *plan) write(out *stream) error {
-	if err := p.writeChunks(out, p.ids[:p.snapshotLen]); err != nil {
+	if err := p.writeSelection(out, p.kept); err != nil {
 		return err
 	}
 	w := listWriter{plan: p, out: out, offsetDeltas: p.OffsetDeltas}

@@ -33,22 +33,22 @@ func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) erro
 		_, err := out.Write(entry.Raw)
 		return err
 	}
+	if whole, known := j.disk.Get(memo.Key(object.ID)); known {
+		return whole.Send(out)
+	}
+	body, err := j.Objects.Body(object)
+	if err != nil {
+		return err
+	}
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
-	var known bool
-	if *buffer, known = j.disk.Get(memo.Key(object.ID), *buffer); !known {
-		body, err := j.Objects.Body(object)
-		if err != nil {
-			return err
-		}
-		header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}
-		whole := bytes.NewBuffer(header.Append((*buffer)[:0]))
-		if err := pack.Deflate(whole, body); err != nil {
-			return err
-		}
-		*buffer = whole.Bytes()
-		j.disk.Put(memo.Key(object.ID), *buffer)
+	header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}
+	whole := bytes.NewBuffer(header.Append((*buffer)[:0]))
+	if err := pack.Deflate(whole, body); err != nil {
+		return err
 	}
+	*buffer = whole.Bytes()
+	j.disk.Put(memo.Key(object.ID), *buffer)
 	if _, err := out.Write(*buffer); err != nil {
 		return err
 	}

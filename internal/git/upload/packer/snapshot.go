@@ -6,9 +6,12 @@ import "kedge.dev/kedge/internal/git"
 type snapshot struct {
 	*job
 	*idList
-	blobs     [][]git.ID // of the trees that were just added
-	blobCount int
-	entries   int // of the same trees
+	// kept, unless nil, takes in place of the list whatever its outline has. That
+	// must have been made with the filter that trees are added with.
+	kept *selection
+
+	opened             []*listing // of the trees that were just added, in order
+	blobCount, entries int        // of the same trees
 }
 
 // addTree adds a tree and whatever under it passes filter: first the trees and
@@ -19,16 +22,21 @@ func (s *snapshot) addTree(tree git.ID, filter Filter) error {
 		s.add(tree)
 		return nil
 	}
-	s.blobs, s.blobCount, s.entries = s.blobs[:0], 0, 0
+	s.opened, s.blobCount, s.entries = s.opened[:0], 0, 0
 	if err := s.descend(tree, 0); err != nil || filter.omits(git.TypeBlob) {
 		return err
 	}
 	if len(s.ids)+s.blobCount > maxPlanObjects {
 		return errTooLarge
 	}
-	s.reserve(s.blobCount)
-	for _, blobs := range s.blobs {
-		for _, id := range blobs {
+	if s.kept == nil {
+		s.reserve(s.blobCount)
+	}
+	for _, l := range s.opened {
+		for _, id := range l.blobs {
+			if s.kept.choose(id) {
+				continue
+			}
 			if passes, err := s.passesBlob(id, filter); err != nil {
 				return err
 			} else if passes {
@@ -40,7 +48,7 @@ func (s *snapshot) addTree(tree git.ID, filter Filter) error {
 }
 
 func (s *snapshot) descend(tree git.ID, depth int) error {
-	if !s.add(tree) {
+	if s.kept.choose(tree) || !s.add(tree) {
 		return nil
 	}
 	if len(s.ids) > maxPlanObjects || depth > maxPlanDepth {
@@ -53,7 +61,7 @@ func (s *snapshot) descend(tree git.ID, depth int) error {
 	if s.entries += len(l.trees) + len(l.blobs); s.entries > maxPlanEntries {
 		return errTooLarge
 	}
-	s.blobs, s.blobCount = append(s.blobs, l.blobs), s.blobCount+len(l.blobs)
+	s.opened, s.blobCount = append(s.opened, l), s.blobCount+len(l.blobs)
 	for _, id := range l.trees {
 		if err := s.descend(id, depth+1); err != nil {
 			return err

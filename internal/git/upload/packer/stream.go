@@ -3,11 +3,13 @@ package packer
 import (
 	"bufio"
 	"crypto/sha1"
+	"hash"
 	"io"
 	"sync"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
 // hashBytes is how much is gathered for SHA-1, which is slow on small pieces.
@@ -17,24 +19,40 @@ var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, ha
 
 // writePack frames the count entries that write produces as a pack.
 func writePack(w io.Writer, count int, write func(*stream) error) error {
-	sum := sha1.New()
-	buffer := hashBuffers.Get().(*bufio.Writer)
-	buffer.Reset(io.MultiWriter(sum, w))
-	defer hashBuffers.Put(buffer)
-	defer buffer.Reset(nil)
+	h := &hasher{Writer: hashBuffers.Get().(*bufio.Writer), sum: sha1.New(), next: w}
+	h.Reset(io.MultiWriter(h.sum, w))
+	defer hashBuffers.Put(h.Writer)
+	defer h.Reset(nil)
 
-	out := &stream{w: buffer}
+	out := &stream{w: h}
 	_, err := out.Write(pack.AppendPackHeader(out.header[:0], count))
 	if err == nil {
 		err = write(out)
 	}
 	if err == nil {
-		err = buffer.Flush()
+		err = h.Flush()
 	}
 	if err == nil {
-		_, err = w.Write(sum.Sum(out.header[:0]))
+		_, err = w.Write(h.sum.Sum(out.header[:0]))
 	}
 	return err
+}
+
+// A hasher passes what it is given to both sum and next.
+type hasher struct {
+	*bufio.Writer
+	sum  hash.Hash
+	next io.Writer
+}
+
+func (h *hasher) WriteValue(v memo.Value) error {
+	if err := h.Flush(); err != nil {
+		return err
+	}
+	if _, err := v.WriteTo(h.sum); err != nil {
+		return err
+	}
+	return v.Send(h.next)
 }
 
 // A stream takes the entries of a pack, and knows how far it has come.
@@ -47,6 +65,11 @@ type stream struct {
 func (s *stream) Write(data []byte) (int, error) {
 	s.offset += int64(len(data))
 	return s.w.Write(data)
+}
+
+func (s *stream) WriteValue(v memo.Value) error {
+	s.offset += int64(v.Len())
+	return v.Send(s.w)
 }
 
 // A base is how a delta may refer to an object. The zero base is "not at all".

@@ -1,0 +1,103 @@
+package memo
+
+import (
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+)
+
+var errFault = errors.New("a remembered value can no longer be read")
+
+// A mapping is a file with no name, and a view of all that it may grow to hold.
+// The garbage collector frees both, so a Value needs no release, and outlasts
+// its place in a Disk.
+type mapping struct {
+	file *os.File
+	data []byte
+}
+
+func newMapping(dir string, limitBytes int64) (*mapping, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, "memo-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(file.Name()) // If this fails, the file goes with its folder.
+	data, err := syscall.Mmap(int(file.Fd()), 0, int(limitBytes), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	m := &mapping{file, data}
+	// Freeing the blocks is slow, and must not hold up other cleanups.
+	runtime.AddCleanup(m, func(m mapping) { go m.free() }, *m)
+	return m, nil
+}
+
+// free has no one to tell of a failure, and nothing in the file will be read again.
+func (m mapping) free() {
+	_ = syscall.Munmap(m.data)
+	_ = m.file.Close()
+}
+
+// A Value is bytes that a Disk has just verified, left where they lie so that
+// the kernel can send them without a copy.
+type Value struct {
+	in     *mapping
+	offset int64
+	length int
+}
+
+// Len returns the number of bytes.
+func (v Value) Len() int { return v.length }
+
+// Place returns where the bytes are. The file is open while v is reachable.
+func (v Value) Place() (file *os.File, offset int64) { return v.in.file, v.offset }
+
+// Cut returns the first n bytes, or all if there are fewer, and the rest.
+func (v Value) Cut(n int) (head, tail Value) {
+	n = min(n, v.length)
+	return Value{v.in, v.offset, n}, Value{v.in, v.offset + int64(n), v.length - n}
+}
+
+// WriteTo passes the bytes to w in one call. If the file was cut short or its
+// disk fails, touching them raises a signal, which becomes an error here.
+func (v Value) WriteTo(w io.Writer) (written int64, err error) {
+	defer survive(debug.SetPanicOnFault(true), &err)
+	defer runtime.KeepAlive(v.in)
+	n, err := w.Write(v.in.data[v.offset:][:v.length])
+	return int64(n), err
+}
+
+func survive(wasSet bool, err *error) {
+	debug.SetPanicOnFault(wasSet)
+	switch cause := recover().(type) {
+	case nil:
+	case interface{ Addr() uintptr }:
+		*err = errFault
+	default:
+		panic(cause)
+	}
+}
+
+// A Writer has a cheaper way to take a Value than to copy it.
+type Writer interface {
+	io.Writer
+	WriteValue(Value) error
+}
+
+// minUncopiedBytes is the size below which a copy costs less than a system call.
+const minUncopiedBytes = 8 << 10
+
+// Send writes the bytes to w in the cheapest way.
+func (v Value) Send(w io.Writer) error {
+	if w, ok := w.(Writer); ok && v.length >= minUncopiedBytes {
+		return w.WriteValue(v)
+	}
+	_, err := v.WriteTo(w)
+	return err
+}

@@ -1,0 +1,154 @@
+package packer
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// maxOutlines bounds the filters for which one repository keeps an outline.
+const maxOutlines = 3
+
+// An outline is the snapshot of some recent commit, at about 35 bytes an object.
+// The snapshots of other commits are nearly the same, so each is worked out as a
+// selection from the outline, plus the few objects that the outline lacks. That
+// reads only the trees that differ. Any outline gives the right answer, even one
+// of a commit that has since been collected.
+type outline struct {
+	filter Filter
+	idList // trees, and then blobs
+	// Tree i names the objects children[firstChild[i]:firstChild[i+1]].
+	firstChild, children []int32
+	chunks               []chunk
+
+	// strays counts the objects that snapshots have needed and not found here.
+	strays atomic.Int64
+}
+
+func (j *job) newOutline(tree git.ID) (*outline, error) {
+	o := &outline{filter: j.Filter, firstChild: []int32{0}}
+	s := snapshot{job: j, idList: &o.idList}
+	if err := s.addTree(tree, j.Filter); err != nil {
+		return nil, err
+	}
+	o.children = make([]int32, 0, len(o.ids))
+	for _, l := range s.opened {
+		for _, ids := range [][]git.ID{l.trees, l.blobs} {
+			for _, id := range ids {
+				if i := o.index(id); i >= 0 {
+					o.children = append(o.children, int32(i))
+				}
+			}
+		}
+		o.firstChild = append(o.firstChild, int32(len(o.children)))
+	}
+	o.chunks = cutChunks(o.ids)
+	return o, nil
+}
+
+// isWorn reports whether strays have cost about as much as a new outline would.
+func (o *outline) isWorn() bool { return o.strays.Load() > int64(len(o.ids)) }
+
+// Outlines holds the outlines of one repository. The zero Outlines is ready for
+// concurrent use.
+type Outlines struct {
+	mu     sync.Mutex
+	recent []*outline // newest first
+}
+
+// selection returns an empty selection from an outline that is likely to suit
+// tree. If there is none, it makes that of tree itself.
+func (c *Outlines) selection(j *job, tree git.ID) (_ *selection, err error) {
+	o := c.get(j.Filter)
+	reused := o != nil
+	if !reused {
+		if o, err = j.newOutline(tree); err != nil {
+			return nil, err
+		}
+		c.put(o)
+	}
+	return &selection{outline: o, reused: reused, chosen: make([]bool, len(o.ids))}, nil
+}
+
+func (c *Outlines) get(filter Filter) *outline {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, o := range c.recent {
+		switch {
+		case o.filter != filter:
+		case o.isWorn():
+			o.strays.Store(0) // Others use it until the caller has made the next.
+			return nil
+		default:
+			return o
+		}
+	}
+	return nil
+}
+
+func (c *Outlines) put(o *outline) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others := slices.DeleteFunc(c.recent, func(old *outline) bool { return old.filter == o.filter })
+	c.recent = append([]*outline{o}, others[:min(len(others), maxOutlines-1)]...)
+}
+
+// A selection is some objects of an outline, and all in it that they lead to.
+// A nil selection has no outline, and stays empty.
+type selection struct {
+	outline *outline
+	// reused means that the outline was made for an earlier clone.
+	reused bool
+	chosen []bool
+	count  int
+	unread []int32 // chosen, while their children may not be
+}
+
+func (s *selection) len() int {
+	if s == nil {
+		return 0
+	}
+	return s.count
+}
+
+func (s *selection) index(id git.ID) int {
+	if s == nil {
+		return -1
+	}
+	return s.outline.index(id)
+}
+
+func (s *selection) has(id git.ID) bool {
+	i := s.index(id)
+	return i >= 0 && s.chosen[i]
+}
+
+// choose adds id and all that is under it, and reports whether the outline has it.
+func (s *selection) choose(id git.ID) bool {
+	i := s.index(id)
+	if i < 0 {
+		return false
+	}
+	o := s.outline
+	for s.chooseOne(int32(i)); len(s.unread) > 0; {
+		tree := s.unread[len(s.unread)-1]
+		s.unread = s.unread[:len(s.unread)-1]
+		for _, child := range o.children[o.firstChild[tree]:o.firstChild[tree+1]] {
+			s.chooseOne(child)
+		}
+	}
+	return true
+}
+
+func (s *selection) chooseOne(i int32) {
+	if s.chosen[i] {
+		return
+	}
+	s.chosen[i] = true
+	s.count++
+	if isTree := int(i) < len(s.outline.firstChild)-1; isTree {
+		s.unread = append(s.unread, i)
+	}
+}

@@ -1,0 +1,107 @@
+package smarthttp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"syscall"
+
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/git/upload/memo"
+)
+
+// tune turns off pacing for a client on this machine, such as a proxy that ends
+// TLS. Where BBR is the default it sets a timer for each few segments, to spare a
+// network that is not there. Any process may choose Reno, which does not.
+func tune(socket *net.TCPConn) {
+	if peer, ok := socket.RemoteAddr().(*net.TCPAddr); !ok || !peer.IP.IsLoopback() {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		// A failure only costs time.
+		_ = raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
+		})
+	}
+}
+
+// A fileSender is an answer that is also an [upload.PartWriter].
+//
+// Package http uses sendfile only if the length of the whole body is known, and
+// only at a file's own offset, which concurrent answers cannot share. But in
+// HTTP/1.1 a body of unknown length is a series of chunks that each stand alone,
+// so once package http has flushed its own, another can be put on the socket.
+type fileSender struct {
+	*answer
+	socket *net.TCPConn
+	raw    syscall.RawConn
+}
+
+func sendingFiles(a *answer, socket *net.TCPConn) io.Writer {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return a
+	}
+	return fileSender{a, socket, raw}
+}
+
+// WriteParts sends parts, which must not all be empty, as one chunk.
+func (s fileSender) WriteParts(parts []upload.Part) error {
+	s.cork(1)
+	defer s.cork(0)
+	if err := s.flush(); err != nil {
+		return err
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part.Bytes) + part.Value.Len()
+	}
+	err := s.send(upload.Part{Bytes: fmt.Appendf(nil, "%x\r\n", size)})
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = s.send(parts[i])
+	}
+	if err != nil {
+		return err
+	}
+	return s.send(upload.Part{Bytes: []byte("\r\n")})
+}
+
+// cork makes the kernel fill its segments, or stop waiting to. That fails only
+// on a closed socket, which a write will report.
+func (s fileSender) cork(on int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, on) })
+}
+
+func (s fileSender) send(part upload.Part) error {
+	_, err := s.pace.within(s.socket.SetWriteDeadline, func() (_ int, err error) {
+		if len(part.Bytes) > 0 {
+			_, err = s.socket.Write(part.Bytes)
+		}
+		if err == nil && part.Value.Len() > 0 {
+			err = s.sendFile(part.Value)
+		}
+		return len(part.Bytes) + part.Value.Len(), err
+	})
+	return err
+}
+
+func (s fileSender) sendFile(v memo.Value) (err error) {
+	defer runtime.KeepAlive(v)
+	file, offset := v.Place()
+	end := offset + int64(v.Len())
+	errWait := s.raw.Write(func(socket uintptr) (done bool) {
+		for offset < end && err == nil {
+			switch n, errSend := syscall.Sendfile(int(socket), int(file.Fd()), &offset, int(end-offset)); {
+			case errors.Is(errSend, syscall.EAGAIN):
+				return false
+			case n <= 0 && !errors.Is(errSend, syscall.EINTR):
+				err = fmt.Errorf("sendfile: %w", cmp.Or(errSend, io.ErrUnexpectedEOF))
+			}
+		}
+		return true
+	})
+	return cmp.Or(errWait, err)
+}
