@@ -113,7 +113,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.TLS, err = c.tlsConfig(); err != nil {
 		return err
 	}
-	if config.Listener, err = net.Listen("tcp", c.Listen); err != nil {
+	if config.Listener, err = server.Listen(c.Listen); err != nil {
 		return err
 	}
 	if config.Self, err = c.member(config.Listener.Addr().(*net.TCPAddr)); err != nil {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
+	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/internal/standin"
 	"kedge.dev/kedge/internal/standin/control"
 )
@@ -35,7 +35,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := server.Listen(c.Listen)
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}

@@ -12,7 +12,6 @@ type socketKey struct{}
 // files to a connection that has no TLS.
 func WithSocket(ctx context.Context, conn net.Conn) context.Context {
 	if socket, ok := conn.(*net.TCPConn); ok {
-		tune(socket)
 		return context.WithValue(ctx, socketKey{}, socket)
 	}
 	return ctx

@@ -13,21 +13,6 @@ import (
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
-// tune turns off pacing for a client on this machine, such as a proxy that ends
-// TLS. Where BBR is the default it sets a timer for each few segments, to spare a
-// network that is not there. Any process may choose Reno, which does not.
-func tune(socket *net.TCPConn) {
-	if peer, ok := socket.RemoteAddr().(*net.TCPAddr); !ok || !peer.IP.IsLoopback() {
-		return
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		// A failure only costs time.
-		_ = raw.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
-		})
-	}
-}
-
 // A fileSender is an answer that is also an [upload.PartWriter].
 //
 // Package http uses sendfile only if the length of the whole body is known, and

@@ -8,5 +8,3 @@ import (
 )
 
 func sendingFiles(a *answer, _ *net.TCPConn) io.Writer { return a }
-
-func tune(*net.TCPConn) {}

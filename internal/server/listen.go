@@ -1,0 +1,21 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+)
+
+// Listen opens a TCP port. One on loopback, as behind a proxy on the same machine,
+// does not pace what it sends: there is no network to spare, and the timers cost
+// more than the sending.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, address string, socket syscall.RawConn) error {
+		if local, err := netip.ParseAddrPort(address); err == nil && local.Addr().IsLoopback() {
+			return socket.Control(stopPacing)
+		}
+		return nil
+	}}
+	return config.Listen(context.Background(), "tcp", address)
+}
