@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zlib"
+
+	"kedge.dev/kedge/internal/git/spare"
 )
 
 const (
@@ -107,12 +109,13 @@ func InflateTo(w io.Writer, size int64, src []byte) (int, error) {
 	return z.finish()
 }
 
-var deflaters = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
+var deflaters = spare.Pool[zlib.Writer]{New: func() *zlib.Writer { return zlib.NewWriter(nil) }}
 
 // Deflate writes data to w as one zlib stream.
 func Deflate(w io.Writer, data []byte) error {
-	z := deflaters.Get().(*zlib.Writer)
+	z := deflaters.Get()
 	defer deflaters.Put(z)
+	defer z.Reset(nil) // A spare deflater must not keep w alive.
 	z.Reset(w)
 	if _, err := z.Write(data); err != nil {
 		return err

@@ -4,17 +4,17 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/spare"
 )
 
-var sectionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var sectionBuffers spare.Pool[[]byte]
 
 // listRefs answers ls-refs.
 func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
-	section := sectionBuffers.Get().(*[]byte)
+	section := sectionBuffers.Get()
 	l := lister{ctx: ctx, out: out, repo: repo, req: req, ends: &cache.sections, disk: s.listings, section: *section}
 	defer func() {
 		*section = l.section

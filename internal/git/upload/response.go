@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/spare"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	noPacket = -1
 )
 
-var buffers = sync.Pool{New: func() any { return new([writeBytes + pktline.MaxPacketBytes]byte) }}
+var buffers spare.Pool[[writeBytes + pktline.MaxPacketBytes]byte]
 
 // A refusal is an error that is the client's own.
 type refusal struct{ error }
@@ -52,7 +53,7 @@ type response struct {
 }
 
 func newResponse(w io.Writer) *response {
-	pooled := buffers.Get().(*[writeBytes + pktline.MaxPacketBytes]byte)
+	pooled := buffers.Get()
 	return &response{w: w, pooled: pooled, buffer: pooled[:0], open: noPacket}
 }
 

@@ -48,3 +48,19 @@ func TestSnapshotsThatDrift(t *testing.T) {
 	check(alone)
 	check(alone)
 }
+
+func TestSnapshotsIncludeTagsOfTheirFiles(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	origin.Grow(7, 100, 200)
+	h := newHost(t, origin)
+	for i := range 3 {
+		tip := origin.Commit(map[string]string{"changing": fmt.Sprint(i), fmt.Sprint("lasting", i): "same"}).String()
+		origin.Git("tag", "-m", "tag", fmt.Sprint("changing", i), "main:changing")
+		origin.Git("tag", "-m", "tag", fmt.Sprint("lasting", i), "main:lasting0")
+		h.publish()
+		for range 2 {
+			h.checkPack(fmt.Sprintf("-1 %s changing%d --tags=lasting*", tip, i), "want "+tip, "deepen 1", "include-tag")
+		}
+	}
+}

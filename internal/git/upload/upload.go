@@ -25,7 +25,7 @@ const (
 	agent = "agent=kedge"
 
 	// commitMemoBytes is the heap given to parsed commits.
-	commitMemoBytes = 12 << 20
+	commitMemoBytes = 8 << 20
 	// minMemoObjects is the size below which a repository is served without
 	// memos, so that a crowd of small ones leaves nothing behind.
 	minMemoObjects = 512
@@ -54,7 +54,7 @@ type Repository interface {
 }
 
 // A Server answers requests for any number of repositories, and holds the memos
-// that they share: about 60 MiB of heap at most. It is safe for concurrent use.
+// that they share: about 30 MiB of heap at most. It is safe for concurrent use.
 type Server struct {
 	commits  *history.Memo
 	packs    *packer.Memos

@@ -157,7 +157,7 @@ func (j *job) remember(c *chunk, ids []git.ID) bool {
 	if c.tooLarge.Load() || slices.ContainsFunc(ids, isGone) {
 		return false
 	}
-	buffer := takeBuffer()
+	buffer := buffers.Get()
 	defer returnBuffer(buffer)
 	made := chunkBuffer((*buffer)[:0])
 	w, err := j.writeApart(&made, ids, nil)

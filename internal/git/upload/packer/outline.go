@@ -25,7 +25,11 @@ type outline struct {
 
 	// strays counts the objects that snapshots have needed and not found here.
 	strays atomic.Int64
+	tags   atomic.Pointer[siftedTags]
 }
+
+// siftedTags is a repository's tags, and the few that point into an outline.
+type siftedTags struct{ all, inside []Tag }
 
 func (j *job) newOutline(tree git.ID) (*outline, error) {
 	o := &outline{filter: j.Filter, firstChild: []int32{0}}
@@ -46,6 +50,20 @@ func (j *job) newOutline(tree git.ID) (*outline, error) {
 	}
 	o.chunks = cutChunks(o.ids)
 	return o, nil
+}
+
+// tagsInto returns those of all that point into the outline. Nearly all tags
+// point at commits, and that need be found out only once for each list of them.
+func (o *outline) tagsInto(all []Tag) []Tag {
+	if len(all) == 0 {
+		return nil
+	}
+	tags := o.tags.Load()
+	if tags == nil || len(tags.all) != len(all) || &tags.all[0] != &all[0] {
+		tags = &siftedTags{all, tagsInto(&o.idList, all)}
+		o.tags.Store(tags)
+	}
+	return tags.inside
 }
 
 // isWorn reports whether strays have cost about as much as a new outline would.

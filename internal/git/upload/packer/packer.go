@@ -28,9 +28,9 @@ import (
 
 // The heap given to each memo.
 const (
-	listingMemoBytes = 20 << 20
-	changeMemoBytes  = 10 << 20
-	deltaMemoBytes   = 8 << 20
+	listingMemoBytes = 12 << 20
+	changeMemoBytes  = 4 << 20
+	deltaMemoBytes   = 4 << 20
 )
 
 // An Order says what a pack must hold, and what the client can read.
@@ -43,7 +43,8 @@ type Order struct {
 
 	Span  history.Span
 	Named []Named
-	// Tags, in order of Target, are sent if their targets are.
+	// Tags, in order of Target, are sent if their targets are. They must never
+	// change, even after the pack is written.
 	Tags   []Tag
 	Filter Filter
 	// Backfills means that the span holds ancestors of what the client has.

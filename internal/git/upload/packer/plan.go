@@ -181,19 +181,32 @@ func (p *plan) append(id, previous git.ID) {
 
 func (p *plan) holds(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
-// addTags adds the tags that point into the plan, going through the plan or
-// the tags, whichever is quicker.
-func (p *plan) addTags() error {
-	const searchCost = 16 // of one binary search, in lookups in the plan
-	tags := p.Tags
-	if p.kept == nil && len(p.ids)*searchCost < len(tags) {
-		tags = nil
-		for _, id := range p.ids {
-			i, _ := slices.BinarySearchFunc(p.Tags, id, func(t Tag, id git.ID) int { return t.Target.Compare(id) })
-			for ; i < len(p.Tags) && p.Tags[i].Target == id; i++ {
-				tags = append(tags, p.Tags[i])
+// tagsInto returns those of tags that point into l, going through the list or the
+// tags, whichever is quicker.
+func tagsInto(l *idList, tags []Tag) (found []Tag) {
+	const searchCost = 16 // of one binary search, in lookups in the list
+	if len(l.ids)*searchCost >= len(tags) {
+		for _, tag := range tags {
+			if l.has(tag.Target) {
+				found = append(found, tag)
 			}
 		}
+		return found
+	}
+	for _, id := range l.ids {
+		i, _ := slices.BinarySearchFunc(tags, id, func(t Tag, id git.ID) int { return t.Target.Compare(id) })
+		for ; i < len(tags) && tags[i].Target == id; i++ {
+			found = append(found, tags[i])
+		}
+	}
+	return found
+}
+
+// addTags adds the tags that point into the plan.
+func (p *plan) addTags() error {
+	tags := tagsInto(&p.idList, p.Tags)
+	if p.kept != nil {
+		tags = append(tags, p.kept.outline.tagsInto(p.Tags)...)
 	}
 	for _, tag := range tags {
 		if !p.holds(tag.Target) || p.holds(tag.ID) {

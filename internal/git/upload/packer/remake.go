@@ -2,10 +2,10 @@ package packer
 
 import (
 	"bytes"
-	"sync"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/spare"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
@@ -16,9 +16,7 @@ const (
 	maxPooledBytes = 1 << 20
 )
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func takeBuffer() *[]byte { return buffers.Get().(*[]byte) }
+var buffers spare.Pool[[]byte]
 
 func returnBuffer(buffer *[]byte) {
 	if cap(*buffer) <= maxPooledBytes {
@@ -40,7 +38,7 @@ func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) erro
 	if err != nil {
 		return err
 	}
-	buffer := takeBuffer()
+	buffer := buffers.Get()
 	defer returnBuffer(buffer)
 	header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}
 	whole := bytes.NewBuffer(header.Append((*buffer)[:0]))

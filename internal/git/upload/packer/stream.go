@@ -5,21 +5,21 @@ import (
 	"crypto/sha1"
 	"hash"
 	"io"
-	"sync"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/spare"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
 // hashBytes is how much is gathered for SHA-1, which is slow on small pieces.
 const hashBytes = 32 << 10
 
-var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, hashBytes) }}
+var hashBuffers = spare.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
 
 // writePack frames the count entries that write produces as a pack.
 func writePack(w io.Writer, count int, write func(*stream) error) error {
-	h := &hasher{Writer: hashBuffers.Get().(*bufio.Writer), sum: sha1.New(), next: w}
+	h := &hasher{Writer: hashBuffers.Get(), sum: sha1.New(), next: w}
 	h.Reset(io.MultiWriter(h.sum, w))
 	defer hashBuffers.Put(h.Writer)
 	defer h.Reset(nil)
