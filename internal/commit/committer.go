@@ -51,6 +51,10 @@ type committer struct {
 	// stale says that the index must be read before anything else.
 	stale, reading bool
 
+	// open has the requests of all stages, or one of them if several share an id.
+	open     map[wal.EntryID]*request
+	foretold int
+
 	queue        []*request
 	waitingBytes int
 	writing      int
@@ -79,6 +83,8 @@ type request struct {
 	proposal   wal.Proposal
 	checkpoint *wal.Checkpoint
 	origin     origin
+	// since is when it was foretold, if it was.
+	since time.Time
 	// marker is the key under which the proposal is announced, if it is.
 	marker *marker
 	finish func(result)
@@ -90,6 +96,8 @@ const (
 	local origin = iota
 	forwarded
 	adopted
+	// A foretold request has not been submitted, and may not be linked or announced.
+	foretold
 )
 
 type result struct {
@@ -104,7 +112,9 @@ type batch struct {
 }
 
 func newCommitter(s *Service, repo wal.Repo) *committer {
-	return &committer{Service: s, repo: repo, writeTime: 30 * time.Millisecond, lastActive: time.Now()}
+	return &committer{
+		Service: s, repo: repo, open: map[wal.EntryID]*request{}, writeTime: 30 * time.Millisecond, lastActive: time.Now(),
+	}
 }
 
 // add takes a request, unless the committer has retired.
@@ -127,12 +137,13 @@ func (c *committer) enqueue(r *request) {
 	switch {
 	case r.checkpoint != nil:
 		c.checkpoints = append(c.checkpoints, r)
+	case c.fulfil(r):
 	case c.waitingBytes+len(r.proposal.Bytes) > maxWaitingBytes:
 		r.finish(result{err: ErrBusy})
 	default:
 		c.arrive(r)
 		c.waitingBytes += len(r.proposal.Bytes)
-		c.queue = append(c.queue, r)
+		c.queue, c.open[r.proposal.ID] = append(c.queue, r), r
 	}
 }
 
@@ -140,6 +151,12 @@ func (c *committer) enqueue(r *request) {
 func (c *committer) answer(requests []*request, res result) {
 	for _, r := range requests {
 		c.waitingBytes -= len(r.proposal.Bytes)
+		if c.open[r.proposal.ID] == r {
+			delete(c.open, r.proposal.ID)
+		}
+		if r.origin == foretold {
+			c.foretold--
+		}
 		c.settleMarker(r, res.err == nil)
 		r.finish(res)
 	}
@@ -153,6 +170,9 @@ func (c *committer) pump() {
 		return
 	}
 	c.dropAbandoned()
+	if !c.swapping {
+		c.skipUnfulfilled()
+	}
 	c.adopt()
 	switch {
 	case !c.hasWork():

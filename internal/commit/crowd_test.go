@@ -74,7 +74,7 @@ func (l *watchedLog) catchUp() {
 	records, _, err := index.RecordsAfter(l.w.Context(), l.position, fetch)
 	l.position, l.records = index.Position, l.records+len(records)
 	for _, record := range must(records, err) {
-		for _, e := range must(wal.DecodeRecord("", must(fetch(l.w.Context(), record.Link(testRepo))))) {
+		for _, e := range must(record.Decode(testRepo, must(fetch(l.w.Context(), record.Link(testRepo))))) {
 			if logged, ok := l.waiting.Load(e.ID); ok {
 				time.AfterFunc(100*time.Millisecond, logged.(context.CancelFunc))
 			}

@@ -91,8 +91,7 @@ func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo,
 	if len(known.encoded) > maxHintBytes {
 		known = Head{}
 	}
-	body := wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil))
-	reply, err := s.config.Peers.Call(ctx, to, commitCall, append(body, p.Bytes...))
+	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, known, p))
 	if err != nil {
 		return Head{}, err
 	}
@@ -107,6 +106,10 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	}
 	head, err := s.commit(ctx, repo, &request{proposal: p, origin: forwarded}, known)
 	return head.AppendTo(nil), err
+}
+
+func commitCallOf(repo wal.Repo, known Head, p wal.Proposal) []byte {
+	return append(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), p.Bytes...)
 }
 
 func parseCommitCall(body []byte) (repo wal.Repo, known Head, p wal.Proposal, err error) {

@@ -41,7 +41,7 @@ func FuzzCommitCall(f *testing.F) {
 			return
 		}
 		record, data := wal.NewRecord(0, []wal.Proposal{p})
-		entries := must(wal.DecodeRecord(record.Link(repo).Key, data))
+		entries := must(record.Decode(repo, data))
 		if len(entries) != 1 || entries[0].ID != p.ID || !bytes.HasSuffix(body, p.Bytes) {
 			t.Fatalf("the record holds %v", entries)
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	swaps, setbacks, records, entries, announced, adopted, failovers prometheus.Counter
+	swaps, setbacks, records, entries, announced, adopted, fulfilled, failovers prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) metrics {
@@ -20,6 +20,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 		entries:   counter("entries", "Entries committed."),
 		announced: counter("announced", "Entries left in the bucket for another server to commit."),
 		adopted:   counter("adopted", "Entries taken over from the bucket."),
+		fulfilled: counter("foretold", "Pushes whose record was begun before they were submitted."),
 		failovers: counter("failovers", "Proposals that a committer did not answer."),
 	}
 }

@@ -3,7 +3,8 @@
 // A store allows about thirty swaps a second on one key, so the pushes of all
 // servers have to share them. Each server forwards its proposals to the
 // repository's first-ranked server (forward.go), which commits them in batches
-// (committer.go). A server that reaches no peer, and so loses every race with
+// (committer.go), and can begin on one before it is submitted (foretell.go).
+// A server that reaches no peer, and so loses every race with
 // that busy committer, leaves its proposals in the bucket for the winner to
 // adopt (announce.go).
 //
@@ -20,6 +21,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,6 +60,8 @@ type Service struct {
 	config   Config
 	metrics  metrics
 	liveness liveness
+	// foretelling counts the calls of Foretell that are under way.
+	foretelling atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -72,6 +76,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, metrics: newMetrics(config.Metrics), committers: map[wal.Repo]*committer{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
+	config.Peers.Handle(foretellCall, s.serveForetell)
 	config.Peers.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
 	return s
 }
@@ -99,9 +104,7 @@ func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Che
 // That makes it the primary: the role moves with the committing, at once, and
 // among servers that cannot reach each other there is still only one.
 func (s *Service) Leading(repo wal.Repo) bool {
-	s.mu.Lock()
-	c := s.committers[repo]
-	s.mu.Unlock()
+	c := s.peek(repo)
 	if c == nil {
 		return false
 	}
@@ -130,6 +133,13 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, r *request, known H
 	case <-s.ctx.Done():
 		return Head{}, s.ctx.Err()
 	}
+}
+
+// peek returns the repository's committer, or nil.
+func (s *Service) peek(repo wal.Repo) *committer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.committers[repo]
 }
 
 func (s *Service) committerOf(repo wal.Repo) *committer {

@@ -166,14 +166,19 @@ func (s *server) submit(p wal.Proposal) (committer string) {
 
 func (w *world) head() Head { return must(ReadHead(w.Context(), w.bucket, testRepo, Head{})) }
 
-// logOf reads every entry that a head leads to.
-func (w *world) logOf(head Head) (ids []wal.EntryID) {
+// entriesOf reads every entry that a head leads to.
+func (w *world) entriesOf(head Head) (entries []*wal.Entry) {
 	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, w.bucket, link) }
 	records, _, err := head.Index.RecordsAfter(w.Context(), 0, fetch)
 	for _, record := range must(records, err) {
-		for _, e := range must(wal.DecodeRecord("", must(fetch(w.Context(), record.Link(testRepo))))) {
-			ids = append(ids, e.ID)
-		}
+		entries = append(entries, must(record.Decode(testRepo, must(fetch(w.Context(), record.Link(testRepo)))))...)
+	}
+	return entries
+}
+
+func (w *world) logOf(head Head) (ids []wal.EntryID) {
+	for _, e := range w.entriesOf(head) {
+		ids = append(ids, e.ID)
 	}
 	return ids
 }

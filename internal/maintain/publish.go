@@ -52,8 +52,8 @@ func newDraft(space *scratch.Space, write func(io.Writer) error) (draft, error) 
 }
 
 func (j *job) upload(ctx context.Context, key string, d draft) (bucket.Link, error) {
-	link, err := j.copy.Upload(ctx, key, d.data)
-	if err != nil {
+	link := bucket.NewLink(key, d.data)
+	if err := j.copy.Upload(ctx, link, d.data); err != nil {
 		return bucket.Link{}, err
 	}
 	j.report.WrittenBytes += link.Size

@@ -3,14 +3,14 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/ingest"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -24,6 +24,8 @@ const (
 	// maxRepairs bounds the damaged files that one push will wait for.
 	maxRepairs = 8
 )
+
+var errLimitsChanged = refuse(Whole, "the repository's size limits changed during the push; push again")
 
 // A Request is a push.
 type Request struct {
@@ -91,7 +93,7 @@ func (p *pusher) do(ctx context.Context) (wal.Position, error) {
 func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var verdict wal.Verdict
-		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}})
+		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
 		switch {
 		case err != nil:
 		case verdict.Code == wal.Stale:
@@ -113,6 +115,10 @@ type pusher struct {
 	// result has been checked against snapshot.
 	snapshot *replica.Snapshot
 	result   *ingest.Result
+	// limits are those under which it was read.
+	limits ingest.Limits
+	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
+	confirm func() (*replica.Snapshot, error)
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
 	repairs  int
@@ -129,130 +135,67 @@ func (p *pusher) close() {
 	}
 }
 
-// receive confirms the copy first. An older snapshot would do for the check,
-// but this is the last moment at which a push can be refused for want of storage.
-func (p *pusher) receive(ctx context.Context) (err error) {
-	if p.snapshot, err = p.copy.Confirm(ctx); err != nil {
-		return err
-	}
-	tips := make([]git.ID, len(p.Updates))
-	for i, u := range p.Updates {
-		tips[i] = u.New
-	}
-	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
-		TempDir: p.copy.TempDir(), Limits: lower(p.Limits, p.snapshot.Settings), Progress: p.Progress,
-		Mend: func(err error) (live, condemned *pack.Set, ok bool) {
-			if !p.mend(ctx, err) {
-				return nil, nil, false
-			}
-			return p.snapshot.Live(ctx), p.snapshot.Spare(ctx), true
-		},
-	})
-	if err != nil {
-		return err
-	}
-	for {
-		if err = p.describeUpdates(ctx); !p.mend(ctx, err) {
-			return err
-		}
-	}
-}
-
-// mend reports whether err came of a damaged local file, and the snapshot has
-// been replaced by one that will have it afresh. The new one is of the same
-// generation, so whatever was checked against the old still holds.
-func (p *pusher) mend(ctx context.Context, err error) bool {
-	if p.repairs++; !p.copy.Repair(err) || p.repairs > maxRepairs {
-		return false
-	}
-	snapshot, err := p.copy.Recent(ctx)
-	if err != nil {
-		return false
-	}
-	if snapshot.Generation != p.snapshot.Generation {
-		snapshot.Release()
-		return false
-	}
-	p.snapshot.Release()
-	p.snapshot = snapshot
-	return true
-}
-
-// lower applies a repository's limits to the server's.
-func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
-	least := func(a, b int64) int64 {
-		if a == 0 || b == 0 {
-			return max(a, b)
-		}
-		return min(a, b)
-	}
-	limits.PackBytes = least(limits.PackBytes, settings.MaxPushBytes)
-	limits.ObjectBytes = least(limits.ObjectBytes, settings.MaxObjectBytes)
-	return limits
-}
-
-func (p *pusher) renewSnapshot(ctx context.Context) error {
-	snapshot, err := p.copy.Recent(ctx)
-	if err == nil {
-		p.snapshot.Release()
-		p.snapshot = snapshot
-	}
-	return err
-}
-
-// recheck checks the push against the present generation.
-func (p *pusher) recheck(ctx context.Context) error {
-	if err := p.renewSnapshot(ctx); err != nil {
-		return err
-	}
-	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Spare(ctx))
-	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key)) {
-		p.uploaded = nil
-	}
-	p.copy.Repair(err)
-	return err
-}
-
 func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
 	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision}}
 	data := p.result.Bytes()
-	if len(data) <= wal.MaxInlinePackBytes {
+	switch {
+	case len(data) <= wal.MaxInlinePackBytes:
 		e.Inline = data
-		return p.decide(ctx, e)
+		return p.decide(ctx, e, nil)
+	case p.uploaded != nil:
+		e.Push.Pack = p.uploaded
+		return p.decide(ctx, e, nil)
 	}
-	if p.uploaded == nil {
-		key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
-		if overtaken || len(data) >= intentBytes {
-			verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
-			if err != nil {
-				// Only the intent's outcome is unknown, so this must not wrap.
-				return verdict, replica.ErrUnconfirmed
-			}
-			if verdict.Code == wal.Stale {
-				return verdict, nil
-			}
+	key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
+	if overtaken || len(data) >= intentBytes {
+		if stale, err := p.intend(ctx, key); stale || err != nil {
+			return wal.Verdict{Code: wal.Stale}, err
 		}
-		link, err := p.copy.Upload(ctx, key, data)
-		if err != nil {
-			return wal.Verdict{}, fmt.Errorf("store the pack: %w", err)
+	}
+	e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, data)}
+	return p.decide(ctx, e, func() error {
+		if err := p.copy.Upload(ctx, e.Push.Pack.Link, data); err != nil {
+			return fmt.Errorf("store the pack: %w", err)
 		}
 		if !p.result.Intact() {
-			return wal.Verdict{}, ingest.ErrRotted
+			return ingest.ErrRotted
 		}
-		p.uploaded = &wal.Pack{Link: link}
-	}
-	e.Push.Pack = p.uploaded
-	return p.decide(ctx, e)
+		p.uploaded = e.Push.Pack
+		return nil
+	})
 }
 
-// decide moves on from a shared id only when the log has called that id stale, so
-// no two servers ever have different ids of one push open.
-func (p *pusher) decide(ctx context.Context, e wal.Entry) (wal.Verdict, error) {
+// intend shields a key from the sweep, unless its generation has closed.
+func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
+	if err := p.awaitConfirmation(); err != nil {
+		return false, err
+	}
+	verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
+	if err != nil {
+		// Only the intent's outcome is unknown, so this must not wrap.
+		return false, replica.ErrUnconfirmed
+	}
+	return verdict.Code == wal.Stale, nil
+}
+
+// decide has the log judge an entry, once upload, if it is not nil, has succeeded.
+//
+// It moves on from a shared id only when the log has called that id stale, so no
+// two servers ever have different ids of one push open.
+func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	if e.ID = p.ID; e.ID.Stamp > p.snapshot.Position {
 		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
 	}
-	verdict, err := p.copy.Propose(ctx, p.snapshot.State, e)
+	prepare := upload
+	if p.confirm != nil {
+		prepare = func() (err error) {
+			if upload != nil {
+				err = upload()
+			}
+			return cmp.Or(p.awaitConfirmation(), err)
+		}
+	}
+	verdict, err := p.copy.ProposeAfter(ctx, p.snapshot.State, e, prepare)
 	if verdict.Code == wal.Stale && p.ID != (wal.EntryID{}) {
 		p.ID = p.ID.Successor()
 	}

@@ -93,6 +93,37 @@ func (c *Copy) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	c.mu.Lock()
 	read := c.nextRead()
 	c.mu.Unlock()
+	return c.awaitRead(ctx, read)
+}
+
+// Presume is Confirm for a caller who has work to do meanwhile. In a busy
+// repository it returns the present snapshot at once, and a function that waits
+// for the one that Confirm would have returned. Otherwise that function is nil,
+// and the snapshot is confirmed. The caller must Release each.
+func (c *Copy) Presume(ctx context.Context) (_ *Snapshot, confirm func() (*Snapshot, error), err error) {
+	c.mu.Lock()
+	if !c.lively() {
+		c.mu.Unlock()
+		s, err := c.Confirm(ctx)
+		return s, nil, err
+	}
+	defer c.mu.Unlock()
+	next := c.nextRead()
+	return c.snapshot(), func() (*Snapshot, error) {
+		head, err := c.awaitRead(ctx, next)
+		if err != nil {
+			return nil, err
+		}
+		return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+	}, nil
+}
+
+// lively reports whether the copy is following a stream of commits. The lock is held.
+func (c *Copy) lively() bool {
+	return c.view != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < Lately
+}
+
+func (c *Copy) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
 	select {
 	case <-read.done:
 		return read.head, read.err

@@ -90,24 +90,23 @@ func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
 	return s.inHeap(link.Name(), data), nil
 }
 
-// Upload stores data in the bucket, and keeps it here for long enough that an
-// entry which links it will not cause it to be downloaded again.
-func (c *Copy) Upload(ctx context.Context, key string, data []byte) (bucket.Link, error) {
+// Upload stores the data of a link in the bucket, and keeps it here for long enough
+// that an entry which names it will not cause it to be downloaded again.
+func (c *Copy) Upload(ctx context.Context, link bucket.Link, data []byte) error {
 	var (
-		link  bucket.Link
 		file  *cache.File
 		local sync.WaitGroup
 	)
 	local.Go(func() {
-		if link = bucket.NewLink(key, data); link.Size <= smallFileBytes {
-			c.copies.recent.put(key, bytes.Clone(data))
+		if link.Size <= smallFileBytes {
+			c.copies.recent.put(link.Key, bytes.Clone(data))
 			return
 		}
 		file, _ = c.copies.config.Cache.Put(link, data) // Failing costs only a download.
 	})
 	ctx, stop := c.whileReachable(ctx)
 	defer stop()
-	err := c.copies.config.Bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data)))
+	err := c.copies.config.Bucket.Put(ctx, link.Key, bytes.NewReader(data), int64(len(data)))
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -120,7 +119,7 @@ func (c *Copy) Upload(ctx context.Context, key string, data []byte) (bucket.Link
 			c.keepAWhile(onDisk(link, file))
 		}
 	}
-	return link, err
+	return err
 }
 
 type keptFile struct {

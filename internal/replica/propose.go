@@ -23,6 +23,8 @@ const (
 	submitGrace = 50 * time.Millisecond
 	// maxStamps bounds how often a void entry is stamped anew.
 	maxStamps = 4
+	// maxForetoldBytes bounds a push that is sent to the committer twice.
+	maxForetoldBytes = 2 * wal.MaxInlinePackBytes
 )
 
 // ErrUnknown means that an entry may or may not have been applied, and that it
@@ -35,7 +37,14 @@ var ErrUnknown = errors.New("the outcome is unknown")
 //
 // The verdict is always read from this copy's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
-func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdict wal.Verdict, err error) {
+func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
+	return c.ProposeAfter(ctx, base, e, nil)
+}
+
+// ProposeAfter is Propose for a push that must not be logged unless prepare, if it
+// is not nil, succeeds. Its record is written meanwhile. An error of prepare's is
+// returned as it is, and the push will then never be applied.
+func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
 	begun := time.Now()
 	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation, e.UnixMillis = base.Generation, c.copies.config.Now().UnixMilli()
@@ -48,6 +57,10 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdi
 		e.Seen = c.seen
 		c.mu.Unlock()
 		proposal, err := wal.Propose(&e)
+		if err == nil && prepare != nil {
+			c.foretell(proposal)
+			err, prepare = prepare(), nil
+		}
 		if err != nil {
 			return wal.Verdict{}, err
 		}
@@ -59,6 +72,14 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (verdi
 		}
 	}
 	return verdict, nil
+}
+
+func (c *Copy) foretell(p wal.Proposal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lively() && len(p.Bytes) <= maxForetoldBytes {
+		c.spawn(func() { c.copies.commits.Foretell(c.repo, p) })
+	}
 }
 
 // decide submits a proposal and watches the log for its verdict.

@@ -66,9 +66,8 @@ func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Posit
 
 func (c *Copy) readRecord(ctx context.Context, record wal.RecordRef, read *recordRead) {
 	defer close(read.done)
-	link := record.Link(c.repo)
 	var data []byte
-	if data, read.err = c.Fetch(ctx, link); read.err == nil {
-		read.entries, read.err = wal.DecodeRecord(link.Key, data)
+	if data, read.err = c.Fetch(ctx, record.Link(c.repo)); read.err == nil {
+		read.entries, read.err = record.Decode(c.repo, data)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
@@ -209,7 +210,9 @@ func (s *server) push(b blob) blob {
 	e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
 	if len(e.Inline) > wal.MaxInlinePackBytes {
 		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
-		e.Push.Pack, e.Inline = &wal.Pack{Link: must(s.Upload(s.t.Context(), key, e.Inline))}, nil
+		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
+		must(0, s.Upload(s.t.Context(), e.Push.Pack.Link, e.Inline))
+		e.Inline = nil
 	}
 	s.log(e)
 	return b

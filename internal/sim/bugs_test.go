@@ -89,6 +89,16 @@ var bugs = []bug{
 		},
 	},
 	{
+		// A record is linked whole, with pushes that were only foretold.
+		"link-foretold-push", regexp.MustCompile(`client was told|the bucket lacks`),
+		[]edit{{"commit/foretell.go", "b.record.Skip(n)", "_ = n"}},
+	},
+	{
+		// A push is refused for an object that only a stale copy lacks.
+		"refuse-from-presumed-copy", regexp.MustCompile(`needs only what is retained`),
+		[]edit{{"push/check.go", " || p.stopPresuming()", ""}},
+	},
+	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
 		[]edit{{"replica/propose.go", `fmt.Errorf("%w: %w", ErrUnknown, err)`, "err"}},
 	},

@@ -115,8 +115,8 @@ func (r *referee) swapped() {
 		r.moments[index.Position] = r.now
 	}
 	for _, record := range records {
-		link := record.Link(repo)
-		for _, e := range must(wal.DecodeRecord(link.Key, must(r.fetch(ctx, link)))) {
+		r.w.count("skipped push", len(record.Skipped))
+		for _, e := range must(record.Decode(repo, must(r.fetch(ctx, record.Link(repo))))) {
 			r.judge(e)
 		}
 	}

@@ -48,7 +48,8 @@ const (
 
 var mustHappen = []string{
 	"adoption", "checkpoint", "deleted repository", "drop", "entry logged twice or void", "failover", "fork",
-	"409", "late landing", "lost reply", "peerless race", "repair", "rescue", "restore", "revival", "spill", "unknown outcome",
+	"409", "late landing", "lost reply", "peerless race", "repair", "rescue", "restore", "revival", "skipped push",
+	"spill", "unknown outcome",
 	"verdict: " + wal.Stale.String(), "verdict: " + wal.Void.String(),
 }
 

@@ -45,12 +45,11 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error
 // replayLife applies a record to a state that lacks its refs, and so may misjudge
 // the pushes to a living repository. No such verdict bears on its life.
 func (s *State) replayLife(ctx context.Context, record RecordRef, fetch Fetch) error {
-	link := record.Link(s.Repo)
-	data, err := fetch(ctx, link)
+	data, err := fetch(ctx, record.Link(s.Repo))
 	if err != nil {
 		return err
 	}
-	entries, err := DecodeRecord(link.Key, data)
+	entries, err := record.Decode(s.Repo, data)
 	for _, e := range entries {
 		if _, err := s.Apply(e); err != nil {
 			return err

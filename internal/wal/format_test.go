@@ -33,7 +33,7 @@ func sample() []byte {
 
 func sampleState() *State {
 	s := NewState(testRepo)
-	for _, e := range must(DecodeRecord("record", sample())) {
+	for _, e := range must(RecordRef{}.Decode(testRepo, sample())) {
 		must(s.Apply(e))
 	}
 	return s
@@ -41,8 +41,8 @@ func sampleState() *State {
 
 func TestInlinePackIsLinkedWithinItsRecord(t *testing.T) {
 	data := sample()
-	link := must(DecodeRecord("record", data))[1].Push.Pack.Link
-	if got := data[link.Offset:][:link.Size]; link.Key != "record" || string(got) != "an inline pack" || link.CheckChunk(0, got) != nil {
+	link := must(RecordRef{}.Decode(testRepo, data))[1].Push.Pack.Link
+	if got := data[link.Offset:][:link.Size]; link.Key != (RecordRef{}).Link(testRepo).Key || string(got) != "an inline pack" || link.CheckChunk(0, got) != nil {
 		t.Fatalf("%+v names %q", link, got)
 	}
 }
@@ -110,7 +110,7 @@ func FuzzRecord(f *testing.F) {
 		}
 		record, data := NewRecord(0, proposals)
 		s, b := NewState(testRepo), shelf{}
-		for _, e := range must(DecodeRecord(record.Link(testRepo).Key, data)) {
+		for _, e := range must(record.Decode(testRepo, data)) {
 			must(s.Apply(e))
 		}
 		if s.Position != Position(record.Entries) || s.Generation != Generation(record.Closes) {
@@ -145,7 +145,7 @@ func FuzzIndexAndPage(f *testing.F) {
 func FuzzCheckpoint(f *testing.F) {
 	s, b := sampleState(), shelf{}
 	f.Add(bodyOf(b.checkpoint(s).Inline), bodyOf(s.EncodeMemory()))
-	entries := must(DecodeRecord("record", sample()))
+	entries := must(RecordRef{}.Decode(testRepo, sample()))
 	f.Fuzz(func(t *testing.T, manifest, memory []byte) {
 		m, err := Checkpoint{Position: s.Position, Inline: sealed(magicManifest, manifest)}.Manifest(t.Context(), b.fetch)
 		if err != nil {

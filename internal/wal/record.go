@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -21,13 +22,17 @@ type RecordRef struct {
 	Nonce      Nonce
 	Size       int64
 	Sums       []bucket.Sum
-	Entries    uint32
+	// Entries counts those that are part of the log: all but the skipped ones.
+	Entries uint32
 	// Closes counts the entries that close a generation.
 	Closes uint32
 	// Publishes says that an entry proposes public reading.
 	Publishes bool
 	// Chores says that an entry proposes a webhook, or the expiry of branches.
 	Chores bool
+	// Skipped numbers, in order, the record's pushes that are no part of the log.
+	// They were written on the chance that they would be submitted in time.
+	Skipped []uint32
 }
 
 // Link returns where the record is.
@@ -36,7 +41,14 @@ func (r RecordRef) Link(repo Repo) bucket.Link {
 }
 
 // maxBytes bounds the encoded size of r.
-func (r RecordRef) maxBytes() int { return 41 + 34*len(r.Sums) }
+func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) + 5*len(r.Skipped) }
+
+// Skip leaves the record's n'th proposal out of the log. It must be a push, and
+// later than any that is skipped already.
+func (r *RecordRef) Skip(n int) {
+	r.Entries--
+	r.Skipped = append(r.Skipped, uint32(n))
+}
 
 // A Proposal is an entry in the form in which it travels and is stored: the
 // entry, then its inline pack, each after its length. A record is a header and
@@ -45,11 +57,18 @@ type Proposal struct {
 	ID    EntryID
 	Bytes []byte
 
-	closes, publishes, chores bool
+	push, closes, publishes, chores bool
 }
 
+// IsPush reports whether the entry is a push, which has no effect on the index
+// but to take a position.
+func (p Proposal) IsPush() bool { return p.push }
+
 func newProposal(e *Entry, data []byte) Proposal {
-	return Proposal{ID: e.ID, Bytes: data, closes: e.closesGeneration(), publishes: e.publishes(), chores: e.setsChores()}
+	return Proposal{
+		ID: e.ID, Bytes: data,
+		push: e.Push != nil, closes: e.closesGeneration(), publishes: e.publishes(), chores: e.setsChores(),
+	}
 }
 
 // Propose encodes an entry.
@@ -101,19 +120,23 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	return ref, data
 }
 
-// DecodeRecord returns the entries of the record stored under key. A push with
-// an inline pack is given a link to that part of the record, so that from here
-// on it is like any other. The inline packs alias data.
-func DecodeRecord(key string, data []byte) ([]*Entry, error) {
+// Decode returns the entries that the record, whose bytes are data, adds to the
+// log. A push with an inline pack is given a link to that part of the record, so
+// that from here on it is like any other. The inline packs alias data.
+func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
+	key := r.Link(repo).Key
 	rest, err := cutHeader(magicRecord, data)
 	if err != nil {
 		return nil, err
 	}
 	var entries []*Entry
-	for len(rest) > 0 {
+	for n := uint32(0); len(rest) > 0; n++ {
 		var e *Entry
 		if e, rest, err = cutEntry(rest); err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		if slices.Contains(r.Skipped, n) {
+			continue
 		}
 		if len(e.Inline) > 0 {
 			e.Push.Pack = &Pack{Link: bucket.NewLink(key, e.Inline)}
