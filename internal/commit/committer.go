@@ -83,8 +83,8 @@ type request struct {
 	proposal   wal.Proposal
 	checkpoint *wal.Checkpoint
 	origin     origin
-	// since is when it was foretold, if it was.
-	since time.Time
+	// skips counts the records that were linked, or given up, before it was submitted.
+	skips int
 	// marker is the key under which the proposal is announced, if it is.
 	marker *marker
 	finish func(result)

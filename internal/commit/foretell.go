@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
@@ -26,9 +25,9 @@ const (
 	// the committer is overloaded, and then most pushes go without.
 	maxForetellCalls = 4
 	// A committer holds at most maxForetold, which bounds a record's place in the
-	// index, each for up to foretoldWrites writes' time.
+	// index, and writes each into at most foretoldWrites records.
 	maxForetold    = 256
-	foretoldWrites = 4
+	foretoldWrites = 3
 )
 
 // Foretell tells the committer of a push that is about to be submitted.
@@ -67,7 +66,7 @@ func (s *Service) foresee(repo wal.Repo, p wal.Proposal) {
 	if c.retired.Load() || !c.busy() || c.foretold >= maxForetold || c.open[p.ID] != nil {
 		return
 	}
-	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: foretold, since: time.Now(), finish: func(result) {}})
+	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: foretold, finish: func(result) {}})
 	c.pump()
 }
 
@@ -96,10 +95,10 @@ func (c *committer) skipUnfulfilled() {
 				continue
 			}
 			b.record.Skip(n)
-			if time.Since(r.since) < foretoldWrites*c.writeTime {
+			if r.skips++; r.skips < foretoldWrites {
 				c.queue = append(c.queue, r)
 			} else {
-				c.answer([]*request{r}, result{err: context.DeadlineExceeded})
+				c.answer([]*request{r}, result{err: context.Canceled})
 			}
 		}
 		b.requests = submitted
