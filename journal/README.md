@@ -19,6 +19,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Stored packs: an index that rides along, and the depth rule](pack-format.md)
 - [Checking a push in time proportional to its size](ingest.md)
 - [Serving fetches and clones](serving-fetches.md)
+- [Shallow clones for little more than their SHA-1](sending-less.md)
 - [Where the CPU and the heap go](cpu-and-heap.md)
 
 ## Upkeep

@@ -34,4 +34,5 @@ brought it back to about 200.
   object count, so it would help only commits that add no file, which is true of the benchmark and not of real work. Not built.
 
 The target is still missed, at 4.07 to 4.64 cores. All of this tuning used runs too short to hold a collection, which was
-a mistake: thirty minutes with one every minute took 6.0 cores and 462 MiB, and has not been profiled. What is left to try is sending remembered chunks without copying them.
+a mistake: thirty minutes with one every minute took 6.0 cores and 462 MiB, and has not been profiled.
+[Sending clones without walking or copying](sending-less.md) came next.

@@ -26,10 +26,42 @@ differences mean anything.
 | sections of tags in memory too, 16 processors | shared | 486 ms |
 | the same (`403bff0`) | quiet | 636; 6,528 ms |
 
-## Where it stands
+That missed the target of 500 ms. In a burst the servers spent most of their time writing to sockets, the generator spent
+as much reading them, and together they wanted more than the machine's 32 cores. The run of 6.5 s used 12.6 cores where
+others used 7, and is not explained.
 
-The target of 500 ms is missed. In a burst the servers spend most of their time writing to sockets, the generator spends
-as much reading them, and together they want more than the machine's 32 cores. The run of 6.5 s used 12.6 cores where
-others use 7, and is not explained. Not tried: `sendfile` from the remembered sections, and a generator on another machine.
+## Sending them
 
-A view avoids all of this, and so does `--no-tags` for fetches.
+Sections now stay in the mapped memo file, are checked there, and go out by `sendfile`, in HTTP chunks that are written
+past package `http`. That freed the 20 MiB of heap allowed for tags. The generator also reads lines straight from its
+buffer, with the same checks. But `sendfile` gained far less than it should: 0.46 ms of CPU for each megabyte.
+
+`perf` showed why. This kernel's congestion control is BBR, which paces even loopback, with timers that are costly in a
+virtual machine. A throwaway program sent 7 MB on each of 600 new connections, three at a time. The reader's figures
+include a loop that stands in for parsing.
+
+| CPU for 7 MB, ms | sender | reader |
+|---|---|---|
+| `write` | 3.2 to 4.0 | 5.5 |
+| `sendfile` | 2.2 to 2.3 | 7.6 |
+| `sendfile`, Reno set on the accepted socket (`3b5c5d4`) | 2.2 to 2.4 | 7.2 |
+| `write`, Reno set on the listener | 2.3 to 2.5 | 5.0 |
+| **`sendfile`, Reno set on the listener** | **1.0 to 1.1** | **4.7** |
+| the same, with a send buffer of 4 MiB | 0.9 | 4.7 |
+| the same, in one call; from a file in memory | 0.9; 1.2 | 4.6; 4.9 |
+| the same, with `TCP_NOTSENT_LOWAT` of 128 KiB | 2.2 | 5.3 |
+
+The wrong guess was that an accepted socket could be changed: it stays paced. So a port that is bound to loopback now
+chooses Reno before it listens. That helps behind a proxy on the same machine, and in this benchmark. It does nothing
+for a port on a real network, where the choice is the operator's.
+
+| `--plain --warm-up 13s --duration 30s`, one run each, on a shared machine | loop p99 | fetch p99 | server cores |
+|---|---|---|---|
+| `sendfile` (`3b5c5d4`) | 521 ms | 222 ms | 6.9 |
+| and no pacing (`6c859f7`) | 257 ms | 104 ms | 6.2 |
+
+Compressed sections were not built. A made-up listing of 100,000 tags shrinks from 6.9 MB to 2.6, but takes the client
+35 ms to inflate, so it would pay only on links under about 1 Gbit/s.
+
+A listing of the tags still costs the server about 3 ms, a third of it for the CRC. A view avoids all of this, and so
+does `--no-tags` for fetches.

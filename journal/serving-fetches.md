@@ -76,6 +76,8 @@ to the socket 19%, reading chunks 12%, making the list 12%.
 Not built: resuming SHA-1 from a remembered state. The pack starts with its count of objects and every commit changes
 files anywhere, so packs would share a long prefix only if they were padded with objects that the commit does not hold.
 
+[Later](sending-less.md), an outline replaced the walk, and chunks were sent without a copy.
+
 ## Full clones
 
 Walking the history is most of a full clone: 1,563 ms without anything remembered (skip `Ladder.climb`), and 248 ms with
