@@ -63,7 +63,8 @@ func (s *Service) foresee(repo wal.Repo, p wal.Proposal) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.retired.Load() || !c.busy() || c.foretold >= maxForetold || c.open[p.ID] != nil {
+	underWay := c.busy() && (c.swapping || c.writing > 0)
+	if !underWay || c.retired.Load() || c.foretold >= maxForetold || c.open[p.ID] != nil {
 		return
 	}
 	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: foretold, finish: func(result) {}})
