@@ -212,7 +212,7 @@ func (f *fetch) sendPack() (err error) {
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
 	if f.objects.Len() >= minMemoObjects {
-		order.Outlines = &f.cache.outlines
+		order.Owner = f.cache.owner()
 	}
 	for _, commit := range f.boundary.Unshallow {
 		order.Span.Haves = append(order.Span.Haves, commit.ID)

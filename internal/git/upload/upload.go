@@ -13,6 +13,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -54,7 +55,7 @@ type Repository interface {
 }
 
 // A Server answers requests for any number of repositories, and holds the memos
-// that they share: about 30 MiB of heap at most. It is safe for concurrent use.
+// that they share: about 50 MiB of heap at most. It is safe for concurrent use.
 type Server struct {
 	commits  *history.Memo
 	packs    *packer.Memos
@@ -82,8 +83,18 @@ func (s *Server) Close() {
 type Cache struct {
 	tags     tagCache
 	ladder   packer.Ladder
-	outlines packer.Outlines
 	sections sectionEnds
+	number   atomic.Uint64
+}
+
+var lastCacheNumber atomic.Uint64
+
+// owner tells the repository from all others that this process has served.
+func (c *Cache) owner() packer.Owner {
+	if c.number.Load() == 0 {
+		c.number.CompareAndSwap(0, lastCacheNumber.Add(1))
+	}
+	return packer.Owner(c.number.Load())
 }
 
 // Serve answers req. A client's mistake is explained to the client and is not

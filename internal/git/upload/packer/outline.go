@@ -8,8 +8,12 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// maxOutlines bounds the filters for which one repository keeps an outline.
-const maxOutlines = 3
+// A server keeps up to maxOutlines, for all repositories and filters. Apart from
+// the newest, they have at most maxOutlinedObjects in all.
+const (
+	maxOutlines        = 64
+	maxOutlinedObjects = 1 << 19
+)
 
 // An outline is the snapshot of some recent commit, at about 35 bytes an object.
 // The snapshots of other commits are nearly the same, so each is worked out as a
@@ -17,6 +21,7 @@ const maxOutlines = 3
 // reads only the trees that differ. Any outline gives the right answer, even one
 // of a commit that has since been collected.
 type outline struct {
+	owner  Owner
 	filter Filter
 	idList // trees, and then blobs
 	// Tree i names the objects children[firstChild[i]:firstChild[i+1]].
@@ -32,7 +37,7 @@ type outline struct {
 type siftedTags struct{ all, inside []Tag }
 
 func (j *job) newOutline(tree git.ID) (*outline, error) {
-	o := &outline{filter: j.Filter, firstChild: []int32{0}}
+	o := &outline{owner: j.Owner, filter: j.Filter, firstChild: []int32{0}}
 	s := snapshot{job: j, idList: &o.idList}
 	if err := s.addTree(tree, j.Filter); err != nil {
 		return nil, err
@@ -69,17 +74,18 @@ func (o *outline) tagsInto(all []Tag) []Tag {
 // isWorn reports whether strays have cost about as much as a new outline would.
 func (o *outline) isWorn() bool { return o.strays.Load() > int64(len(o.ids)) }
 
-// Outlines holds the outlines of one repository. The zero Outlines is ready for
-// concurrent use.
-type Outlines struct {
+// An Owner stands for one repository, whose outlines no other may use.
+type Owner uint64
+
+type outlines struct {
 	mu     sync.Mutex
-	recent []*outline // newest first
+	recent []*outline // most recently used first
 }
 
 // selection returns an empty selection from an outline that is likely to suit
 // tree. If there is none, it makes that of tree itself.
-func (c *Outlines) selection(j *job, tree git.ID) (_ *selection, err error) {
-	o := c.get(j.Filter)
+func (c *outlines) selection(j *job, tree git.ID) (_ *selection, err error) {
+	o := c.get(j.Owner, j.Filter)
 	reused := o != nil
 	if !reused {
 		if o, err = j.newOutline(tree); err != nil {
@@ -90,27 +96,36 @@ func (c *Outlines) selection(j *job, tree git.ID) (_ *selection, err error) {
 	return &selection{outline: o, reused: reused, chosen: make([]bool, len(o.ids))}, nil
 }
 
-func (c *Outlines) get(filter Filter) *outline {
+func (c *outlines) get(owner Owner, filter Filter) *outline {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, o := range c.recent {
+	for i, o := range c.recent {
 		switch {
-		case o.filter != filter:
+		case o.owner != owner || o.filter != filter:
 		case o.isWorn():
 			o.strays.Store(0) // Others use it until the caller has made the next.
 			return nil
 		default:
+			c.recent = slices.Insert(slices.Delete(c.recent, i, i+1), 0, o)
 			return o
 		}
 	}
 	return nil
 }
 
-func (c *Outlines) put(o *outline) {
+func (c *outlines) put(o *outline) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	others := slices.DeleteFunc(c.recent, func(old *outline) bool { return old.filter == o.filter })
-	c.recent = append([]*outline{o}, others[:min(len(others), maxOutlines-1)]...)
+	kept, objects := []*outline{o}, 0
+	for _, old := range c.recent {
+		if old.owner == o.owner && old.filter == o.filter {
+			continue
+		}
+		if objects += len(old.ids); objects <= maxOutlinedObjects && len(kept) < maxOutlines {
+			kept = append(kept, old)
+		}
+	}
+	c.recent = kept
 }
 
 // A selection is some objects of an outline, and all in it that they lead to.

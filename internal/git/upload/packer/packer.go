@@ -38,8 +38,8 @@ type Order struct {
 	Objects *pack.Set
 	Graph   *history.Graph
 	Ladder  *Ladder
-	// Outlines may be nil.
-	Outlines *Outlines
+	// Owner, unless zero, has outlines kept for it.
+	Owner Owner
 
 	Span  history.Span
 	Named []Named
@@ -69,6 +69,7 @@ type Memos struct {
 	changes  *memo.Map[comparison, []change]
 	deltas   *memo.Map[change, madeDelta]
 	disk     *memo.Disk // chunks, and objects that were made whole
+	outlines outlines
 }
 
 // NewMemos returns Memos that use up to diskLimitBytes under tempDir.

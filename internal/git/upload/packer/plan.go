@@ -78,8 +78,8 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 func (p *plan) addSnapshot(commits []*history.Commit) (err error) {
 	s := snapshot{job: p.job, idList: &p.idList}
 	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
-		if p.Outlines != nil {
-			if p.kept, err = p.Outlines.selection(p.job, commits[0].Tree); err != nil {
+		if p.Owner != 0 {
+			if p.kept, err = p.outlines.selection(p.job, commits[0].Tree); err != nil {
 				return err
 			}
 			s.kept = p.kept
