@@ -49,16 +49,13 @@ func (o *origin) links(files int) (links []bucket.Link) {
 	return links
 }
 
-func (o *origin) fetch(_ context.Context, link bucket.Link, chunk int, dst []byte) error {
+func (o *origin) fetch(_ context.Context, link bucket.Link, chunk int, dst Sink) error {
 	resp, err := o.client.Get(o.url)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if _, err := io.ReadFull(resp.Body, dst); err != nil {
-		return err
-	}
-	return link.CheckChunk(chunk, dst)
+	return dst.Stream(resp.Body)
 }
 
 // plain is the yardstick: parallel ranges streamed to disk, with no checking.

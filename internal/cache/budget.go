@@ -2,14 +2,13 @@ package cache
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// Chunks in flight hold buffers, and these bound their total. A file may take a
+// Chunks in flight may hold buffers, and these bound their total. A file may take a
 // buffer only while the total stays under the ceiling for its size, so larger
 // files, even stalled ones, always leave room for smaller ones.
 const (
@@ -24,9 +23,6 @@ const (
 	// for long, from using all the memory that a cold rebuild may.
 	everydayChunksAtOnce = 2
 )
-
-// buffers has a pool for each power of two up to a chunk.
-var buffers [bits.UintSize]sync.Pool
 
 // A budget hands out buffers for chunks, to the smallest file first, so a cold
 // server has a repository's refs long before its packs. Large files take turns
@@ -52,8 +48,8 @@ func newClaim(fileBytes int64) *claim {
 	return c
 }
 
-// take waits for a buffer that holds any chunk of a file of the given size.
-func (b *budget) take(ctx context.Context, fileBytes int64) (buf []byte, giveBack func(), err error) {
+// take waits for the right to a buffer for any chunk of a file of the given size.
+func (b *budget) take(ctx context.Context, fileBytes int64) (giveBack func(), err error) {
 	c := newClaim(fileBytes)
 	b.enqueue(c)
 	select {
@@ -62,14 +58,9 @@ func (b *budget) take(ctx context.Context, fileBytes int64) (buf []byte, giveBac
 	}
 	if ctx.Err() != nil {
 		b.withdraw(c)
-		return nil, nil, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
-	class := bits.Len64(uint64(min(fileBytes, bucket.ChunkBytes) - 1))
-	pooled, _ := buffers[class].Get().(*[]byte)
-	if pooled == nil {
-		pooled = new(make([]byte, 1<<class))
-	}
-	return *pooled, func() { buffers[class].Put(pooled); b.withdraw(c) }, nil
+	return func() { b.withdraw(c) }, nil
 }
 
 func (b *budget) enqueue(c *claim) {

@@ -37,18 +37,27 @@ func newSource(key string, sizeBytes int) *source {
 	return &source{link: bucket.NewLink(key, data), data: data}
 }
 
-func (s *source) fetch(ctx context.Context, link bucket.Link, chunk int, dst []byte) error {
+func (s *source) fetch(ctx context.Context, link bucket.Link, chunk int, dst Sink) error {
 	if s.before != nil {
 		if err := s.before(ctx, chunk); err != nil {
 			return err
 		}
 	}
 	start, end := link.Chunk(chunk)
-	copy(dst, s.data[start:end])
+	data := s.data[start:end]
+	// Sources that are wrong, too short or too long must leave no trace.
+	for _, bad := range [][]byte{make([]byte, len(data)), data[1:], make([]byte, len(data)+1)} {
+		if dst.Stream(bytes.NewReader(bad)) == nil {
+			panic("wrong bytes were taken")
+		}
+	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.fetched = append(s.fetched, chunk)
-	return nil
+	s.mu.Unlock()
+	if chunk%2 == 0 {
+		return dst.Stream(bytes.NewReader(data))
+	}
+	return dst.Fill(func(buf []byte) error { copy(buf, data); return nil })
 }
 
 // get checks the file's bytes, and that just these chunks were fetched since

@@ -3,6 +3,8 @@ package cache
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"io"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -10,10 +12,9 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// A Fetch fills dst with one chunk of a link. It checks the bytes itself, so
-// that it can try another source, and must not touch dst after it returns. It is
-// called concurrently.
-type Fetch func(ctx context.Context, link bucket.Link, chunk int, dst []byte) error
+// A Fetch gives dst one chunk of a link, from whichever source has it right. It
+// must not touch dst after it returns, and is called concurrently.
+type Fetch func(ctx context.Context, link bucket.Link, chunk int, dst Sink) error
 
 // Get returns the linked bytes, which the caller must Release.
 //
@@ -93,19 +94,14 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		group.SetLimit(everydayChunksAtOnce)
 	}
 	for i := range f.chunkReady {
-		buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)
+		giveBack, err := f.cache.budget.take(ctx, f.link.Size)
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error {
 			defer giveBack()
-			start, end := f.link.Chunk(i)
-			chunk := buf[:end-start]
-			if end > info.Size() || !f.hasChunk(disk, i, chunk) {
-				if err := fetch(ctx, f.link, i, chunk); err != nil {
-					return err
-				}
-				if err := f.write(disk, chunk, start); err != nil {
+			if _, end := f.link.Chunk(i); end > info.Size() || !f.hasChunk(disk, i) {
+				if err := fetch(ctx, f.link, i, &fileSink{file: f, disk: disk, chunk: i}); err != nil {
 					return err
 				}
 			}
@@ -130,28 +126,28 @@ func (f *File) Mend(ctx context.Context, fetch Fetch) error {
 }
 
 func (f *File) mendChunks(ctx context.Context, disk *os.File, fetch Fetch) error {
-	buf, giveBack, err := f.cache.budget.take(ctx, f.link.Size)
+	giveBack, err := f.cache.budget.take(ctx, f.link.Size)
 	if err != nil {
 		return err
 	}
 	defer giveBack()
 	for i := range f.link.Sums {
-		start, end := f.link.Chunk(i)
-		if chunk := buf[:end-start]; !f.hasChunk(disk, i, chunk) {
-			if err := fetch(ctx, f.link, i, chunk); err != nil {
-				return err
-			}
-			if err := f.write(disk, chunk, start); err != nil {
-				return err
-			}
+		if f.hasChunk(disk, i) {
+			continue
+		}
+		// The chunk has readers, so it is checked before any of it is written.
+		sink := fileSink{file: f, disk: disk, chunk: i}
+		if err := sink.Fill(func(dst []byte) error { return fetch(ctx, f.link, i, SinkInto(dst, f.link, i)) }); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // hasChunk reports whether chunk i is on the disk already.
-func (f *File) hasChunk(disk *os.File, i int, buf []byte) bool {
-	start, _ := f.link.Chunk(i)
-	_, err := disk.ReadAt(buf, start)
-	return err == nil && f.link.CheckChunk(i, buf) == nil
+func (f *File) hasChunk(disk *os.File, i int) bool {
+	start, end := f.link.Chunk(i)
+	sum := sha256.New()
+	_, err := io.Copy(sum, io.NewSectionReader(disk, start, end-start))
+	return err == nil && bucket.Sum(sum.Sum(nil)) == f.link.Sums[i]
 }

@@ -109,7 +109,7 @@ func TestDownloadResumes(t *testing.T) {
 func TestGetDoesNotInheritAnAbandonment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, s := open(t, t.TempDir(), 0), newSource("pack", 100)
-		start(t, c, s.link, func(ctx context.Context, _ bucket.Link, _ int, _ []byte) error {
+		start(t, c, s.link, func(ctx context.Context, _ bucket.Link, _ int, _ Sink) error {
 			<-ctx.Done()
 			time.Sleep(time.Second)
 			return ctx.Err()
@@ -169,7 +169,7 @@ func TestStalledHugeFilesAreBoundedAndDelayNoSmallerOne(t *testing.T) {
 		var inFlight atomic.Int64
 		for i := range 50 {
 			link := bucket.Link{Key: fmt.Sprint(i), Size: 1 << 30, Sums: make([]bucket.Sum, 1<<30/bucket.ChunkBytes)}
-			start(t, c, link, func(ctx context.Context, _ bucket.Link, _ int, _ []byte) error {
+			start(t, c, link, func(ctx context.Context, _ bucket.Link, _ int, _ Sink) error {
 				inFlight.Add(1)
 				<-ctx.Done()
 				return ctx.Err()
@@ -193,7 +193,7 @@ func TestBudgetServesSmallerFilesFirstAndLargeOnesInTurn(t *testing.T) {
 		served := make(chan int64)
 		for _, mib := range []int64{900, 20, 500, 10} {
 			go func() {
-				_, _, _ = b.take(t.Context(), mib<<20)
+				_, _ = b.take(t.Context(), mib<<20)
 				served <- mib
 			}()
 			synctest.Wait()

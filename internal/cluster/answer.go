@@ -64,6 +64,21 @@ func (a *answer) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// WriteTo spares [io.Copy] a copy.
+func (a *answer) WriteTo(w io.Writer) (written int64, err error) {
+	for {
+		if _, err := a.Read(nil); err == io.EOF { //nolint:errorlint // A broken connection may wrap one.
+			return written, nil
+		} else if err != nil {
+			return written, err
+		}
+		n, err := w.Write(a.unread)
+		if written, a.unread = written+int64(n), a.unread[n:]; err != nil {
+			return written, err
+		}
+	}
+}
+
 func (a *answer) Close() error {
 	a.closed.Store(true)
 	return a.body.Close()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -42,7 +43,7 @@ func (c *Copy) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	data := make([]byte, link.Size)
 	for i := range link.Sums {
 		start, end := link.Chunk(i)
-		if err := c.fetchChunk(ctx, link, i, data[start:end]); err != nil {
+		if err := c.fetchChunk(ctx, link, i, cache.SinkInto(data[start:end], link, i)); err != nil {
 			return nil, err
 		}
 	}
@@ -53,10 +54,11 @@ func (c *Copy) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 }
 
 // fetchChunk asks a peer, if there is a likely one, and then the bucket.
-func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []byte) error {
+func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cache.Sink) error {
 	s := c.copies
+	start, end := link.Chunk(i)
 	if c.askPeers(ctx, link, i, dst) {
-		s.metrics.fromPeers.Add(float64(len(dst)))
+		s.metrics.fromPeers.Add(float64(end - start))
 		return nil
 	}
 	leave, err := c.awaitTurn(ctx, link)
@@ -64,11 +66,13 @@ func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst []by
 		return err
 	}
 	defer leave()
-	if err := bucket.ReadChunk(ctx, s.config.Bucket, link, i, dst); err != nil {
-		return fmt.Errorf("%w: %w", errFetch, err)
-	}
-	s.metrics.fromBucket.Add(float64(len(dst)))
-	return nil
+	return dst.Fill(func(buf []byte) error {
+		if err := bucket.ReadChunk(ctx, s.config.Bucket, link, i, buf); err != nil {
+			return fmt.Errorf("%w: %w", errFetch, err)
+		}
+		s.metrics.fromBucket.Add(float64(end - start))
+		return nil
+	})
 }
 
 // awaitTurn bounds the small packs that a warm copy reads from the bucket at once.
@@ -90,17 +94,17 @@ func (c *Copy) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), e
 
 // askPeers reports whether a peer has filled dst. It tries a second if the first
 // one's failure changes who is likeliest, as when a parent has died.
-func (c *Copy) askPeers(ctx context.Context, link bucket.Link, i int, dst []byte) bool {
+func (c *Copy) askPeers(ctx context.Context, link bucket.Link, i int, dst cache.Sink) bool {
 	first, ok := c.route(link, i)
 	if !ok {
 		return false
 	}
-	err := c.askPeer(ctx, first, link, dst)
+	err := c.askPeer(ctx, first, dst)
 	if !errors.Is(err, cluster.ErrUnreachable) || errors.Is(err, context.DeadlineExceeded) {
 		return err == nil
 	}
 	second, ok := c.route(link, i)
-	return ok && second.peer != first.peer && c.askPeer(ctx, second, link, dst) == nil
+	return ok && second.peer != first.peer && c.askPeer(ctx, second, dst) == nil
 }
 
 type chunkRequest struct {
@@ -115,7 +119,7 @@ type chunkRequest struct {
 	Seeded, Paced bool
 }
 
-func (c *Copy) askPeer(ctx context.Context, r route, link bucket.Link, dst []byte) error {
+func (c *Copy) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	if r.timeout > waitedTimeout {
@@ -131,9 +135,8 @@ func (c *Copy) askPeer(ctx context.Context, r route, link bucket.Link, dst []byt
 	answer, err := c.copies.config.Peers.Stream(ctx, r.peer, chunkCall, request)
 	if err == nil {
 		defer answer.Close()
-		if _, err = io.ReadFull(answer, dst); err == nil {
-			_, _ = answer.Read(make([]byte, 1)) // Reaching the end keeps the connection.
-			return link.CheckChunk(r.Chunk, dst)
+		if err = dst.Stream(answer); err == nil {
+			return nil
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
