@@ -23,6 +23,8 @@ const (
 	submitGrace = 50 * time.Millisecond
 	// maxStamps bounds how often a void entry is stamped anew.
 	maxStamps = 4
+	// agedPositions is how much of its window an entry may use up before it leaves.
+	agedPositions = wal.Window / 16
 	// maxForetoldBytes bounds a push that is sent to the committer twice.
 	maxForetoldBytes = 2 * wal.MaxInlinePackBytes
 )
@@ -47,19 +49,17 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.V
 func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
 	begun := time.Now()
 	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
-	e.Generation, e.UnixMillis = base.Generation, c.copies.config.Now().UnixMilli()
+	e.Generation = base.Generation
 	named := e.ID != wal.EntryID{}
 	for range maxStamps {
-		c.mu.Lock()
-		if !named {
-			e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
-		}
-		e.Seen = c.seen
-		c.mu.Unlock()
-		proposal, err := wal.Propose(&e)
+		proposal, err := c.stamp(e)
 		if err == nil && prepare != nil {
 			c.foretell(proposal)
-			err, prepare = prepare(), nil
+			// A long upload can outlast even the memory of its stamp. Nothing has been
+			// submitted, so the entry is free to take another.
+			if err, prepare = prepare(), nil; err == nil && c.hasAged(proposal.ID) {
+				proposal, err = c.stamp(e)
+			}
 		}
 		if err != nil {
 			return wal.Verdict{}, err
@@ -72,6 +72,24 @@ func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, p
 		}
 	}
 	return verdict, nil
+}
+
+// stamp gives an entry its time, and an id unless it has one.
+func (c *Copy) stamp(e wal.Entry) (wal.Proposal, error) {
+	e.UnixMillis = c.copies.config.Now().UnixMilli()
+	c.mu.Lock()
+	if e.ID == (wal.EntryID{}) {
+		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+	}
+	e.Seen = c.seen
+	c.mu.Unlock()
+	return wal.Propose(&e)
+}
+
+func (c *Copy) hasAged(id wal.EntryID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.head.Index.Position > id.Stamp+agedPositions
 }
 
 func (c *Copy) foretell(p wal.Proposal) {
