@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"kedge.dev/kedge/internal/browse"
 	"kedge.dev/kedge/internal/history"
@@ -65,10 +66,12 @@ func (s *Service) sender(repo wal.Repo, id string) func() error {
 
 // deliverNext sends one delivery and logs that, and reports whether there was one.
 func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
-	if err := s.posts.Acquire(s.ctx, 1); err != nil {
+	owner, _, _ := strings.Cut(string(repo), "/")
+	leave, err := s.posts.Enter(s.ctx, owner)
+	if err != nil {
 		return false, err
 	}
-	defer s.posts.Release(1)
+	defer leave()
 	err = s.confirmed(repo, func(c *replica.Copy, state *wal.State) error {
 		hook, ok := state.Hook(id)
 		if sent = ok && hook.Cursor < state.Changed; !sent {

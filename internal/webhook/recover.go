@@ -81,7 +81,7 @@ func (s *Service) check(repo wal.Repo, id string) error {
 		generation, _ := strconv.ParseUint(digits, 10, 64)
 		switch {
 		case exists && hook.Cursor < state.Changed:
-			s.start(task{repo, id}, s.sender(repo, id))
+			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
 		case !exists && wal.Generation(generation) < state.Generation:
 			return s.config.Bucket.Delete(s.ctx, repo.HookKey(id))
 		}

@@ -21,8 +21,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/admit"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/commit"
@@ -31,10 +31,12 @@ import (
 )
 
 const (
-	// maxTasks bounds the repositories and hooks that have a goroutine, and
-	// maxPosts the deliveries under way.
-	maxTasks = 32768
-	maxPosts = 256
+	// maxTasks bounds the repositories and hooks that have a goroutine, maxPosts the
+	// deliveries under way, and maxOwnerPosts those of one owner, whose receivers
+	// may all be slow.
+	maxTasks      = 32768
+	maxPosts      = 256
+	maxOwnerPosts = maxPosts / 4
 
 	// wakeGap bounds how often a busy repository is looked at.
 	wakeGap = 100 * time.Millisecond
@@ -70,7 +72,7 @@ type Config struct {
 type Service struct {
 	config Config
 	client *http.Client
-	posts  *semaphore.Weighted
+	posts  *admit.Lane
 	sent   *prometheus.CounterVec
 	// overflowed says that some work was given no task, and must be found again.
 	overflowed atomic.Bool
@@ -80,21 +82,24 @@ type Service struct {
 	work sync.WaitGroup
 
 	mu sync.Mutex
-	// asked has each running task, and whether it is to run once more.
-	asked map[task]bool
+	// asked has each running task, and what it is to run next, if anything.
+	asked map[task]func() error
 }
 
 // A task is the sending for one hook or, with no hook, a look at a repository.
 type task struct {
 	repo wal.Repo
 	hook string
+	// woken is a look that a peer has asked for. It is never handed on, so it must
+	// not be merged with one that may be.
+	woken bool
 }
 
 // New returns a running Service.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, client: newClient(config.AllowPrivate), posts: semaphore.NewWeighted(maxPosts),
-		asked: make(map[task]bool),
+		config: config, client: newClient(config.AllowPrivate), asked: make(map[task]func() error),
+		posts: admit.NewLane(admit.Limits{Running: maxPosts, Share: maxOwnerPosts, Waiting: maxTasks, Patience: maxPause}),
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
 		}, []string{"result"}),
@@ -103,7 +108,7 @@ func New(config Config) *Service {
 	config.Peers.Handle(wakeCall, func(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 		repo, err := wal.ParseRepo(string(body))
 		if err == nil {
-			s.start(task{repo: repo}, func() error { return s.dispatch(repo) })
+			s.start(task{repo: repo, woken: true}, func() error { return s.dispatch(repo) })
 		}
 		return nil, err
 	})
@@ -151,7 +156,7 @@ func (s *Service) dispatch(repo wal.Repo) error {
 	return s.confirmed(repo, func(_ *replica.Copy, state *wal.State) error {
 		for _, hook := range state.Hooks {
 			if hook.Cursor < state.Changed {
-				s.start(task{repo, hook.ID}, s.sender(repo, hook.ID))
+				s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
 			}
 		}
 		return nil
@@ -178,26 +183,26 @@ func (s *Service) start(t task, run func() error) {
 		s.overflowed.Store(true)
 		return
 	}
-	if s.asked[t] = true; running {
+	if s.asked[t] = run; running {
 		return
 	}
 	s.work.Go(func() {
-		for s.takeTurn(t) {
-			s.persist(t, run)
+		for next := s.takeTurn(t); next != nil; next = s.takeTurn(t) {
+			s.persist(t, next)
 		}
 	})
 }
 
-// takeTurn forgets a task unless it has been asked for again.
-func (s *Service) takeTurn(t task) bool {
+// takeTurn returns what was last asked of a task, or else forgets it.
+func (s *Service) takeTurn(t task) func() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.asked[t] && s.ctx.Err() == nil {
-		s.asked[t] = false
-		return true
+	if run := s.asked[t]; run != nil && s.ctx.Err() == nil {
+		s.asked[t] = nil
+		return run
 	}
 	delete(s.asked, t)
-	return false
+	return nil
 }
 
 func (s *Service) persist(t task, run func() error) {
