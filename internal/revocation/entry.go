@@ -86,7 +86,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (result Result, err error)
 		}
 	}
 	if err == nil {
-		l.bind(r)
+		l.answered.bind(r)
 		result.Unheard = l.tell(ctx)
 	}
 	return result, err

@@ -71,9 +71,7 @@ type List struct {
 	// turn lets one read run at a time, and refreshing one in the background.
 	turn       *semaphore.Weighted
 	refreshing atomic.Bool
-	// answered holds, as keys, the one-entry *set of each revocation that this
-	// server has answered lately, which known may be too old to have.
-	answered sync.Map
+	answered   answered
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -110,10 +108,8 @@ func (l *List) Close() {
 // Check fails with an [*access.Denial] if a token, or one that it was narrowed
 // from, is revoked, and with another error if that cannot be told.
 func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
-	for lately := range l.answered.Range {
-		if lately.(*set).revokes(grant) {
-			return errRevoked
-		}
+	if l.answered.revokes(grant) {
+		return errRevoked
 	}
 	switch age := time.Since(l.known.Load().asOf); {
 	case age > MaxAge:
@@ -127,14 +123,6 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 		return errRevoked
 	}
 	return nil
-}
-
-// bind makes a revocation that has been logged hold on this server at once, with
-// or without storage, until every reading that is still in use must have it.
-func (l *List) bind(r Request) {
-	one := &set{hash(r.ID): {hash(r.Under)}}
-	l.answered.Store(one, nil)
-	time.AfterFunc(MaxAge+readTimeout, func() { l.answered.Delete(one) })
 }
 
 func (l *List) refreshSoon() {

@@ -154,3 +154,22 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 		}
 	})
 }
+
+// A repeat is not logged, so nothing limits how often a holder can make one.
+func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, buckettest.NewMemory())
+		r := Request{By: token, ID: "child", Under: token.ID, Until: time.Now().Add(time.Hour)}
+		costAfter := func(repeats int) (allocations float64) {
+			for range repeats {
+				if _, err := l.Revoke(t.Context(), r); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return testing.AllocsPerRun(100, func() { _ = l.Check(t.Context(), token) })
+		}
+		if first, later := costAfter(1), costAfter(100); later > 2*first {
+			t.Errorf("a check made %v allocations, and now makes %v", first, later)
+		}
+	})
+}
