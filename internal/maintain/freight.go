@@ -23,6 +23,8 @@ func isFreight(o pack.Object) bool {
 	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= minFreightBlobBytes
 }
 
+func isOrdinary(o pack.Object) bool { return !isFreight(o) }
+
 func withoutFreight(packs []*wal.Pack) []*wal.Pack {
 	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.Freight })
 }
@@ -51,7 +53,7 @@ func (r *repack) divide(files []*pack.File) (omissions []func(pack.Object) bool,
 		return append(omissions, nil), nil
 	}
 	r.freight = 1
-	omissions = append(omissions, func(o pack.Object) bool { return !isFreight(o) })
+	omissions = append(omissions, isOrdinary)
 	if others > 0 {
 		omissions = append(omissions, isFreight)
 	}

@@ -1,12 +1,16 @@
 package maintain
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -66,5 +70,97 @@ func TestFreightIsMergedOnlyInACrowd(t *testing.T) {
 	}
 	if r := planMerge(packs); r == nil || r.keepFreight || sum(sizes(r.inputs)) != maxPackBytes {
 		t.Errorf("a crowd is merged by %+v", r)
+	}
+}
+
+// foldApart is a fold that sets freight apart however little there is.
+func (s *server) foldApart() {
+	j := s.newJob(s.repo, 1, func(string) {})
+	defer j.close()
+	must(0, j.step(s.Context(), taskFold, func(ctx context.Context, snap *replica.Snapshot) error {
+		r, space := &repack{inputs: snap.Packs[len(settled(snap.State)):], freight: 1}, j.newSpace()
+		defer space.Close()
+		files := must(snap.Files(ctx, r.inputs))
+		for _, omit := range []func(pack.Object) bool{isOrdinary, isFreight} {
+			must(r.add(space, func(w io.Writer) error { return pack.Merge(ctx, w, files, omit, space) }))
+		}
+		return j.publish(ctx, snap.State, r)
+	}))
+}
+
+// litterFreight is litter in which three freight packs alternate with packs that
+// are worth merging. The middle one is garbage.
+func (s *server) litterFreight() (l littered) {
+	first, last := blob(1, litterBytes), blob(3, litterBytes)
+	l.main = s.push("main", git.ID{}, adding(first))
+	s.foldApart()
+	l.garbageFile = blob(2, litterBytes)
+	l.garbage = s.push("old", git.ID{}, adding(l.garbageFile, l.main))
+	l.main = s.push("main", l.main, adding(first.edited("more"), l.main))
+	l.main = s.push("main", l.main, adding(blob(4, 10<<10), l.main))
+	s.foldApart()
+	l.main = s.push("main", l.main, adding(last, l.main))
+	l.main = s.push("main", l.main, adding(last.edited("more"), l.main))
+	s.foldApart()
+	s.delete("old", l.garbage)
+	s.outliveRetention()
+	return l
+}
+
+// tryMerge and tryCollect are routine upkeep, which a rival may overtake.
+func (s *server) tryMerge() {
+	j := s.newJob(s.repo, 1, func(string) {})
+	defer j.close()
+	_ = j.mergeAll(s.Context())
+}
+
+func (s *server) tryCollect() {
+	j := s.newJob(s.repo, 1, func(string) {})
+	defer j.close()
+	now, _ := j.readClock(s.Context())
+	_ = j.step(s.Context(), taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		return j.collectYoung(ctx, snap, j.horizon(snap.State, now))
+	})
+	_ = j.step(s.Context(), taskRescue, j.drop)
+}
+
+// The dead trees that name the freight are in a pack that is mostly live.
+func TestRoutineCollectionFreesFreight(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.litterFreight()
+		if s.tryCollect(); s.stores(l.garbageFile.id()) || !s.stores(l.main) {
+			t.Errorf("the garbage is still in packs of %v bytes, of which %d are freight", sizes(s.state().Packs), len(freightOf(s.state())))
+		}
+		w.check(l.main)
+	})
+}
+
+func TestMergeAroundFreightRacesACollectionAtEveryStep(t *testing.T) {
+	for name, c := range map[string]struct{ paused, meanwhile func(*server) }{
+		"merge paused":      {(*server).tryMerge, (*server).tryCollect},
+		"collection paused": {(*server).tryCollect, (*server).tryMerge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			atEveryStep(t, func(w *world, n int) bool {
+				paused, rival := w.start(), w.start()
+				l := paused.litterFreight()
+				kept := []git.ID{l.main}
+				reached := paused.pauseAt(n, isWrite, func() {
+					c.meanwhile(rival)
+					if revived := revivals["delta base"](l); rival.tryPush("revived", git.ID{}, revived.id, revived.objects...) == nil {
+						kept = append(kept, revived.id)
+					}
+					rival.closeAndSweep()
+				})
+				c.paused(paused)
+				stopped := reached()
+				w.check(kept...)
+				rival.gc()
+				w.check(kept...)
+				return stopped
+			})
+		})
 	}
 }

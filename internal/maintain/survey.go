@@ -84,14 +84,19 @@ func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liv
 
 // mostlyGarbage returns the run whose garbage outweighs its live bytes by most,
 // or an empty one.
+//
+// Freight is named by the ordinary packs that follow it, and would be rescued for
+// their sake, even from dead trees. So a run with freight takes those too.
 func (v *survey) mostlyGarbage() (start, end int) {
 	var best, gain int64
-	from := 0
-	for i := range v.packs {
+	from, freighted := 0, false
+	for i, p := range v.packs {
 		if gain <= 0 {
-			from, gain = i, 0
+			from, gain, freighted = i, 0, false
 		}
-		if gain += v.garbageBytes(i) - v.liveBytes[i]; gain > best {
+		freighted = freighted || p.Freight
+		mayEnd := !freighted || i+1 == len(v.packs) || !p.Freight && v.packs[i+1].Freight
+		if gain += v.garbageBytes(i) - v.liveBytes[i]; gain > best && mayEnd {
 			start, end, best = from, i+1, gain
 		}
 	}
