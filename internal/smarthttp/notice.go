@@ -33,7 +33,7 @@ func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) e
 		return nil
 	}
 	names := request.Prefixes
-	if request.Heavy() || x.version() == 0 {
+	if x.version() == 0 || request.Heavy(s.Objects(x.ctx)) {
 		var err error
 		if names, err = clonedBranches(s.State, request.Wants()); err != nil {
 			return err

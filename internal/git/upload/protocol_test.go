@@ -173,13 +173,18 @@ func TestMistakesAreExplained(t *testing.T) {
 }
 
 func TestOnlyClonesAreHeavy(t *testing.T) {
-	id := strings.Repeat("1", 40)
+	origin := gittest.New(t)
+	origin.Pipe(bytes.Repeat([]byte("commit refs/heads/main\ncommitter A <a@example.com> 1 +0000\ndata 0\n"), 3000), "fast-import", "--quiet")
+	objects, want := origin.Set(), "want "+origin.ID("main").String()
+	have := func(rev string) string { return ",have " + origin.ID(rev).String() }
+	recent, stale, bogus := have("main~1200"), have("main~2900"), ",have "+strings.Repeat("1", 40)
 	for arguments, heavy := range map[string]bool{
-		"done": true, "deepen 1,done": true, "deepen 2147483647,have " + id: true,
-		"have " + id: false, "deepen 1,have " + id + ",done": false,
+		"": true, ",done": true, ",deepen 1,done": true, ",deepen 2147483647" + recent: true,
+		bogus + ",done": true, ",deepen 1" + bogus + ",done": true, stale: true, stale + ",done": true,
+		bogus: false, recent: false, bogus + stale + recent + ",done": false, ",deepen 1" + stale + ",done": false,
 	} {
-		body := v2Request("fetch", strings.Split("want "+id+","+arguments, ",")...)
-		if req, err := upload.ReadRequest(bytes.NewReader(body), 2); err != nil || req.Heavy() != heavy {
+		body := v2Request("fetch", strings.Split(want+arguments, ",")...)
+		if req, err := upload.ReadRequest(bytes.NewReader(body), 2); err != nil || req.Heavy(objects) != heavy {
 			t.Errorf("%s: want heavy = %v; error %v", arguments, heavy, err)
 		}
 	}

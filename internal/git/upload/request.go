@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
@@ -29,6 +30,10 @@ const (
 	maxExcludedRefs = 1024
 	// maxLightWants is the most objects that a light request may want.
 	maxLightWants = 1024
+	// A client that lacks over maxLightCommits, and most of the history, is cloning.
+	// That is judged by its first maxWeighedHaves, where Git puts what is common.
+	maxLightCommits = 1024
+	maxWeighedHaves = 1024
 )
 
 // A Command is what a request asks for.
@@ -36,9 +41,9 @@ type Command string
 
 // The commands. Protocol v0 has only CommandFetch.
 const (
-	// CommandNone is a lone flush, which Git sends to try its credentials
+	// commandNone is a lone flush, which Git sends to try its credentials
 	// before a large request. The answer is empty.
-	CommandNone     Command = ""
+	commandNone     Command = ""
 	CommandListRefs Command = "ls-refs"
 	CommandFetch    Command = "fetch"
 )
@@ -69,10 +74,33 @@ type Request struct {
 }
 
 // Heavy reports whether the request is a fetch that looks like a clone: one
-// whose cost follows the size of the repository, not that of a change.
-func (r *Request) Heavy() bool {
-	return r.Command == CommandFetch &&
-		(r.done && len(r.haves) == 0 || r.deepen.Depth == history.AllHistory || len(r.wants) > maxLightWants)
+// whose cost follows the size of the repository, not that of a change. It never
+// waits, and for a client that is nearly current it looks up one of the haves.
+func (r *Request) Heavy(objects *pack.Set) bool {
+	if r.Command != CommandFetch {
+		return false
+	}
+	if r.deepen.Depth == history.AllHistory || len(r.wants) > maxLightWants {
+		return true
+	}
+	level := func(id git.ID) uint32 {
+		object, _, _ := objects.Find(id) // Serving will meet any damage.
+		return object.Level
+	}
+	var wanted uint32
+	for _, id := range r.wants {
+		wanted = max(wanted, level(id))
+	}
+	common := false
+	for _, id := range r.haves[:min(len(r.haves), maxWeighedHaves)] {
+		had := level(id)
+		if had > 0 && (had >= wanted/2 || had+maxLightCommits >= wanted || r.deepen.Depth > 0 && r.deepen.Depth <= maxLightCommits) {
+			return false
+		}
+		common = common || had > 0
+	}
+	// With nothing in common, a pack is sent only to a client that does not negotiate.
+	return common || r.done || r.version == 2 && len(r.haves) == 0 && !r.waitForDone
 }
 
 // Wants returns the objects that a fetch asks for, which must not be changed.

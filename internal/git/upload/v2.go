@@ -43,7 +43,7 @@ func (r *Request) readV2(lines *pktline.Reader) error {
 		argument = r.listingArguments()
 	case r.Command == CommandFetch:
 		argument = r.fetchArgument
-	case r.Command != CommandNone || end != pktline.KindFlush:
+	case r.Command != commandNone || end != pktline.KindFlush:
 		return fmt.Errorf("unknown command %.64q", r.Command)
 	}
 	if end == pktline.KindDelim {
