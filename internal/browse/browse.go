@@ -131,7 +131,7 @@ func (r *Repository) rewind(at wal.Position) error {
 }
 
 // Oldest returns the earliest position that can be read.
-func (r *Repository) Oldest() wal.Position { return max(history.Oldest(r.Now.State), r.Now.Born) }
+func (r *Repository) Oldest() wal.Position { return history.OldestReadable(r.Now.State) }
 
 // Objects returns the stored objects. A copy downloads none until this is called.
 func (r *Repository) Objects() *pack.Set {

@@ -27,6 +27,10 @@ var ErrExpired = errors.New("position is no longer retained")
 // after it is retained.
 func Oldest(s *wal.State) wal.Position { return max(s.Expired, max(s.Born, 1)-1) }
 
+// OldestReadable is the oldest position as people are told it. It is never the
+// one just before the repository began.
+func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), s.Born) }
+
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
 func After(ctx context.Context, s *wal.State, fetch wal.Fetch, after wal.Position) iter.Seq2[wal.Event, error] {

@@ -206,7 +206,7 @@ func (j *job) rehearse(ctx context.Context) error {
 }
 
 func (j *job) describe(_ context.Context, snap *replica.Snapshot) error {
-	j.report.Position, j.report.Oldest = snap.Position, history.Oldest(snap.State)
+	j.report.Position, j.report.Oldest = snap.Position, history.OldestReadable(snap.State)
 	j.report.Packs, j.report.PackBytes = len(snap.Packs), sum(sizes(snap.Packs))
 	return nil
 }

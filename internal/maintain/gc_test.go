@@ -266,3 +266,13 @@ func TestTourIsResumableAndLeavesTidyRepositoriesAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestReportsNameAnOldestPositionThatCanBeRead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		if v, report := must(s.Verify(w.Context(), testRepo, func(string) {})), s.gc(); v.Oldest != 1 || v.Events != 1 || report.Oldest != 1 {
+			t.Errorf("%+v, and %+v", v, report)
+		}
+	})
+}

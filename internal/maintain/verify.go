@@ -52,7 +52,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 		if snap.Position == 0 {
 			return ErrNoRepository
 		}
-		v = Verification{Repo: repo, Position: snap.Position, Oldest: history.Oldest(snap.State), Packs: len(snap.Packs)}
+		v = Verification{Repo: repo, Position: snap.Position, Oldest: history.OldestReadable(snap.State), Packs: len(snap.Packs)}
 		if err := j.verifyFiles(ctx, snap, &v); err != nil {
 			return err
 		}
@@ -113,7 +113,7 @@ func (j *job) verifyChunk(ctx context.Context, link bucket.Link, i int) error {
 func (j *job) verifyRefs(ctx context.Context, s *wal.State, objects *pack.Set, v *Verification) error {
 	j.say("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
-	for event, err := range history.After(ctx, s, j.copy.Fetch, v.Oldest) {
+	for event, err := range history.After(ctx, s, j.copy.Fetch, history.Oldest(s)) {
 		if err != nil {
 			return err
 		}
