@@ -120,6 +120,9 @@ func (r *referee) swapped() {
 			r.judge(e)
 		}
 	}
+	if at := r.now.state.Position; at != index.Position {
+		r.w.violation("the entries lead to position %d, and the index says %d", at, index.Position)
+	}
 	if index.Checkpoint.Position != r.index.Checkpoint.Position {
 		r.manifest = must(index.Checkpoint.Manifest(ctx, r.fetch))
 		r.w.count("checkpoint", 1)
