@@ -41,6 +41,13 @@ func newBrowser(t *testing.T, config testcluster.Config, path string) *browser {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
+	// Chromium leaves a socket behind, whose path would be too long under t.TempDir.
+	scratch, err := os.MkdirTemp("", "browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(scratch) })
+	options = append(options, chromedp.Env("TMPDIR="+scratch))
 	b := &browser{site: newSite(t, config)}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)

@@ -258,16 +258,7 @@ func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
 	atEveryStep(t, func(w *world, n int) bool {
 		doomed, heir := w.start(), w.start()
 		l := heir.litter()
-		ctx, kill := context.WithCancel(w.Context())
-		defer kill()
-		var writes atomic.Int64
-		doomed.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if isWrite(call) && writes.Add(1) > int64(n) {
-				kill()
-				return errors.New("killed")
-			}
-			return apply()
-		})
+		ctx := doomed.killAt(n)
 		err := doomed.tryFork(ctx, child, heir.state().Born)
 		heir.destroy()
 		if heir.on(child).state().Life == wal.Alive {

@@ -3,7 +3,6 @@ package maintain
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -106,16 +105,7 @@ func TestPrimaryKilledAtEveryStep(t *testing.T) {
 	atEveryStep(t, func(w *world, n int) bool {
 		doomed, heir := w.start(), w.start()
 		l := doomed.litter()
-		ctx, kill := context.WithCancel(w.Context())
-		defer kill()
-		var writes atomic.Int64
-		doomed.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if isWrite(call) && writes.Add(1) > int64(n) {
-				kill()
-				return errors.New("killed")
-			}
-			return apply()
-		})
+		ctx := doomed.killAt(n)
 		_, err := doomed.GC(ctx, testRepo, Options{}, func(string) {})
 		w.check(l.main)
 

@@ -10,8 +10,8 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// DefaultRetention is the retention of a bucket on which no server has run.
-const DefaultRetention = 24 * time.Hour
+// defaultRetention is the retention of a bucket on which no server has run.
+const defaultRetention = 24 * time.Hour
 
 // retentionKey holds the retention of the server that started last. A tool that
 // has only the bucket would otherwise collect what the servers promise to keep.
@@ -30,7 +30,7 @@ func PublishRetention(ctx context.Context, b bucket.Bucket, retain time.Duration
 func ReadRetention(ctx context.Context, b bucket.Bucket) (time.Duration, error) {
 	text, _, err := b.Get(ctx, retentionKey, bucket.Absent)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return DefaultRetention, nil
+		return defaultRetention, nil
 	} else if err != nil {
 		return 0, err
 	}

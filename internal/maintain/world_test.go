@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"context"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -224,6 +225,21 @@ func (s *server) pauseAt(n int, match func(buckettest.Call) bool, meanwhile func
 		<-done
 		return true
 	}
+}
+
+// killAt fails the server's n'th write and all after it, and then ends the context.
+func (s *server) killAt(n int) context.Context {
+	ctx, kill := context.WithCancel(s.Context())
+	s.Cleanup(kill)
+	var writes atomic.Int64
+	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if isWrite(call) && writes.Add(1) > int64(n) {
+			kill()
+			return errors.New("killed")
+		}
+		return apply()
+	})
+	return ctx
 }
 
 // atEveryStep tells a story for n = 0, 1, ... until it reports that there was no

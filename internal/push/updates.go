@@ -21,8 +21,8 @@ const (
 	MaxNameBytes = 24 << 20
 	// MaxOptions bounds the push options, which are logged.
 	MaxOptions = 64
-	// MaxOptionBytes bounds each of them.
-	MaxOptionBytes = 1024
+	// maxOptionBytes bounds each of them.
+	maxOptionBytes = 1024
 )
 
 // Impossible returns an update that expects a value which no ref has. It is how a
@@ -42,8 +42,8 @@ func checkForm(r Request) error {
 		return refuse(Whole, "more than %d push options", MaxOptions)
 	}
 	for _, option := range r.Options {
-		if len(option) > MaxOptionBytes {
-			return refuse(Whole, "a push option is longer than %d bytes", MaxOptionBytes)
+		if len(option) > maxOptionBytes {
+			return refuse(Whole, "a push option is longer than %d bytes", maxOptionBytes)
 		}
 	}
 	seen, nameBytes := make(map[string]bool, len(r.Updates)), 0

@@ -122,7 +122,7 @@ func (j *job) secure(id git.ID) (git.Type, error) {
 
 // followRescued works through j.rescued, which grows as it does.
 func (j *job) followRescued() error {
-	for i := 0; i < len(j.rescued); i++ { //nolint:intrange // A range would fix the length.
+	for i := 0; i < len(j.rescued); i++ {
 		o := j.rescued[i]
 		if err := j.step("Reviving objects", i, len(j.rescued)); err != nil {
 			return err
