@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/refs", "internal/cache", "internal/auth"},
 	{"internal/git"},
 	{"internal/bucket/buckettest"},
-	{"internal/bucket", "internal/chance", "internal/gotool", "internal/standin"},
+	{"internal/bucket", "internal/chance", "internal/clock", "internal/gotool", "internal/standin"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.

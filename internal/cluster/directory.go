@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -50,7 +51,7 @@ func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {
 		if errors.Is(err, bucket.ErrNotFound) {
 			id = []byte(rand.Text())
 			_, err = b.Swap(ctx, clusterIDKey, bucket.Absent, id)
-			if err != nil && attempt < maxIDAttempts && sleep(ctx, idRetryPause) {
+			if err != nil && attempt < maxIDAttempts && clock.Sleep(ctx, idRetryPause) {
 				continue
 			}
 		}
@@ -164,7 +165,7 @@ func (c *Cluster) discover(ctx context.Context, done func()) {
 		if met {
 			pause = minListPause
 		}
-		if !sleep(ctx, pause+mathrand.N(pause/2)) {
+		if !clock.Sleep(ctx, pause+mathrand.N(pause/2)) {
 			return
 		}
 		pause = min(2*pause, max(maxListPause, time.Duration(len(c.Members()))*listPausePerMember))

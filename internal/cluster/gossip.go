@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -117,7 +119,7 @@ func (g *gossip) invite(name string) {
 
 // mend joins invited peers until ctx ends.
 func (g *gossip) mend(ctx context.Context) {
-	for sleep(ctx, minMendPause) {
+	for clock.Sleep(ctx, minMendPause) {
 		select {
 		case <-ctx.Done():
 		case name := <-g.invited:
@@ -135,7 +137,7 @@ func (g *gossip) publish(ctx context.Context) {
 	for g.list != nil && g.roster.selfChanged.wait(ctx) {
 		// The only error is that the broadcast is still under way.
 		_ = g.list.UpdateNode(time.Millisecond)
-		sleep(ctx, minPublishPause)
+		clock.Sleep(ctx, minPublishPause)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -96,6 +98,6 @@ func (c *Cluster) sendRound(ctx context.Context, round map[string]uint64) bool {
 			}
 		}
 	}
-	sleep(ctx, max(pause, minHintPause))
+	clock.Sleep(ctx, max(pause, minHintPause))
 	return pause > 0
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -103,7 +105,7 @@ func (c *Cluster) scout(ctx context.Context) {
 				})
 			}
 			pings.Wait()
-			if len(c.roster.untried()) > 0 && !sleep(ctx, scoutPeers*probeTurnInterval) {
+			if len(c.roster.untried()) > 0 && !clock.Sleep(ctx, scoutPeers*probeTurnInterval) {
 				return
 			}
 		}

@@ -37,13 +37,3 @@ func await(ctx context.Context, wake signal, due <-chan time.Time) bool {
 	}
 	return false
 }
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -82,7 +83,7 @@ func (c *committer) announce() {
 			return func() {}
 		}
 		c.config.Log.Warn("cannot announce", "repo", c.repo, "error", err)
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 		return func() {
 			for _, r := range held {
 				r.marker = nil // It is announced again, since it cannot win by itself.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -65,7 +66,7 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 		s.config.Log.Debug("committer failed", "repo", repo, "committer", to.Name, "error", err)
 		if tried = append(tried, to); to == self {
 			tried = nil
-			if !sleep(ctx, jitter(retryPause)) {
+			if !clock.Sleep(ctx, jitter(retryPause)) {
 				return Head{}, to, err
 			}
 		}
@@ -145,7 +146,7 @@ func (s *Service) Watch(m cluster.Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	timer := time.AfterFunc(quietTime, func() {
 		for s.answers(m) {
-			if !sleep(ctx, quietTime) {
+			if !clock.Sleep(ctx, quietTime) {
 				return
 			}
 		}
@@ -176,14 +177,4 @@ func (s *Service) answers(m cluster.Member) bool {
 		return nil, nil
 	})
 	return err == nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

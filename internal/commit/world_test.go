@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -188,7 +189,7 @@ func (s *server) keepBusy() (stop func()) {
 	ctx, cancel := context.WithCancel(s.w.Context())
 	var load sync.WaitGroup
 	load.Go(func() {
-		for sleep(ctx, writeTime/4) {
+		for clock.Sleep(ctx, writeTime/4) {
 			load.Go(func() { s.Submit(ctx, testRepo, newProposal(), Head{}) })
 		}
 	})

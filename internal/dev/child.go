@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -97,7 +99,7 @@ func (c *child) supervise(ctx context.Context, first chan<- error) {
 	}
 	for ctx.Err() == nil {
 		c.out.Printf("%s stopped (%v), and will be restarted.", c.name, err)
-		if !sleep(ctx, restartPause) {
+		if !clock.Sleep(ctx, restartPause) {
 			return
 		}
 		err = c.runOnce(ctx, func() {
@@ -151,7 +153,7 @@ func (c *child) spawn(ctx context.Context) (*exec.Cmd, error) {
 func (c *child) awaitReady(ctx context.Context) bool {
 	client := &http.Client{Timeout: readyPollTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url()+c.readyPath, nil)
-	for err == nil && sleep(ctx, readyPollPause) {
+	for err == nil && clock.Sleep(ctx, readyPollPause) {
 		if response, err := client.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return true
 		}

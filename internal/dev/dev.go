@@ -27,6 +27,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -245,18 +247,8 @@ func WhileParentLives(ctx context.Context, executable string) (context.Context, 
 	parent := os.Getppid()
 	go func() {
 		defer cancel()
-		for os.Getppid() == parent && sleep(ctx, time.Second/4) {
+		for os.Getppid() == parent && clock.Sleep(ctx, time.Second/4) {
 		}
 	}()
 	return ctx, cancel
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

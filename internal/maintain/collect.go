@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -106,8 +107,8 @@ func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 		if err != nil {
 			return err
 		}
-		if err := sleep(ctx, min(time.Duration(staged/(downloadBytesPerSecond/1000))*time.Millisecond, maxDownloadPause)); err != nil {
-			return err
+		if !clock.Sleep(ctx, min(time.Duration(staged/(downloadBytesPerSecond/1000))*time.Millisecond, maxDownloadPause)) {
+			return ctx.Err()
 		}
 	}
 	if err := j.propose(ctx, v.state, wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: v.horizon}}); err != nil {

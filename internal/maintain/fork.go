@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/history"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -178,8 +179,8 @@ func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced 
 			return replaced, nil
 		}
 		seen = snap.Changed
-		if err := sleep(ctx, busyGap); err != nil {
-			return false, err
+		if !clock.Sleep(ctx, busyGap) {
+			return false, ctx.Err()
 		}
 	}
 	return false, nil

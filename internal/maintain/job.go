@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -62,7 +63,7 @@ func (j *job) step(ctx context.Context, t task, fn func(context.Context, *replic
 		if err == nil {
 			return nil
 		}
-		if !j.passing(err) || attempt == j.attempts || sleep(ctx, chance.Below(backoffStep*time.Duration(attempt))) != nil {
+		if !j.passing(err) || attempt == j.attempts || !clock.Sleep(ctx, chance.Below(backoffStep*time.Duration(attempt))) {
 			j.metrics.failures.WithLabelValues(string(t)).Inc()
 			return fmt.Errorf("%s %s: %w", t, j.repo, err)
 		}

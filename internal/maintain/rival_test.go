@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -43,7 +44,7 @@ func TestCollectionFinishesBesideACommitterThatNeverPauses(t *testing.T) {
 		defer load.Wait()
 		defer stop()
 		load.Go(func() {
-			for sleep(ctx, write/3) == nil {
+			for clock.Sleep(ctx, write/3) {
 				load.Go(func() { primary.log(wal.Entry{Revoke: &wal.Revoke{}}) })
 			}
 		})

@@ -1,6 +1,10 @@
 package maintain
 
-import "time"
+import (
+	"time"
+
+	"kedge.dev/kedge/internal/clock"
+)
 
 // DefaultSweepRate visits three million repositories in under a day.
 const DefaultSweepRate = 50
@@ -12,7 +16,7 @@ const DefaultSweepRate = 50
 // that frequent restarts cannot put a sweep off for ever.
 func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func() bool) {
 	s.work.Go(func() {
-		for sleep(s.ctx, time.Until(time.Now().Truncate(period).Add(period))) == nil {
+		for clock.Sleep(s.ctx, time.Until(time.Now().Truncate(period).Add(period))) {
 			if !ours() {
 				continue
 			}

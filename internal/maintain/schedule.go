@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -141,7 +142,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *tending) (wanted, urgent bool) {
 // awaitRound waits out the gap between rounds, and reports whether a commit
 // during it asked for another.
 func (s *Service) awaitRound(repo wal.Repo, t *tending) (wanted bool) {
-	if sleep(s.ctx, urgentGap) != nil {
+	if !clock.Sleep(s.ctx, urgentGap) {
 		return false
 	}
 	gap := time.After(roundGap - urgentGap)
@@ -182,8 +183,8 @@ func (j *job) tidy(ctx context.Context) error {
 	if plan == nil {
 		return err
 	}
-	if err := sleep(ctx, sweepGrace-time.Since(plan.made)); err != nil {
-		return err
+	if !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {
+		return ctx.Err()
 	}
 	return errors.Join(err, j.light.run(ctx, func() error { return j.sweep(ctx, plan) }))
 }

@@ -116,12 +116,3 @@ func (s semaphore) run(ctx context.Context, fn func() error) error {
 		return ctx.Err()
 	}
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

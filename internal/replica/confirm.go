@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -139,7 +140,7 @@ func (c *Copy) awaitRead(ctx context.Context, read *indexRead) (commit.Head, err
 func (c *Copy) whileReachable(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for sleep(ctx, reachableGap) {
+		for clock.Sleep(ctx, reachableGap) {
 			if _, err := c.ConfirmHead(ctx); errors.Is(err, ErrUnconfirmed) {
 				cancel(err)
 			}

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -103,7 +104,7 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 			return
 		}
 		c.failed(p, err)
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 	}
 }
 
@@ -221,14 +222,4 @@ func (c *Copy) waitForPacks(ctx context.Context) error {
 		return c.downloadFailure
 	}
 	return nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -180,7 +181,7 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 		if r.Expect {
 			s.Hinted(string(r.Repo), math.MaxUint64) // The child may have heard what this copy missed.
 		}
-		if c == nil || !r.Expect || time.Now().After(deadline) || !sleep(ctx, expectGap) {
+		if c == nil || !r.Expect || time.Now().After(deadline) || !clock.Sleep(ctx, expectGap) {
 			return errNotHere
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -85,7 +86,7 @@ func (c *Copy) tendFeed() {
 	var ctx context.Context
 	ctx, c.stopFeed = context.WithCancel(c.ctx)
 	c.spawn(func() {
-		for ok := true; ok; ok = sleep(ctx, retryPause) {
+		for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
 			err := c.copies.readFeed(ctx, c.repo, parent)
 			c.copies.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
 			c.mu.Lock()

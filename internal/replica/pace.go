@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/clock"
 )
 
 const (
@@ -28,7 +30,7 @@ type pacer struct {
 
 func (p *pacer) write(ctx context.Context, w io.Writer, data []byte) error {
 	for piece := range slices.Chunk(data, leisurePieceBytes) {
-		if !sleep(ctx, p.reserve(len(piece))) {
+		if !clock.Sleep(ctx, p.reserve(len(piece))) {
 			return ctx.Err()
 		}
 		if _, err := w.Write(piece); err != nil {

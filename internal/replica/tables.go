@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/refs"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -120,7 +121,7 @@ func (c *Copy) startRebase() {
 		}
 		if err != nil {
 			c.copies.config.Log.Debug("cannot load checkpoint", "repo", c.repo, "error", err)
-			sleep(c.ctx, retryPause)
+			clock.Sleep(c.ctx, retryPause)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

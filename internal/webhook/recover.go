@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
@@ -39,7 +40,7 @@ func Mark(ctx context.Context, b bucket.Bucket, s *wal.State) (id string, err er
 // recoverWork looks for undelivered events whenever a sender may have been lost.
 func (s *Service) recoverWork() {
 	var searched []cluster.Member
-	for pause := time.Duration(0); s.sleep(pause); {
+	for pause := time.Duration(0); clock.Sleep(s.ctx, pause); {
 		begun, members := time.Now(), s.config.Peers.Rank("")
 		if overflowed := s.overflowed.Swap(false); overflowed || !slices.Equal(members, searched) {
 			searched = members

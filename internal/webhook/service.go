@@ -24,6 +24,7 @@ import (
 
 	"kedge.dev/kedge/internal/admit"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/replica"
@@ -131,7 +132,7 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head) {
 		return
 	}
 	s.start(task{repo: repo}, func() error {
-		defer s.sleep(wakeGap)
+		defer clock.Sleep(s.ctx, wakeGap)
 		if s.handOver(repo) {
 			return nil
 		}
@@ -212,18 +213,8 @@ func (s *Service) persist(t task, run func() error) {
 			return
 		}
 		s.config.Log.Warn("webhook delivery is put off", "repo", t.repo, "hook", t.hook, "pause", pause, "error", err)
-		if !s.sleep(pause) {
+		if !clock.Sleep(s.ctx, pause) {
 			return
 		}
-	}
-}
-
-// sleep reports whether the time passed before the service was closed.
-func (s *Service) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-s.ctx.Done():
-		return false
 	}
 }
