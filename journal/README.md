@@ -8,6 +8,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Who commits: racing, announcing or forwarding](commit-designs.md)
 - [When the committer begins a record](record-pacing.md)
 - [Which requests read the index](confirming-reads.md)
+- [Writing a push's record before the push is submitted](foretelling.md)
 - [Three hundred servers that cannot reach each other](no-peers.md)
 - [A push that a cold server relays](relayed-pushes.md)
 
@@ -26,6 +27,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 
 - [Collection that never takes what someone still needs](collection.md)
 - [When to merge packs](merge-policy.md)
+- [Large blobs are written once more, and then left alone](freight.md)
 - [Filling the cache: buffers and pwrite, not a writable mapping](cache-downloads.md)
 - [What 30 GB showed](cold-rebuild.md)
 

@@ -37,7 +37,7 @@ Options:
 4. Read first.
 
 We chose 4. It gives back the 10 ms that the first change gained, and is why the loop makes four reads where the floor
-has three. It also removed a retry path from the receiver. Option 3 is the one to try if those 10 ms are wanted.
+has three. It also removed a retry path from the receiver. A form of option 3 [was built later](foretelling.md), and won them back.
 
 ## Sharing reads
 

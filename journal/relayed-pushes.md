@@ -33,5 +33,6 @@ stored twice on its way, and that the cold server reads the index once to stamp 
 
 A later fault check found pushes that the second server had good reason to refuse, for a missing object, ending with no
 answer. It now spends the shared id on an entry that cannot apply, which makes its refusal the log's. Three pushes in
-453,000 operations on 320 servers still ended with an unknown outcome, when a partition cut a relay in two. That is safe,
-and is open.
+453,000 operations on 320 servers still ended with an unknown outcome. We blamed the partitions in which it happened,
+but the cause was a collection: the log called the spent id stale, which binds nobody, and the server gave up. It now
+spends the successor too. `TestRefusalOfARepeatedPushBindsTheServerThatHadItFirst` stages that.
