@@ -186,3 +186,11 @@ func FuzzParseRepo(f *testing.F) {
 		}
 	})
 }
+
+func TestIndexFromBeforeRecordsCouldSkipIsRead(t *testing.T) {
+	record := []any{3, Nonce{1}, 100, []bucket.Sum{{2}}, 5, 0, false, true}
+	ix := must(DecodeIndex(seal(magicIndex, map[int]any{1: 5, 7: []any{record}})))
+	if r := ix.Tail[0]; r.Generation != 3 || r.Entries != 5 || !r.Chores || r.Skipped != nil {
+		t.Errorf("got %+v", r)
+	}
+}
