@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
@@ -20,7 +21,7 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 		*section = l.section
 		sectionBuffers.Put(section)
 	}()
-	prefixes := disjoint(req.Prefixes)
+	begun, prefixes := time.Now(), disjoint(req.Prefixes)
 	if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) }) {
 		if err := listHead(out, repo, req); err != nil {
 			return err
@@ -33,6 +34,9 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 		if err := l.list(prefix); err != nil {
 			return err
 		}
+	}
+	if err := l.vouch(begun); err != nil {
+		return err
 	}
 	out.punctuate(pktline.Flush)
 	return nil

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
@@ -22,6 +24,8 @@ const (
 	maxSectionBytes = 2 << 20
 	// maxSections bounds the sections whose ends one repository remembers.
 	maxSections = 8192
+	// residentTime is how long bytes that were just read can be taken to stay in memory.
+	residentTime = 200 * time.Millisecond
 	// pastAllNames sorts after every ref's name.
 	pastAllNames = "\xff"
 )
@@ -39,6 +43,8 @@ type lister struct {
 	disk *memo.Disk
 	// section is the bytes of the present section.
 	section []byte
+	// recalled is the sections that were sent from the disk.
+	recalled []memo.Value
 }
 
 // sectionEnds remembers where the section that starts at a name ended. It is only
@@ -96,9 +102,24 @@ func (l *lister) recall(prefix, first string) (end string, known bool, err error
 	}
 	section, known := l.disk.Get(key)
 	if known {
+		l.recalled = append(l.recalled, section)
 		err = l.out.WriteValue(section)
 	}
 	return end, known, err
+}
+
+// vouch must succeed before a listing is ended. A listing has no checksum, and while
+// a slow client reads it, a section that was verified can be paged out and come
+// back damaged.
+func (l *lister) vouch(begun time.Time) error {
+	if len(l.recalled) == 0 {
+		return nil
+	}
+	l.out.drain()
+	if time.Since(begun) >= residentTime && slices.ContainsFunc(l.recalled, memo.Value.Damaged) {
+		return errors.New("the disk damaged a listing while it was being sent")
+	}
+	return l.out.failure()
 }
 
 // scan writes the section that starts at first, and remembers it.

@@ -59,8 +59,8 @@ func (d *Disk) Get(key Key) (Value, bool) {
 	if !found {
 		return Value{}, false
 	}
-	value, sum := Value{file, at.offset, int(at.length)}, crc32.NewIEEE()
-	if _, err := value.WriteTo(sum); err != nil || sum.Sum32() != at.crc {
+	value := Value{file, at.offset, int(at.length), at.crc}
+	if value.Damaged() {
 		return Value{}, false
 	}
 	if !young {

@@ -2,6 +2,7 @@ package memo
 
 import (
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"runtime"
@@ -50,6 +51,14 @@ type Value struct {
 	in     *mapping
 	offset int64
 	length int
+	crc    uint32
+}
+
+// Damaged reports whether the bytes differ from what was put. v must not have been cut.
+func (v Value) Damaged() bool {
+	sum := crc32.NewIEEE()
+	_, err := v.WriteTo(sum)
+	return err != nil || sum.Sum32() != v.crc
 }
 
 // Len returns the number of bytes.
@@ -61,7 +70,7 @@ func (v Value) Place() (file *os.File, offset int64) { return v.in.file, v.offse
 // Cut returns the first n bytes, or all if there are fewer, and the rest.
 func (v Value) Cut(n int) (head, tail Value) {
 	n = min(n, v.length)
-	return Value{v.in, v.offset, n}, Value{v.in, v.offset + int64(n), v.length - n}
+	return Value{in: v.in, offset: v.offset, length: n}, Value{in: v.in, offset: v.offset + int64(n), length: v.length - n}
 }
 
 // WriteTo passes the bytes to w in one call. If the file was cut short or its
