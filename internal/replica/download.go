@@ -62,6 +62,10 @@ func (c *Copy) startDownload(p *localPack) {
 	if delay > 0 || c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
 		p.hurried, p.hurry = context.WithCancel(context.Background())
 	}
+	fetch := c.fetchChunk
+	if c.warm && p.freight {
+		fetch = c.assembler()
+	}
 	c.spawn(func() {
 		if delay > 0 {
 			select {
@@ -70,7 +74,7 @@ func (c *Copy) startDownload(p *localPack) {
 			case <-ctx.Done():
 			}
 		}
-		c.download(ctx, p)
+		c.download(ctx, p, fetch)
 	})
 }
 
@@ -85,10 +89,10 @@ func (c *Copy) stagger(p *localPack) time.Duration {
 }
 
 // download tries until the pack is here or is no longer wanted.
-func (c *Copy) download(ctx context.Context, p *localPack) {
+func (c *Copy) download(ctx context.Context, p *localPack, fetch cache.Fetch) {
 	for {
 		var file *pack.File
-		local, err := c.load(ctx, p.link)
+		local, err := c.load(ctx, p.link, fetch)
 		if err == nil {
 			if file, err = pack.Open(local.data); err == nil {
 				if local.mapped != nil {

@@ -28,7 +28,7 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 			continue
 		}
 		group.Go(func() error {
-			file, err := c.load(ctx, link)
+			file, err := c.load(ctx, link, c.fetchChunk)
 			if err != nil {
 				return err
 			}
