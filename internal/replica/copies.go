@@ -253,7 +253,7 @@ func (s *Copies) tend() {
 
 // committed hears of a swap that this server has won.
 func (s *Copies) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
-	s.spreadHead(repo, head)
+	s.spreadOwnHead(repo, head)
 	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
 	if s.config.OnCommit != nil {
 		s.config.OnCommit(repo, head, recordBytes)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/commit"
@@ -28,6 +29,12 @@ const (
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
 	maxMessageBytes   = maxRecentBytes
+
+	// With over crowdCopies, each gets so few requests that following is most of
+	// its work. It is then sent one head in each headGap, and applies several
+	// records in a step. A request reads the latest head for itself in any case.
+	crowdCopies = 32
+	headGap     = 100 * time.Millisecond
 )
 
 // feeds is the children that this server feeds.
@@ -36,6 +43,8 @@ type feeds struct {
 	children map[wal.Repo][]chan []byte
 	// swaps tells the latest head that each repository's children were sent.
 	swaps map[wal.Repo]uint64
+	// withheld is the heads that will be sent when their headGap ends.
+	withheld sync.Map
 }
 
 // news reports whether a head should be passed on, which it is only once. Servers
@@ -48,6 +57,22 @@ func (f *feeds) news(repo wal.Repo, head commit.Head) bool {
 	}
 	f.swaps[repo] = head.Index.Swaps
 	return true
+}
+
+func (f *feeds) sendHead(repo wal.Repo, head commit.Head) {
+	if f.news(repo, head) {
+		f.send(repo, func() []byte { return head.AppendTo([]byte{messageHead}) })
+	}
+}
+
+// withhold sends a head, or one that comes after it, within headGap.
+func (f *feeds) withhold(repo wal.Repo, head commit.Head) {
+	if _, waiting := f.withheld.Swap(repo, head); !waiting {
+		time.AfterFunc(headGap, func() {
+			latest, _ := f.withheld.LoadAndDelete(repo)
+			f.sendHead(repo, latest.(commit.Head))
+		})
+	}
 }
 
 func (f *feeds) fed(repo wal.Repo) bool {
@@ -111,9 +136,21 @@ func (s *Copies) spreadRecord(repo wal.Repo, key string, data []byte) {
 
 // spreadHead passes on a head that has been committed.
 func (s *Copies) spreadHead(repo wal.Repo, head commit.Head) {
-	if s.feeds.news(repo, head) {
-		s.feeds.send(repo, func() []byte { return head.AppendTo([]byte{messageHead}) })
+	s.feeds.sendHead(repo, head)
+	s.learn(repo, head)
+}
+
+// spreadOwnHead is spreadHead for a head that this server has committed.
+func (s *Copies) spreadOwnHead(repo wal.Repo, head commit.Head) {
+	if s.feeds.fed(repo) && len(s.config.Peers.Holders(string(repo))) > crowdCopies {
+		s.feeds.withhold(repo, head)
+	} else {
+		s.feeds.sendHead(repo, head)
 	}
+	s.learn(repo, head)
+}
+
+func (s *Copies) learn(repo wal.Repo, head commit.Head) {
 	if c := s.peek(repo); c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

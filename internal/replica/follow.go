@@ -15,9 +15,10 @@ const (
 	// for quietTime.
 	busyHeads = 4
 	quietTime = 20 * time.Second
-	// feedFanout is how many children a copy feeds with records. These are small
-	// and in a hurry, so with 400 copies the tree has three levels below its root.
-	feedFanout = 8
+	// feedFanout is how many children a copy feeds with records. With 400 copies
+	// the tree has five levels below its root, which a record passes long before
+	// its swap lands. Each child costs its parent a write for each record.
+	feedFanout = 4
 	// packFanout is the same for packs, which are large and seldom waited for, so
 	// half of the copies share the sending.
 	packFanout = 2

@@ -107,6 +107,23 @@ func TestMessageThatComesRoundAgainIsNotPassedOn(t *testing.T) {
 	}
 }
 
+func TestWithheldHeadsEndWithTheLatest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f feeds
+		child, index := f.join(peerRepo), new(wal.Index)
+		for range 2 {
+			for range 3 {
+				index = index.Next()
+				f.withhold(peerRepo, commit.Head{Index: index})
+			}
+			time.Sleep(2 * headGap)
+		}
+		if len(child) != 2 || f.news(peerRepo, commit.Head{Index: index}) {
+			t.Fatalf("%d heads were sent, up to swap %d of %d", len(child), f.swaps[peerRepo], index.Swaps)
+		}
+	})
+}
+
 func TestChildThatFallsBehindIsCutOff(t *testing.T) {
 	s := newCopies(t, buckettest.NewMemory(), nil)
 	s.feeds.join(peerRepo)
