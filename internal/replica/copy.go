@@ -26,6 +26,8 @@ type Copy struct {
 	served upload.Cache
 	// packReads holds a token for each small pack that is coming from the bucket.
 	packReads chan struct{}
+	// smallDownloads holds one for each pack that is coming into memory, from anywhere.
+	smallDownloads chan struct{}
 
 	// These three belong to copies.mu.
 	users       int
@@ -54,7 +56,8 @@ type Copy struct {
 }
 
 func newCopy(s *Copies, repo wal.Repo) *Copy {
-	c := &Copy{copies: s, repo: repo, changed: make(chan struct{}), packReads: make(chan struct{}, maxPackReads)}
+	c := &Copy{copies: s, repo: repo, changed: make(chan struct{})}
+	c.packReads, c.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
 }

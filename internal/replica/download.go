@@ -25,6 +25,9 @@ const (
 	// first. If all shared the line, none would be of use until the very end.
 	longDownloadBytes = 128 << 20
 	maxLongDownloads  = 8
+	// A checkpoint lists the hundreds of small packs that were pushed during its
+	// fold. Each download needs a connection, so only so many run at once.
+	maxSmallDownloads = 8
 	// maxStagger bounds how long an isolated copy puts off a download.
 	maxStagger = 6 * time.Second
 )
@@ -92,7 +95,7 @@ func (c *Copy) stagger(p *localPack) time.Duration {
 func (c *Copy) download(ctx context.Context, p *localPack, fetch cache.Fetch) {
 	for {
 		var file *pack.File
-		local, err := c.load(ctx, p.link, fetch)
+		local, err := c.loadInTurn(ctx, p.link, fetch)
 		if err == nil {
 			if file, err = pack.Open(local.data); err == nil {
 				if local.mapped != nil {
@@ -110,6 +113,18 @@ func (c *Copy) download(ctx context.Context, p *localPack, fetch cache.Fetch) {
 		c.failed(p, err)
 		clock.Sleep(ctx, retryPause)
 	}
+}
+
+func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link, fetch cache.Fetch) (localFile, error) {
+	if link.Size <= smallFileBytes {
+		select {
+		case c.smallDownloads <- struct{}{}:
+			defer func() { <-c.smallDownloads }()
+		case <-ctx.Done():
+			return localFile{}, ctx.Err()
+		}
+	}
+	return c.load(ctx, link, fetch)
 }
 
 // mend repairs a file under a request that is reading it, and may have sent half

@@ -59,6 +59,29 @@ func TestColdCopyTakesHugePacksAFewAtATime(t *testing.T) {
 	})
 }
 
+func TestColdCopyTakesSmallPacksAFewAtATime(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		var blobs []blob
+		for seed := range byte(30) {
+			blobs = append(blobs, writer.push(newBlob(seed, wal.MaxInlinePackBytes)))
+		}
+		var begun atomic.Int64
+		held := make(chan struct{})
+		reader.when(packReads, func(_ context.Context, apply func() error) error {
+			begun.Add(1)
+			<-held
+			return apply()
+		})
+		reader.confirm().Release()
+		reader.Preload()
+		if synctest.Wait(); begun.Load() == 0 || begun.Load() > 8 {
+			t.Errorf("%d downloads at once", begun.Load())
+		}
+		close(held)
+		reader.serves(blobs...)
+	})
+}
+
 func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		first := writer.push(newBlob(1, 100))
