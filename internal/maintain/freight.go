@@ -13,13 +13,14 @@ import (
 // and save no lookup. The first repack that meets enough of them sets them apart
 // in a pack of their own, and later merges go around that.
 const (
+	minFreightBlobBytes = 256 << 10
 	minFreightPackBytes = 16 << 20
 	// Every checkpoint lists every pack, so beyond this even freight is merged.
 	crowdedFreightPacks = 1024
 )
 
 func isFreight(o pack.Object) bool {
-	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= wal.MinFreightBlobBytes
+	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= minFreightBlobBytes
 }
 
 func isOrdinary(o pack.Object) bool { return !isFreight(o) }

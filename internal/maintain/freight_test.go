@@ -35,7 +35,7 @@ func TestMergesGoAroundFreight(t *testing.T) {
 		s := w.start()
 		tips := []git.ID{s.ship("a", 1), s.ship("b", 2), s.ship("c", 3)}
 		freight := freightOf(s.state())
-		if report := s.gc(); report.WrittenBytes >= wal.MinFreightBlobBytes {
+		if report := s.gc(); report.WrittenBytes >= minFreightBlobBytes {
 			t.Errorf("merging wrote %d bytes", report.WrittenBytes)
 		}
 		if state := s.state(); len(freight) != 3 || !slices.Equal(freightOf(state), freight) || len(state.Packs) != 4 {
@@ -53,7 +53,7 @@ func TestCollectionKeepsFreightApart(t *testing.T) {
 		w.outliveRetention()
 		s.gc()
 		state := s.state()
-		if len(state.Packs) != 2 || !state.Packs[0].Freight || state.Packs[1].Freight || state.Packs[1].Link.Size >= wal.MinFreightBlobBytes {
+		if len(state.Packs) != 2 || !state.Packs[0].Freight || state.Packs[1].Freight || state.Packs[1].Link.Size >= minFreightBlobBytes {
 			t.Errorf("packs of sizes %v are left, of which %v are freight", sizes(state.Packs), freightOf(state))
 		}
 		w.check(tip)

@@ -65,10 +65,6 @@ func (c *Copy) startDownload(p *localPack) {
 	if delay > 0 || c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
 		p.hurried, p.hurry = context.WithCancel(context.Background())
 	}
-	fetch := c.fetchChunk
-	if c.warm && p.freight {
-		fetch = c.assembler()
-	}
 	c.spawn(func() {
 		if delay > 0 {
 			select {
@@ -77,7 +73,7 @@ func (c *Copy) startDownload(p *localPack) {
 			case <-ctx.Done():
 			}
 		}
-		c.download(ctx, p, fetch)
+		c.download(ctx, p)
 	})
 }
 
@@ -92,10 +88,10 @@ func (c *Copy) stagger(p *localPack) time.Duration {
 }
 
 // download tries until the pack is here or is no longer wanted.
-func (c *Copy) download(ctx context.Context, p *localPack, fetch cache.Fetch) {
+func (c *Copy) download(ctx context.Context, p *localPack) {
 	for {
 		var file *pack.File
-		local, err := c.loadInTurn(ctx, p.link, fetch)
+		local, err := c.loadInTurn(ctx, p.link)
 		if err == nil {
 			if file, err = pack.Open(local.data); err == nil {
 				if local.mapped != nil {
@@ -115,7 +111,7 @@ func (c *Copy) download(ctx context.Context, p *localPack, fetch cache.Fetch) {
 	}
 }
 
-func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link, fetch cache.Fetch) (localFile, error) {
+func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link) (localFile, error) {
 	if link.Size <= smallFileBytes {
 		select {
 		case c.smallDownloads <- struct{}{}:
@@ -124,7 +120,7 @@ func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link, fetch cache.Fet
 			return localFile{}, ctx.Err()
 		}
 	}
-	return c.load(ctx, link, fetch)
+	return c.load(ctx, link)
 }
 
 // mend repairs a file under a request that is reading it, and may have sent half

@@ -65,17 +65,16 @@ func (f localFile) discard() {
 	}
 }
 
-// load brings the bytes of a link here, with fetch if they go to the disk. The
-// caller must release them.
-func (c *Copy) load(ctx context.Context, link bucket.Link, fetch cache.Fetch) (localFile, error) {
+// load brings the bytes of a link here. The caller must release them.
+func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
 	s := c.copies
 	if !link.Valid() {
 		return localFile{}, fmt.Errorf("malformed link to %q", link.Key)
 	}
 	if link.Size > smallFileBytes {
-		file, err := s.config.Cache.Get(ctx, link, fetch)
+		file, err := s.config.Cache.Get(ctx, link, c.fetchChunk)
 		for errors.Is(err, cache.ErrFull) && s.evictOldest(c) {
-			file, err = s.config.Cache.Get(ctx, link, fetch)
+			file, err = s.config.Cache.Get(ctx, link, c.fetchChunk)
 		}
 		if err == nil {
 			return onDisk(link, file), nil

@@ -8,7 +8,6 @@ import (
 type metrics struct {
 	restores, repairs      prometheus.Counter
 	fromPeers, fromBucket  prometheus.Counter
-	assembled              prometheus.Counter
 	confirmSeconds, commit prometheus.Observer
 }
 
@@ -47,7 +46,6 @@ func newMetrics(s *Copies) metrics {
 	return metrics{
 		restores:       counter("kedge_copy_restores_total", "Copies built from a checkpoint, or from the start of their log."),
 		repairs:        counter("kedge_copy_repairs_total", "Local files found to be damaged."),
-		assembled:      counter("kedge_copy_assembled_bytes_total", "Bytes of repacks that copies put together from what they had."),
 		fromPeers:      fetched.WithLabelValues("peer"),
 		fromBucket:     fetched.WithLabelValues("bucket"),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a copy is fresh, catching up included."),

@@ -23,8 +23,7 @@ type localPack struct {
 	link bucket.Link
 	file *pack.File
 	// pushed says that the pack is as a client sent it, and not a repack's.
-	pushed  bool
-	freight bool
+	pushed bool
 	// after is a position whose objects are all in other packs, if one is known.
 	after wal.Position
 	// liveIn is the generation in which the pack was last seen live.
@@ -191,8 +190,7 @@ func (c *Copy) renewLeftovers(from wal.Generation) {
 }
 
 func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
-	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, liveIn: c.of.Generation}
-	p.pushed, p.freight = !listed.Repacked, listed.Freight
+	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: c.of.Generation}
 	if data, ok := inline[p.name]; ok {
 		if file, err := pack.Open(data); err == nil {
 			p.localFile, p.file = c.copies.inHeap(p.name, data), file

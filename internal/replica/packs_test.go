@@ -236,31 +236,3 @@ func TestPackThatIsSweptOnItsWayIsGivenUp(t *testing.T) {
 		}
 	})
 }
-
-func TestFreightIsPutTogetherFromWhatTheCopyHas(t *testing.T) {
-	const blobBytes = 6 << 20
-	for name, c := range map[string]struct {
-		spoil                 func(*server)
-		leastBytes, mostBytes int
-	}{
-		"all of it":            {func(*server) {}, 3 * blobBytes, 4 * blobBytes},
-		"none that has rotted": {(*server).rot, 0, blobBytes},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(t *testing.T, writer, reader *server) {
-				blobs := []blob{writer.push(newBlob(1, blobBytes)), writer.push(newBlob(2, blobBytes)), writer.push(newBlob(3, blobBytes))}
-				reader.serves(blobs...)
-				time.Sleep(3 * time.Second)
-				c.spoil(reader)
-				writer.gc()
-				snap := reader.confirm()
-				must(snap.Files(t.Context(), snap.Packs))
-				snap.Release()
-				reader.serves(blobs...)
-				if got := reader.metric("kedge_copy_assembled_bytes_total"); got < c.leastBytes || got > c.mostBytes {
-					t.Errorf("assembled %d bytes", got)
-				}
-			})
-		})
-	}
-}

@@ -28,7 +28,7 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 			continue
 		}
 		group.Go(func() error {
-			file, err := c.load(ctx, link, c.fetchChunk)
+			file, err := c.load(ctx, link)
 			if err != nil {
 				return err
 			}

@@ -9,9 +9,6 @@ import (
 // maxIntents bounds the long uploads that one repository can have under way.
 const maxIntents = 256
 
-// MinFreightBlobBytes is the least that a blob of a freight pack takes up.
-const MinFreightBlobBytes = 256 << 10
-
 // A Pack is a stored pack. Its link's name is its name.
 type Pack struct {
 	Link bucket.Link `cbor:"1,keyasint"`

@@ -25,44 +25,28 @@ type File struct {
 
 // Open reads only the footer of a stored pack. The File aliases data.
 func Open(data []byte) (*File, error) {
-	f, err := parseFooter(data, int64(len(data)))
-	if err != nil {
-		return nil, err
+	if len(data) < footerBytes {
+		return nil, &CorruptError{Part: "length"}
+	}
+	footer := data[len(data)-footerBytes:]
+	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
+		return nil, &CorruptError{Part: "footer"}
+	}
+	if v := footer[footerVersion:footerCRC]; string(v) != version {
+		return nil, fmt.Errorf("%w %q", ErrVersion, v)
+	}
+	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
+	l := layoutOf(int64(packBytes), count)
+	if packBytes < HeaderBytes+TrailerBytes || packBytes > MaxPackBytes || l.footerStart+footerBytes != int64(len(data)) {
+		return nil, &CorruptError{Part: "length"}
 	}
 	return &File{
 		data:  data,
-		pack:  data[:f.packBytes],
-		rows:  data[f.packBytes:f.rowsEnd],
-		table: newTable(data[f.bucketsStart:f.footerStart], f.salt, f.count),
-		count: f.count,
+		pack:  data[:packBytes],
+		rows:  data[packBytes:l.rowsEnd],
+		table: newTable(data[l.bucketsStart:l.footerStart], le.Uint64(footer[footerSalt:]), count),
+		count: count,
 	}, nil
-}
-
-type footer struct {
-	layout
-	packBytes int64
-	salt      uint64
-	count     int
-}
-
-// parseFooter takes the end of a stored pack, and the size of the whole.
-func parseFooter(tail []byte, size int64) (footer, error) {
-	if len(tail) < footerBytes {
-		return footer{}, &CorruptError{Part: "length"}
-	}
-	b := tail[len(tail)-footerBytes:]
-	if checksum(0, b[:footerCRC]) != le.Uint32(b[footerCRC:]) {
-		return footer{}, &CorruptError{Part: "footer"}
-	}
-	if v := b[footerVersion:footerCRC]; string(v) != version {
-		return footer{}, fmt.Errorf("%w %q", ErrVersion, v)
-	}
-	packBytes, count := le.Uint64(b[footerPackBytes:]), int(le.Uint32(b[footerCount:]))
-	l := layoutOf(int64(packBytes), count)
-	if packBytes < HeaderBytes+TrailerBytes || packBytes > MaxPackBytes || l.footerStart+footerBytes != size {
-		return footer{}, &CorruptError{Part: "length"}
-	}
-	return footer{layout: l, packBytes: int64(packBytes), salt: le.Uint64(b[footerSalt:]), count: count}, nil
 }
 
 // Len returns the number of objects, all distinct.
