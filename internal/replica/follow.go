@@ -69,7 +69,7 @@ func (c *Copy) tendFeed() {
 	}
 	busy := c.heads >= busyHeads && time.Since(c.lastActivity) < quietTime
 	c.warm = c.warm || c.downloading && c.covers(c.view.state.Base+1)
-	c.dear.Store(busy || sizeOf(c.view.state) >= largeBytes)
+	c.dear.Store(busy || sizeOf(c.view.state, largeBytes) >= largeBytes)
 	c.setHeld(c.warm && c.dear.Load())
 	var parent cluster.Member
 	if busy {
@@ -97,12 +97,17 @@ func (c *Copy) tendFeed() {
 	})
 }
 
-func sizeOf(state *wal.State) (bytes int64) {
-	for _, p := range state.Packs {
-		bytes += p.Link.Size
-	}
+// sizeOf returns the size of a state's packs and ref tables, or stops counting
+// when that is enough.
+func sizeOf(state *wal.State, enough int64) (bytes int64) {
 	for _, table := range state.Tables {
 		bytes += table.Size
+	}
+	for _, p := range state.Packs {
+		if bytes >= enough {
+			break
+		}
+		bytes += p.Link.Size
 	}
 	return bytes
 }

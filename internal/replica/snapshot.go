@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,7 +108,10 @@ func (s *Snapshot) keep(v *view) {
 func (s *Snapshot) Complete() bool { return len(s.view.pending) == 0 }
 
 // Bytes returns the size of the snapshot's packs and ref tables.
-func (s *Snapshot) Bytes() int64 { return sizeOf(s.State) }
+func (s *Snapshot) Bytes() int64 { return sizeOf(s.State, math.MaxInt64) }
+
+// Exceeds reports whether Bytes is over a limit, without visiting every pack.
+func (s *Snapshot) Exceeds(limit int64) bool { return sizeOf(s.State, limit+1) > limit }
 
 // Objects returns every object that may be served. A lookup that needs a pack
 // which has not arrived waits for it, for as long as ctx allows.

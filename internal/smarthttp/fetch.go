@@ -89,7 +89,7 @@ func (x *exchange) fetchLane(repo shown, request *upload.Request) *admit.Lane {
 		return x.listingLane(repo, "")
 	case request.Command == upload.CommandListRefs:
 		return x.listingLane(repo, request.Prefixes...)
-	case repo.snapshot.Bytes() > maxLightCloneBytes && request.Heavy(repo.Objects()):
+	case repo.snapshot.Exceeds(maxLightCloneBytes) && request.Heavy(repo.Objects()):
 		return x.Lanes.Bulk
 	}
 	return x.Lanes.Light

@@ -10,7 +10,7 @@ import (
 const (
 	// maxGroupedRows is the size of the largest pack that joins a group.
 	maxGroupedRows = 1<<keyRowBits - 1
-	keyRowBits     = 9
+	keyRowBits     = 12
 	// groupRatio is the least factor between the sizes of a Set's groups.
 	groupRatio = 4
 )

@@ -14,7 +14,7 @@ import (
 // TestSetAgainstLinearSearch grows Sets from random earlier ones, and checks
 // them all at the end, so that no Set may see a file added after it.
 func TestSetAgainstLinearSearch(t *testing.T) {
-	const blobs = 1500
+	const blobs = 3 * maxGroupedRows
 	r := rand.New(rand.NewPCG(1, 1))
 	sets, lists := []*Set{NewSet(nil)}, [][]*File{nil}
 	for range 120 {
