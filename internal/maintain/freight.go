@@ -29,24 +29,17 @@ func withoutFreight(packs []*wal.Pack) []*wal.Pack {
 	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.Freight })
 }
 
-// divide returns, for each pack that a merge of the files is to write, what that
-// pack leaves out.
-func (r *repack) divide(files []*pack.File) (omissions []func(pack.Object) bool, err error) {
+// divide returns, for each pack that a merge is to write, what that pack leaves out.
+func (r *repack) divide(m *pack.Merger) (omissions []func(pack.Object) bool, err error) {
 	var freightBytes, others int64
-	all := pack.NewSet(nil, files...)
-	for _, f := range files {
-		for o, err := range f.All() {
-			if err == nil {
-				o, _, err = all.Shallowest(o.ID)
-			}
-			switch {
-			case err != nil:
-				return nil, err
-			case isFreight(o):
-				freightBytes += o.Length
-			default:
-				others++
-			}
+	for o, err := range m.All() {
+		switch {
+		case err != nil:
+			return nil, err
+		case isFreight(o):
+			freightBytes += o.Length
+		default:
+			others++
 		}
 	}
 	if freightBytes < minFreightPackBytes {

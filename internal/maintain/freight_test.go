@@ -82,7 +82,7 @@ func (s *server) foldApart() {
 		defer space.Close()
 		files := must(snap.Files(ctx, r.inputs))
 		for _, omit := range []func(pack.Object) bool{isOrdinary, isFreight} {
-			must(r.add(space, func(w io.Writer) error { return pack.Merge(ctx, w, files, omit, space) }))
+			must(r.add(space, func(w io.Writer) error { return must(pack.NewMerger(ctx, files, space)).Write(ctx, w, omit) }))
 		}
 		return j.publish(ctx, snap.State, r)
 	}))

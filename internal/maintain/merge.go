@@ -105,12 +105,16 @@ func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) erro
 	}
 	space := j.newSpace()
 	defer space.Close()
-	omissions, err := r.divide(files)
+	merger, err := pack.NewMerger(ctx, files, space)
+	if err != nil {
+		return err
+	}
+	omissions, err := r.divide(merger)
 	if err != nil {
 		return err
 	}
 	for _, omit := range omissions {
-		if _, err := r.add(space, func(w io.Writer) error { return pack.Merge(ctx, w, files, omit, space) }); err != nil {
+		if _, err := r.add(space, func(w io.Writer) error { return merger.Write(ctx, w, omit) }); err != nil {
 			return err
 		}
 	}

@@ -89,7 +89,11 @@ func TestThinPushesStayThin(t *testing.T) {
 	}
 
 	var merged bytes.Buffer
-	if err := pack.Merge(t.Context(), &merged, set.Files(), nil, nil); err != nil {
+	merger, err := pack.NewMerger(t.Context(), set.Files(), nil)
+	if err == nil {
+		err = merger.Write(t.Context(), &merged, nil)
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	file, err := pack.Open(merged.Bytes())

@@ -183,7 +183,9 @@ func FuzzStoredPack(f *testing.F) {
 				_ = s.Stream(io.Discard, o)
 			}
 		}
-		_ = Merge(t.Context(), io.Discard, s.Files(), nil, nil)
+		if m, err := NewMerger(t.Context(), s.Files(), nil); err == nil {
+			_ = m.Write(t.Context(), io.Discard, nil)
+		}
 	})
 }
 

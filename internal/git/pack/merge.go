@@ -1,76 +1,128 @@
 package pack
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"iter"
 
 	"kedge.dev/kedge/internal/git/scratch"
 )
 
-// Merge writes one stored pack that holds the objects of the inputs, in their
-// order and in their shallowest forms, by copying compressed bytes. It leaves out
-// those forms that omit, if not nil, picks: they must go into an earlier pack, or
-// else be nothing that the others need.
+var errScratch = errors.New("the disk damaged the table of a merge")
+
+// A Merger holds the objects of some packs, in their order and in their shallowest
+// forms. Its cost follows the number of objects, however many packs they are in.
+type Merger struct {
+	inputs []*File
+	space  *scratch.Space
+	// best is in step with ids.
+	ids  *scratch.IDs
+	best []formPlace
+}
+
+type formPlace struct {
+	file, row uint32
+	depth     uint8
+}
+
+// NewMerger reads the indexes of the inputs. With a nil space it works on the heap.
+func NewMerger(ctx context.Context, inputs []*File, space *scratch.Space) (m *Merger, err error) {
+	forms := 0
+	for _, f := range inputs {
+		forms += f.count
+	}
+	m = &Merger{inputs: inputs, space: space}
+	if m.ids, err = scratch.NewIDs(space, forms); err != nil {
+		return nil, err
+	}
+	if m.best, err = scratch.Make[formPlace](space, forms); err != nil {
+		return nil, err
+	}
+	for i, f := range inputs {
+		for o, err := range f.All() {
+			if err != nil {
+				return nil, err
+			}
+			if n, added := m.ids.Add(o.ID); added || o.Depth < int(m.best[n].depth) {
+				m.best[n] = formPlace{uint32(i), o.Row, uint8(o.Depth)}
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// at checks the id, since the scratch space may be on a disk that is not trusted.
+func (m *Merger) at(n int) (Object, error) {
+	if p := m.best[n]; int(p.file) < len(m.inputs) {
+		if o, err := m.inputs[p.file].At(int(p.row)); err != nil || o.ID == m.ids.At(n) {
+			return o, err
+		}
+	}
+	return Object{}, errScratch
+}
+
+// All yields each object once, and stops after an error.
+func (m *Merger) All() iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for n := range m.ids.Len() {
+			if o, err := m.at(n); !yield(o, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Write writes one stored pack, by copying compressed bytes. It leaves out the
+// objects that omit, if not nil, picks: they must go into an earlier pack, or else
+// be nothing that the others need.
 //
 // It looks at no other pack. A delta whose base is elsewhere keeps its depth
 // even if a shallower base exists, so the result asks nothing of the other
 // packs that the inputs did not, whatever becomes of those meanwhile.
-func Merge(ctx context.Context, out io.Writer, inputs []*File, omit func(Object) bool, space *scratch.Space) error {
+func (m *Merger) Write(ctx context.Context, out io.Writer, omit func(Object) bool) (err error) {
 	if omit == nil {
 		omit = func(Object) bool { return false }
 	}
-	m := merger{inputs: NewSet(nil, inputs...), omit: omit}
-	distinct := 0
-	err := eachObject(ctx, inputs, omit, func(o Object) error {
-		best, _, err := m.inputs.Shallowest(o.ID)
-		if best.File == o.File {
-			distinct++
+	count := 0
+	for o, err := range m.All() {
+		if err != nil {
+			return err
 		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if m.out, err = NewWriter(out, distinct, space); err != nil {
-		return err
-	}
-	if err := eachObject(ctx, inputs, omit, func(o Object) error { return m.copy(Object{ID: o.ID, Depth: anyDepth}) }); err != nil {
-		return err
-	}
-	return m.out.Close()
-}
-
-func eachObject(ctx context.Context, files []*File, omit func(Object) bool, fn func(Object) error) error {
-	for _, f := range files {
-		for o, err := range f.All() {
-			if err == nil {
-				err = ctx.Err()
-			}
-			if err == nil && !omit(o) {
-				err = fn(o)
-			}
-			if err != nil {
-				return err
-			}
+		if !omit(o) {
+			count++
 		}
 	}
-	return nil
+	w := mergeWriter{Merger: m, omit: omit}
+	if w.out, err = NewWriter(out, count, m.space); err != nil {
+		return err
+	}
+	for n := range m.ids.Len() {
+		if err := cmp.Or(ctx.Err(), w.copy(n, anyDepth)); err != nil {
+			return err
+		}
+	}
+	return w.out.Close()
 }
 
-type merger struct {
-	inputs *Set
-	omit   func(Object) bool
-	out    *Writer
+type mergeWriter struct {
+	*Merger
+	omit func(Object) bool
+	out  *Writer
 }
 
-// copy writes want.ID, after its base, unless it has been written or the inputs
-// have it only at more than want.Depth.
-func (m *merger) copy(want Object) error {
-	if _, done := m.out.Depth(want.ID); done {
+// copy writes object n, after its base, unless it has been written or is deeper
+// than maxDepth.
+func (w mergeWriter) copy(n, maxDepth int) error {
+	if _, done := w.out.Depth(w.ids.At(n)); done {
 		return nil
 	}
-	o, ok, err := m.inputs.Shallowest(want.ID)
-	if !ok || o.Depth > want.Depth || m.omit(o) {
+	o, err := w.at(n)
+	if err != nil || o.Depth > maxDepth || w.omit(o) {
 		return err
 	}
 	e, err := o.Entry()
@@ -78,11 +130,13 @@ func (m *merger) copy(want Object) error {
 		return err
 	}
 	if !e.IsDelta() {
-		return m.out.AddCompressed(o, e.Size, e.Data)
+		return w.out.AddCompressed(o, e.Size, e.Data)
 	}
 	base := Object{ID: e.BaseID, Depth: o.Depth - 1}
-	if err := m.copy(base); err != nil {
-		return err
+	if n, ok := w.ids.Find(base.ID); ok {
+		if err := w.copy(n, base.Depth); err != nil {
+			return err
+		}
 	}
-	return m.out.AddDelta(o, base, e.Size, e.Data)
+	return w.out.AddDelta(o, base, e.Size, e.Data)
 }

@@ -45,7 +45,7 @@ func TestMergingAdjacentPacksKeepsEveryPrefixReadable(t *testing.T) {
 		to := from + 1 + r.IntN(len(files)-from)
 		var out bytes.Buffer
 		before, inputs := NewSet(nil, files[:from]...), files[from:to]
-		if err := Merge(t.Context(), &out, inputs, nil, nil); err != nil {
+		if err := must(NewMerger(t.Context(), inputs, nil)).Write(t.Context(), &out, nil); err != nil {
 			t.Fatal(err)
 		}
 		merged := must(Open(out.Bytes()))

@@ -17,7 +17,11 @@ func (h *host) merge(first, last int) {
 	old := h.snapshot()
 	files := old.objects.Files()
 	var out bytes.Buffer
-	if err := pack.Merge(h.t.Context(), &out, files[first:last+1], nil, nil); err != nil {
+	merger, err := pack.NewMerger(h.t.Context(), files[first:last+1], nil)
+	if err == nil {
+		err = merger.Write(h.t.Context(), &out, nil)
+	}
+	if err != nil {
 		h.t.Fatal(err)
 	}
 	merged, err := pack.Open(out.Bytes())
