@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,8 +43,8 @@ type Copy struct {
 	// view is the copy's content, or nil before it is built. Its head is never
 	// later than head.
 	view *view
-	// changed is closed and replaced when view or failure changes.
-	changed chan struct{}
+	// waiters are looked at whenever view or failure changes.
+	waiters []*waiter
 	// failure is why the copy last could not advance. Failures counts them.
 	failure  error
 	failures int
@@ -56,7 +57,7 @@ type Copy struct {
 }
 
 func newCopy(s *Copies, repo wal.Repo) *Copy {
-	c := &Copy{copies: s, repo: repo, changed: make(chan struct{})}
+	c := &Copy{copies: s, repo: repo}
 	c.packReads, c.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
@@ -78,19 +79,37 @@ func (c *Copy) spawn(work func()) {
 	}
 }
 
-// notify wakes all who wait. The lock is held.
-func (c *Copy) notify() {
-	close(c.changed)
-	c.changed = make(chan struct{})
+// A waiter is a goroutine that sleeps until done holds.
+type waiter struct {
+	done  func() bool
+	woken chan struct{}
+	gone  bool
 }
 
-// wait returns with the lock held again, once something has changed.
-func (c *Copy) wait(ctx context.Context) error {
-	changed := c.changed
+// notify wakes those whose wait is over. Under load thousands are waiting, and if
+// each woke to see for itself, the lock would pass too slowly. The lock is held.
+func (c *Copy) notify() {
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
+		if !w.gone && !w.done() {
+			return false
+		}
+		close(w.woken)
+		return true
+	})
+}
+
+// wait lets go of the lock until a change at which done is true, though it may no
+// longer be by the time wait returns. Done is called with the lock held.
+func (c *Copy) wait(ctx context.Context, done func() bool) error {
+	w := &waiter{done: done, woken: make(chan struct{})}
+	c.waiters = append(c.waiters, w)
 	c.mu.Unlock()
-	defer c.mu.Lock()
+	defer func() {
+		c.mu.Lock()
+		w.gone = true
+	}()
 	select {
-	case <-changed:
+	case <-w.woken:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -110,11 +129,13 @@ func (c *Copy) await(ctx context.Context, ready func(*view) bool) (*Snapshot, er
 	defer c.mu.Unlock()
 	c.wanted = true
 	c.startAdvance()
-	for failures := c.failures; c.view == nil || !ready(c.view); {
+	failures := c.failures
+	arrived := func() bool { return c.view != nil && ready(c.view) }
+	for !arrived() {
 		if c.failures != failures {
 			return nil, c.failure
 		}
-		if err := c.wait(ctx); err != nil {
+		if err := c.wait(ctx, func() bool { return arrived() || c.failures != failures }); err != nil {
 			return nil, err
 		}
 	}
@@ -159,6 +180,7 @@ func (c *Copy) reset() {
 func (c *Copy) tend() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w.gone })
 	c.releaseKept(keepTime)
 	c.tendFeed()
 }

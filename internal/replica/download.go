@@ -227,7 +227,7 @@ func (c *Copy) waitForPacks(ctx context.Context) error {
 	failures, downloadFailures := c.failures, c.downloadFailures
 	c.startAdvance()
 	c.hurryDownloads()
-	if err := c.wait(ctx); err != nil {
+	if err := c.wait(ctx, func() bool { return true }); err != nil {
 		return err
 	}
 	if c.view == nil && c.failures != failures {

@@ -114,20 +114,25 @@ func (c *Copy) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) 
 	c.spawn(func() { c.submit(submitting, p, known) })
 	stopPolling := c.poll()
 	defer stopPolling()
-	for {
-		if c.view != nil {
-			switch outcome, verdict := c.view.state.Outcome(p.ID); outcome {
-			case wal.Decided:
-				return verdict, nil
-			case wal.Forgotten:
-				return wal.Verdict{}, errors.New("the log has moved too far to tell")
-			case wal.Pending:
-			}
+	var (
+		outcome wal.Outcome
+		verdict wal.Verdict
+	)
+	settled := func() bool {
+		if c.view != nil && outcome == wal.Pending {
+			outcome, verdict = c.view.state.Outcome(p.ID)
 		}
-		if err := c.wait(ctx); err != nil {
+		return outcome != wal.Pending
+	}
+	if !settled() {
+		if err := c.wait(ctx, settled); err != nil {
 			return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 		}
 	}
+	if outcome == wal.Forgotten {
+		return wal.Verdict{}, errors.New("the log has moved too far to tell")
+	}
+	return verdict, nil
 }
 
 func (c *Copy) submit(ctx context.Context, p wal.Proposal, known commit.Head) {

@@ -80,11 +80,11 @@ var bugs = []bug{
 					c.learn(head)
 					c.notify()
 				})`},
-			{"replica/propose.go", "\t\tif err := c.wait(ctx); err != nil {\n", `
-				if lost {
-					return wal.Verdict{Code: wal.Outdated}, nil
+			{"replica/propose.go", "\t\treturn outcome != wal.Pending\n", `
+				if lost && outcome == wal.Pending {
+					outcome, verdict = wal.Decided, wal.Verdict{Code: wal.Outdated}
 				}
-				if err := c.wait(ctx); err != nil {
+				return outcome != wal.Pending
 			`},
 		},
 	},
