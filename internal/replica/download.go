@@ -184,14 +184,6 @@ func (c *Copy) abandonLeftover(p *localPack) {
 	c.republish()
 }
 
-func (c *Copy) hurryDownloads() {
-	for _, p := range c.pending {
-		if p.hurry != nil {
-			p.hurry()
-		}
-	}
-}
-
 // Anticipate hears of refs that a client is about to fetch. If their objects are
 // still on the way it hurries them now, two reads of the index before the fetch
 // would. Names that are not refs are ignored.

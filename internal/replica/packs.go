@@ -88,6 +88,7 @@ type holdings struct {
 	kept      []keptFile
 
 	downloading bool
+	hurrying    allowance
 	// packWaiters counts the requests that are waiting for a download.
 	packWaiters atomic.Int64
 	// downloadFailure is the last that came after [downloadPatience] had run out.

@@ -93,7 +93,7 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 
 // giveUpIfAwaited ends a patient call once it is keeping a request waiting.
 func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
-	for wait := waitedTimeout; clock.Sleep(ctx, wait); wait = retryPause {
+	for wait := c.patience(); clock.Sleep(ctx, wait); wait = retryPause {
 		if c.packWaiters.Load() > 0 {
 			c.tooSlow(r)
 			giveUp()

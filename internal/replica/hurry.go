@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/chance"
+)
+
+// A copy that keeps a request waiting turns from its parent to the bucket. But when
+// the tree is behind, every copy keeps one waiting. Together they would fill the
+// bucket's lines, in which commits and the top of the tree wait too, and so stay
+// behind. Impatience is therefore shared out among a repository's copies.
+const (
+	// All copies together hurry hurryBytesPerSecond, and each may be hurryCredit
+	// ahead of its share.
+	hurryBytesPerSecond = 96 << 20
+	hurryCredit         = 10 * time.Second
+	// Copies give up a slow parent about giveUpGap apart. Each then feeds those below it.
+	giveUpGap = 100 * time.Millisecond
+)
+
+func (c *Copy) otherCopies() int64 {
+	return int64(max(0, len(c.copies.config.Peers.Holders(string(c.repo)))-1))
+}
+
+// hurryDownloads has pending packs read from the bucket, the newest first, as far
+// as this copy's share goes. The lock is held.
+func (c *Copy) hurryDownloads() {
+	for _, p := range slices.Backward(c.pending) {
+		if p.hurry != nil && p.hurried.Err() == nil && c.hurrying.spend(p.link.Size*c.otherCopies()) {
+			p.hurry()
+		}
+	}
+}
+
+// An allowance is the time by which what has been hurried will be paid for.
+type allowance struct{ paid time.Time }
+
+func (a *allowance) spend(bytes int64) bool {
+	owed := max(0, time.Until(a.paid))
+	if owed > hurryCredit {
+		return false
+	}
+	a.paid = time.Now().Add(owed + time.Duration(float64(bytes)/hurryBytesPerSecond*float64(time.Second)))
+	return true
+}
+
+// patience returns how long a parent may keep a request waiting.
+func (c *Copy) patience() time.Duration {
+	if others := c.otherCopies(); others > crowdCopies {
+		return waitedTimeout + chance.Below(time.Duration(others)*giveUpGap)
+	}
+	return waitedTimeout
+}

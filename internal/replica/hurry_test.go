@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestHurryingIsHeldToItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a allowance
+		spent := 0
+		for range 600 {
+			if a.spend(hurryBytesPerSecond) {
+				spent++
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if want := int((time.Minute + hurryCredit).Seconds()); spent < want-1 || spent > want+1 {
+			t.Fatalf("%d seconds' worth in a minute", spent)
+		}
+	})
+}
