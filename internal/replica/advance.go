@@ -45,9 +45,6 @@ type step struct {
 // Preload starts to build the copy, packs included, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
 func (c *Copy) Preload() bool {
-	if c.serving.Load() {
-		return true
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.head.Version == bucket.Absent || c.view != nil && c.view.state.Life != wal.Alive {

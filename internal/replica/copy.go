@@ -36,9 +36,6 @@ type Copy struct {
 	idleElement *list.Element
 	// dear says that the copy is large or busy, and costly to build again.
 	dear atomic.Bool
-	// serving says that the copy is warm and its repository alive. It spares the
-	// requests of a busy repository a third of their turns at the lock.
-	serving atomic.Bool
 
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.

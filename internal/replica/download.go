@@ -188,11 +188,8 @@ func (c *Copy) abandonLeftover(p *localPack) {
 // still on the way it hurries them now, two reads of the index before the fetch
 // would. Names that are not refs are ignored.
 func (c *Copy) Anticipate(names []string) {
-	if len(names) == 0 || len(names) > maxAnticipatedNames {
-		return
-	}
 	c.mu.Lock()
-	if c.view == nil || len(c.view.pending) == 0 {
+	if c.view == nil || len(c.view.pending) == 0 || len(names) > maxAnticipatedNames {
 		c.mu.Unlock()
 		return
 	}

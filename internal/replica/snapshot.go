@@ -63,7 +63,6 @@ func (c *Copy) setView(v *view) {
 		c.view.pin.release()
 	}
 	c.view = v
-	c.serving.Store(v != nil && v.state.Life == wal.Alive && c.warm)
 	c.notify()
 }
 

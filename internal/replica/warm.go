@@ -44,9 +44,6 @@ type warming struct {
 // Relay returns a peer that should answer a request in this copy's stead, if the
 // copy is cold and the peer's is warm.
 func (c *Copy) Relay() (cluster.Member, bool) {
-	if c.serving.Load() {
-		return cluster.Member{}, false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.warm {
