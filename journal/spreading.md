@@ -62,3 +62,49 @@ reads at most four small packs from the bucket at once, and the same burst passe
 ## Wrong guesses
 
 Storage requests tripled every ten seconds, and we looked for the cause in checkpoints. It was the load's own burst.
+
+## A second round
+
+These ran after large blobs were set apart and pushes were foretold, with the same command. The smaller trials had 80
+servers on 8 machines, of which 32 only followed.
+
+| step | 80 servers: a follower's CPU, least and median | loop p99 at 80 | loop p99 at 400 |
+|---|---|---|---|
+| cb73bfc | 6.4%, 10.4% | 347, 333, 491 ms | |
+| the same, with `--large-share 0` | 3.4%, 5.1% | | |
+| copies assemble freight (c31f0e6), ten heads a second and four children (b66d0a5) | 6.1%, 9.0% | 323, 305 ms | 415, 482, 387 ms |
+| eight small packs at once (59ed4c2) | | | 343 ms |
+| freight is downloaded again (5785a0f) | | | infinite, over six minutes |
+| impatience is shared out (42ba395) | | | 2,747 ms after a kill; 354 ms with 80 idle |
+
+**Assembling freight: built, measured and removed.** A large blob reaches every copy twice, as it was pushed and again
+in a freight pack. In c31f0e6 a warm copy read only the new pack's index, copied the entries out of the packs that it
+replaced, and checked the link's sums. A copy then received 5.4 MB a second, against 10.3 without. But that is a copy
+repacking, in effect, and the rule is that one server repacks and the others download. It went in 5785a0f. It was never
+run for over 70 s at a time, so we do not know that it would have prevented the stalls below. The three runs at 400 in
+its row had the committer on one slow machine, where a swap took 42 ms in one of them; the next row's took 34 ms.
+
+**What a follower does.** In a profile of 14 at cb73bfc, 37% of the time went on taking in packs, which is reading,
+decrypting, hashing and writing them, and 7% on sending them on. Applying records took 14%, reading the feed 8%, the
+scheduler 9% and the collector 5%. With one head in 100 ms in place of every one, applying and the feed fell from 4.1 to
+2.3 s of processor time in 280 s. The profiles add up to about two thirds of what the kernel charges the processes.
+
+**A storm of connections.** One cold start of 400 failed outright: 5,216 requests timed out, and the store's machine
+sent a handshake again 144,000 times. A checkpoint lists the packs that were pushed during its fold, which lie inside
+records. A cold copy asked for all of them at once, and the bound on small packs missed them, because it was for warm
+copies and for keys that end in `.pack`. Now eight are fetched at a time, from anywhere. Two cold starts since had no
+failure, but so had a second one without the fix. All are warm after about 30 s, where it was 15.
+
+**A stampede that sustains itself.** Runs of a minute had hidden this. In one of six minutes, commits stalled after
+200 s, for about 30 s, and after 275 s, for about 60. Each stall began with a wave, probably of a collection's output,
+in which the fleet's CPU tripled and reads of the index took over 100 ms. Then the bucket sent 400 to 1,000 MB a second.
+We read it so: once the tree is behind, every copy has a request waiting, so every copy takes the same packs from the
+bucket, the top of the tree waits in that queue too, and the tree stays behind. "Only one or two do" was true only of
+a tree that keeps up. Now the copies share an allowance of 96 MiB a second for hurrying, and in a crowd they give up a
+slow parent at random times.
+
+**That fix is not proven.** The long run was not repeated: three attempts failed in set-up, through our own scripts, and
+the machines' time ran out. In one of three short runs since, the p99 still reached 3.9 s, twelve seconds after a kill.
+
+**Not tried:** a slower pace for large repacks. It would flatten the wave, but at half the pace a fold would reach the
+bottom of the tree about when the next one starts.
