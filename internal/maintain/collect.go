@@ -27,9 +27,9 @@ const (
 	// trunkPackBytes is how much of the default branch earns a pack of its own.
 	trunkPackBytes = 1 << 20
 
-	// Copies are given time to download staged packs at this rate. One that is
-	// slower makes its pushes copy more than they need.
-	downloadBytesPerSecond = 100 << 20
+	// Copies are given time to download staged packs at this rate, which is half of
+	// the pace at which they pass them on. One that is slower keeps its pushes waiting.
+	downloadBytesPerSecond = 24 << 20
 	maxDownloadPause       = time.Minute
 
 	// hookGrace bounds the garbage that a receiver who is gone can cause.

@@ -56,7 +56,7 @@ func (c *Copy) downloadPending() {
 func (c *Copy) startDownload(p *localPack) {
 	var ctx context.Context
 	ctx, p.stopDownload = context.WithCancel(c.ctx)
-	if c.warm && !p.pushed && len(c.leftovers) > 0 {
+	if c.canSpare(p) {
 		ctx = bucket.AtLeisure(ctx)
 	}
 	// A pushed pack takes a while to reach the bottom of the tree. It is often
@@ -77,11 +77,17 @@ func (c *Copy) startDownload(p *localPack) {
 	})
 }
 
+// canSpare reports whether other packs stand in for one that is on its way, so that
+// it may take its time. The lock is held.
+func (c *Copy) canSpare(p *localPack) bool {
+	return c.warm && !p.pushed && (p.staged || len(c.leftovers) > 0)
+}
+
 // stagger returns how long a download should wait, unless it is hurried. Servers
 // that reach no peer all take a repack's output from the bucket, and should not
 // do so at the same moment.
 func (c *Copy) stagger(p *localPack) time.Duration {
-	if !c.warm || p.pushed || len(c.leftovers) == 0 || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
+	if !c.canSpare(p) || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
 		return 0
 	}
 	return chance.Below(maxStagger)

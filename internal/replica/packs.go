@@ -24,6 +24,9 @@ type localPack struct {
 	file *pack.File
 	// pushed says that the pack is as a client sent it, and not a repack's.
 	pushed bool
+	// staged says that it came beside the packs whose objects it holds, and that
+	// those have not been condemned yet.
+	staged bool
 	// after is a position whose objects are all in other packs, if one is known.
 	after wal.Position
 	// liveIn is the generation in which the pack was last seen live.
@@ -175,6 +178,13 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 	}
 	if old != nil && old.Generation != c.of.Generation {
 		c.renewLeftovers(old.Generation)
+		for _, p := range c.pending {
+			p.staged = false
+		}
+	} else if old != nil && len(unlisted) == 0 {
+		for _, p := range fresh {
+			p.staged = !p.pushed
+		}
 	}
 	c.setsChanged = true
 }

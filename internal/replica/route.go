@@ -58,7 +58,7 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
 		p := c.pending[i]
 		r.hurried = p.hurried
-		r.Paced = link.Size >= minLeisureBytes && (p.hurried != nil || c.warm && !p.pushed && len(c.leftovers) > 0)
+		r.Paced = link.Size >= minLeisureBytes && (p.hurried != nil || c.canSpare(p))
 	}
 	switch {
 	case r.Paced || len(link.Sums) > 1:
