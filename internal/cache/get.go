@@ -101,7 +101,7 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		group.Go(func() error {
 			defer giveBack()
 			if _, end := f.link.Chunk(i); end > info.Size() || !f.hasChunk(disk, i) {
-				if err := fetch(ctx, f.link, i, &fileSink{file: f, disk: disk, chunk: i}); err != nil {
+				if err := fetch(ctx, f.link, i, &fileSink{file: f, disk: disk, chunk: i, steady: bucket.IsAtLeisure(ctx)}); err != nil {
 					return err
 				}
 			}

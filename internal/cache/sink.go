@@ -12,6 +12,8 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
+const writeBackBytes = 1 << 20
+
 // A Sink takes one chunk of a link, by either method. After a failure it can be
 // given the chunk again, from the start.
 type Sink interface {
@@ -46,6 +48,9 @@ type fileSink struct {
 	file  *File
 	disk  *os.File
 	chunk int
+	// steady has a stream written back as it comes. Left to itself, the kernel lets
+	// gigabytes gather, and then fills the disk's queue for seconds.
+	steady bool
 
 	// These are of the present stream.
 	sum    hash.Hash
@@ -72,7 +77,10 @@ func (s *fileSink) Write(piece []byte) (int, error) {
 	if err := s.file.write(s.disk, piece, s.offset); err != nil {
 		return 0, err
 	}
-	s.offset += int64(len(piece))
+	begun := s.offset / writeBackBytes * writeBackBytes
+	if s.offset += int64(len(piece)); s.steady && s.offset-begun >= writeBackBytes {
+		startWriteBack(s.disk, begun, writeBackBytes)
+	}
 	return s.sum.Write(piece)
 }
 
