@@ -49,6 +49,7 @@ type tortureSchedule struct {
 type tortureLoad struct {
 	Teams int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
 	Rate  float64 `default:"2000" help:"The most operations a second."`
+	Bulk  float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
 }
 
 type tortureTarget struct {
@@ -95,7 +96,7 @@ func (c *tortureRun) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate}
+	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk}
 	trial := torture.Trial{Cluster: cluster, Load: load, Check: check.Options{SafetyOnly: c.SafetyOnly}, Out: os.Stdout}
 	return trial.Mixed(ctx, c.seeded(c.Seed), c.Duration)
 }
@@ -162,7 +163,7 @@ type tortureRecord struct {
 func (c *tortureRecord) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
-	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Retain: c.Retain, API: !c.GitOnly, HookAddress: c.Hook}
+	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk, Retain: c.Retain, API: !c.GitOnly, HookAddress: c.Hook}
 	return c.record(config, func(r *record.Recorder) error { r.Run(ctx); return nil })
 }
 

@@ -35,7 +35,8 @@ func (o object) body() []byte {
 }
 
 // commit is a commit that shares no object with any other, so that every
-// object that a server holds or lacks can be traced to one push.
+// object that a server holds or lacks can be traced to one push. Wide commits
+// are the exception.
 type commit struct {
 	id     wire.ID
 	parent *commit
@@ -43,6 +44,8 @@ type commit struct {
 	// text is the blob that a later commit's text may be a delta against.
 	text    object
 	objects []object
+	// files are a wide commit's, and shared is what its ancestors brought of its snapshot.
+	files, shared []object
 	// seen is a time at or after which some ref reached the commit, or zero.
 	seen atomic.Int64
 }
@@ -65,15 +68,23 @@ func (a *actor) newCommit(parent, like *commit, largeBytes int) *commit {
 		tree = append([]byte("100644 large\x00"), large.id[:]...)
 	}
 	root := newObject(wire.Tree, slices.Concat(tree, []byte("100644 text\x00"), c.text.id[:]))
-	header := fmt.Sprintf("tree %v\n", root.id)
 	if parent != nil {
 		c.depth = parent.depth + 1
-		header += fmt.Sprintf("parent %v\n", parent.id)
+	}
+	c.objects = append(c.objects, root, c.seal(root, unique))
+	return c
+}
+
+// seal gives c its id, and returns the commit object.
+func (c *commit) seal(root object, message string) object {
+	header := fmt.Sprintf("tree %v\n", root.id)
+	if c.parent != nil {
+		header += fmt.Sprintf("parent %v\n", c.parent.id)
 	}
 	who := fmt.Sprintf("Torture <torture@example.com> %d +0000", c.date())
-	self := newObject(wire.Commit, fmt.Appendf(nil, "%sauthor %s\ncommitter %s\n\n%s", header, who, who, unique))
-	c.id, c.objects = self.id, append(c.objects, root, self)
-	return c
+	self := newObject(wire.Commit, fmt.Appendf(nil, "%sauthor %s\ncommitter %s\n\n%s", header, who, who, message))
+	c.id = self.id
+	return self
 }
 
 func (c *commit) date() int64 { return 1700000000 + int64(c.depth) }
@@ -86,6 +97,9 @@ func (c *commit) since(ancestor *commit) []object {
 	}
 	return objects
 }
+
+// snapshot returns what a clone of depth 1 needs.
+func (c *commit) snapshot() []object { return slices.Concat(c.objects, c.shared) }
 
 // markSeen notes that a ref reached c at or after t.
 func (c *commit) markSeen(t history.Time) {

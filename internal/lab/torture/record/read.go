@@ -75,12 +75,16 @@ func (a *actor) fetch(to route, how string, c *commit) {
 	var holds []object
 	switch a.random.IntN(3) {
 	case 0:
-		want.Shallow, needs = c.parent != nil, c.objects
+		want.Shallow, needs = c.parent != nil, c.snapshot()
 	case 1:
 		if c.parent != nil {
 			want.Haves, holds, needs = []wire.ID{c.parent.id}, c.parent.since(nil), c.objects
 		}
 	}
+	a.fetchPack(to, how, c, want, holds, needs)
+}
+
+func (a *actor) fetchPack(to route, how string, c *commit, want client.Want, holds, needs []object) {
 	session, hangUp := a.connect(to)
 	defer hangUp()
 	e := &history.Event{Kind: history.Fetch, How: how, Want: c.id.String(), Seen: c.lastSeen()}

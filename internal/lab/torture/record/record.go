@@ -43,6 +43,9 @@ type Config struct {
 	Teams int
 	// Rate caps the operations a second. Zero is no cap.
 	Rate float64
+	// Bulk is about how many pushes of megabytes to add each second. Any at all
+	// also adds wide trees and a long listing.
+	Bulk float64
 	// Retain is the servers' retention window, which revivals aim at the end of.
 	Retain time.Duration
 	// API adds all that is not plain Git: the JSON API, forks, policy, the feed, tokens and LFS.
@@ -86,6 +89,9 @@ func (r *Recorder) Run(ctx context.Context) {
 	}
 	all.Go(func() { r.newActor("cloner").keepCloning(ctx) })
 	all.Go(func() { r.raceToCreate(ctx) })
+	if r.Bulk > 0 {
+		all.Go(func() { r.runBulk(ctx) })
+	}
 	if r.API {
 		all.Go(func() { r.runAPI(ctx) })
 	}
