@@ -101,17 +101,21 @@ func (c *Copy) ConfirmHead(ctx context.Context) (commit.Head, error) {
 // repository it returns the present snapshot at once, and a function that waits
 // for the one that Confirm would have returned. Otherwise that function is nil,
 // and the snapshot is confirmed. The caller must Release each.
-func (c *Copy) Presume(ctx context.Context) (_ *Snapshot, confirm func() (*Snapshot, error), err error) {
+//
+// A presumed snapshot waits for a pack only once it has been confirmed, since
+// without storage that pack may never come.
+func (c *Copy) Presume(ctx context.Context) (s *Snapshot, confirm func() (*Snapshot, error), err error) {
 	c.mu.Lock()
 	if !c.lively() {
 		c.mu.Unlock()
-		s, err := c.Confirm(ctx)
+		s, err = c.Confirm(ctx)
 		return s, nil, err
 	}
 	defer c.mu.Unlock()
-	next := c.nextRead()
-	return c.snapshot(), func() (*Snapshot, error) {
-		head, err := c.awaitRead(ctx, next)
+	s = c.snapshot()
+	s.presumedOn = c.nextRead()
+	return s, func() (*Snapshot, error) {
+		head, err := c.awaitRead(ctx, s.presumedOn)
 		if err != nil {
 			return nil, err
 		}

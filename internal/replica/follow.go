@@ -49,6 +49,8 @@ type following struct {
 	// Until shunUntil, no peer is asked for what must come within shunnedAfter.
 	shunUntil    time.Time
 	shunnedAfter time.Duration
+	// Until forsakenUntil, no peer is asked while a request is waiting for a pack.
+	forsakenUntil time.Time
 }
 
 // noteActivity counts a new head. The lock is held.

@@ -16,8 +16,9 @@ const (
 	// ahead of its share.
 	hurryBytesPerSecond = 96 << 20
 	hurryCredit         = 10 * time.Second
-	// Copies give up a slow parent about giveUpGap apart. Each then feeds those below it.
-	giveUpGap = 100 * time.Millisecond
+	// In a crowd, copies give up a slow parent at different times within
+	// giveUpSpread. Each then feeds those below it.
+	giveUpSpread = 2 * time.Second
 )
 
 func (c *Copy) otherCopies() int64 {
@@ -48,8 +49,8 @@ func (a *allowance) spend(bytes int64) bool {
 
 // patience returns how long a parent may keep a request waiting.
 func (c *Copy) patience() time.Duration {
-	if others := c.otherCopies(); others > crowdCopies {
-		return waitedTimeout + chance.Below(time.Duration(others)*giveUpGap)
+	if c.otherCopies() > crowdCopies {
+		return waitedTimeout + chance.Below(giveUpSpread)
 	}
 	return waitedTimeout
 }

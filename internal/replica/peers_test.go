@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,4 +190,33 @@ func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A crowdedPeer is one of hundreds that hold every repository.
+type crowdedPeer struct{ onePeer }
+
+func (crowdedPeer) Holders(string) []cluster.Member {
+	return slices.Repeat([]cluster.Member{peer}, 400)
+}
+
+func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 3*bucket.ChunkBytes))
+		store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			time.Sleep(shunTime + time.Millisecond)
+			return apply()
+		})
+		stuck := func(ctx context.Context, _ []byte, _ io.Writer) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		c := newCopies(t, store, crowdedPeer{onePeer{answer: stuck}}).Open(peerRepo)
+		c.packWaiters.Store(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+		defer cancel()
+		if _, err := c.Fetch(ctx, link); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -1,8 +1,13 @@
 package replica_test
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
 
@@ -18,6 +23,28 @@ func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {
 		})
 		if err != nil || verdict.Code != wal.Accepted {
 			t.Errorf("%v, %v", verdict.Code, err)
+		}
+	})
+}
+
+func TestPresumedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, s *server) {
+		defer s.holdBack(packReads)()
+		var last blob
+		for i := range 6 {
+			last = writer.push(newBlob(byte(i), 2*wal.MaxInlinePackBytes))
+			s.confirm().Release()
+		}
+		defer s.holdBack(func(buckettest.Call) bool { return true })()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		presumed, confirm, err := s.Presume(ctx)
+		if err != nil || confirm == nil {
+			t.Fatalf("nothing was presumed: %v", err)
+		}
+		defer presumed.Release()
+		if _, err := presumed.Live(ctx).Get(last.id()); !errors.Is(err, replica.ErrUnconfirmed) {
+			t.Errorf("the wait ended with %v", err)
 		}
 	})
 }

@@ -25,6 +25,8 @@ const (
 	waitedTimeout = 3 * time.Second
 	// shunTime is how long a copy leaves peers alone after one was too slow.
 	shunTime = time.Second
+	// forsakeTime is the same for a peer that kept a request waiting for a pack.
+	forsakeTime = 10 * time.Second
 )
 
 // A route says whom to ask for a chunk, how, and when to ask the bucket instead.
@@ -68,7 +70,8 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 	default:
 		r.timeout = fileTimeout
 	}
-	shunned := time.Now().Before(c.shunUntil) && r.timeout <= c.shunnedAfter
+	shunned := time.Now().Before(c.shunUntil) && r.timeout <= c.shunnedAfter ||
+		time.Now().Before(c.forsakenUntil) && c.packWaiters.Load() > 0
 	return r, r.peer.Name != "" && !shunned
 }
 
@@ -93,12 +96,27 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 
 // giveUpIfAwaited ends a patient call once it is keeping a request waiting.
 func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
-	for wait := c.patience(); clock.Sleep(ctx, wait); wait = retryPause {
-		if c.packWaiters.Load() > 0 {
-			c.tooSlow(r)
+	for deadline := time.Now().Add(c.patience()); clock.Sleep(ctx, retryPause); {
+		if c.packWaiters.Load() > 0 && c.forsake(r, deadline) {
 			giveUp()
 		}
 	}
+}
+
+// forsake reports whether a call that keeps a request waiting should end. The first
+// to pass its deadline sends all packs to the bucket for a while, or the request
+// would wait as long again for each further chunk, and for each new parent.
+func (c *Copy) forsake(r route, deadline time.Time) bool {
+	late := !time.Now().Before(deadline)
+	if late {
+		c.tooSlow(r)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if late {
+		c.forsakenUntil = time.Now().Add(forsakeTime)
+	}
+	return time.Now().Before(c.forsakenUntil)
 }
 
 // tooSlow turns to the bucket for a while, for all that has as little time as r

@@ -74,6 +74,8 @@ type Snapshot struct {
 
 	copy *Copy
 	view *view
+	// presumedOn, unless nil, is the read that is to confirm the snapshot.
+	presumedOn *indexRead
 
 	mu   sync.Mutex
 	pins []*pin
@@ -153,6 +155,11 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*view) *pack.Set) *pac
 	return set(seen).Awaiting(func() (*pack.Set, error) {
 		if seen.covers(s.Position) {
 			return nil, nil
+		}
+		if s.presumedOn != nil {
+			if _, err := c.awaitRead(ctx, s.presumedOn); err != nil {
+				return nil, err
+			}
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
