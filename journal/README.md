@@ -22,6 +22,8 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Serving fetches and clones](serving-fetches.md)
 - [Shallow clones for little more than their SHA-1](sending-less.md)
 - [Where the CPU and the heap go](cpu-and-heap.md)
+- [Why pushes stalled in long runs](long-runs.md)
+- [What gives way at ten times the load](overload.md)
 
 ## Upkeep
 

@@ -33,6 +33,18 @@ brought it back to about 200.
 - **Reusing the SHA-1 state of a clone's unchanged prefix** would attack the largest item. But a pack starts with its
   object count, so it would help only commits that add no file, which is true of the benchmark and not of real work. Not built.
 
-The target is still missed, at 4.07 to 4.64 cores. All of this tuning used runs too short to hold a collection, which was
-a mistake: thirty minutes with one every minute took 6.0 cores and 462 MiB, and has not been profiled.
-[Sending clones without walking or copying](sending-less.md) came next.
+That left 4.07 to 4.64 cores. All of this tuning used runs too short to hold a collection, which was a mistake: thirty
+minutes with one every minute took 6.0 cores and 462 MiB.
+
+## A second round
+
+| step | why |
+|---|---|
+| [Clones are cut from an earlier one, and sent without a copy](sending-less.md) | All but SHA-1 fell by half. |
+| [Large blobs are not merged](freight.md) | A fifth to a quarter fewer bytes to write and download. |
+| A peer's chunk is streamed to the disk | Buffers of 8 MiB were a third of all that was allocated, because each collection emptied their pool. |
+| A repack's output is downloaded two chunks at a time | A large one had taken 128 MiB of buffers. |
+| An index is decoded once | A server is sent each many times, and that was 1.7% of its CPU. |
+
+They were measured together. In turn with the baseline, three times each, CPU went from 5.06, 4.21 and 4.45 cores to
+3.61, 3.93 and 3.66, and the heap from 379, 328 and 292 MiB to 135, 146 and 150. SHA-1 is now a fifth of the CPU.

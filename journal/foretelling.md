@@ -52,3 +52,5 @@ way, so under overload most pushes go without.
   It now gets three records.
 - **A stamp that aged.** The entry's id was taken before a long upload, not after, and could be void by then. A review
   found it.
+- **A wait with no end.** A push that needed a pack which was still on its way waited for that, although its read had
+  failed, and was refused after 18 s. The fault check found it.

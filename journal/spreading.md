@@ -106,5 +106,12 @@ slow parent at random times.
 **That fix is not proven.** The long run was not repeated: three attempts failed in set-up, through our own scripts, and
 the machines' time ran out. In one of three short runs since, the p99 still reached 3.9 s, twelve seconds after a kill.
 
+**The wave.** A collection's staged packs replace nothing when they arrive, so they had escaped the pacing: all copies
+took hundreds of megabytes at full speed. They are paced now, and the collector waits four times as long for them. That
+too has had no long run at 400.
+
+**Too patient.** The random wait for a slow parent grew with the fleet, to 35 s, and the fault check at 320 servers then
+found 57 requests waiting over 15 s for a paused or cut-off one. It is now 3 to 5 s, and a request waits that out only once.
+
 **Not tried:** a slower pace for large repacks. It would flatten the wave, but at half the pace a fold would reach the
 bottom of the tree about when the next one starts.
