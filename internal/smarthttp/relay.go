@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// relayStallTime is how long a warm server that is running may say nothing.
 	relayStallTime   = 30 * time.Second
 	relayBufferBytes = 64 << 10
+	// An answer within these bounds survives the loss of the warm server in mid-answer.
+	maxHeldBytes = 4 << 20
+	maxHeldTime  = time.Second
 	// relaySlackBytes is room for what a request holds besides a pack.
 	relaySlackBytes = 256 << 20
 )
@@ -100,12 +104,20 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 	defer cancel()
 	stopWatching, patience := x.caller.Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
 	answer, err := x.ask(ctx, peer, body)
-	// Once the answer flows there is no going elsewhere, and so no hurry.
-	stopWatching()
+	defer stopWatching()
 	if patience.Stop(); err != nil {
 		return errGone
 	}
 	defer answer.Close()
+	// Once the answer flows there is no going elsewhere, so its start is held back.
+	held, whole, err := hold(answer)
+	if stopWatching(); err != nil {
+		return errGone
+	}
+	if _, err := x.w.Write(held); err != nil || whole {
+		return err
+	}
+	x.w.Flush()
 	for buffer := make([]byte, relayBufferBytes); ; x.w.Flush() {
 		n, err := answer.Read(buffer)
 		if n > 0 {
@@ -116,12 +128,24 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
-		case err != nil && !x.w.begun:
-			return errGone
 		case err != nil:
 			return fmt.Errorf("relay to %s: %w", peer.Name, err)
 		}
 	}
+}
+
+// hold reads an answer until it ends, or proves long or slow.
+func hold(answer io.Reader) (held []byte, whole bool, err error) {
+	for begun := time.Now(); len(held) < maxHeldBytes && time.Since(begun) < maxHeldTime; {
+		held = slices.Grow(held, bytes.MinRead)
+		n, err := answer.Read(held[len(held):cap(held)])
+		if held = held[:len(held)+n]; errors.Is(err, io.EOF) {
+			return held, true, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+	}
+	return held, false, nil
 }
 
 // ask sends the request to a peer, and returns the body of a successful answer.
