@@ -38,6 +38,8 @@ type job struct {
 	// task is the step under way.
 	task   task
 	report Report
+	// forked says that forks held some of the last snapshot's files.
+	forked bool
 }
 
 func (s *Service) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
@@ -77,6 +79,7 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 		return err
 	}
 	defer snap.Release()
+	j.forked = len(snap.Holds) > 0
 	return fn(ctx, snap)
 }
 

@@ -25,6 +25,8 @@ const (
 	urgentBytes   = 32 << 20
 	roundGap      = 10 * time.Second
 	urgentGap     = time.Second
+	// A fork waits for the next round, so a repository that has forks gets more.
+	forkedRoundGap = 4 * time.Second
 
 	// maxTended bounds the repositories that have a goroutine. The others ask
 	// again with their next commit.
@@ -71,6 +73,8 @@ type tending struct {
 	backlog   backlog // guarded by Service.mu
 	committed chan struct{}
 	tidying   atomic.Bool
+	// gap belongs to the goroutine.
+	gap time.Duration
 }
 
 // OnCommit hears of each swap that this server wins. It does not block, and
@@ -84,7 +88,7 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, recordBytes int64) {
 		if !b.due() || len(s.tended) >= maxTended || s.ctx.Err() != nil {
 			return
 		}
-		t = &tending{committed: make(chan struct{}, 1)}
+		t = &tending{committed: make(chan struct{}, 1), gap: roundGap}
 		s.tended[repo] = t
 		s.work.Go(func() { s.tend(repo, t) })
 	}
@@ -103,6 +107,7 @@ func (s *Service) tend(repo wal.Repo, t *tending) {
 	for !s.retire(repo, t) {
 		for wanted, _ := s.takeCommit(repo, t); wanted; wanted = s.awaitRound(repo, t) {
 			s.background(repo, func(ctx context.Context, j *job) error {
+				defer func() { t.gap = j.roundGap() }()
 				return s.light.run(ctx, func() error { return j.round(ctx) })
 			})
 			if t.tidying.CompareAndSwap(false, true) {
@@ -145,7 +150,7 @@ func (s *Service) awaitRound(repo wal.Repo, t *tending) (wanted bool) {
 	if !clock.Sleep(s.ctx, urgentGap) {
 		return false
 	}
-	gap := time.After(roundGap - urgentGap)
+	gap := time.After(t.gap - urgentGap)
 	for urgent := false; !urgent; {
 		select {
 		case <-t.committed:
@@ -171,6 +176,13 @@ func (s *Service) background(repo wal.Repo, work func(context.Context, *job) err
 // round is the light work. The checkpoint is worth having even with no fold.
 func (j *job) round(ctx context.Context) error {
 	return errors.Join(j.step(ctx, taskFold, j.fold), j.checkpoint(ctx))
+}
+
+func (j *job) roundGap() time.Duration {
+	if j.forked {
+		return forkedRoundGap
+	}
+	return roundGap
 }
 
 // tidy is the heavy work. Collection comes first, so that garbage is not merged.
