@@ -168,15 +168,66 @@ The new ones were traced from the history and the logs alone:
 11. **The server that answers a revocation can still accept the token.** Rule `revoked`, once. It had been cut off from
     storage for 20 s. The revocation took 11 s and was answered 3 s after the partition healed. A read with that token,
     sent to the same server straight afterwards, succeeded 10 s later. The servers that were asked next refused it.
-    **Open.**
+    Fixed in bec4163.
 12. **A webhook is told of missed events when there were none.** Rule `well-formed`, twice, for one batch. While 60
     servers were paused, the repository had no event for 16 s, longer than the window, though its position advanced. The
     receiver had acknowledged position 6492, and the next post began after 6504. It was posted twice, and the repeat can
     only have broken the rule by saying `missed`. The feed shows no event between those positions, so nothing was lost.
-    But a hook's position is meant to be kept a week longer than others. **Open.**
+    But a hook's position is meant to be kept a week longer than others. Fixed in ae212e2.
 13. **A push that was handed to a peer is broken off in a partition.** Rule `available`, 3 times, after 0.5 to 3.8 s.
     The server was healthy, and logged "the outcome is unknown: another server has the push". That answer is safe, but
-    a server that reaches storage is promised to serve. **Open.**
+    a server that reaches storage is promised to serve. The partition was not the cause: a collection had made the id
+    that the two servers share [stale](relayed-pushes.md#afterwards). Fixed in a88c05f.
+
+## The last check
+
+A fourth automated check, which had not read the server, followed the work on speed. It first found that the load could
+not reach much of that work: its commits had three objects, few were large, and its listings were short. So it added
+`--bulk`, and loosened nothing. A server built with `go build -cover` then showed that two minutes of the load foretell
+pushes and skip entries, make freight, and send remembered chunks and sections. Listings of 20,000 refs are too long for
+a history, so that repository has one client, which judges them itself and is not audited.
+
+The same five runs were made on three commits, side by side on 21 virtual machines, once each.
+
+| run | build | operations | result |
+|---|---|---|---|
+| seed 5, 11 min, 517 faults | 7a5ca0e | 1,300,589 | no violation |
+| seed 31, 11 min, 505 faults | 7a5ca0e | 1,208,948 | no violation |
+| failover | 7a5ca0e | 35,823 | no violation; slowest 497 ms |
+| seed 13, 100 s, 30 faults | 7a5ca0e | 81,835 | failed: bug 14 |
+| 320 servers, 203 collections | 7a5ca0e | 368,026 | failed: bug 15, and (h) 7 times |
+| seed 5, 2 min, twice, to measure coverage | 7a5ca0e | 109,035 and 109,421 | no violation; the first killed its servers before they wrote their counts |
+| seed 5 | b406a28 | 1,184,351 | no violation |
+| seed 31 | b406a28 | 1,200,309 | no violation |
+| failover | b406a28 | 35,904 | no violation; slowest 632 ms |
+| seed 13 | b406a28 | 79,143 | no violation |
+| 320 servers, 176 collections | b406a28 | 351,076 | failed: bugs 16 and 17, and (h) 4 times |
+| seed 5 | 6fd603f | 1,319,367 | no violation |
+| seed 31 | 6fd603f | 1,220,442 | no violation |
+| failover | 6fd603f | 35,874 | no violation; slowest 537 ms |
+| seed 13 | 6fd603f | 81,871 | no violation |
+| 320 servers, 216 collections | 6fd603f | 452,731 | failed: (h) twice |
+
+The runs with 320 servers had [one schedule](../docs/torture.md#the-run-with-320-servers), written anew, so they are no
+replay of the run that found bugs 11 to 13. None of those three recurred. Unlike in (i), no probe excused anything, and
+the store stayed under 12,000 open files.
+
+14. **A push without storage waits for a pack.** Rule `prompt-refusal`, once. It came 2 s after its server was cut off,
+    and was refused 18 s later, when storage came back. It had been waiting for a download, although its read of the
+    index had failed. Fixed in b406a28.
+15. **A copy in a crowd is too patient with a silent peer.** Rule `no-starvation`, 57 times, for 15 to 23 s, in all four
+    partitions between peers and in one pause. None was a listing, which pointed at the packs. Fixed in b406a28.
+16. **A relayed answer hangs and is broken off.** Rule `no-starvation`, twice. A partition fell just after the answer had
+    begun, and the server waited 15 s for its connection to time out. Since d5abc4e it holds back the first 4 MiB, and
+    can ask elsewhere. Longer answers can still be broken off.
+17. **A fork takes 16 s in a partition.** Rule `no-starvation`, once; others took 8 to 14 s. A fork waits for its
+    parent's next checkpoint. Since 6fd603f a repository that has forks makes those more often.
+
+Bugs 16 and 17 did not recur, but they were rare, and their fixes came with no test of their own.
+
+One test had been changed, and was checked. The planted bug `unknown-swap-is-lost` was fitted to new code in f846a88. It
+still reports a swap with no answer as a refusal, and must show the same symptom within the same 1,500 schedules. Seed 6
+caught it.
 
 ## What it can miss
 
