@@ -85,3 +85,9 @@ right. One case has lost its test: a repair that has to discard a damaged pack w
   follows that with "Everything up-to-date", though it exits with an error.
 - An account's own stalled clones and large pushes delay its others, for up to a minute.
 - A SHA-256 repository pushed to a new name gets Git's "unexpected capabilities^{}", before the server can explain.
+
+## A hang that was seen once
+
+`TestColdServerRelaysALargeRepository` once made no progress for 85 s, at `6fd603f`, and was killed before it could say
+where. Its relayed push had been committed, and the cold server had not begun to download. It did not recur in some 390
+further runs, most of them side by side. We do not know whether the server, Git or the machine was at fault.

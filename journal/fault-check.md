@@ -223,7 +223,7 @@ the store stayed under 12,000 open files.
 17. **A fork takes 16 s in a partition.** Rule `no-starvation`, once; others took 8 to 14 s. A fork waits for its
     parent's next checkpoint. Since 6fd603f a repository that has forks makes those more often.
 
-Bugs 16 and 17 did not recur, but they were rare, and their fixes came with no test of their own.
+Bugs 16 and 17 did not recur, but they were rare, so that is weak evidence. Each fix was given a small test afterwards.
 
 One test had been changed, and was checked. The planted bug `unknown-swap-is-lost` was fitted to new code in f846a88. It
 still reports a swap with no answer as a refusal, and must show the same symptom within the same 1,500 schedules. Seed 6
