@@ -45,6 +45,7 @@ type serveCommand struct {
 
 	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that copies may use, such as 200GiB. Default: all there is."`
 	IdleAfter      time.Duration `default:"10m" help:"Drop the copy of a repository that nobody has used for this long."`
+	FullCopies     int           `default:"3" help:"How many copies of a repository download its large blobs unasked. The others read them from the bucket on demand."`
 	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
 	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
 	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
@@ -80,8 +81,8 @@ func (c *serveCommand) Validate() error {
 		return fmt.Errorf("--retain must be at least %v, or a slow client could lose objects that it was shown", minRetention)
 	case c.ClockSkew != 0 && !c.Dev:
 		return errors.New("--clock-skew needs --dev")
-	case c.Retain < 0 || c.IdleAfter <= 0:
-		return errors.New("--retain and --idle-after must be positive")
+	case c.Retain < 0 || c.IdleAfter <= 0 || c.FullCopies <= 0:
+		return errors.New("--retain, --idle-after and --full-copies must be positive")
 	case c.SweepRate <= 0:
 		return errors.New("--sweep-rate must be positive")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
@@ -99,7 +100,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,
 		},
-		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
+		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, FullCopies: c.FullCopies, Retain: c.Retain,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
 		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate,
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,

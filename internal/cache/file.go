@@ -47,6 +47,14 @@ type File struct {
 // right when it was written or found, but the disk may have changed it since.
 func (f *File) Bytes() []byte { return f.data }
 
+// Copy returns a copy of the content from an offset on, unless the disk fails.
+func (f *File) Copy(offset int64) ([]byte, bool) {
+	if !isBacked(f.data[offset:]) {
+		return nil, false
+	}
+	return slices.Clone(f.data[offset:]), true
+}
+
 // Retain adds a reference. The caller must already have one.
 func (f *File) Retain() {
 	f.cache.mu.Lock()

@@ -139,7 +139,7 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (int64, erro
 		}
 		return err
 	}
-	freight, err := rest.Only(isFreight)
+	freight, err := rest.Only(pack.Object.IsFreight)
 	if err != nil {
 		return 0, err
 	}

@@ -3,27 +3,20 @@ package maintain
 import (
 	"slices"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/wal"
 )
 
-// Freight is large whole blobs. They are most of the bytes that are pushed and
-// next to none of the objects, so merging them would cost every copy a download
-// and save no lookup. The first repack that meets enough of them sets them apart
-// in a pack of their own, and later merges go around that.
+// Merging freight would cost every full copy a download, and save no lookup. The
+// first repack that meets enough of it sets it apart in a pack of its own, and later
+// merges go around that.
 const (
-	minFreightBlobBytes = 256 << 10
 	minFreightPackBytes = 16 << 20
 	// Every checkpoint lists every pack, so beyond this even freight is merged.
 	crowdedFreightPacks = 1024
 )
 
-func isFreight(o pack.Object) bool {
-	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= minFreightBlobBytes
-}
-
-func isOrdinary(o pack.Object) bool { return !isFreight(o) }
+func isOrdinary(o pack.Object) bool { return !o.IsFreight() }
 
 func withoutFreight(packs []*wal.Pack) []*wal.Pack {
 	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.Freight })
@@ -36,7 +29,7 @@ func (r *repack) divide(m *pack.Merger) (omissions []func(pack.Object) bool, err
 		switch {
 		case err != nil:
 			return nil, err
-		case isFreight(o):
+		case o.IsFreight():
 			freightBytes += o.Length
 		default:
 			others++
@@ -48,7 +41,7 @@ func (r *repack) divide(m *pack.Merger) (omissions []func(pack.Object) bool, err
 	r.freight = 1
 	omissions = append(omissions, isOrdinary)
 	if others > 0 {
-		omissions = append(omissions, isFreight)
+		omissions = append(omissions, pack.Object.IsFreight)
 	}
 	return omissions, nil
 }

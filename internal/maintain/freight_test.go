@@ -35,7 +35,7 @@ func TestMergesGoAroundFreight(t *testing.T) {
 		s := w.start()
 		tips := []git.ID{s.ship("a", 1), s.ship("b", 2), s.ship("c", 3)}
 		freight := freightOf(s.state())
-		if report := s.gc(); report.WrittenBytes >= minFreightBlobBytes {
+		if report := s.gc(); report.WrittenBytes >= pack.MinFreightBytes {
 			t.Errorf("merging wrote %d bytes", report.WrittenBytes)
 		}
 		if state := s.state(); len(freight) != 3 || !slices.Equal(freightOf(state), freight) || len(state.Packs) != 4 {
@@ -53,7 +53,7 @@ func TestCollectionKeepsFreightApart(t *testing.T) {
 		w.outliveRetention()
 		s.gc()
 		state := s.state()
-		if len(state.Packs) != 2 || !state.Packs[0].Freight || state.Packs[1].Freight || state.Packs[1].Link.Size >= minFreightBlobBytes {
+		if len(state.Packs) != 2 || !state.Packs[0].Freight || state.Packs[1].Freight || state.Packs[1].Link.Size >= pack.MinFreightBytes {
 			t.Errorf("packs of sizes %v are left, of which %v are freight", sizes(state.Packs), freightOf(state))
 		}
 		w.check(tip)
@@ -81,7 +81,7 @@ func (s *server) foldApart() {
 		r, space := &repack{inputs: snap.Packs[len(settled(snap.State)):], freight: 1}, j.newSpace()
 		defer space.Close()
 		files := must(snap.Files(ctx, r.inputs))
-		for _, omit := range []func(pack.Object) bool{isOrdinary, isFreight} {
+		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsFreight} {
 			must(r.add(space, func(w io.Writer) error { return must(pack.NewMerger(ctx, files, space)).Write(ctx, w, omit) }))
 		}
 		return j.publish(ctx, snap.State, r)

@@ -38,6 +38,8 @@ func (j *job) newSpace() *scratch.Space { return scratch.NewSpace(j.copy.TempDir
 type draft struct {
 	data []byte
 	crc  uint32
+	// skeleton is that of a pack, if it has one. It is on the heap.
+	skeleton []byte
 }
 
 func draftOf(data []byte) draft { return draft{data: data, crc: crc32.ChecksumIEEE(data)} }
@@ -88,8 +90,13 @@ func (r *repack) add(space *scratch.Space, write func(io.Writer) error) (*pack.F
 	if err != nil {
 		return nil, err
 	}
+	file, err := pack.Open(d.data)
+	if err != nil {
+		return nil, err
+	}
+	d.skeleton, err = file.Skeleton(wal.MaxInlinePackBytes)
 	r.drafts = append(r.drafts, d)
-	return pack.Open(d.data)
+	return file, err
 }
 
 func (r *repack) bytes() (total int64) {
@@ -161,9 +168,13 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 		}
 		out.Link = link
 	}
-	return j.ask(ctx, s, wal.Entry{Repack: &wal.Repack{
+	e := wal.Entry{Repack: &wal.Repack{
 		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepFreight: r.keepFreight, Forked: r.forked,
-	}})
+	}}
+	for i, out := range outputs[:r.freight] {
+		e.Carry(out, r.drafts[i].skeleton)
+	}
+	return j.ask(ctx, s, e)
 }
 
 // withdraw revokes the intents of a repack that has failed. If it is only slow

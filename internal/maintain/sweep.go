@@ -86,7 +86,9 @@ func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link,
 		links = append(links, record.Link(j.repo))
 	}
 	for _, p := range snap.Packs {
-		links = append(links, p.Link)
+		if links = append(links, p.Link); !p.Skeleton.IsZero() {
+			links = append(links, p.Skeleton)
+		}
 	}
 	return links, nil
 }

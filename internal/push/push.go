@@ -19,6 +19,9 @@ const (
 	// A pack of intentBytes or more is uploaded under an intent. So is one that
 	// has already lost a race with a collection.
 	intentBytes = 32 << 20
+	// A pack of bulkBytes or more is given no skeleton. It is likely to be history
+	// that all will want, so every copy downloads it.
+	bulkBytes = 16 << 20
 	// maxAttempts bounds the collections that may overtake one push.
 	maxAttempts = 8
 	// maxRepairs bounds the damaged files that one push will wait for.
@@ -153,6 +156,13 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		}
 	}
 	e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, data)}
+	if len(data) < bulkBytes {
+		skeleton, err := p.result.File.Skeleton(wal.MaxInlinePackBytes)
+		if err != nil {
+			return wal.Verdict{}, ingest.ErrRotted
+		}
+		e.Carry(e.Push.Pack, skeleton)
+	}
 	return p.decide(ctx, e, func() error {
 		if err := p.copy.Upload(ctx, e.Push.Pack.Link, data); err != nil {
 			return fmt.Errorf("store the pack: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +39,18 @@ type step struct {
 	state *wal.State
 	// tables, unless nil, are the state's ref tables, which are new.
 	tables []*localTable
-	// inline holds the packs that rode in the records, by name.
+	// inline holds the packs and skeletons that rode in the records, by name.
 	inline map[string][]byte
+}
+
+func (s *step) keepInline(e *wal.Entry) {
+	if s.inline == nil {
+		s.inline = map[string][]byte{}
+	}
+	if len(e.Inline) > 0 {
+		s.inline[e.Push.Pack.Link.Name()] = e.Inline
+	}
+	maps.Copy(s.inline, e.Skeletons)
 }
 
 // Preload starts to build the copy, packs included, if its index is known to
@@ -205,12 +216,7 @@ func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepar
 					return err
 				}
 			}
-			if len(e.Inline) > 0 {
-				if next.inline == nil {
-					next.inline = map[string][]byte{}
-				}
-				next.inline[e.Push.Pack.Link.Name()] = e.Inline
-			}
+			next.keepInline(e)
 		}
 	}
 	if s, index := next.state, next.head.Index; s.Position != index.Position || s.Generation != index.Generation {

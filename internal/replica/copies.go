@@ -63,6 +63,9 @@ type Config struct {
 	Peers Peers
 	// IdleAfter is how long an unused copy is kept. The default is ten minutes.
 	IdleAfter time.Duration
+	// FullCopies is how many of a repository's copies download its large blobs
+	// unasked. The default is [DefaultFullCopies].
+	FullCopies int
 	// OnCommit hears of each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, recordBytes int64)
 	// Now dates entries.
@@ -77,6 +80,7 @@ type Copies struct {
 	commits *commit.Service
 	objects *pack.Cache
 	recent  recentFiles
+	hauling hauling
 	feeds   feeds
 	pacer   pacer
 	seeded  seeded
@@ -103,6 +107,9 @@ func New(config Config) *Copies {
 	if config.IdleAfter == 0 {
 		config.IdleAfter = 10 * time.Minute
 	}
+	if config.FullCopies == 0 {
+		config.FullCopies = DefaultFullCopies
+	}
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -110,6 +117,7 @@ func New(config Config) *Copies {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Copies{config: config, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
+	s.hauling.turns = make(chan struct{}, maxHauls)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
 	s.metrics = newMetrics(s)
@@ -237,6 +245,7 @@ func (s *Copies) tend() {
 		s.evict(&s.idle, expired)
 		s.evict(&s.idleDear, expired)
 		s.recent.expire()
+		s.hauling.recent.expire()
 		copies := s.all()
 		for _, c := range copies {
 			c.tend()

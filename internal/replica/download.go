@@ -99,15 +99,10 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 		var file *pack.File
 		local, err := c.loadInTurn(ctx, p.link)
 		if err == nil {
-			if file, err = pack.Open(local.data); err == nil {
-				if local.mapped != nil {
-					file.Mend = func() bool { return c.mend(local.mapped) }
-				}
+			if file, err = c.open(p, local); err == nil {
 				c.arrived(p, local, file)
 				return
 			}
-			local.discard()
-			local.release()
 		}
 		if ctx.Err() != nil {
 			return
@@ -146,6 +141,7 @@ func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
 		return
 	}
 	p.stopDownload()
+	local.name = p.name // A skeleton goes by the name of its pack.
 	p.localFile, p.file = local, file
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(other *localPack) bool { return other == p })
 	c.arrivals++
@@ -190,30 +186,30 @@ func (c *Copy) abandonLeftover(p *localPack) {
 	c.republish()
 }
 
-// Anticipate hears of refs that a client is about to fetch. If their objects are
-// still on the way it hurries them now, two reads of the index before the fetch
-// would. Names that are not refs are ignored.
+// Anticipate hears of refs that a client is about to fetch. If their objects are not
+// here it sends for them now, two reads of the index before the fetch would. Names
+// that are not refs are ignored.
 func (c *Copy) Anticipate(names []string) {
-	c.mu.Lock()
-	if c.view == nil || len(c.view.pending) == 0 || len(names) > maxAnticipatedNames {
-		c.mu.Unlock()
+	if len(names) == 0 || len(names) > maxAnticipatedNames {
 		return
 	}
-	s := c.snapshot()
-	c.mu.Unlock()
+	s, ok := c.present()
+	if !ok {
+		return
+	}
 	defer s.Release()
-	onTheWay := func(name string) bool {
+	for _, name := range names {
 		ref, exists, _ := s.Refs.Get(name) // The request itself will meet any damage.
 		if !exists {
-			return false
+			continue
 		}
-		_, here, _ := s.view.all.Find(ref.ID)
-		return !here
-	}
-	if slices.ContainsFunc(names, onTheWay) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.hurryDownloads()
+		if tip, here, _ := s.view.all.Find(ref.ID); here {
+			c.haulAhead(tip)
+		} else {
+			c.mu.Lock()
+			c.hurryDownloads()
+			c.mu.Unlock()
+		}
 	}
 }
 

@@ -161,10 +161,13 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 	}
 	link := bucket.Link{Key: r.Key, Offset: r.Offset, Size: r.Size}
 	c := s.peek(r.Repo)
+	if c != nil && r.Expect && r.Offset == 0 && is(link, wal.KindPack) {
+		c.fillFor(r.Key)
+	}
 	for deadline := time.Now().Add(expectTime); ; {
 		data, ok := s.recent.get(link)
 		if !ok && c != nil {
-			data, ok = c.heapFile(link.Name())
+			data, ok = c.smallFile(link)
 		}
 		if ok && r.Size <= bucket.ChunkBytes {
 			_, err := w.Write(data)
@@ -187,17 +190,21 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 	}
 }
 
-// heapFile returns a pack or table that the copy keeps in memory.
-func (c *Copy) heapFile(name string) ([]byte, bool) {
+// smallFile returns a pack or table that the copy keeps in memory, or a skeleton.
+func (c *Copy) smallFile(link bucket.Link) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range slices.Backward(c.listed) {
-		if p.name == name {
-			return p.data, p.file != nil && p.mapped == nil
+		switch start := link.Offset - p.link.Offset; {
+		case p.file == nil || p.link.Key != link.Key || start < 0 || start+link.Size != p.link.Size:
+		case p.mapped == nil:
+			return p.data[start:], true
+		case start > 0 && link.Size <= smallFileBytes:
+			return p.mapped.Copy(start)
 		}
 	}
 	for _, t := range c.tables {
-		if t.name == name {
+		if t.name == link.Name() {
 			return t.data, t.mapped == nil
 		}
 	}

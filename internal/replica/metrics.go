@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	restores, repairs      prometheus.Counter
 	fromPeers, fromBucket  prometheus.Counter
+	hauled                 prometheus.Counter
 	confirmSeconds, commit prometheus.Observer
 }
 
@@ -46,6 +47,7 @@ func newMetrics(s *Copies) metrics {
 	return metrics{
 		restores:       counter("kedge_copy_restores_total", "Copies built from a checkpoint, or from the start of their log."),
 		repairs:        counter("kedge_copy_repairs_total", "Local files found to be damaged."),
+		hauled:         counter("kedge_copy_hauled_bytes_total", "Large blobs read from the bucket because a request wanted them."),
 		fromPeers:      fetched.WithLabelValues("peer"),
 		fromBucket:     fetched.WithLabelValues("bucket"),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a copy is fresh, catching up included."),

@@ -20,8 +20,10 @@ var ErrSuperseded = errors.New("pack has been replaced")
 // to the copy's lock, but file never changes once it is set.
 type localPack struct {
 	localFile
-	link bucket.Link
-	file *pack.File
+	// link is what the copy holds: the pack, or only its skeleton, if that is set.
+	link     bucket.Link
+	skeleton *skeleton
+	file     *pack.File
 	// pushed says that the pack is as a client sent it, and not a repack's.
 	pushed bool
 	// staged says that it came beside the packs whose objects it holds, and that
@@ -202,12 +204,34 @@ func (c *Copy) renewLeftovers(from wal.Generation) {
 
 func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: c.of.Generation}
-	if data, ok := inline[p.name]; ok {
-		if file, err := pack.Open(data); err == nil {
-			p.localFile, p.file = c.copies.inHeap(p.name, data), file
+	if c.leavesFreight(listed) {
+		p.link, p.skeleton = listed.Skeleton, &skeleton{whole: listed.Link}
+	}
+	if data, ok := inline[p.link.Name()]; ok {
+		local := c.copies.inHeap(p.name, data)
+		if file, err := c.open(p, local); err == nil {
+			p.localFile, p.file = local, file
 		}
 	}
 	return p
+}
+
+// open opens the bytes of a pack's link. If it fails, it releases them.
+func (c *Copy) open(p *localPack, local localFile) (file *pack.File, err error) {
+	if p.skeleton != nil {
+		haul := func(o pack.Object) (pack.Entry, error) { return c.haul(p, o) }
+		file, err = pack.OpenSkeleton(local.data, p.skeleton.whole.Size, haul)
+	} else {
+		file, err = pack.Open(local.data)
+	}
+	switch {
+	case err != nil:
+		local.discard()
+		local.release()
+	case local.mapped != nil:
+		file.Mend = func() bool { return c.mend(local.mapped) }
+	}
+	return file, err
 }
 
 // updateSets extends the sets with what was added, or builds them anew.
@@ -317,11 +341,23 @@ func (c *Copy) repairPack(file *pack.File) {
 		old := c.listed[i]
 		old.discard()
 		c.keepAWhile(old.localFile) // So that only its bad chunks are fetched.
-		c.dropPack(old)
 		fresh := c.newPack(c.of.Packs[i], nil)
-		fresh.condemned = old.condemned
-		c.listed, c.pending = slices.Clone(c.listed), append(slices.Clip(c.pending), fresh)
-		c.listed[i] = fresh
+		c.replacePack(i, fresh)
+		c.pending = append(slices.Clip(c.pending), fresh)
 	}
 	c.republish()
+}
+
+// replacePack has another form of a listed pack take its place.
+func (c *Copy) replacePack(i int, fresh *localPack) {
+	old := c.listed[i]
+	c.dropPack(old)
+	fresh.pushed, fresh.liveIn, fresh.condemned = old.pushed, old.liveIn, old.condemned
+	c.listed = slices.Clone(c.listed)
+	c.listed[i] = fresh
+	for _, p := range c.leftovers {
+		if k := slices.Index(p.heirs, old); k >= 0 {
+			p.heirs[k] = fresh
+		}
+	}
 }

@@ -61,6 +61,8 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 		p := c.pending[i]
 		r.hurried = p.hurried
 		r.Paced = link.Size >= minLeisureBytes && (p.hurried != nil || c.canSpare(p))
+	} else if is(link, wal.KindPack) {
+		r.Paced = c.skeletonOf(link.Key) != nil
 	}
 	switch {
 	case r.Paced || len(link.Sums) > 1:

@@ -87,6 +87,16 @@ func (c *Copy) snapshot() *Snapshot {
 	return &Snapshot{State: v.state, Head: v.head, copy: c, view: v, pins: []*pin{v.pin.retain()}}
 }
 
+// present returns the view as it is, if there is one.
+func (c *Copy) present() (*Snapshot, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.view == nil {
+		return nil, false
+	}
+	return c.snapshot(), true
+}
+
 // Release ends the use of the snapshot, and of all that came from it.
 func (s *Snapshot) Release() {
 	s.mu.Lock()

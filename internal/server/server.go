@@ -62,6 +62,7 @@ type Config struct {
 	// CacheBytes limits the cache, unless it is zero.
 	CacheBytes int64
 	IdleAfter  time.Duration
+	FullCopies int
 	Retain     time.Duration
 	Limits     ingest.Limits
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
@@ -189,7 +190,7 @@ type peers interface {
 // assemble builds what serves repositories. For a [Local] server, others is nil.
 func (s *server) assemble(others peers) {
 	s.copies = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullCopies: s.FullCopies,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
 		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {

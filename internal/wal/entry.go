@@ -39,6 +39,9 @@ type Entry struct {
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen is the proposer's latest reading of the index from the bucket.
 	Seen Sighting `cbor:"5,keyasint,omitzero"`
+	// Skeletons are those of the packs that the entry links, by the names of their
+	// links. They are in the bucket too, and ride here to save every copy a read.
+	Skeletons map[string][]byte `cbor:"6,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Notice    *Notice    `cbor:"11,keyasint,omitempty"`

@@ -1,11 +1,11 @@
 package ingest
 
 import (
-	"io"
-
 	"cmp"
+	"io"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -13,7 +13,8 @@ import (
 // indexBytesPerObject is a generous guess, to size a small pack's buffer.
 const indexBytesPerObject = 80
 
-// write stores the new objects in the client's order, then the rescued ones.
+// write stores the freight, then the other new objects in the client's order, and
+// then the rescued ones.
 func (j *job) write(output *scratch.Space) (*pack.File, error) {
 	count := j.ids.Len() + len(j.rescued)
 	if count == 0 {
@@ -25,6 +26,9 @@ func (j *job) write(output *scratch.Space) (*pack.File, error) {
 	}
 	w, err := pack.NewWriter(io.MultiWriter(out, j.written), count, j.space)
 	if err != nil {
+		return nil, err
+	}
+	if err := j.writeFreight(w); err != nil {
 		return nil, err
 	}
 	for n, ref := range j.chosen[:j.ids.Len()] {
@@ -49,6 +53,19 @@ func (j *job) write(output *scratch.Space) (*pack.File, error) {
 		return nil, err
 	}
 	return pack.Open(data)
+}
+
+func (j *job) writeFreight(w *pack.Writer) error {
+	for _, ref := range j.chosen[:j.ids.Len()] {
+		e := j.entry(ref)
+		if e.typ != git.TypeBlob || e.isDelta || e.end-e.start < pack.MinFreightBytes {
+			continue
+		}
+		if err := cmp.Or(j.step("Storing objects", 0, j.ids.Len()), j.writeEntry(w, e)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeEntry writes a chosen entry, after its base, unless it has been written.

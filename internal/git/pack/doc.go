@@ -13,6 +13,9 @@
 // that is checked whenever it is used. Damage yields ErrCorrupt, never a wrong
 // object and never a false "absent".
 //
+// Large whole blobs, the freight, are written first. What follows them is the
+// pack's skeleton, which can be opened alone and fetches them as they are read.
+//
 // # The depth rule
 //
 // An object may be stored several times, and a delta may have its base in

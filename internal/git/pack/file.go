@@ -21,10 +21,16 @@ type File struct {
 	rows  []byte
 	table table
 	count int
+
+	// In a skeleton, data and pack lack their first absentBytes.
+	absentBytes int64
+	haul        func(Object) (Entry, error)
 }
 
 // Open reads only the footer of a stored pack. The File aliases data.
-func Open(data []byte) (*File, error) {
+func Open(data []byte) (*File, error) { return open(data, 0) }
+
+func open(data []byte, absentBytes int64) (*File, error) {
 	if len(data) < footerBytes {
 		return nil, &CorruptError{Part: "length"}
 	}
@@ -37,25 +43,30 @@ func Open(data []byte) (*File, error) {
 	}
 	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
 	l := layoutOf(int64(packBytes), count)
-	if packBytes < HeaderBytes+TrailerBytes || packBytes > MaxPackBytes || l.footerStart+footerBytes != int64(len(data)) {
+	if packBytes > MaxPackBytes || absentBytes < 0 || int64(packBytes) < max(HeaderBytes, absentBytes)+TrailerBytes ||
+		l.footerStart+footerBytes != absentBytes+int64(len(data)) {
 		return nil, &CorruptError{Part: "length"}
 	}
+	part := func(start, end int64) []byte { return data[start-absentBytes : end-absentBytes] }
 	return &File{
 		data:  data,
-		pack:  data[:packBytes],
-		rows:  data[packBytes:l.rowsEnd],
-		table: newTable(data[l.bucketsStart:l.footerStart], le.Uint64(footer[footerSalt:]), count),
-		count: count,
+		pack:  part(absentBytes, int64(packBytes)),
+		rows:  part(int64(packBytes), l.rowsEnd),
+		table: newTable(part(l.bucketsStart, l.footerStart), le.Uint64(footer[footerSalt:]), count),
+		count: count, absentBytes: absentBytes,
 	}, nil
 }
 
 // Len returns the number of objects, all distinct.
 func (f *File) Len() int { return f.count }
 
-// Bytes returns the whole stored pack, unchecked.
+// Size returns the length of the whole stored pack.
+func (f *File) Size() int64 { return f.absentBytes + int64(len(f.data)) }
+
+// Bytes returns the stored pack, or its skeleton, unchecked.
 func (f *File) Bytes() []byte { return f.data }
 
-// GitPack returns the Git pack without the index, unchecked.
+// GitPack returns Bytes without the index.
 func (f *File) GitPack() []byte { return f.pack }
 
 // An Object is one stored form of an object. It is valid while its File is.
@@ -73,7 +84,7 @@ type Object struct {
 	// Size is the length of the body. It is 0 for a commit, whose row holds
 	// the level instead.
 	Size int64
-	// Offset and Length place the entry, header included, in File.GitPack.
+	// Offset and Length place the entry, header included, in the stored pack.
 	Offset, Length int64
 
 	crc uint32
@@ -102,7 +113,7 @@ func (f *File) loadOnce(n int, o *Object) (err error) {
 	}
 	row := f.rows[n*rowBytes:][:rowBytes+offsetBytes]
 	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
-	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > int64(len(f.pack)) {
+	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.absentBytes+int64(len(f.pack)) {
 		return f.corrupt("row", n)
 	}
 	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
@@ -211,6 +222,9 @@ type Entry struct {
 
 // Entry checks the object's bytes and returns them, inflating nothing.
 func (o Object) Entry() (Entry, error) {
+	if o.IsAbsent() {
+		return o.File.haul(o)
+	}
 	e, err := o.entryOnce()
 	if o.File.mended(err) {
 		return o.entryOnce()
@@ -220,12 +234,16 @@ func (o Object) Entry() (Entry, error) {
 
 func (o Object) entryOnce() (e Entry, err error) {
 	defer o.File.survive(debug.SetPanicOnFault(true), &err)
-	raw := o.File.pack[o.Offset : o.Offset+o.Length]
+	return o.Parse(o.File.pack[o.Offset-o.File.absentBytes:][:o.Length])
+}
+
+// Parse is Entry for bytes that came from elsewhere. The Entry aliases them.
+func (o Object) Parse(raw []byte) (Entry, error) {
 	h, n, err := ParseHeader(raw)
 	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {
 		return Entry{}, o.corrupt()
 	}
-	e = Entry{Header: h, Raw: raw, Data: raw[n:]}
+	e := Entry{Header: h, Raw: raw, Data: raw[n:]}
 	if h.Kind == KindOffsetDelta {
 		base, err := o.File.before(int(o.Row), o.Offset-h.BaseDistance)
 		if err != nil {

@@ -70,7 +70,7 @@ func (s Selection) Bytes() (total int64, err error) {
 	for i, f := range s.files {
 		share := s.Slice(i, i+1)
 		if share.Len() == f.Len() {
-			total += int64(len(f.Bytes()))
+			total += f.Size()
 			continue
 		}
 		total += int64(len(f.Bytes())-len(f.GitPack())) / int64(f.Len()) * int64(share.Len())

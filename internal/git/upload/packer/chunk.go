@@ -150,11 +150,11 @@ func (j *job) writeApart(out io.Writer, ids []git.ID, chosen []bool) (*listWrite
 // remember reports whether it could make the value of a chunk. A failure is no
 // error, since it may be due to an object that the client does not want.
 func (j *job) remember(c *chunk, ids []git.ID) bool {
-	isGone := func(id git.ID) bool {
-		_, found, _ := j.Objects.Find(id)
-		return !found
+	isElsewhere := func(id git.ID) bool {
+		o, found, _ := j.Objects.Find(id)
+		return !found || o.IsAbsent()
 	}
-	if c.tooLarge.Load() || slices.ContainsFunc(ids, isGone) {
+	if c.tooLarge.Load() || slices.ContainsFunc(ids, isElsewhere) {
 		return false
 	}
 	buffer := buffers.Get()

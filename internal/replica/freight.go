@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/wal"
+)
+
+// Most large blobs are wanted on one server or two, and then never again. So only
+// a repository's first few copies download them. The others hold the skeleton of
+// each pack, which rides in the log and answers every lookup, and haul a blob from
+// the bucket when a request reads it.
+const (
+	// DefaultFullCopies covers the primary, which repacks, and its next two heirs.
+	DefaultFullCopies = 3
+	// A copy downloads a pack after all once it has hauled haulsPerDownload times its
+	// size. One pass over a pack, as by a clone or a collection, is not enough.
+	haulsPerDownload = 2
+	// maxHauls bounds the blobs that one server reads from the bucket at once.
+	maxHauls = 16
+)
+
+// A skeleton is a pack that a copy holds without its freight.
+type skeleton struct {
+	whole       bucket.Link
+	hauledBytes atomic.Int64
+	// filling says that the whole pack is on its way. It belongs to the copy's lock.
+	filling bool
+}
+
+// hauling is the blobs that a server is reading from the bucket, or has just read.
+type hauling struct {
+	turns  chan struct{}
+	shared singleflight.Group
+	recent recentFiles
+}
+
+// leavesFreight reports whether the copy makes do with a pack's skeleton. Servers
+// that reach no peer do too, or each would take every pack from the bucket. The
+// lock is held.
+func (c *Copy) leavesFreight(p *wal.Pack) bool {
+	uploadedHere := func(f keptFile) bool { return f.name == p.Link.Name() }
+	if p.Skeleton.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
+		return false
+	}
+	peers, full := c.copies.config.Peers, c.copies.config.FullCopies
+	holders := peers.Holders(string(c.repo))
+	return len(holders) >= full && !slices.Contains(holders[:full], peers.Self()) ||
+		peers.Isolated() && c.heads >= busyHeads
+}
+
+// haul returns an entry that the skeleton of p lacks.
+func (c *Copy) haul(p *localPack, o pack.Object) (pack.Entry, error) {
+	if e, ok := c.copyEntry(o); ok {
+		return e, nil
+	}
+	raw, err := c.readEntry(p, o)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return c.haulFromHeir(o)
+	}
+	if err != nil {
+		return pack.Entry{}, err
+	}
+	return o.Parse(raw)
+}
+
+// copyEntry finds a blob in the packs that have come since the caller's snapshot.
+func (c *Copy) copyEntry(o pack.Object) (pack.Entry, bool) {
+	s, ok := c.present()
+	if !ok {
+		return pack.Entry{}, false
+	}
+	defer s.Release()
+	form, found, _ := s.view.all.FindBelow(o.ID, 1) // The bucket makes up for any damage.
+	if !found || form.IsAbsent() {
+		return pack.Entry{}, false
+	}
+	e, err := detach(form)
+	return e, err == nil
+}
+
+// haulFromHeir finds a blob whose pack has been replaced and swept under a slow
+// request. By the depth rule it is still stored whole, unless it was garbage.
+func (c *Copy) haulFromHeir(o pack.Object) (pack.Entry, error) {
+	s, err := c.Confirm(c.ctx)
+	if err != nil {
+		return pack.Entry{}, err
+	}
+	defer s.Release()
+	objects, err := s.Objects(c.ctx).Settled()
+	if err != nil {
+		return pack.Entry{}, err
+	}
+	form, err := objects.GetBelow(o.ID, 1)
+	if err != nil {
+		return pack.Entry{}, err
+	}
+	if form.File == o.File {
+		return pack.Entry{}, fmt.Errorf("the bucket has lost the pack of %v", o.ID)
+	}
+	return detach(form)
+}
+
+// detach returns an entry that outlives its pack.
+func detach(o pack.Object) (pack.Entry, error) {
+	e, err := o.Entry()
+	if err != nil || o.IsAbsent() {
+		return e, err
+	}
+	return o.Parse(bytes.Clone(e.Raw))
+}
+
+// readEntry returns the bytes of an absent entry. Requests that want it at about
+// the same time share one read.
+func (c *Copy) readEntry(p *localPack, o pack.Object) ([]byte, error) {
+	h := &c.copies.hauling
+	name := p.skeleton.whole.Name() + "#" + strconv.Itoa(int(o.Row))
+	raw, err, _ := h.shared.Do(name, func() (any, error) {
+		if raw, ok := h.recent.get(bucket.Link{Key: name, Size: o.Length}); ok {
+			return raw, nil
+		}
+		raw, err := c.readFromBucket(p.skeleton.whole, o)
+		if err != nil {
+			return raw, fmt.Errorf("read blob %v: %w", o.ID, err)
+		}
+		if _, err := o.Parse(raw); err != nil {
+			return raw, fmt.Errorf("%s: %w", name, bucket.ErrMismatch)
+		}
+		h.recent.put(name, raw)
+		if p.skeleton.hauledBytes.Add(o.Length) >= haulsPerDownload*p.skeleton.whole.Size {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.startFilling(p)
+		}
+		return raw, nil
+	})
+	return raw.([]byte), err
+}
+
+// readFromBucket outlasts a brief failure, since half an answer may have been sent.
+func (c *Copy) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
+	s := c.copies
+	ctx, stop := c.whileReachable(c.ctx)
+	defer stop()
+	select {
+	case s.hauling.turns <- struct{}{}:
+		defer func() { <-s.hauling.turns }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	raw := make([]byte, o.Length)
+	for deadline := time.Now().Add(downloadPatience); ; {
+		err := s.config.Bucket.ReadAt(ctx, whole.Key, raw, whole.Offset+o.Offset)
+		if err == nil {
+			s.metrics.hauled.Add(float64(o.Length))
+		}
+		if err == nil || errors.Is(err, bucket.ErrNotFound) {
+			return raw, err
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, retryPause) {
+			return nil, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		}
+	}
+}
+
+// haulAhead starts on the freight of a push that is about to be fetched.
+func (c *Copy) haulAhead(tip pack.Object) {
+	if tip.Type != git.TypeCommit {
+		return // It may lie in a gigabyte of freight.
+	}
+	absent := slices.Collect(tip.File.Absent())
+	if len(absent) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.spawn(func() {
+		for _, o := range absent {
+			if _, err := o.Entry(); err != nil {
+				return // The request itself will meet it.
+			}
+		}
+	})
+}
+
+// skeletonOf returns the listed pack with the given key, if it is here as a
+// skeleton. The lock is held.
+func (c *Copy) skeletonOf(key string) *localPack {
+	for _, p := range slices.Backward(c.listed) {
+		if p.skeleton != nil && p.file != nil && p.link.Key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+// fillFor downloads a pack for a child that is waiting for it. So a pack that many
+// copies turn out to need comes down the tree, and not from the bucket to each.
+func (c *Copy) fillFor(key string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.skeletonOf(key); p != nil {
+		c.startFilling(p)
+	}
+}
+
+// startFilling downloads the whole of a pack, to take its skeleton's place. Nobody
+// waits for that, so after a failure the hauls are just counted anew. The lock is held.
+func (c *Copy) startFilling(p *localPack) {
+	if p.skeleton.filling || !slices.Contains(c.listed, p) {
+		return
+	}
+	p.skeleton.filling = true
+	var ctx context.Context
+	ctx, p.stopDownload = context.WithCancel(bucket.AtLeisure(c.ctx))
+	c.spawn(func() {
+		whole := &localPack{link: p.skeleton.whole}
+		mapped, err := c.copies.config.Cache.Get(ctx, whole.link, c.fetchChunk)
+		if err == nil {
+			whole.localFile = onDisk(whole.link, mapped)
+			whole.file, err = c.open(whole, whole.localFile)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		p.stopDownload()
+		p.skeleton.filling = false
+		p.skeleton.hauledBytes.Store(0)
+		if err == nil {
+			c.filled(p, whole)
+		}
+	})
+}
+
+// filled puts a whole pack in the place of its skeleton. The lock is held.
+func (c *Copy) filled(p, whole *localPack) {
+	i := slices.Index(c.listed, p)
+	if i < 0 {
+		whole.release()
+		return
+	}
+	c.replacePack(i, whole)
+	c.republish()
+}
