@@ -146,7 +146,7 @@ func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(other *localPack) bool { return other == p })
 	c.arrivals++
 	c.filesChanged = c.filesChanged || local.mapped != nil
-	c.setsChanged = c.setsChanged || p.mayReplace() || p.condemned || p.liveIn != c.of.Generation
+	c.setsChanged = c.setsChanged || p.mayReplace() && !p.pushed || p.condemned || p.liveIn != c.of.Generation
 	c.added = append(c.added, file)
 	c.republish()
 }
