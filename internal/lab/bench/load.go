@@ -61,7 +61,8 @@ type Load struct {
 	NoTags bool `json:"no_tags"`
 	// EvenServers draws servers uniformly instead of by Zipf.
 	EvenServers bool `json:"even_servers"`
-	// The last Followers of the servers hold a copy, but get no requests.
+	// The last Followers of the servers hold a copy, but get no requests after
+	// three quarters of the warm-up.
 	Followers int `json:"followers"`
 
 	// Shard 0 also moves the default branch, makes the full clones, runs real

@@ -35,7 +35,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	if err != nil {
 		return nil, fmt.Errorf("set up real git: %w", err)
 	}
-	r := &run{workspace: w, servers: newServers(len(subject.Cluster.Servers)-load.Followers, load.EvenServers), begin: time.Now()}
+	r := &run{workspace: w, servers: newServers(len(subject.Cluster.Servers), load.Followers, load.EvenServers), begin: time.Now()}
 	if !load.StartAt.IsZero() {
 		if r.begin.After(load.StartAt) {
 			return nil, fmt.Errorf("setting up ended %v after the start time", r.begin.Sub(load.StartAt).Round(time.Second))
@@ -61,6 +61,11 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Blobless))
 	r.work.Go(func() { r.meterSelf(ctx, &r.pushed) })
 	r.work.Go(func() { r.strike(ctx) })
+	r.work.Go(func() {
+		// A server that is never asked builds no copy.
+		sleepUntil(ctx, r.start.Add(-r.load.WarmUp/4))
+		r.servers.leaveFollowers()
+	})
 	if r.Beside != nil {
 		r.work.Go(func() {
 			if sleepUntil(ctx, r.start) {

@@ -16,15 +16,26 @@ type servers struct {
 	// struck, so that its clients can be told from the others'.
 	down, struck []atomic.Bool
 	anyStruck    atomic.Bool
+	// The servers from firstFollower on are down for good once they have a copy.
+	firstFollower int
 }
 
-func newServers(count int, even bool) *servers {
-	return &servers{even: even, zipf: gen.NewZipf(count), down: make([]atomic.Bool, count), struck: make([]atomic.Bool, count)}
+func newServers(count, followers int, even bool) *servers {
+	return &servers{
+		even: even, zipf: gen.NewZipf(count), firstFollower: count - followers,
+		down: make([]atomic.Bool, count), struck: make([]atomic.Bool, count),
+	}
+}
+
+func (s *servers) leaveFollowers() {
+	for server := s.firstFollower; server < len(s.down); server++ {
+		s.down[server].Store(true)
+	}
 }
 
 func (s *servers) setDown(victims []int, down bool) {
 	for _, server := range victims {
-		if server < len(s.down) { // else it only follows
+		if server < s.firstFollower {
 			s.struck[server].Store(true)
 			s.down[server].Store(down)
 		}

@@ -67,7 +67,9 @@ func (r *Result) printUsage(w io.Writer) {
 	if busy := len(r.CoresByServer) - r.Followers; busy > 0 && len(r.CoresByServer) > 1 {
 		fmt.Fprintf(w, "           %.2f in the busiest server\n", slices.Max(r.CoresByServer))
 		if r.Followers > 0 {
-			fmt.Fprintf(w, "           %.3f in the busiest of %d that only follow\n", slices.Max(r.CoresByServer[busy:]), r.Followers)
+			cores := slices.Sorted(slices.Values(r.CoresByServer[busy:]))
+			fmt.Fprintf(w, "           %.3f in the median of %d that only follow, %.3f at the 90th percentile, %.3f in the busiest\n",
+				cores[len(cores)/2], len(cores), cores[len(cores)*9/10], cores[len(cores)-1])
 		}
 	}
 	if u.HeapBytes > 0 {
