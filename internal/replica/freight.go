@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -88,12 +87,12 @@ func (c *Copy) copyEntry(o pack.Object) (pack.Entry, bool) {
 	if !found || form.IsAbsent() {
 		return pack.Entry{}, false
 	}
-	e, err := detach(form)
+	e, err := s.view.all.Whole(form)
 	return e, err == nil
 }
 
 // haulFromHeir finds a blob whose pack has been replaced and swept under a slow
-// request. By the depth rule it is still stored whole, unless it was garbage.
+// request. It is still stored somewhere, unless it was garbage.
 func (c *Copy) haulFromHeir(o pack.Object) (pack.Entry, error) {
 	s, err := c.Confirm(c.ctx)
 	if err != nil {
@@ -104,23 +103,14 @@ func (c *Copy) haulFromHeir(o pack.Object) (pack.Entry, error) {
 	if err != nil {
 		return pack.Entry{}, err
 	}
-	form, err := objects.GetBelow(o.ID, 1)
+	form, err := objects.Get(o.ID)
 	if err != nil {
 		return pack.Entry{}, err
 	}
 	if form.File == o.File {
 		return pack.Entry{}, fmt.Errorf("the bucket has lost the pack of %v", o.ID)
 	}
-	return detach(form)
-}
-
-// detach returns an entry that outlives its pack.
-func detach(o pack.Object) (pack.Entry, error) {
-	e, err := o.Entry()
-	if err != nil || o.IsAbsent() {
-		return e, err
-	}
-	return o.Parse(bytes.Clone(e.Raw))
+	return objects.Whole(form)
 }
 
 // readEntry returns the bytes of an absent entry. Requests that want it at about

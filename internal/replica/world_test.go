@@ -65,10 +65,12 @@ type server struct {
 	metrics *prometheus.Registry
 }
 
-func start(t *testing.T, store *buckettest.Memory) *server {
+func start(t *testing.T, store *buckettest.Memory) *server { return startAmong(t, store, nil) }
+
+func startAmong(t *testing.T, store *buckettest.Memory, peers replica.Peers) *server {
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, 0))
-	copies := replica.New(replica.Config{Bucket: s.store, Cache: disk, IdleAfter: idleAfter, Metrics: s.metrics})
+	copies := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
 	s.Copy, s.upkeep = copies.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Copies: copies, Retain: retain})
 	t.Cleanup(func() {
 		copies.Close()
@@ -211,6 +213,7 @@ func (s *server) push(b blob) blob {
 	if len(e.Inline) > wal.MaxInlinePackBytes {
 		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
+		e.Carry(e.Push.Pack, must(must(pack.Open(e.Inline)).Skeleton(wal.MaxInlinePackBytes)))
 		must(0, s.Upload(s.t.Context(), e.Push.Pack.Link, e.Inline))
 		e.Inline = nil
 	}

@@ -37,6 +37,9 @@ const (
 	thoroughSeedsPerCore = 100
 	// One schedule in repeatEvery is run twice.
 	repeatEvery = 8
+	// Schedules with freight are slow, so there is one for every freightEvery others.
+	freightEvery    = 8
+	minFreightSeeds = 4
 	// A run of thoroughSeeds must meet everything in mustHappen.
 	thoroughSeeds = 1000
 	// maxFailures is how many failing seeds are shown.
@@ -140,13 +143,30 @@ func seedCount() int {
 }
 
 func TestSchedules(t *testing.T) {
+	count := seedCount()
+	tally := runSchedules(t, *first, count)
+	for _, event := range mustHappen {
+		if count >= thoroughSeeds && !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
+func TestSchedulesWithFreight(t *testing.T) {
+	tally := runSchedules(t, firstFreightSeed+*first, max(minFreightSeeds, seedCount()/freightEvery))
+	if !t.Failed() && tally["hauled byte"] == 0 {
+		t.Error("no copy has hauled anything")
+	}
+}
+
+// runSchedules returns how often each kind of event happened.
+func runSchedules(t *testing.T, first, count int) map[string]int {
 	var (
 		mu       sync.Mutex
 		tally    = map[string]int{}
 		failures int
 	)
-	count := seedCount()
-	forSeeds(*first, count, func(seed int) bool {
+	forSeeds(first, count, func(seed int) bool {
 		o, err := replay(t.Context(), os.Args[0], seed)
 		mu.Lock()
 		defer mu.Unlock()
@@ -162,11 +182,7 @@ func TestSchedules(t *testing.T) {
 	for _, event := range slices.Sorted(maps.Keys(tally)) {
 		t.Logf("%9d %s", tally[event], event)
 	}
-	for _, event := range mustHappen {
-		if count >= thoroughSeeds && failures == 0 && tally[event] == 0 {
-			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
-		}
-	}
+	return tally
 }
 
 // TestSeedsRepeat measures how many schedules are the same, to the nanosecond and

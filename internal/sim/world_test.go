@@ -38,7 +38,12 @@ type plan struct {
 	// peerless ends the schedule with a race against a busy committer.
 	peerless bool
 	forks    bool
+	// fullCopies is zero for the default.
+	fullCopies int
 }
+
+// From firstFreightSeed on, many pushes are large, and one copy downloads them.
+const firstFreightSeed = 1 << 30
 
 func newPlan(d dice) plan {
 	writeTime := time.Duration(pick(d, 5, 30, 30, 65)) * time.Millisecond
@@ -87,6 +92,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 		spells: map[spell]time.Duration{}, tally: map[string]int{},
 	}
 	w.plan = newPlan(w.dice("plan"))
+	if seed >= firstFreightSeed {
+		w.largePercent, w.fullCopies = 15, 1
+	}
 	w.referee = newReferee(w)
 	w.logf("%+v", w.plan)
 	for i := range w.servers {
@@ -160,7 +168,8 @@ func (w *world) boot(m *machine) {
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.copies = replica.New(replica.Config{
-		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, Log: log, Metrics: s.metrics,
+		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullCopies: w.fullCopies,
+		Log: log, Metrics: s.metrics,
 		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
 		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },
 	})
@@ -182,6 +191,7 @@ func (s *server) crash() {
 	for event, metric := range map[string]string{
 		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total",
 		"restore": "kedge_copy_restores_total", "repair": "kedge_copy_repairs_total",
+		"hauled byte": "kedge_copy_hauled_bytes_total",
 	} {
 		s.count(event, s.metric(metric))
 	}

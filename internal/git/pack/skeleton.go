@@ -66,3 +66,24 @@ func (f *File) Absent() iter.Seq[Object] {
 		}
 	}
 }
+
+// Whole returns an entry of o, which was found in s, that needs no base and
+// outlives its pack.
+func (s *Set) Whole(o Object) (Entry, error) {
+	if o.Depth == 0 {
+		e, err := o.Entry()
+		if err != nil || o.IsAbsent() {
+			return e, err
+		}
+		return o.Parse(bytes.Clone(e.Raw))
+	}
+	body, err := s.Body(o)
+	if err != nil {
+		return Entry{}, err
+	}
+	h := Header{Kind: Kind(o.Type), Size: int64(len(body))}
+	raw := bytes.NewBuffer(h.Append(nil))
+	headerBytes := raw.Len()
+	err = Deflate(raw, body)
+	return Entry{Header: h, Raw: raw.Bytes(), Data: raw.Bytes()[headerBytes:]}, err
+}

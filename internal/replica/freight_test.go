@@ -1,0 +1,161 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// outranked is the peers of a server that is not among the full copies, and can
+// get nothing from them.
+type outranked struct{}
+
+func (outranked) Self() cluster.Member           { return cluster.Member{Name: "last"} }
+func (o outranked) Rank(string) []cluster.Member { return []cluster.Member{o.Self()} }
+func (outranked) Isolated() bool                 { return false }
+func (outranked) Suspect(cluster.Member)         {}
+func (outranked) Hold(string, bool)              {}
+func (outranked) Hint(string, uint64)            {}
+
+func (outranked) Holders(string) []cluster.Member {
+	return make([]cluster.Member, replica.DefaultFullCopies)
+}
+
+func (outranked) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
+	return nil, cluster.ErrUnreachable
+}
+
+func (outranked) Stream(context.Context, cluster.Member, string, []byte) (io.ReadCloser, error) {
+	return nil, cluster.ErrUnreachable
+}
+
+func (outranked) Handle(string, func(context.Context, cluster.Member, []byte) ([]byte, error)) {}
+
+func (outranked) HandleStream(string, func(context.Context, cluster.Member, []byte, io.Writer) error) {
+}
+
+// withSkeletons is inWorld with a reader that leaves freight in the bucket.
+func withSkeletons(t *testing.T, story func(t *testing.T, writer, reader *server)) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		writer, reader := start(t, store), startAmong(t, store, outranked{})
+		writer.push(newBlob(0, 10))
+		reader.serves()
+		story(t, writer, reader)
+		writer.checkEviction()
+		reader.checkEviction()
+	})
+}
+
+func (s *server) hauled() int { return s.metric("kedge_copy_hauled_bytes_total") / largeBytes }
+
+// hold returns the objects of a snapshot that a slow request is using.
+func (s *server) hold() (*pack.Set, func()) {
+	snap := s.confirm()
+	return snap.Objects(s.t.Context()), snap.Release
+}
+
+func TestFreightIsReadOnlyWhenItIsAskedFor(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		reads := reader.count(packReads)
+		wanted, unwanted := writer.push(newBlob(1, largeBytes)), writer.push(newBlob(2, largeBytes))
+		objects, release := reader.hold()
+		defer release()
+		if _, found, _ := objects.Find(unwanted.id()); !found || reads.Load() > 0 {
+			t.Fatalf("found: %v, after %d reads of packs", found, reads.Load())
+		}
+		reader.serves(wanted, wanted, writer.push(wanted.edited()))
+		if synctest.Wait(); reads.Load() != 1 || len(reader.files()) > 0 {
+			t.Errorf("%d reads of packs have left the files %v", reads.Load(), reader.files())
+		}
+	})
+}
+
+func TestColdCopyReadsOnlySkeletons(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, _ *server) {
+		var blobs []blob
+		for seed := range byte(3) {
+			blobs = append(blobs, writer.push(newBlob(seed, 20*largeBytes)))
+		}
+		writer.gc()
+		cold := startAmong(t, writer.store, outranked{})
+		if cold.serves(blobs[1]); cold.hauled() != 20 || len(cold.files()) > 0 {
+			t.Errorf("it has hauled %d, and has the files %v", cold.hauled(), cold.files())
+		}
+		cold.checkEviction()
+	})
+}
+
+func TestPackThatIsHauledAgainAndAgainIsDownloaded(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		before, release := reader.hold()
+		defer release()
+		for range 6 {
+			reader.serves(b)
+			must(0, read(before, b))
+			time.Sleep(time.Minute)
+		}
+		if reader.hauled() != 3 || len(reader.files()) != 1 {
+			t.Errorf("it has hauled %d times, and has the files %v", reader.hauled(), reader.files())
+		}
+	})
+}
+
+func TestSlowRequestFindsFreightAfterItsPackIsSwept(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		kept, garbage := writer.push(newBlob(1, 60*largeBytes/2)), writer.push(newBlob(2, 60*largeBytes/2))
+		objects, release := reader.hold()
+		defer release()
+		writer.expire(garbage)
+		writer.gc()
+		if err := read(objects, kept); err != nil {
+			t.Error(err)
+		}
+		if err := read(objects, garbage); !errors.Is(err, pack.ErrMissing) {
+			t.Errorf("what was collected: %v", err)
+		}
+	})
+}
+
+func TestHaulOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		for outage, want := range map[time.Duration]error{3 * time.Second: nil, time.Hour: replica.ErrUnconfirmed} {
+			reader.store.Intercept(nil)
+			b := writer.push(newBlob(byte(outage.Seconds()), largeBytes))
+			objects, release := reader.hold()
+			begun := time.Now()
+			reader.when(func(buckettest.Call) bool { return time.Since(begun) < outage },
+				func(context.Context, func() error) error { return errStore })
+			if err := read(objects, b); !errors.Is(err, want) || time.Since(begun) > 12*time.Second {
+				t.Errorf("an outage of %v: %v, after %v", outage, err, time.Since(begun))
+			}
+			release()
+		}
+	})
+}
+
+func TestFreightThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		objects, release := reader.hold()
+		defer release()
+		reader.when(packReads, func(context.Context, func() error) error { return nil })
+		if err := read(objects, b); !errors.Is(err, bucket.ErrMismatch) {
+			t.Errorf("damaged: %v", err)
+		}
+		reader.when(packReads, func(context.Context, func() error) error { return bucket.ErrNotFound })
+		if err := read(objects, b); err == nil || errors.Is(err, pack.ErrMissing) {
+			t.Errorf("lost: %v", err)
+		}
+	})
+}
