@@ -53,8 +53,8 @@ func (a *actor) cloneFork(to route, origin *history.Origin) *history.Event {
 	protocol := []string{"0", "2", "2"}[a.random.IntN(3)]
 	e := &history.Event{Kind: history.List, How: "git-clone-v" + protocol, Prefixes: []string{everything}, Seen: history.Now(), Origin: origin}
 	a.perform(to, e, func() error {
-		return inScratch(func(ctx context.Context, git client.Git) error {
-			_, err := git.Run(ctx, "-c", "protocol.version="+protocol, "clone", "--quiet", "--mirror", "--template=", a.remote(to).WithPassword(), "clone")
+		return inScratch(to.server, func(ctx context.Context, git client.Git, proxy string) error {
+			_, err := git.Run(ctx, "-c", proxy, "-c", "protocol.version="+protocol, "clone", "--quiet", "--mirror", "--template=", a.remote(to).WithPassword(), "clone")
 			// What follows is the checker's own work, and no part of the request.
 			e.End, git.Dir = history.Now(), filepath.Join(git.Dir, "clone")
 			if err != nil {
@@ -102,13 +102,13 @@ func (a *actor) pushWithGit(to route, p *proposal) {
 	// Git leaves out what the server's listing says it has, so every object is promised.
 	e.How, e.Seen = "git-push", history.Now()
 	a.perform(to, e, func() error {
-		return inScratch(func(ctx context.Context, git client.Git) error {
+		return inScratch(to.server, func(ctx context.Context, git client.Git, proxy string) error {
 			objects := pack(p.family.commit(update.New).since(nil), nil)
 			if err := git.Feed(ctx, func(w io.Writer) error { _, err := w.Write(objects); return err }, "unpack-objects", "-q"); err != nil {
 				return err
 			}
 			lease := "--force-with-lease=" + update.Ref + ":" + formatID(update.Old)
-			cmd := exec.CommandContext(ctx, "git", "push", "--porcelain", lease, a.remote(to).WithPassword(), formatID(update.New)+":"+update.Ref)
+			cmd := exec.CommandContext(ctx, "git", "-c", proxy, "push", "--porcelain", lease, a.remote(to).WithPassword(), formatID(update.New)+":"+update.Ref)
 			cmd.Dir, cmd.Env, cmd.WaitDelay = git.Dir, client.GitEnv(), time.Second
 			out, err := cmd.CombinedOutput()
 			return pushFailure(string(out), err)
@@ -130,8 +130,8 @@ func pushFailure(output string, err error) error {
 	}
 }
 
-// inScratch runs f in an empty repository.
-func inScratch(f func(context.Context, client.Git) error) error {
+// inScratch runs f in an empty repository, with the setting by which git reaches the server.
+func inScratch(server string, f func(ctx context.Context, git client.Git, proxy string) error) error {
 	ctx, cancel := requestContext()
 	defer cancel()
 	dir, err := os.MkdirTemp("", "kedge-torture-git")
@@ -143,5 +143,9 @@ func inScratch(f func(context.Context, client.Git) error) error {
 	if err != nil {
 		return err
 	}
-	return f(ctx, git)
+	proxy, err := tunnel(ctx, server)
+	if err != nil {
+		return err
+	}
+	return f(ctx, git, "http.proxy="+proxy)
 }
