@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -54,7 +53,7 @@ type life struct {
 }
 
 func (r *Rig) newProcess(name, readyPath string, args ...string) (*process, error) {
-	address, err := freeAddress()
+	address, err := r.freeAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +63,11 @@ func (r *Rig) newProcess(name, readyPath string, args ...string) (*process, erro
 	}, nil
 }
 
-func freeAddress() (address string, err error) {
+// freeAddress never gives an address twice, though its process may not have started yet.
+func (r *Rig) freeAddress() (address string, err error) {
 	for range maxPortTries {
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
+		r.port = (r.port + 1) % portCount
+		address = fmt.Sprintf("127.0.0.1:%d", firstPort+r.port)
 		var listener net.Listener
 		if listener, err = net.Listen("tcp", address); err == nil {
 			return address, listener.Close()

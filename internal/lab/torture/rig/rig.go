@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,6 +46,8 @@ type Rig struct {
 	secret  string
 	faults  *history.Writer
 	network network
+	// port is the last one given out, counted from firstPort.
+	port    int
 	servers []*server
 	store   *process
 	control *control.Client
@@ -73,7 +76,7 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{config: config, secret: rand.Text(), faults: faults}
+	r := &Rig{config: config, secret: rand.Text(), faults: faults, port: mathrand.IntN(portCount)}
 	if err := r.start(ctx); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
