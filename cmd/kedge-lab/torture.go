@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/lab/torture"
@@ -47,9 +48,10 @@ type tortureSchedule struct {
 }
 
 type tortureLoad struct {
-	Teams int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
-	Rate  float64 `default:"2000" help:"The most operations a second."`
-	Bulk  float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
+	Teams  int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
+	Rate   float64 `default:"2000" help:"The most operations a second."`
+	Bulk   float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
+	Assets float64 `default:"1" help:"Large files added or edited a second, at most. Any at all also adds a large repository, and slow readers."`
 }
 
 type tortureTarget struct {
@@ -96,7 +98,7 @@ func (c *tortureRun) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk}
+	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk, Assets: c.Assets}
 	trial := torture.Trial{Cluster: cluster, Load: load, Check: check.Options{SafetyOnly: c.SafetyOnly}, Out: os.Stdout}
 	return trial.Mixed(ctx, c.seeded(c.Seed), c.Duration)
 }
@@ -162,8 +164,11 @@ type tortureRecord struct {
 
 func (c *tortureRecord) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
+	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk, Assets: c.Assets, Retain: c.Retain, API: !c.GitOnly, HookAddress: c.Hook}
+	var watch sync.WaitGroup
+	defer watch.Wait()
 	defer cancel()
-	config := record.Config{Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate, Bulk: c.Bulk, Retain: c.Retain, API: !c.GitOnly, HookAddress: c.Hook}
+	watch.Go(func() { fmt.Println(rig.WatchHauling(ctx, c.URL)) })
 	return c.record(config, func(r *record.Recorder) error { r.Run(ctx); return nil })
 }
 

@@ -129,6 +129,9 @@ func (s *Session) Fetch(dst []byte, want Want) ([]byte, error) {
 		}
 		err := skipToPack(s.packets, want)
 		if err == nil {
+			if s.BeforePack != nil {
+				s.BeforePack()
+			}
 			return readBands(s.packets, dst)
 		}
 		if done || !errors.Is(err, wire.ErrFlush) {

@@ -80,6 +80,8 @@ var bufferPool = sync.Pool{New: func() any {
 type Session struct {
 	// Sent and Received count bytes on the connection.
 	Sent, Received int64
+	// BeforePack, if set, is called when a fetch's pack is about to be read.
+	BeforePack func()
 
 	ctx        context.Context
 	remote     Remote

@@ -38,10 +38,11 @@ func (t Trial) Mixed(ctx context.Context, schedule rig.Schedule, duration time.D
 	return t.run(ctx, func(cluster *rig.Rig, recorder *record.Recorder) error {
 		ctx, cancel := context.WithTimeout(ctx, duration)
 		var load sync.WaitGroup
-		defer load.Wait()
-		defer cancel()
 		load.Go(func() { recorder.Run(ctx) })
+		load.Go(func() { fmt.Fprintln(t.Out, rig.WatchHauling(ctx, cluster.URLs())) })
 		collections, err := cluster.Torment(ctx, schedule, t.Load.Repos)
+		cancel()
+		load.Wait()
 		fmt.Fprintf(t.Out, "%d requested collections finished\n", collections)
 		return err
 	})

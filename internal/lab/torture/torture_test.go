@@ -29,7 +29,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	const seed = 1
 	trial := Trial{
 		Cluster: rig.Config{Kedge: kedge, Dir: dir, Servers: 4, Tier: "fast", Retain: 3 * time.Second},
-		Load:    record.Config{Name: "ci", Seed: seed, Repos: []string{"torture/a", "torture/b"}, Teams: 4, Rate: 300, Bulk: 3},
+		Load:    record.Config{Name: "ci", Seed: seed, Repos: []string{"torture/a", "torture/b"}, Teams: 4, Rate: 300, Bulk: 3, Assets: 1},
 		Check:   check.Options{SafetyOnly: true},
 		Out:     t.Output(),
 	}

@@ -35,6 +35,13 @@ func fetch(start, end float64, outcome history.Outcome, want string, seen float6
 	return &history.Event{Kind: history.Fetch, Start: at(start), End: at(end), Server: "s", Outcome: outcome, Want: want, Seen: at(seen)}
 }
 
+// slowly is a fetch whose client stopped reading for a while.
+func slowly(start, resumed, end float64, outcome history.Outcome) *history.Event {
+	e := fetch(start, end, outcome, "A", start)
+	e.Resumed = at(resumed)
+	return e
+}
+
 func fault(start, end float64, effect history.Effect, server string) *history.Event {
 	return &history.Event{Kind: history.Fault, Start: at(start), Active: at(start), Healing: at(end), End: at(end), Effect: effect, Server: server}
 }
@@ -60,6 +67,7 @@ func TestRules(t *testing.T) {
 		"objects go after retention":    {events{fetch(40, 41, history.Missing, "A", 0)}, nil},
 		"refusal without storage":       {events{fault(2, 30, history.CutOff, ""), push(3, 17, refused, "f/a:A>B")}, nil},
 		"waiting out a pause":           {events{fault(2, 22, history.Impaired, "s"), push(3, 23, ok, "f/a:A>B")}, nil},
+		"client that dawdles":           {events{slowly(2, 22, 23, ok)}, nil},
 
 		"acknowledged push lost":       {events{push(2, 3, ok, "f/b:>B"), list(4, 5, "f/a=A")}, []Rule{Linearizable}},
 		"stale read":                   {events{push(2, 3, ok, "f/a:A>B"), list(4, 5, "f/a=A")}, []Rule{Linearizable, OneOrder}},
@@ -82,6 +90,9 @@ func TestRules(t *testing.T) {
 		"failure in a partition":       {events{fault(2, 9, history.Harmless, "s"), push(3, 4, unknown, "f/a:A>B")}, []Rule{Available}},
 		"service does not resume":      {events{fault(2, 9, history.CutOff, ""), push(15, 16, refused, "f/a:A>B")}, []Rule{Available}},
 		"starved push":                 {events{push(2, 18, ok, "f/a:A>B")}, []Rule{NoStarvation}},
+		"starved after dawdling":       {events{slowly(2, 22, 38, ok)}, []Rule{NoStarvation}},
+		"cut off while dawdling":       {events{slowly(2, 22, 23, unknown)}, []Rule{Available}},
+		"no storage after dawdling":    {events{fault(9, 50, history.CutOff, "s"), slowly(2, 22, 38, refused)}, []Rule{PromptRefusal}},
 		"push hangs after its fault":   {events{fault(2, 4, history.Impaired, "s"), push(3, 63, unknown, "f/a:A>B")}, []Rule{NoStarvation}},
 		"slow refusal without storage": {events{fault(2, 30, history.CutOff, "s"), push(3, 19, refused, "f/a:A>B")}, []Rule{PromptRefusal}},
 		"no message without storage":   {events{fault(2, 30, history.CutOff, ""), push(3, 4, unknown, "f/a:A>B")}, []Rule{PromptRefusal}},

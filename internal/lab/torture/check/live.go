@@ -62,7 +62,7 @@ func checkLiveness(operations, faults []*history.Event, maxWait time.Duration, r
 		}
 		if len(excuses) == 0 {
 			report.Healthy++
-			report.SlowestHealthy = max(report.SlowestHealthy, e.End.Sub(e.Start))
+			report.SlowestHealthy = max(report.SlowestHealthy, e.End.Sub(e.WaitingSince()))
 		}
 		report.add(judgeLiveness(e, excuses, maxWait)...)
 	}
@@ -79,10 +79,10 @@ func judgeLiveness(e *history.Event, excuses []*history.Event, maxWait time.Dura
 		return nil
 	}
 	for _, cut := range excuses {
-		if e.Start < cut.Active {
+		if e.WaitingSince() < cut.Active {
 			continue
 		}
-		if min(e.End, cut.Healing).Sub(e.Start) > refusalDeadline {
+		if min(e.End, cut.Healing).Sub(e.WaitingSince()) > refusalDeadline {
 			return []Violation{violation(PromptRefusal, "a server without storage kept a request waiting", e, cut)}
 		}
 		if cut.Server == "" && needsStorage(e) && e.Outcome == history.Unknown && e.End < cut.Healing {
@@ -96,7 +96,7 @@ func judgeLiveness(e *history.Event, excuses []*history.Event, maxWait time.Dura
 // The excuses are in order of their starts.
 func longestHealthyWait(e *history.Event, excuses []*history.Event) time.Duration {
 	var longest time.Duration
-	healthySince := e.Start
+	healthySince := e.WaitingSince()
 	for _, f := range excuses {
 		longest = max(longest, f.Start.Sub(healthySince))
 		healthySince = max(healthySince, f.End.Add(Recovery))

@@ -121,6 +121,8 @@ type Event struct {
 	// after the last byte was read or the fault healed.
 	Start Time `json:"start"`
 	End   Time `json:"end"`
+	// Resumed is when a client that had stopped reading by choice went on.
+	Resumed Time `json:"resumed,omitempty"`
 	// Server is a base URL. A fault without one strikes every server.
 	Server string `json:"server,omitempty"`
 	// How names the kind of request or fault, for people and for counts.
@@ -186,6 +188,9 @@ func (e *Event) Value(ref string) string {
 	}
 	return e.Refs[i].Value
 }
+
+// WaitingSince is when the client began to wait for the end of its answer.
+func (e *Event) WaitingSince() Time { return max(e.Start, e.Resumed) }
 
 // MayApply reports whether the event is a push that was not refused.
 func (e *Event) MayApply() bool {

@@ -13,7 +13,7 @@ import (
 )
 
 // maxAnswerBytes bounds one answer of the API, or one post of a webhook.
-const maxAnswerBytes = 16 << 20
+const maxAnswerBytes = 32 << 20
 
 // web uses each connection once. Else Go would repeat some requests by itself.
 var web = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout}
@@ -38,6 +38,8 @@ func (e *apiError) outcome(kind history.Kind) history.Outcome {
 	case e.Code == "protected", e.Code == "unauthenticated" && kind == history.Use:
 		return history.Denied
 	case e.Code == "expired", e.Code == "refused" && saysMissing.MatchString(e.Message):
+		return history.Missing
+	case e.Code == "not_found" && kind == history.Fetch:
 		return history.Missing
 	case e.Status == http.StatusConflict && kind == history.Policy:
 		return history.Conflict

@@ -27,16 +27,17 @@ func (r *Recorder) runBulk(ctx context.Context) {
 	gap := time.Duration(heavyTeams * float64(time.Second) / r.Bulk)
 	for i := range heavyTeams {
 		a := r.newActor("heavy" + string(rune('a'+i)))
-		all.Go(func() { a.workAlone(ctx, gap, a.setHeavy) })
+		all.Go(func() { a.workAlone(ctx, gap, a.setHeavy, nil) })
 	}
 	wide := r.newActor("wide")
-	all.Go(func() { wide.workAlone(ctx, wideGap, wide.setWide) })
+	all.Go(func() { wide.workAlone(ctx, wideGap, wide.setWide, nil) })
 	all.Go(func() { r.newActor("crowd").keepListingCrowd(ctx) })
 }
 
 // workAlone is a team of one in the busiest repository. It pushes what fresh
-// makes, deletes it, revives it, and fetches it alive and dead.
-func (a *actor) workAlone(ctx context.Context, gap time.Duration, fresh func(p *proposal, ref string, parent *commit)) {
+// makes, deletes it, revives it, and fetches it alive and dead, and
+// has it read in another way too, unless read is nil.
+func (a *actor) workAlone(ctx context.Context, gap time.Duration, fresh func(p *proposal, ref string, parent *commit), read func(route, *commit)) {
 	t := &team{repo: a.Repos[0], name: a.name, waiting: map[*actor]request{}}
 	for rest(ctx, time.Duration(a.random.Int64N(2*int64(gap)))) {
 		f, retired := t.current(a)
@@ -66,6 +67,9 @@ func (a *actor) workAlone(ctx context.Context, gap time.Duration, fresh func(p *
 			a.fetch(t.route(a, f, ""), "bulk-just-listed", c)
 			if c.files != nil {
 				a.cloneShallowly(t.route(a, f, ""), c)
+			}
+			if read != nil {
+				read(t.route(a, f, ""), c)
 			}
 		}
 		if grave != nil {

@@ -19,6 +19,8 @@ type object struct {
 	small     []byte
 	seed      [32]byte
 	seedBytes int
+	// edit replaces the first bytes of a large blob.
+	edit []byte
 }
 
 func newObject(kind wire.Type, body []byte) object {
@@ -31,6 +33,7 @@ func (o object) body() []byte {
 	}
 	body := make([]byte, o.seedBytes)
 	_, _ = rand.NewChaCha8(o.seed).Read(body) // It never fails.
+	copy(body, o.edit)
 	return body
 }
 
@@ -42,7 +45,9 @@ type commit struct {
 	parent *commit
 	depth  int
 	// text is the blob that a later commit's text may be a delta against.
-	text    object
+	text object
+	// large is its large blob, if it has one.
+	large   object
 	objects []object
 	// files are a wide commit's, and shared is what its ancestors brought of its snapshot.
 	files, shared []object
@@ -52,6 +57,24 @@ type commit struct {
 
 // newCommit makes a commit whose text extends that of like. Parent and like may be nil.
 func (a *actor) newCommit(parent, like *commit, largeBytes int) *commit {
+	return a.newCommitWith(parent, like, func(text wire.ID) object {
+		large := object{kind: wire.Blob, seedBytes: largeBytes}
+		copy(large.seed[:], text[:])
+		return large
+	})
+}
+
+// newEdit makes a commit whose large blob differs from like's in a few bytes.
+func (a *actor) newEdit(parent, like *commit) *commit {
+	return a.newCommitWith(parent, like, func(text wire.ID) object {
+		large := like.large
+		large.edit = text[:]
+		return large
+	})
+}
+
+// newCommitWith leaves out the large blob if it has no bytes.
+func (a *actor) newCommitWith(parent, like *commit, largeFor func(text wire.ID) object) *commit {
 	unique := fmt.Sprintf("%s %016x\n", a.name, a.random.Uint64())
 	text := strings.Repeat(unique, 4)
 	if like != nil {
@@ -60,11 +83,9 @@ func (a *actor) newCommit(parent, like *commit, largeBytes int) *commit {
 	c := &commit{parent: parent, text: newObject(wire.Blob, []byte(text))}
 	c.objects = []object{c.text}
 	var tree []byte
-	if largeBytes > 0 {
-		large := object{kind: wire.Blob, seedBytes: largeBytes}
-		copy(large.seed[:], c.text.id[:])
+	if large := largeFor(c.text.id); large.seedBytes > 0 {
 		large.id = wire.Hash(wire.Blob, large.body())
-		c.objects = append(c.objects, large)
+		c.large, c.objects = large, append(c.objects, large)
 		tree = append([]byte("100644 large\x00"), large.id[:]...)
 	}
 	root := newObject(wire.Tree, slices.Concat(tree, []byte("100644 text\x00"), c.text.id[:]))

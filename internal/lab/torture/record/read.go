@@ -88,14 +88,16 @@ func (a *actor) fetchPack(to route, how string, c *commit, want client.Want, hol
 	session, hangUp := a.connect(to)
 	defer hangUp()
 	e := &history.Event{Kind: history.Fetch, How: how, Want: c.id.String(), Seen: c.lastSeen()}
-	a.perform(to, e, func() error {
-		if err := session.Handshake(); err != nil {
-			return err
-		}
-		pack, err := session.Fetch(nil, want)
-		if err != nil {
-			return err
-		}
-		return checkPack(pack, holds, needs)
-	})
+	a.perform(to, e, func() error { return fetchAndCheck(session, want, holds, needs) })
+}
+
+func fetchAndCheck(session *client.Session, want client.Want, holds, needs []object) error {
+	if err := session.Handshake(); err != nil {
+		return err
+	}
+	pack, err := session.Fetch(nil, want)
+	if err != nil {
+		return err
+	}
+	return checkPack(pack, holds, needs)
 }

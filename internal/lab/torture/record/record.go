@@ -46,6 +46,9 @@ type Config struct {
 	// Bulk is about how many pushes of megabytes to add each second. Any at all
 	// also adds wide trees and a long listing.
 	Bulk float64
+	// Assets is about how many large files to add or edit each second. Any at
+	// all also adds a large repository, and clients that read it slowly.
+	Assets float64
 	// Retain is the servers' retention window, which revivals aim at the end of.
 	Retain time.Duration
 	// API adds all that is not plain Git: the JSON API, forks, policy, the feed, tokens and LFS.
@@ -91,6 +94,9 @@ func (r *Recorder) Run(ctx context.Context) {
 	all.Go(func() { r.raceToCreate(ctx) })
 	if r.Bulk > 0 {
 		all.Go(func() { r.runBulk(ctx) })
+	}
+	if r.Assets > 0 {
+		all.Go(func() { r.runAssets(ctx) })
 	}
 	if r.API {
 		all.Go(func() { r.runAPI(ctx) })

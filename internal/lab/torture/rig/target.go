@@ -25,12 +25,12 @@ func committer(k *strike) *server {
 	busiest, most := anyServer(k), 0.0
 	var mu sync.Mutex
 	_ = each(k.servers, func(s *server) error { // One that does not answer is not committing.
-		before, err := s.swaps()
+		before, err := readCounter(s.url, swapsMetric)
 		if err != nil {
 			return err
 		}
 		sleep(k.run, swapSample)
-		after, err := s.swaps()
+		after, err := readCounter(s.url, swapsMetric)
 		mu.Lock()
 		defer mu.Unlock()
 		if after-before > most {
@@ -44,8 +44,9 @@ func committer(k *strike) *server {
 	return busiest
 }
 
-func (s *server) swaps() (total float64, err error) {
-	resp, err := prober.Get(s.url + "/metrics")
+// readCounter sums the series of a server's metrics that match.
+func readCounter(url string, series *regexp.Regexp) (total float64, err error) {
+	resp, err := prober.Get(url + "/metrics")
 	if err != nil {
 		return 0, err
 	}
@@ -54,7 +55,7 @@ func (s *server) swaps() (total float64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, match := range swapsMetric.FindAllSubmatch(metrics, -1) {
+	for _, match := range series.FindAllSubmatch(metrics, -1) {
 		n, err := strconv.ParseFloat(string(match[1]), 64)
 		if err != nil {
 			return 0, err

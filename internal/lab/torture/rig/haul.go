@@ -1,0 +1,49 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"sync"
+	"time"
+)
+
+// haulSample is the time between looks at a server. What it counts after the last one dies with it.
+const haulSample = 2 * time.Second
+
+var hauledMetric = regexp.MustCompile(`(?m)^kedge_copy_hauled_bytes_total\S* (\S+)$`)
+
+// WatchHauling says, when the context ends, how much the servers have read of
+// blobs that their copies had left in the bucket. No client can tell, so this is
+// the only evidence that a run took that path.
+func WatchHauling(ctx context.Context, urls []string) string {
+	hauled := make([]float64, len(urls))
+	var all sync.WaitGroup
+	for i, url := range urls {
+		all.Go(func() { hauled[i] = watchCounter(ctx, url, hauledMetric) })
+	}
+	all.Wait()
+	var total float64
+	var servers int
+	for _, bytes := range hauled {
+		if total += bytes; bytes > 0 {
+			servers++
+		}
+	}
+	return fmt.Sprintf("%d of %d servers read large blobs from the bucket on demand, at least %.0f MB", servers, len(urls), total/1e6)
+}
+
+// watchCounter adds up a counter over a server's lives.
+func watchCounter(ctx context.Context, url string, series *regexp.Regexp) (total float64) {
+	for last := 0.0; ctx.Err() == nil; sleep(ctx, haulSample) {
+		now, err := readCounter(url, series)
+		if err != nil {
+			continue
+		}
+		if now < last {
+			last = 0
+		}
+		total, last = total+now-last, now
+	}
+	return total
+}
