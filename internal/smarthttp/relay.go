@@ -111,7 +111,7 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 	defer answer.Close()
 	// Once the answer flows there is no going elsewhere, so its start is held back.
 	held, whole, err := hold(answer)
-	if stopWatching(); err != nil {
+	if stopWatching(); err != nil || !whole && ctx.Err() != nil {
 		return errGone
 	}
 	if _, err := x.w.Write(held); err != nil || whole {
