@@ -77,8 +77,8 @@ func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
 type forker struct {
 	ForkRequest
 	parent *job
-	// goal is the parent's last change before the fork began.
-	goal wal.Position
+	// began is the parent's position when the fork began, and goal its last change.
+	began, goal wal.Position
 }
 
 func (f *forker) attempt(ctx context.Context, child *replica.Copy, base *wal.State) (result Forked, err error) {
@@ -122,7 +122,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 			return ErrTooManyForks
 		}
 		if f.goal == 0 {
-			f.goal = snap.Changed
+			f.began, f.goal = snap.Position, snap.Changed
 		}
 		checkpoint := snap.Head.Index.Checkpoint
 		// Once later changes have expired, the checkpoint's objects may be gone.
@@ -133,12 +133,13 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		if err != nil {
 			return err
 		}
-		from, fork = m.Position, &wal.Fork{
+		// Between the goal and where the fork began, every position has the same refs.
+		from, fork = max(m.Position, f.began), &wal.Fork{
 			Ancestors: slices.Concat([]wal.Incarnation{snap.Incarnation()}, snap.Ancestors),
 			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head,
 		}
 		for _, p := range snap.Packs {
-			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight})
+			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight, Skeleton: p.Skeleton})
 		}
 		return nil
 	})

@@ -73,8 +73,8 @@ func (c *client) fork(s *server, parent, f *fork) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if f.refs = r.moments[result.From].refs; result.From < before.Changed {
-		c.violation("%s is a fork of position %d, but was asked for after a change at %d", f.repo, result.From, before.Changed)
+	if f.refs = r.moments[result.From].refs; result.From < before.Position {
+		c.violation("%s is a fork of position %d, but was asked for at %d", f.repo, result.From, before.Position)
 	}
 }
 
