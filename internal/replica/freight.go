@@ -103,11 +103,13 @@ func (c *Copy) haulFromHeir(o pack.Object) (pack.Entry, error) {
 	if err != nil {
 		return pack.Entry{}, err
 	}
-	form, err := objects.Get(o.ID)
-	if err != nil {
+	form, found, err := objects.Find(o.ID)
+	switch {
+	case err != nil:
 		return pack.Entry{}, err
-	}
-	if form.File == o.File {
+	case !found:
+		return pack.Entry{}, fmt.Errorf("%w: %v", pack.ErrCollected, o.ID)
+	case form.File == o.File:
 		return pack.Entry{}, fmt.Errorf("the bucket has lost the pack of %v", o.ID)
 	}
 	return objects.Whole(form)

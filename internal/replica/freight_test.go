@@ -121,7 +121,7 @@ func TestSlowRequestFindsFreightAfterItsPackIsSwept(t *testing.T) {
 		if err := read(objects, kept); err != nil {
 			t.Error(err)
 		}
-		if err := read(objects, garbage); !errors.Is(err, pack.ErrMissing) {
+		if err := read(objects, garbage); !errors.Is(err, pack.ErrCollected) {
 			t.Errorf("what was collected: %v", err)
 		}
 	})

@@ -10,6 +10,8 @@ import (
 var (
 	// ErrMissing means that no pack of a Set holds an object.
 	ErrMissing = errors.New("missing object")
+	// ErrCollected means that a skeleton's freight is no longer stored anywhere.
+	ErrCollected = fmt.Errorf("%w that has been collected", ErrMissing)
 	// ErrCorrupt matches every *CorruptError.
 	ErrCorrupt = errors.New("corrupt pack")
 	// ErrVersion means that a stored pack is sound, and of a later format.

@@ -33,6 +33,9 @@ func notOurs(id git.ID) error { return refusef("upload-pack: not our ref %s", id
 // blameWants explains a missing object. While packs are arriving, a want can be
 // found in one that is on its way out, and be collected before it has been sent.
 func (f *fetch) blameWants(err error) error {
+	if errors.Is(err, pack.ErrCollected) {
+		return refusef("upload-pack: %v; what you asked for has outlived the retention window", err)
+	}
 	if !errors.Is(err, pack.ErrMissing) {
 		return err
 	}
