@@ -51,7 +51,7 @@ type tortureLoad struct {
 	Teams  int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
 	Rate   float64 `default:"2000" help:"The most operations a second."`
 	Bulk   float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
-	Assets float64 `default:"1" help:"Large files added or edited a second, at most. Any at all also adds a large repository, and slow readers."`
+	Assets float64 `help:"Large files added or edited a second, at most. Any at all also adds a large repository, and slow readers."`
 }
 
 type tortureTarget struct {

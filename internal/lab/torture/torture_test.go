@@ -14,7 +14,11 @@ import (
 
 // TestPromisesHoldUnderFaults leaves out the rules about speed, which a busy
 // machine would break without any fault of Kedge's.
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { tryFaults(t, 1, 0) }
+
+func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
+
+func tryFaults(t *testing.T, seed uint64, assets float64) {
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}
@@ -26,10 +30,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const seed = 1
 	trial := Trial{
 		Cluster: rig.Config{Kedge: kedge, Dir: dir, Servers: 4, Tier: "fast", Retain: 3 * time.Second},
-		Load:    record.Config{Name: "ci", Seed: seed, Repos: []string{"torture/a", "torture/b"}, Teams: 4, Rate: 300, Bulk: 3, Assets: 1},
+		Load:    record.Config{Name: "ci", Seed: seed, Repos: []string{"torture/a", "torture/b"}, Teams: 4, Rate: 300, Bulk: 3, Assets: assets},
 		Check:   check.Options{SafetyOnly: true},
 		Out:     t.Output(),
 	}
