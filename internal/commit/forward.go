@@ -145,7 +145,7 @@ type liveness struct {
 func (s *Service) Watch(m cluster.Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	timer := time.AfterFunc(quietTime, func() {
-		for s.answers(m) {
+		for s.Answers(m) {
 			if !clock.Sleep(ctx, quietTime) {
 				return
 			}
@@ -160,8 +160,8 @@ func (s *Service) Watch(m cluster.Member, silent func()) (stop func()) {
 	}
 }
 
-// answers reports whether a peer is running. If not, it leaves the rankings.
-func (s *Service) answers(m cluster.Member) bool {
+// Answers reports whether a peer is running. If not, it leaves the rankings.
+func (s *Service) Answers(m cluster.Member) bool {
 	if at, ok := s.liveness.heard.Load(m.Name); ok && time.Since(at.(time.Time)) < quietTime {
 		return true
 	}

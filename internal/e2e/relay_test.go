@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -124,4 +125,19 @@ func TestRelayedPushOutlivesAPauseAndAppliesOnce(t *testing.T) {
 			checkRef(t, ann, cold.Remote("acme/web"), "refs/heads/main", "main~")
 		})
 	}
+}
+
+// The warm server answers pings all along, and would itself give up only much later.
+func TestRelayedPushDoesNotWaitForAWarmServerThatIsStuck(t *testing.T) {
+	c := start(t, config{})
+	ann, warm := makeBusy(t, c), c.Servers[0]
+	cold := startCold(t, c, warm)
+	c.Fault("hang,client=" + warm.Name)
+	checkSays(t, postPush(cold, c.Token, "acme/web", nextPush(ann, 10)), "ok refs/heads/main")
+	for line := range strings.Lines(warm.Log()) {
+		if strings.Contains(line, "kind=push ") && strings.Contains(line, "storage is unreachable") {
+			t.Errorf("the push waited until the warm server gave up: %s", line)
+		}
+	}
+	checkRef(t, ann, cold.Remote("acme/web"), "refs/heads/main", "main")
 }

@@ -30,6 +30,8 @@ type onePeer struct {
 
 func (onePeer) Holders(string) []cluster.Member { return []cluster.Member{peer} }
 
+func (onePeer) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) { return nil, nil }
+
 func (p onePeer) Stream(ctx context.Context, _ cluster.Member, _ string, body []byte) (io.ReadCloser, error) {
 	var answer bytes.Buffer
 	err := p.answer(ctx, body, &answer)
@@ -212,11 +214,57 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
 			return ctx.Err()
 		}
 		c := newCopies(t, store, crowdedPeer{onePeer{answer: stuck}}).Open(peerRepo)
+		c.seed = peer
 		c.packWaiters.Store(1)
 		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 		defer cancel()
 		if _, err := c.Fetch(ctx, link); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// A silentPeer does not even answer pings.
+type silentPeer struct{ onePeer }
+
+func (silentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRequestHasNoPatienceWithAPeerThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 2*bucket.ChunkBytes))
+		c := newCopies(t, store, silentPeer{onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}}}).Open(peerRepo)
+		c.seed = peer
+		c.packWaiters.Store(1)
+		ctx, cancel := context.WithTimeout(t.Context(), waitedTimeout/2)
+		defer cancel()
+		if _, err := c.Fetch(ctx, link); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// In a partition, many of the peers that a cold copy picks at random are silent.
+func TestCopyThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, asked := buckettest.NewMemory(), 0
+		c := newCopies(t, store, onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
+			asked++
+			<-ctx.Done()
+			return ctx.Err()
+		}}).Open(peerRepo)
+		for _, size := range []int{10, 10, bucket.ChunkBytes + 1} {
+			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, size))
+			if _, err := c.Fetch(t.Context(), link); err != nil || asked != 1 {
+				t.Fatalf("peers were asked %d times: %v", asked, err)
+			}
+			time.Sleep(2 * shunTime)
 		}
 	})
 }

@@ -97,19 +97,19 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 }
 
 // giveUpIfAwaited ends a patient call once it is keeping a request waiting.
+// A peer that is paused or cut off gets no patience at all.
 func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 	for deadline := time.Now().Add(c.patience()); clock.Sleep(ctx, retryPause); {
-		if c.packWaiters.Load() > 0 && c.forsake(r, deadline) {
+		if c.packWaiters.Load() > 0 && c.forsake(r, !time.Now().Before(deadline) || !c.copies.commits.Answers(r.peer)) {
 			giveUp()
 		}
 	}
 }
 
 // forsake reports whether a call that keeps a request waiting should end. The first
-// to pass its deadline sends all packs to the bucket for a while, or the request
+// that is late sends all packs to the bucket for a while, or the request
 // would wait as long again for each further chunk, and for each new parent.
-func (c *Copy) forsake(r route, deadline time.Time) bool {
-	late := !time.Now().Before(deadline)
+func (c *Copy) forsake(r route, late bool) bool {
 	if late {
 		c.tooSlow(r)
 	}
@@ -127,6 +127,12 @@ func (c *Copy) forsake(r route, deadline time.Time) bool {
 func (c *Copy) tooSlow(r route) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.warm && !r.Seeded {
+		// The copy is being built for a request that could not be relayed. It asks
+		// peers at random, and in a partition each file might meet another bad one.
+		c.shunUntil, c.shunnedAfter = time.Now().Add(forsakeTime), longChunkTimeout
+		return
+	}
 	if since := time.Since(c.shunUntil); since > 0 {
 		if since < shunTime {
 			c.copies.config.Peers.Suspect(r.peer)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,14 +43,14 @@ type warming struct {
 }
 
 // Relay returns a peer that should answer a request in this copy's stead, if the
-// copy is cold and the peer's is warm.
-func (c *Copy) Relay() (cluster.Member, bool) {
+// copy is cold and the peer's is warm. It is none of those already tried.
+func (c *Copy) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.warm {
 		return cluster.Member{}, false
 	}
-	peer := c.anyHolder()
+	peer := c.anyHolder(tried...)
 	if peer.Name == "" {
 		return cluster.Member{}, false
 	}
@@ -73,11 +74,16 @@ func (c *Copy) Watch(peer cluster.Member, silent func()) (stop func()) {
 	return c.copies.commits.Watch(peer, silent)
 }
 
-// anyHolder returns a warm peer, or nothing.
-func (c *Copy) anyHolder() cluster.Member {
+// anyHolder returns a warm peer, other than those named, or nothing.
+func (c *Copy) anyHolder(except ...cluster.Member) cluster.Member {
 	peers := c.copies.config.Peers
-	if holders := peers.Holders(string(c.repo)); len(holders) > 0 {
-		if peer := holders[chance.Below(len(holders))]; peer != peers.Self() {
+	holders := peers.Holders(string(c.repo))
+	if len(holders) == 0 {
+		return cluster.Member{}
+	}
+	first := chance.Below(len(holders))
+	for i := range holders {
+		if peer := holders[(first+i)%len(holders)]; peer != peers.Self() && !slices.Contains(except, peer) {
 			return peer
 		}
 	}

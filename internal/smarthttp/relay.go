@@ -17,10 +17,13 @@ import (
 )
 
 const (
-	// This server answers by itself after maxRelays warm ones have failed, or once
-	// it has waited relayPatience for an answer that should be quick.
-	maxRelays     = 3
-	relayPatience = 3 * time.Second
+	// A warm server is given up after relayPatience, and for a push the time that its
+	// bytes need at relayBytesPerSecond. This server answers by itself once maxRelays
+	// have failed, or they have taken maxRelayTime, which allows for one that is stuck.
+	relayPatience       = 3 * time.Second
+	relayBytesPerSecond = 1 << 20
+	maxRelays           = 3
+	maxRelayTime        = relayPatience + time.Second
 	// relayStallTime is how long a warm server that is running may say nothing.
 	relayStallTime   = 30 * time.Second
 	relayBufferBytes = 64 << 10
@@ -69,12 +72,13 @@ func (x *exchange) relayOr(answerHere func() error) error {
 		}
 		relay = x.relayPush
 	}
-	deadline := time.Now().Add(relayPatience)
-	for tries := 0; ok && tries < maxRelays && time.Now().Before(deadline); tries++ {
+	var tried []cluster.Member
+	for begun := time.Now(); ok && len(tried) < maxRelays && time.Since(begun) < maxRelayTime; {
 		if err := relay(peer, body); !errors.Is(err, errGone) {
 			return err
 		}
-		peer, ok = x.caller.Relay()
+		tried = append(tried, peer)
+		peer, ok = x.caller.Relay(tried...)
 	}
 	x.r.Body = io.NopCloser(bytes.NewReader(body))
 	return answerHere()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/cluster"
@@ -76,6 +77,9 @@ func (x *exchange) relayPush(peer cluster.Member, body []byte) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
 	defer x.caller.Watch(peer, cancel)()
+	patience := relayPatience + time.Duration(len(body)/(relayBytesPerSecond/1000))*time.Millisecond
+	stuck := time.AfterFunc(patience, cancel)
+	defer stuck.Stop()
 	answer, err := x.ask(ctx, peer, body)
 	x.r.Header.Set(repeatHeader, "true")
 	if err != nil {
@@ -93,6 +97,9 @@ func (x *exchange) relayPush(peer cluster.Member, body []byte) error {
 		case kind != pktline.KindData:
 			report = append(report, pktline.Flush...)
 		case len(data) == 1 || len(data) > 1 && pktline.Band(data[0]) == pktline.BandProgress:
+			if len(data) > 1 { // A keep-alive is no sign of progress.
+				stuck.Reset(patience)
+			}
 			if _, err := x.w.Write(pktline.Append(nil, data)); err != nil {
 				return err
 			}
