@@ -103,11 +103,11 @@ func surveyStart(s *wal.State) int {
 func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 	run := v.packs[start:end]
 	if start < end {
-		staged, err := j.stage(ctx, v, start, end)
+		pause, err := j.stage(ctx, v, start, end)
 		if err != nil {
 			return err
 		}
-		if !clock.Sleep(ctx, min(time.Duration(staged/(downloadBytesPerSecond/1000))*time.Millisecond, maxDownloadPause)) {
+		if !clock.Sleep(ctx, min(pause, maxDownloadPause)) {
 			return ctx.Err()
 		}
 	}
@@ -118,10 +118,11 @@ func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 	return nil
 }
 
-// stage puts the survivors of some surveyed packs ahead of them, and returns
-// their size. Freight comes first, and then what the default branch reaches, so
-// that a clone reads whole files. Either gets a pack only if it is large enough.
-func (j *job) stage(ctx context.Context, v *survey, start, end int) (int64, error) {
+// stage puts the survivors of some surveyed packs ahead of them, and returns how
+// long copies need to download them. Freight comes first, and then what the default
+// branch reaches, so that a clone reads whole files. Either gets a pack only if it is
+// large enough.
+func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Duration, error) {
 	rest := v.live.Slice(start, end)
 	if rest.Len() == 0 {
 		return 0, nil
@@ -147,13 +148,15 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (int64, erro
 		return 0, err
 	}
 	r.freight = len(r.drafts)
+	freightBytes := r.bytes()
 	if err := setApart(rest.Within(v.trunk.Slice(start, end)), trunkPackBytes); err != nil {
 		return 0, err
 	}
 	if err := setApart(rest, 0); err != nil {
 		return 0, err
 	}
-	return r.bytes(), j.publish(ctx, v.state, r)
+	pause := time.Duration(r.bytes()/(downloadBytesPerSecond/1000)) * time.Millisecond
+	return pause + j.copy.CrowdLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues

@@ -28,6 +28,8 @@ const (
 	// A checkpoint lists the hundreds of small packs that were pushed during its
 	// fold. Each download needs a connection, so only so many run at once.
 	maxSmallDownloads = 8
+	// maxHurriedBytes covers a push that is not a bulk one, and a fold.
+	maxHurriedBytes = 16 << 20
 	// maxStagger bounds how long an isolated copy puts off a download.
 	maxStagger = 6 * time.Second
 )
@@ -59,10 +61,10 @@ func (c *Copy) startDownload(p *localPack) {
 	if c.canSpare(p) {
 		ctx = bucket.AtLeisure(ctx)
 	}
-	// A pushed pack takes a while to reach the bottom of the tree. It is often
-	// wanted at once, but on one server or two, which take it from the bucket.
+	// A pack takes a while to reach the bottom of the tree. It is often wanted at
+	// once, but on one server or two, which take it from the bucket.
 	delay := c.stagger(p)
-	if delay > 0 || c.warm && p.pushed && p.link.Size <= bucket.ChunkBytes {
+	if delay > 0 || c.warm && p.link.Size <= maxHurriedBytes {
 		p.hurried, p.hurry = context.WithCancel(context.Background())
 	}
 	c.spawn(func() {

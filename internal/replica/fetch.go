@@ -116,8 +116,11 @@ type chunkRequest struct {
 	Chunk  int
 	// Expect says that the peer is about to have the file, if it has not yet.
 	Expect bool
-	// Seeded says that the peer is this copy's seed, and Paced that there is no hurry.
-	Seeded, Paced bool
+	// Seeded says that the peer is this copy's seed.
+	Seeded bool
+	// Pace, unless zero, says that there is no hurry. It is the bytes a second that
+	// the peer should send to all its children together.
+	Pace int64
 }
 
 func (c *Copy) askPeer(ctx context.Context, r route, dst cache.Sink) error {
@@ -175,8 +178,8 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 		}
 		if data, release, ok := s.config.Cache.Chunk(ctx, r.Key, r.Offset, r.Chunk); ok {
 			defer release()
-			if r.Paced {
-				return s.pacer.write(ctx, w, data)
+			if r.Pace != 0 {
+				return s.pacer.write(ctx, w, data, max(r.Pace, crowdBytesPerSecond))
 			}
 			_, err := w.Write(data)
 			return err

@@ -43,7 +43,7 @@ func (a *allowance) spend(bytes int64) bool {
 	if owed > hurryCredit {
 		return false
 	}
-	a.paid = time.Now().Add(owed + time.Duration(float64(bytes)/hurryBytesPerSecond*float64(time.Second)))
+	a.paid = time.Now().Add(owed + timeAt(bytes, hurryBytesPerSecond))
 	return true
 }
 

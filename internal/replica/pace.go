@@ -17,7 +17,43 @@ const (
 	leisurePieceBytes     = 256 << 10
 	// minLeisureBytes is the size below which a pack is not worth slowing.
 	minLeisureBytes = 1 << 20
+
+	// In a crowd, the last copy's parent sends a repack's output at crowdBytesPerSecond,
+	// or as much faster as will have all that the copy lacks there within maxCrowdLag.
+	crowdBytesPerSecond = 5 << 20
+	maxCrowdLag         = 20 * time.Second
 )
+
+// sparePace returns the pace for a pack that others stand in for. Hundreds of copies
+// share machines, disks and switches, and together would take it at gigabytes a
+// second. Each level of the tree has twice as many as the one above, so it gets half
+// the pace, and the whole crowd takes the pack in one low, even stream. The lock is held.
+func (c *Copy) sparePace() int64 {
+	peers := c.copies.config.Peers
+	holders := peers.Holders(string(c.repo))
+	place := slices.Index(holders, peers.Self())
+	if len(holders) <= crowdCopies || place <= 0 || c.packWaiters.Load() > 0 {
+		return leisureBytesPerSecond
+	}
+	return min(leisureBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(holders))/int64(place))
+}
+
+func lastPace(missingBytes int64) int64 {
+	return max(crowdBytesPerSecond, packFanout*missingBytes/int64(maxCrowdLag/time.Second))
+}
+
+// CrowdLag returns how much longer a repack's output takes to reach every copy, for
+// there being many. The upper levels of the tree take as long in all as the last.
+func (c *Copy) CrowdLag(bytes int64) time.Duration {
+	if c.otherCopies() < crowdCopies {
+		return 0
+	}
+	return 2 * timeAt(packFanout*bytes, lastPace(bytes))
+}
+
+func timeAt(bytes, bytesPerSecond int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(bytesPerSecond) * float64(time.Second))
+}
 
 // A pacer spreads out the sending of packs. Every copy asks for one at
 // the same moment, and at full speed they would fill the queues in which records
@@ -28,9 +64,9 @@ type pacer struct {
 	free time.Time
 }
 
-func (p *pacer) write(ctx context.Context, w io.Writer, data []byte) error {
+func (p *pacer) write(ctx context.Context, w io.Writer, data []byte, bytesPerSecond int64) error {
 	for piece := range slices.Chunk(data, leisurePieceBytes) {
-		if !clock.Sleep(ctx, p.reserve(len(piece))) {
+		if !clock.Sleep(ctx, p.reserve(timeAt(int64(len(piece)), bytesPerSecond))) {
 			return ctx.Err()
 		}
 		if _, err := w.Write(piece); err != nil {
@@ -40,11 +76,11 @@ func (p *pacer) write(ctx context.Context, w io.Writer, data []byte) error {
 	return nil
 }
 
-// reserve returns how long so many bytes must wait for their turn.
-func (p *pacer) reserve(bytes int) time.Duration {
+// reserve returns how long a piece must wait for a turn of the given length.
+func (p *pacer) reserve(turn time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait := max(0, time.Until(p.free))
-	p.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/leisureBytesPerSecond)
+	p.free = time.Now().Add(wait + turn)
 	return wait
 }

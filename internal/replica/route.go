@@ -57,15 +57,11 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 	// A parent has no use for the pages, memory and history that a cold copy reads,
 	// and a wait for each of those in turn would add seconds to a cold start.
 	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
-	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
-		p := c.pending[i]
-		r.hurried = p.hurried
-		r.Paced = link.Size >= minLeisureBytes && (p.hurried != nil || c.canSpare(p))
-	} else if is(link, wal.KindPack) {
-		r.Paced = c.skeletonOf(link.Key) != nil
+	if is(link, wal.KindPack) {
+		r.Pace, r.hurried = c.urgency(link)
 	}
 	switch {
-	case r.Paced || len(link.Sums) > 1:
+	case r.Pace != 0 || len(link.Sums) > 1:
 		r.timeout = longChunkTimeout
 	case isLog(link) && link.Size <= smallFileBytes && !r.Seeded:
 		r.timeout = recordTimeout
@@ -75,6 +71,25 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 	shunned := time.Now().Before(c.shunUntil) && r.timeout <= c.shunnedAfter ||
 		time.Now().Before(c.forsakenUntil) && c.packWaiters.Load() > 0
 	return r, r.peer.Name != "" && !shunned
+}
+
+// urgency returns the pace at which a pack should come, and what may end the wait
+// for it. The lock is held.
+func (c *Copy) urgency(link bucket.Link) (pace int64, hurried context.Context) {
+	var spare bool
+	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
+		spare, hurried = c.canSpare(c.pending[i]), c.pending[i].hurried
+	} else {
+		spare = c.skeletonOf(link.Key) != nil
+	}
+	switch {
+	case link.Size < minLeisureBytes:
+	case spare:
+		pace = c.sparePace()
+	case hurried != nil:
+		pace = leisureBytesPerSecond
+	}
+	return pace, hurried
 }
 
 // source picks the peer that is likeliest to have a file. The lock is held.

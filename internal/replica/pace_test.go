@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+)
+
+// placed is a server that has a place among the copies of every repository.
+type placed struct {
+	alone
+	place, copies int
+}
+
+func (p placed) Holders(string) []cluster.Member {
+	holders := make([]cluster.Member, p.copies)
+	holders[p.place] = p.Self()
+	return holders
+}
+
+func TestPaceFallsDownTheTreeAndRisesWithTheBacklog(t *testing.T) {
+	for _, test := range []struct {
+		peers                          placed
+		missingMiB, waiters, wantedMiB int64
+	}{
+		{placed{place: 7, copies: 8}, 6, 0, 96},
+		{placed{place: 2, copies: 400}, 6, 0, 96},
+		{placed{place: 100, copies: 400}, 6, 0, 20},
+		{placed{place: 399, copies: 400}, 6, 0, 5},
+		{placed{place: 399, copies: 400}, 300, 0, 30},
+		{placed{place: 399, copies: 400}, 6, 1, 96},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newCopies(t, buckettest.NewMemory(), test.peers).Open(peerRepo)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.pending = []*localPack{{link: bucket.Link{Size: test.missingMiB << 20}}}
+			c.packWaiters.Store(test.waiters)
+			if pace := c.sparePace() >> 20; pace != test.wantedMiB {
+				t.Errorf("%d MiB a second", pace)
+			}
+		})
+	}
+}
