@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,9 +26,6 @@ const (
 	// relayStallTime is how long a warm server that is running may say nothing.
 	relayStallTime   = 30 * time.Second
 	relayBufferBytes = 64 << 10
-	// An answer within these bounds survives the loss of the warm server in mid-answer.
-	maxHeldBytes = 4 << 20
-	maxHeldTime  = time.Second
 	// relaySlackBytes is room for what a request holds besides a pack.
 	relaySlackBytes = 256 << 20
 )
@@ -113,12 +109,13 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 		return errGone
 	}
 	defer answer.Close()
-	// Once the answer flows there is no going elsewhere, so its start is held back.
-	held, whole, err := hold(answer)
-	if stopWatching(); err != nil || !whole && ctx.Err() != nil {
+	var held heldAnswer
+	defer held.close()
+	err = held.take(answer, x.caller.TempDir())
+	if stopWatching(); err != nil || !held.whole && ctx.Err() != nil {
 		return errGone
 	}
-	if _, err := x.w.Write(held); err != nil || whole {
+	if err := held.send(x.w); err != nil || held.whole {
 		return err
 	}
 	x.w.Flush()
@@ -136,20 +133,6 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 			return fmt.Errorf("relay to %s: %w", peer.Name, err)
 		}
 	}
-}
-
-// hold reads an answer until it ends, or proves long or slow.
-func hold(answer io.Reader) (held []byte, whole bool, err error) {
-	for begun := time.Now(); len(held) < maxHeldBytes && time.Since(begun) < maxHeldTime; {
-		held = slices.Grow(held, bytes.MinRead)
-		n, err := answer.Read(held[len(held):cap(held)])
-		if held = held[:len(held)+n]; errors.Is(err, io.EOF) {
-			return held, true, nil
-		} else if err != nil {
-			return nil, false, err
-		}
-	}
-	return held, false, nil
 }
 
 // ask sends the request to a peer, and returns the body of a successful answer.
