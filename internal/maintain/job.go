@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/chance"
 	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/wal"
 )
@@ -87,7 +88,8 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 // when it has been superseded and swept since the snapshot was taken.
 func (j *job) passing(err error) bool {
 	return errors.Is(err, errOvertaken) || errors.Is(err, errRotted) || errors.Is(err, replica.ErrUnknown) ||
-		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded) || j.copy.Repair(err)
+		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrCollected) ||
+		errors.Is(err, replica.ErrSuperseded) || j.copy.Repair(err)
 }
 
 // propose logs an entry that was prepared from base. A refusal is errOvertaken.

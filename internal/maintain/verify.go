@@ -175,7 +175,7 @@ func (j *job) verifyPacks(ctx context.Context, packs []*wal.Pack, files []*pack.
 				if err == nil {
 					err = verifyObject(prefix, o)
 				}
-				if errors.Is(err, pack.ErrMissing) {
+				if errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected) {
 					err = fmt.Errorf("%w: %v needs a %w", ErrDamaged, o.ID, err)
 				}
 				if err := cmp.Or(err, ctx.Err()); err != nil {

@@ -45,6 +45,7 @@ type hauling struct {
 	turns  chan struct{}
 	shared singleflight.Group
 	recent recentFiles
+	cargo  cargo
 }
 
 // leavesFreight reports whether the copy makes do with a pack's skeleton. Servers
@@ -87,32 +88,62 @@ func (c *Copy) copyEntry(o pack.Object) (pack.Entry, bool) {
 	if !found || form.IsAbsent() {
 		return pack.Entry{}, false
 	}
-	e, err := s.view.all.Whole(form)
+	e, err := c.copyWhole(s.view.all, form)
 	return e, err == nil
 }
 
 // haulFromHeir finds a blob whose pack has been replaced and swept under a slow
 // request. It is still stored somewhere, unless it was garbage.
-func (c *Copy) haulFromHeir(o pack.Object) (pack.Entry, error) {
+func (c *Copy) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
+	err = c.findAnew(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
+		if form.File == o.File {
+			return fmt.Errorf("the bucket has lost the pack of %v", o.ID)
+		}
+		e, err = c.copyWhole(objects, form)
+		return err
+	})
+	return e, err
+}
+
+// findAnew gives use an object as it is stored now.
+func (c *Copy) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) error {
 	s, err := c.Confirm(c.ctx)
 	if err != nil {
-		return pack.Entry{}, err
+		return err
 	}
 	defer s.Release()
 	objects, err := s.Objects(c.ctx).Settled()
 	if err != nil {
-		return pack.Entry{}, err
+		return err
 	}
-	form, found, err := objects.Find(o.ID)
+	form, found, err := objects.Find(id)
 	switch {
 	case err != nil:
-		return pack.Entry{}, err
+		return err
 	case !found:
-		return pack.Entry{}, fmt.Errorf("%w: %v", pack.ErrCollected, o.ID)
-	case form.File == o.File:
-		return pack.Entry{}, fmt.Errorf("the bucket has lost the pack of %v", o.ID)
+		return &pack.CollectedError{ID: id, ReadAnew: c.readAnew}
 	}
-	return objects.Whole(form)
+	return use(objects, form)
+}
+
+func (c *Copy) readAnew(id git.ID) (body []byte, err error) {
+	err = c.findAnew(id, func(objects *pack.Set, form pack.Object) (err error) {
+		body, err = objects.Body(form)
+		return err
+	})
+	return body, err
+}
+
+// copyWhole returns an entry that outlives its pack.
+func (c *Copy) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
+	if o.IsAbsent() {
+		return o.Entry()
+	}
+	_, err = c.copies.hauling.cargo.load(c.ctx, o.Length, func() (_ []byte, err error) {
+		e, err = objects.Whole(o)
+		return e.Raw, err
+	})
+	return e, err
 }
 
 // readEntry returns the bytes of an absent entry. Requests that want it at about
@@ -124,7 +155,7 @@ func (c *Copy) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 		if raw, ok := h.recent.get(bucket.Link{Key: name, Size: o.Length}); ok {
 			return raw, nil
 		}
-		raw, err := c.readFromBucket(p.skeleton.whole, o)
+		raw, err := h.cargo.load(c.ctx, o.Length, func() ([]byte, error) { return c.readFromBucket(p.skeleton.whole, o) })
 		if err != nil {
 			return raw, fmt.Errorf("read blob %v: %w", o.ID, err)
 		}

@@ -159,3 +159,20 @@ func TestFreightThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowRequestReadsADeltaWhoseBaseHasBeenCollected(t *testing.T) {
+	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+		base := writer.push(newBlob(1, largeBytes))
+		delta := writer.push(base.edited())
+		objects, release := reader.hold()
+		defer release()
+		writer.expire(base)
+		writer.gc()
+		if err := read(objects, base); !errors.Is(err, pack.ErrCollected) {
+			t.Fatalf("the base: %v", err)
+		}
+		if err := read(objects, delta); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -10,13 +10,24 @@ import (
 var (
 	// ErrMissing means that no pack of a Set holds an object.
 	ErrMissing = errors.New("missing object")
-	// ErrCollected means that a skeleton's freight is no longer stored anywhere.
+	// ErrCollected matches every *CollectedError.
 	ErrCollected = fmt.Errorf("%w that has been collected", ErrMissing)
 	// ErrCorrupt matches every *CorruptError.
 	ErrCorrupt = errors.New("corrupt pack")
 	// ErrVersion means that a stored pack is sound, and of a later format.
 	ErrVersion = errors.New("unknown stored pack version")
 )
+
+// A CollectedError means that a skeleton's freight is no longer stored anywhere.
+type CollectedError struct {
+	ID git.ID
+	// ReadAnew returns the body of an object as it is stored now. A delta on what was
+	// collected may well live on, in another form.
+	ReadAnew func(git.ID) ([]byte, error)
+}
+
+func (e *CollectedError) Error() string { return fmt.Sprintf("%v: %v", ErrCollected, e.ID) }
+func (e *CollectedError) Unwrap() error { return ErrCollected }
 
 // A CorruptError means that the local bytes of a stored pack are damaged, and
 // should be fetched again.

@@ -43,10 +43,13 @@ func (s *Set) Body(o Object) ([]byte, error) {
 	return body, nil
 }
 
-// readAnew is for a delta whose base never arrived. The base may have been
+// readAnew is for a delta whose base is not here. The base may have been
 // collected meanwhile, and then the packs that did arrive hold the object in a
 // form that does without it.
 func (s *Set) readAnew(id git.ID, failure error) (body []byte, err error) {
+	if collected, ok := errors.AsType[*CollectedError](failure); ok {
+		return collected.ReadAnew(id)
+	}
 	err = failure
 	for part := s; part != nil && errors.Is(err, ErrMissing); part = part.fallback {
 		if part.pending != nil && part.pending.fuller.Load() != nil {

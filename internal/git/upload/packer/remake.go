@@ -2,6 +2,7 @@ package packer
 
 import (
 	"bytes"
+	"errors"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -71,6 +72,9 @@ func (j *job) makeDelta(object pack.Object, previous git.ID) (madeDelta, error) 
 		return made, err
 	}
 	from, err := j.Objects.Body(old)
+	if errors.Is(err, pack.ErrCollected) {
+		return made, nil // Only the client still has it.
+	}
 	if err != nil {
 		return made, err
 	}
