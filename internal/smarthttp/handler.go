@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/access"
 	"kedge.dev/kedge/internal/admit"
@@ -40,6 +41,8 @@ type Handler struct {
 	Peers   Peers
 	Limits  ingest.Limits
 	Log     *slog.Logger
+
+	heldBlocks atomic.Int64
 }
 
 // An exchange is one request from a caller who has been admitted.

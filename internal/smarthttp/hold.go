@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,8 @@ const (
 	// The first heldHeapBytes stay in memory. The rest goes to the disk in blocks.
 	heldHeapBytes  = 4 << 20
 	heldBlockBytes = 256 << 10
+	// maxHeldBlocks bounds the blocks of all answers together, to 2 GiB.
+	maxHeldBlocks = 8192
 )
 
 // A heldAnswer is the start of an answer, or all of it: first, the blocks, and last.
@@ -28,11 +31,13 @@ type heldAnswer struct {
 	whole       bool
 
 	disk *os.File
+	// allBlocks counts those of all the server's answers.
+	allBlocks *atomic.Int64
 	// crcs has one for each block, since the disk is not trusted.
 	crcs []uint32
 }
 
-// take reads an answer until it ends, or proves long or slow, or the disk fails.
+// take reads an answer until it ends, or proves long or slow, or finds no room.
 func (h *heldAnswer) take(answer io.Reader, tempDir string) (err error) {
 	deadline := time.Now().Add(maxHeldTime)
 	if h.first, err = h.read(answer, nil, heldHeapBytes, deadline); err != nil || len(h.first) < heldHeapBytes {
@@ -62,6 +67,9 @@ func (h *heldAnswer) read(answer io.Reader, buf []byte, limit int, deadline time
 
 // store reports whether it could put a block on the disk.
 func (h *heldAnswer) store(block []byte, tempDir string) bool {
+	if h.allBlocks.Load() >= maxHeldBlocks {
+		return false
+	}
 	if h.disk == nil {
 		file, err := os.CreateTemp(tempDir, "held-")
 		if err != nil {
@@ -72,6 +80,7 @@ func (h *heldAnswer) store(block []byte, tempDir string) bool {
 	if _, err := h.disk.Write(block); err != nil {
 		return false
 	}
+	h.allBlocks.Add(1)
 	h.crcs = append(h.crcs, crc32.ChecksumIEEE(block))
 	return true
 }
@@ -94,6 +103,7 @@ func (h *heldAnswer) send(w io.Writer) error {
 }
 
 func (h *heldAnswer) close() {
+	h.allBlocks.Add(-int64(len(h.crcs)))
 	if h.disk != nil {
 		_ = h.disk.Close() // It has no name, so nothing can be lost.
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -18,7 +19,7 @@ func noiseOf(size int) []byte {
 
 // hold takes an answer while the clock stands still.
 func hold(t *testing.T, answer io.Reader, tempDir string) (h *heldAnswer, err error) {
-	h = new(heldAnswer)
+	h = &heldAnswer{allBlocks: new(atomic.Int64)}
 	t.Cleanup(h.close)
 	synctest.Test(t, func(*testing.T) { err = h.take(answer, tempDir) })
 	return h, err
@@ -55,6 +56,17 @@ func TestEndlessAnswerIsHeldOnlyInPart(t *testing.T) {
 	if held := len(h.first) + len(h.crcs)*heldBlockBytes + len(h.last); err != nil || h.whole || held != maxHeldBytes {
 		t.Errorf("%d bytes are held: %v", held, err)
 	}
+}
+
+func TestHeldAnswersShareTheirRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &heldAnswer{allBlocks: new(atomic.Int64)}
+		h.allBlocks.Store(maxHeldBlocks - 2)
+		err := h.take(bytes.NewReader(noiseOf(2*heldHeapBytes)), t.TempDir())
+		if h.close(); err != nil || len(h.crcs) != 2 || h.allBlocks.Load() != maxHeldBlocks-2 {
+			t.Errorf("it held %d blocks, and left %d counted: %v", len(h.crcs), h.allBlocks.Load(), err)
+		}
+	})
 }
 
 func TestHeldAnswerThatRotsIsNotSent(t *testing.T) {

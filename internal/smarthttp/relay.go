@@ -109,7 +109,7 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 		return errGone
 	}
 	defer answer.Close()
-	var held heldAnswer
+	held := heldAnswer{allBlocks: &x.heldBlocks}
 	defer held.close()
 	err = held.take(answer, x.caller.TempDir())
 	if stopWatching(); err != nil || !held.whole && ctx.Err() != nil {
