@@ -40,6 +40,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Membership: gossip proposes, a ping decides](membership.md)
 - [Peer calls are sealed frames over plain HTTP](peer-calls.md)
 - [How records and packs reach 400 copies](spreading.md)
+- [Most copies leave large blobs in the bucket](skeletons.md)
 - [Three million idle repositories](long-tail.md)
 
 ## Around Git

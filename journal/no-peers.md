@@ -35,3 +35,20 @@ with no feed often learns of a push and its fold in one step, and then has the o
 Swaps with nothing to link had no pause between them, and the estimate of a write's time could fall to zero. On a store
 that answers at once the committer spun. A test on a fake clock hung, in one run of CI and then in four of four series of
 60 runs. The estimate now has a floor of 1 ms, and empty swaps are at least that far apart; 240 runs then passed.
+
+## Again, with skeletons
+
+A server with no peers now [leaves large blobs in the bucket](skeletons.md), so we hoped that 300 could take the whole
+reference load. They cannot, with one stand-in.
+
+| machines | load | pushes/s | push p99 | storage |
+|---|---|---|---|---|
+| 13; 2 million refs | all of it | 150 | infinite | 15,984 requests and 707 MiB a second |
+| the same, straight afterwards | small pushes and their fetches | 268 | infinite: 2% timed out | 11,532 and 582 MiB |
+| one; 100,000 refs; from cold | the same | 141 | infinite | 14,473 and 475 MiB |
+| the same, warmed first | the same | 248 | 576 ms | 6,145 and 304 MiB |
+
+Every copy must still read every small push twice, as a record and as a fold, which is 300 MiB a second before any merge.
+The stand-in's machine seemed to give out at about 700. Beyond that a swap takes twice as long, and up to 70 MB a second
+were written. We read that as the lead changing hands, and each new leader folding the same packs. It recovered when the
+store did. **Not tried:** making a contested leader wait before it folds.

@@ -36,3 +36,9 @@ answer. It now spends the shared id on an entry that cannot apply, which makes i
 453,000 operations on 320 servers still ended with an unknown outcome. We blamed the partitions in which it happened,
 but the cause was a collection: the log called the spent id stale, which binds nobody, and the server gave up. It now
 spends the successor too. `TestRefusalOfARepeatedPushBindsTheServerThatHadItFirst` stages that.
+
+Later a push took 16 s on a healthy server during a split. The logs did not say where. Our first guess was a warm server
+that had lost its storage but still answered pings: a test showed that a relayed push waited 8 s for one. But no such server had logged
+that push. We shortened that wait and two others that could have added up, without learning which it had been. A warm
+server now has 3 s and a second for each MiB, a copy that is built for a request leaves peers alone after one slow one,
+and a parent that does not answer pings is given up at once. The same seed has passed since.

@@ -115,3 +115,30 @@ found 57 requests waiting over 15 s for a paused or cut-off one. It is now 3 to 
 
 **Not tried:** a slower pace for large repacks. It would flatten the wave, but at half the pace a fold would reach the
 bottom of the tree about when the next one starts.
+
+## A third round
+
+[Skeletons](skeletons.md) took away nine tenths of the bytes. We expected that to end the waves, and it did not. These
+runs had all servers on one machine of 32 cores, whose kernel is slow to hand out fresh pages, so that any wave shows:
+
+| build | servers | seconds | loop p99 | failed |
+|---|---|---|---|---|
+| 59328f3, 200,000 refs | 400 | 120 | infinite | 22,130, most of them in the cold start and the half minute after it |
+| fe8db65 | 200 | 240 | infinite | 9,920, in the cold start and two later stalls |
+| f120f36 | 120 | 280 | infinite | 1,151, in one stall |
+| 606c954: the pace falls down the tree | 120 | 280 | 776 ms | 0 |
+
+The first two were also short of CPU. In the third, the kernel took up to 84% of the machine each time that all copies
+wrote the same pack: 5 MB for a fold, and tens of megabytes for a merge. The pace of 96 MiB a second was for one parent, and there
+are hundreds.
+
+A slower pace for all, which the last round did not try, would be paid at each of eight levels. But half of the copies
+are in the last level, and a quarter in the one above. So the pace now halves with each level, down to 5 MiB a second,
+and the crowd as a whole takes a pack at an even rate. A fixed pace would fall behind a heavier load for good, so it rises
+with what a copy lacks. A request that waits for a fold takes it from the bucket, and the collector waits longer for its
+staged packs. The slowest full clone at 400 servers fell from 5.1 s to 1.6 s.
+
+That build then ran [five minutes on 400 servers](../docs/fleet.md) with no failure. It was not tried with 400 on one machine.
+
+**Also found:** a cold copy rebuilt its table of small packs for each one that arrived, and a checkpoint lists hundreds.
+That was a fifth of the profile of a cold start (db8c2ac).
