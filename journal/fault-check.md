@@ -240,16 +240,16 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
 | while the load was written | seeds 41, 42, 43, 45 | 43 failed: bugs 18 and 19; 45 failed: bug 20 |
 | 606c954 | the same; 5 and 31 stopped after a minute | 43 failed: bug 21 |
 | f6c6a5d | the same four; 5, 31 and separate machines stopped early, since a review had found bugs | the four passed; 31 was spoiled by (j) |
-| 91051d6 | all ten | 21 servers failed: bug 22, and see (k); 31 failed: (j), with no violation; BIGJ |
+| 91051d6 | all ten | 21 and 320 servers failed: bug 22, and see (k) and (l); seed 31 failed: (j), with no violation |
 
 18. **A fork names a position that its parent had left.** Rule `linearizable`, twice. Its refs were right. Fixed in 2e1c1ab.
 19. **A slow answer outlives a collected blob, and says "try again".** Rule `available`, 3 times. Fixed in 07d6174.
 20. **A push waits 16 s in a partition.** Rule `no-starvation`, once. Not seen since f120f36.
 21. **A relayed answer to a slow reader is broken off.** Rule `available`, once: what was left of bug 16. Since f6c6a5d
     the relaying server takes in up to 256 MiB before the client reads any.
-22. **A listing without storage is refused after 16 s.** Rule `prompt-refusal`, once, on the large repository. The log
-    shows only the last 8 s, a read of the index. The first 8 s went in the handshake or in a relay; the record cannot
-    say which. Other listings in that outage took 8, 10 or 13 s. Open.
+22. **A read without storage is refused after 16 s.** Rule `prompt-refusal`, once with 21 servers and 5 times with 320.
+    The logs show only the last 8 s, a read of the index. The first 8 s seem to have gone in the handshake or in a
+    relay; the record cannot say which. With 21 servers, most listings were refused in 8 or 10 s. Open.
 
 - (j) The stand-in closes an idle connection after 20 s, and a long outage for all lasts 20 s, in which the rig makes no
   other call to it. Twice the call that ends the outage failed, the second time with `EOF`, and it is not retried. The
@@ -258,6 +258,8 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
 - (k) A partition from storage was described as certainly in force until 0.4 s before the command that healed it
   returned. That command took a second, so 139 answers seemed to break `confirmed`. All came after the command had
   begun. Dated by that, the same record has none. The checker made this correction itself, and nobody has reviewed it.
+- (l) The script for 320 servers also asked to verify the repository that only `--assets` makes, and was told that there
+  is none. The other three were sound.
 
 ## What it can miss
 
