@@ -18,11 +18,12 @@ import (
 const (
 	// A warm server is given up after relayPatience, and for a push the time that its
 	// bytes need at relayBytesPerSecond. This server answers by itself once maxRelays
-	// have failed, or they have taken maxRelayTime, which allows for one that is stuck.
+	// have failed, or they have taken relayPatience together. Storage may be out for
+	// all, and the client must hear that within 15 s: after 2 s for its challenge, this,
+	// and 8 s for a read of the index.
 	relayPatience       = 3 * time.Second
 	relayBytesPerSecond = 1 << 20
 	maxRelays           = 3
-	maxRelayTime        = relayPatience + time.Second
 	// relayStallTime is how long a warm server that is running may say nothing.
 	relayStallTime   = 30 * time.Second
 	relayBufferBytes = 64 << 10
@@ -69,7 +70,7 @@ func (x *exchange) relayOr(answerHere func() error) error {
 		relay = x.relayPush
 	}
 	var tried []cluster.Member
-	for begun := time.Now(); ok && len(tried) < maxRelays && time.Since(begun) < maxRelayTime; {
+	for begun := time.Now(); ok && len(tried) < maxRelays && time.Since(begun) < relayPatience; {
 		if err := relay(peer, body); !errors.Is(err, errGone) {
 			return err
 		}
