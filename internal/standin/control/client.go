@@ -97,6 +97,7 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) err
 	if err != nil {
 		return err
 	}
+	req.Close = true // The store may be closing an idle connection, and a call is not repeated.
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return err
