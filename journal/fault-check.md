@@ -241,6 +241,7 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
 | 606c954 | the same; 5 and 31 stopped after a minute | 43 failed: bug 21 |
 | f6c6a5d | the same four; 5, 31 and separate machines stopped early, since a review had found bugs | the four passed; 31 was spoiled by (j) |
 | 91051d6 | all ten | 21 and 320 servers failed: bug 22, and see (k) and (l); seed 31 failed: (j), with no violation |
+| b70ee8a | all ten | all passed, with 3.2 million operations; but see finding 23 |
 
 18. **A fork names a position that its parent had left.** Rule `linearizable`, twice. Its refs were right. Fixed in 2e1c1ab.
 19. **A slow answer outlives a collected blob, and says "try again".** Rule `available`, 3 times. Fixed in 07d6174.
@@ -248,18 +249,25 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
 21. **A relayed answer to a slow reader is broken off.** Rule `available`, once: what was left of bug 16. Since f6c6a5d
     the relaying server takes in up to 256 MiB before the client reads any.
 22. **A read without storage is refused after 16 s.** Rule `prompt-refusal`, once with 21 servers and 5 times with 320.
-    The logs show only the last 8 s, a read of the index. The first 8 s seem to have gone in the handshake or in a
-    relay; the record cannot say which. With 21 servers, most listings were refused in 8 or 10 s. Open.
+    The logs show only the last 8 s, a read of the index. A cold server had begun to wait 3 s for each of two stuck
+    warm servers, which with 2 s for the challenge and 8 s for the index made 16. Since 86877dd it waits for one. In the
+    same two runs, the slowest such refusal then took 13.0 s.
+23. **A request that is under way when storage goes can wait out the outage.** No rule caught it: `prompt-refusal` skips
+    a request that began before the outage was certainly in force. It was found by listing the slowest requests. With
+    21 servers 2 took 16 and 20 s, and with 320 servers 25 took 19 to 24 s: forks, listings, fetches, pushes and others.
+    All but four began less than 0.7 s before. The same runs on 91051d6 had 121. The cause is not known. Open.
 
 - (j) The stand-in closes an idle connection after 20 s, and a long outage for all lasts 20 s, in which the rig makes no
   other call to it. Twice the call that ends the outage failed, the second time with `EOF`, and it is not retried. The
   first time the outage never ended. The second time the store happened to be restarted 3 s later. The run was not
-  repeated. Open.
+  repeated. Since b70ee8a each such call closes its connection. An automated independent review accepted that: it
+  changes no limit, timing, workload or seed.
 - (k) A partition from storage was described as certainly in force until 0.4 s before the command that healed it
   returned. That command took a second, so 139 answers seemed to break `confirmed`. All came after the command had
-  begun. Dated by that, the same record has none. The checker made this correction itself, and nobody has reviewed it.
+  begun. Dated by that, the same record has none. The checker made this correction itself. The next one accepted it,
+  since the rig dates its own faults in the same way, and dated its run so from the start.
 - (l) The script for 320 servers also asked to verify the repository that only `--assets` makes, and was told that there
-  is none. The other three were sound.
+  is none. The other three were sound. The script now leaves that one out.
 
 ## What it can miss
 
