@@ -42,3 +42,11 @@ that had lost its storage but still answered pings: a test showed that a relayed
 that push. We shortened that wait and two others that could have added up, without learning which it had been. A warm
 server now has 3 s and a second for each MiB, a copy that is built for a request leaves peers alone after one slow one,
 and a parent that does not answer pings is given up at once. The same seed has passed since.
+
+## Long relayed answers
+
+A cold server held back 4 MiB of a relayed read, and streamed the rest. The fault check then cut the peers apart under a
+slow reader, whose fetch was broken off 17 s after it began. Two servers do not send the same bytes, so an answer cannot
+be resumed elsewhere, and answering it locally would make the cold server download the repository. Neither was built.
+The answer is now taken in at the warm server's speed, up to 256 MiB or 4 s, and the same seed has passed since. That
+narrows the window and does not close it. A relayed clone starts later by that much, which was not measured.
