@@ -18,21 +18,23 @@ const module = "kedge.dev/kedge/"
 // its neighbours.
 var layers = [][]string{
 	{"cmd/kedge", "cmd/kedge-lab"},
-	{"internal/dev", "internal/sim", "internal/lab", "internal/e2e"},
+	{"lab", "internal/dev"},
 	{"internal/server", "internal/admin"},
-	{"internal/api", "internal/console", "internal/lfs", "internal/smarthttp"},
-	{"internal/webhook", "internal/revocation"},
-	{"internal/browse", "internal/maintain"},
-	{"internal/push", "internal/access", "internal/admit", "internal/reply"},
+	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
+	{"internal/server/webhook", "internal/server/revocation"},
+	{"internal/server/admit", "internal/server/reply"},
+	{"internal/repo/browse", "internal/repo/maintain"},
+	{"internal/repo/push", "internal/repo/access"},
 	{"internal/replica"},
-	{"internal/commit"},
+	{"internal/log/commit"},
 	{"internal/cluster"},
-	{"internal/history"},
-	{"internal/wal"},
-	{"internal/refs", "internal/cache", "internal/auth"},
+	{"internal/log/history"},
+	{"internal/log/wal"},
+	{"internal/log/refs", "internal/cache", "internal/auth"},
 	{"internal/git"},
 	{"internal/bucket/buckettest"},
-	{"internal/bucket", "internal/chance", "internal/clock", "internal/gotool", "internal/standin"},
+	{"internal/bucket", "internal/dev/standin"},
+	{"internal/base"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.
@@ -58,7 +60,7 @@ func objection(importer, imported string) string {
 		return "imports must point down the layers"
 	case from == "internal/git":
 		return "the Git packages know nothing of the rest"
-	case to == "internal/lab" && from != "cmd/kedge-lab":
+	case to == "lab" && from != "cmd/kedge-lab":
 		return "the lab is not linked into the product"
 	}
 	return ""
@@ -88,7 +90,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		return nil
 	}
-	for _, root := range []string{"cmd", "internal"} {
+	for _, root := range []string{"cmd", "internal", "lab"} {
 		if err := filepath.WalkDir(root, check); err != nil {
 			t.Fatal(err)
 		}
@@ -100,12 +102,12 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestObjections(t *testing.T) {
 	forbidden := [][2]string{
-		{"internal/wal", "internal/cluster"},
-		{"internal/standin/control", "internal/bucket"},
-		{"internal/bucket", "internal/standin"},
+		{"internal/log/wal", "internal/cluster"},
+		{"internal/dev/standin/control", "internal/bucket"},
+		{"internal/bucket", "internal/dev/standin"},
 		{"internal/git/pack", "internal/bucket"},
-		{"cmd/kedge", "internal/lab/gen"},
-		{"internal/dev", "internal/lab/gen"},
+		{"cmd/kedge", "lab/gen"},
+		{"internal/dev", "lab/gen"},
 	}
 	if i := slices.IndexFunc(forbidden, func(pair [2]string) bool { return objection(pair[0], pair[1]) == "" }); i >= 0 {
 		t.Errorf("%s may import %s", forbidden[i][0], forbidden[i][1])

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/e2e/testcluster"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 const guide = "../docs/operations.md"

@@ -23,7 +23,7 @@ is on another branch, after `main`. In one rebuild that resumed after a kill the
 Past 48 packs, a merge need only double a pack. Packs at the size cap count too, so in a large repository the young
 packs were always merged eagerly. The run wrote 9.7 times the pushed bytes, which made us look, though `gc` and the
 merging of the load itself account for an unknown part of that. The real chooser, over sizes alone, for 720 folds of
-2.5 MB (`go test ./internal/maintain -run Hurry -v`):
+2.5 MB (`go test ./internal/repo/maintain -run Hurry -v`):
 
 | bytes written for each pushed, after | 34 full packs | 46 | 60 |
 |---|---|---|---|

@@ -48,7 +48,7 @@ waits until half as much again has expired.
 
 ## Size against stock Git
 
-`go test ./internal/maintain -run StockGit -v` pushes each commit first as a draft that is then deleted, so nearly
+`go test ./internal/repo/maintain -run StockGit -v` pushes each commit first as a draft that is then deleted, so nearly
 every survivor loses its delta base and is stored against a relative instead. Stock Git's figure is a bare
 repository after `git repack -adf` and `git gc --prune=now`.
 

@@ -4,7 +4,7 @@
 
 The console runs in the process that commits pushes, and anyone who can push chooses what it parses. The first idea
 was that a limit on a file's size would be enough. It is not. These are the `bombs` of
-`internal/console/markup/markup_test.go`, none over 120 KB, each timed once on a busy 32-core machine: through
+`internal/server/console/markup/markup_test.go`, none over 120 KB, each timed once on a busy 32-core machine: through
 goldmark as it comes, with its GitHub extensions, and through `markup.Markdown` with no deadline.
 
 | input | goldmark alone | its output | refused by the guard after |

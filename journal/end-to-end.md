@@ -3,7 +3,7 @@
 ## The problem
 
 The HTTP layer, access, admission and the wiring were written in one go, and had served only well-behaved clients. They
-were read in an automated review, independent of their writing, and each suspicion became a test in `internal/e2e`: real
+were read in an automated review, independent of their writing, and each suspicion became a test in `lab/e2e`: real
 `kedge serve` processes, and stock Git wherever a person would be reading the answer. To show Git the answer to bytes
 that it would never send, a proxy changes its push on the way.
 

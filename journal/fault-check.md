@@ -21,7 +21,7 @@ shaped for the search:
 - **Families alone miss a listing that mixes two positions**, as each half is legal. A second check finds cycles in
   the order that unique values and real time force on the whole repository.
 
-`go test ./internal/lab/torture/check -bench Million` checks a million simulated operations in 4.1 s and 1.2 GB on 32
+`go test ./lab/torture/check -bench Million` checks a million simulated operations in 4.1 s and 1.2 GB on 32
 cores.
 
 ## Can it fail?

@@ -20,13 +20,13 @@ The owner's collection looks at each fork. One that does not exist may only be s
 names a generation of the *fork's* log, outside which the fork is refused, and the collector closes that generation
 before it releases anything.
 
-Six safeguards were removed one at a time, and each time a test in `internal/maintain/fork_test.go` failed: the sweep's
+Six safeguards were removed one at a time, and each time a test in `internal/repo/maintain/fork_test.go` failed: the sweep's
 respect for holds, the second look, the closing, the fork's check of its generation, holds outlasting a purge, and
 keeping tables until the fork has a checkpoint of its own.
 
 ## Cost
 
-`go test ./internal/maintain -run ForkCost -v`:
+`go test ./internal/repo/maintain -run ForkCost -v`:
 
 | parent | requests | bytes stored |
 |---|---|---|

@@ -18,7 +18,7 @@ without credentials, a listing of all tags in `git fetch URL refs/heads/X`, and 
 
 ## Checking clones
 
-`go test ./internal/lab/gen -run '^$' -bench CheckClone -benchtime 3x`, on a 96 MB pack:
+`go test ./lab/gen -run '^$' -bench CheckClone -benchtime 3x`, on a 96 MB pack:
 
 | check | each | at 8.3 clones a second |
 |---|---|---|

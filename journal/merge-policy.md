@@ -12,7 +12,7 @@ Small pushes are folded into one pack about every ten seconds, which costs one w
 is merged if it is at least *growth* times its largest pack and at most 1 GiB. A growth of 1.5 is close to the
 familiar rule that each pack be twice the next.
 
-`go test ./internal/maintain -run MergingWrites -v` runs the real chooser over sizes alone, with no collection. Each
+`go test ./internal/repo/maintain -run MergingWrites -v` runs the real chooser over sizes alone, with no collection. Each
 cell is bytes written for a byte pushed, folds included, and the most packs at any time.
 
 | growth | 30 min, 57 MB folds | 30 min, 2.5 MB folds | a day, 2.5 MB folds |

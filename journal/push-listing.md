@@ -24,7 +24,7 @@ Every listing ends with `.have` lines: the default branch's last 512 values, and
 
 ## Upload sizes
 
-`go test ./internal/e2e -run AfterMainMoved -v`, with Git 2.39.5. The repository has 10,500 refs and a tree of 2 MiB.
+`go test ./lab/e2e -run AfterMainMoved -v`, with Git 2.39.5. The repository has 10,500 refs and a tree of 2 MiB.
 Each client clones, main moves, and the client pushes one small commit. Figures are bytes of request bodies.
 
 | clone | main moved once | 100 times | 700 times |

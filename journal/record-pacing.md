@@ -11,7 +11,7 @@ must mean less waiting. It wrote about 90 records a second, and every copy had t
 Commit `103c675` has five pacings and a test that runs the real committer on a fake clock: 30,000 Poisson
 arrivals at 250 a second, and writes of 30 ms with a log-normal spread.
 
-    go test ./internal/commit -run Pacing -v
+    go test ./internal/log/commit -run Pacing -v
 
 Commit time in ms, as p50 / p99:
 

@@ -11,7 +11,7 @@ check every read" comes to. Against it stood a static B-tree of 512-byte, prefix
 2 million refs (25% branches, 5% tags, 70% others) and values, and both scans decoded each ref and copied its name.
 Commit e2d3575 holds the comparison:
 
-    go test ./internal/refs -run '^$' -bench Pebble -benchmem -cpu 4
+    go test ./internal/log/refs -run '^$' -bench Pebble -benchmem -cpu 4
 
 | | 2 refs | 2M refs | open | Get | full scan |
 |---|---|---|---|---|---|

@@ -2,10 +2,10 @@
 
 The commit, freshness and collection code is a handful of goroutines and timers whose bugs need a particular order of
 events. Real processes meet a few hundred faults in ten minutes and cannot be asked to meet the same ones again.
-`internal/sim` runs the real `commit`, `replica`, `push` and `maintain` packages for 2 to 5 servers on a fake clock,
+`lab/sim` runs the real `commit`, `replica`, `push` and `maintain` packages for 2 to 5 servers on a fake clock,
 store and network. Its package comment says how to run it. All figures are from one shared 32-core machine.
 
-    go test ./internal/sim -run Schedules -seeds 3200 -v
+    go test ./lab/sim -run Schedules -seeds 3200 -v
 
 takes 32 s (11 CPU-minutes) at 800bfbe: 106,940 faults, about 300,000 storage calls that went wrong, 182,207
 acknowledged pushes, 6,008 of unknown outcome, 365,840 reads, 10,265 collections, 1,089 revivals of expired commits
@@ -19,7 +19,7 @@ checks each answer as it is given. It is stricter than linearizability needs: a 
 *committed* before it began, acknowledged or not. The outside view, with a search, is `kedge-lab torture`'s.
 
 **A process for each schedule**, with one thread and no garbage collector to speak of. `testing/cryptotest` seeds a
-whole process, and a use of an unmapped file kills one. The product's only concession is `internal/chance`, which
+whole process, and a use of an unmapped file kills one. The product's only concession is `internal/base/random`, which
 draws its jitter from `crypto/rand`.
 
 **A wrong guess: more faults test more.** The first version had about 110 faults a schedule, and 22 pushes got
@@ -57,18 +57,18 @@ failed, and all 88 failed again in each of three reruns. In case one does not, e
 
 None lost or misordered a push. Three other failures were the simulation's own: it counted positions from before a
 repository's birth as retained; it began a pause after the faults should have stopped; and it did not allow for a
-history segment being swept under a copy that is still rebasing, which `internal/history` tells its callers to expect.
+history segment being swept under a copy that is still rebasing, which `internal/log/history` tells its callers to expect.
 
 ## Planted bugs
 
 `bugs_test.go` lists edits to the source, which are compiled in through `-overlay` and never touch the tree. An edit
 that no longer matches fails the ordinary tests. A bug counts as caught only by the violation that is listed with it.
 
-    go test ./internal/sim -run Caught -thorough -seeds 200 -v
+    go test ./lab/sim -run Caught -thorough -seeds 200 -v
 
 To put one in the real program:
 
-    mkdir /tmp/bugs && go test ./internal/sim -run CanBePlanted -overlays /tmp/bugs
+    mkdir /tmp/bugs && go test ./lab/sim -run CanBePlanted -overlays /tmp/bugs
     go build -overlay /tmp/bugs/trust-gossip.json -o /tmp/bugs/kedge ./cmd/kedge
     kedge-lab torture --kedge /tmp/bugs/kedge --duration 90s --servers 4 --teams 16 --rate 800 --safety-only
 

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/report"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/report"
 )
 
 // gcPercent trades memory for rare collections, each of which delays requests.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/report"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/report"
 )
 
 type costCommand struct {

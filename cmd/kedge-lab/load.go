@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"kedge.dev/kedge/internal/lab/bench"
+	"kedge.dev/kedge/lab/bench"
 )
 
 type loadCommand struct {

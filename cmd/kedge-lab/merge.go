@@ -1,6 +1,6 @@
 package main
 
-import "kedge.dev/kedge/internal/lab/report"
+import "kedge.dev/kedge/lab/report"
 
 type mergeCommand struct {
 	Files []string `arg:"" type:"existingfile" help:"The JSON results of the shards of one run."`

@@ -3,7 +3,7 @@ package main
 import (
 	"os"
 
-	"kedge.dev/kedge/internal/lab/report"
+	"kedge.dev/kedge/lab/report"
 )
 
 type plotCommand struct {

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/upkeep"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/upkeep"
 )
 
 type rebuildCommand struct {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/upkeep"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/upkeep"
 )
 
 // clockGrain covers the rounding of the bucket's times to whole seconds.

@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/gen"
-	"kedge.dev/kedge/internal/lab/target"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/target"
 )
 
 // A scale is a preset for the size of the data and of the load.

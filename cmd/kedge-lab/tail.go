@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/bench"
-	"kedge.dev/kedge/internal/lab/report"
-	"kedge.dev/kedge/internal/lab/target"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/target"
 )
 
 type tailCommand struct {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/target"
+	"kedge.dev/kedge/lab/target"
 )
 
 // targetFlags name the Kedge cluster to measure, in one of three ways.

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/internal/lab/torture"
-	"kedge.dev/kedge/internal/lab/torture/check"
-	"kedge.dev/kedge/internal/lab/torture/history"
-	"kedge.dev/kedge/internal/lab/torture/record"
-	"kedge.dev/kedge/internal/lab/torture/rig"
+	"kedge.dev/kedge/lab/torture"
+	"kedge.dev/kedge/lab/torture/check"
+	"kedge.dev/kedge/lab/torture/history"
+	"kedge.dev/kedge/lab/torture/record"
+	"kedge.dev/kedge/lab/torture/rig"
 )
 
 type tortureCommand struct {

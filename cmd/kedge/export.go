@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 type exportCommand struct {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 type gcCommand struct {

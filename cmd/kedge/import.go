@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 type importCommand struct {

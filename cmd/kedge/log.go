@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/browse"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // followedEvents is how much of the past --follow begins with.

@@ -13,12 +13,12 @@ import (
 	"path/filepath"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/api/client"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/dev"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // remoteFlags are shared by the administrative commands.

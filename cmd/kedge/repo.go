@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 type repoCommand struct {

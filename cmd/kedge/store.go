@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/dev/standin"
+	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/internal/server"
-	"kedge.dev/kedge/internal/standin"
-	"kedge.dev/kedge/internal/standin/control"
 )
 
 type storeCommand struct {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/api/client"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 type tokenCommand struct {

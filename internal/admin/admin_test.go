@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/e2e/testcluster"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // A way is the flags by which commands reach a cluster's repositories.

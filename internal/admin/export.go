@@ -16,9 +16,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // progressBytes is how much of an export arrives between two lines of progress.

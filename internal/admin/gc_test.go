@@ -15,9 +15,9 @@ import (
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/dev"
-	"kedge.dev/kedge/internal/e2e/testcluster"
 	"kedge.dev/kedge/internal/git/gittest"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // pastRetention is a retention of one second, on a clock that counts whole ones.

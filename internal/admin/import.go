@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // ImportRef holds the part of a long history that has arrived. That keeps it

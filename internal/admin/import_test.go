@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/e2e/testcluster"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestImportAndExportAgree(t *testing.T) {

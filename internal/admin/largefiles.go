@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // The blob that stands for a Git LFS object has a size between these.

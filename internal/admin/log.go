@@ -7,9 +7,9 @@ import (
 	"net/url"
 	"slices"
 
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/browse"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 const (

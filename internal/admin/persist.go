@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"time"
 
-	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // Long work gives up after maxFruitless attempts in a row that got no further.

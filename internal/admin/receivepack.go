@@ -14,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // An import speaks Git's push protocol itself, because `git push` lists and

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"strings"
 
-	"kedge.dev/kedge/internal/api"
-	"kedge.dev/kedge/internal/api/client"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // maxRefusalBytes bounds what is read of an answer that is not a success.

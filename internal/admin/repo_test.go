@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/e2e/testcluster"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestRepoCommands(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"net/url"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // Restored says how a ref was put back. Old and New are equal if there was no need.

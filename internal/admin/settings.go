@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"kedge.dev/kedge/internal/api"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // ParseSettings reads arguments of the form NAME=VALUE. It knows no setting but

@@ -12,7 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/standin/control"
+	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
 func startFaulty(t *testing.T, faults ...control.Fault) (*bucket.S3, *control.Client) {

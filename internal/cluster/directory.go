@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/clock"
 )
 
 const (

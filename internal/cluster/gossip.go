@@ -10,7 +10,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (

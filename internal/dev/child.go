@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (

@@ -28,7 +28,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/commit"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

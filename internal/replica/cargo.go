@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 // maxCargoBytes bounds the hauled blobs that a server has in memory.

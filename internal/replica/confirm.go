@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/clock"
-	"kedge.dev/kedge/internal/commit"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

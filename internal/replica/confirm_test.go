@@ -12,8 +12,8 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/wal"
 )
 
 func TestRequestsShareTheNextReadAndNeverThePresentOne(t *testing.T) {

@@ -29,9 +29,9 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

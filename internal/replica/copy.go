@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/refs"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A Copy is one repository on this server.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/chance"
-	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -92,7 +92,7 @@ func (c *Copy) stagger(p *localPack) time.Duration {
 	if !c.canSpare(p) || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
 		return 0
 	}
-	return chance.Below(maxStagger)
+	return random.Below(maxStagger)
 }
 
 // download tries until the pack is here or is no longer wanted.

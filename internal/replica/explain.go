@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/refs"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // Explain returns what any client may be told of a failure that is the server's

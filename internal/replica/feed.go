@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/commit"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A feed is a stream of messages about one repository, from a server to one of

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

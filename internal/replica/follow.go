@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

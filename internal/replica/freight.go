@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // Most large blobs are wanted on one server or two, and then never again. So only

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/base/random"
 )
 
 // A copy that keeps a request waiting turns from its parent to the bucket. But when
@@ -50,7 +50,7 @@ func (a *allowance) spend(bytes int64) bool {
 // patience returns how long a parent may keep a request waiting.
 func (c *Copy) patience() time.Duration {
 	if c.otherCopies() > crowdCopies {
-		return waitedTimeout + chance.Below(giveUpSpread)
+		return waitedTimeout + random.Below(giveUpSpread)
 	}
 	return waitedTimeout
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/internal/clock"
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (

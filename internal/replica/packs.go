@@ -10,7 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // ErrSuperseded means that a pack is no longer part of the repository.

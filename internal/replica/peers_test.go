@@ -14,8 +14,8 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/commit"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const peerRepo wal.Repo = "acme/app"

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"kedge.dev/kedge/internal/commit"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/wal"
 )
 
 func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {

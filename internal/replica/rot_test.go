@@ -8,7 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // unlink takes away the files' names, without which they cannot be mended.

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/clock"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/commit"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A view is a state, the head that it was computed from, and the objects that

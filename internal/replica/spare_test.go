@@ -5,7 +5,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 func TestStagedPackMayTakeItsTimeUntilTheGenerationCloses(t *testing.T) {

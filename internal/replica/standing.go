@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A Role is what a server does for one repository.

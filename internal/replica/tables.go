@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/clock"
-	"kedge.dev/kedge/internal/refs"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A localTable is an open ref table.

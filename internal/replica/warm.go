@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/internal/chance"
+	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/cluster"
 )
 
@@ -81,7 +81,7 @@ func (c *Copy) anyHolder(except ...cluster.Member) cluster.Member {
 	if len(holders) == 0 {
 		return cluster.Member{}
 	}
-	first := chance.Below(len(holders))
+	first := random.Below(len(holders))
 	for i := range holders {
 		if peer := holders[(first+i)%len(holders)]; peer != peers.Self() && !slices.Contains(except, peer) {
 			return peer

@@ -21,9 +21,9 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/wal"
+	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 const (

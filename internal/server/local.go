@@ -14,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/maintain"
+	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 // localTokenLife is longer than any command runs. The key goes with the process.

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"kedge.dev/kedge/internal/admit"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 // maxRequests bounds the clients' requests in progress, in a lane or not.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kedge.dev/kedge/internal/api"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/console"
-	"kedge.dev/kedge/internal/lfs"
-	"kedge.dev/kedge/internal/smarthttp"
+	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/console"
+	"kedge.dev/kedge/internal/server/lfs"
+	"kedge.dev/kedge/internal/server/smarthttp"
 )
 
 // routes returns the handler of the server's one port.

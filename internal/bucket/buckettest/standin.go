@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/standin"
-	"kedge.dev/kedge/internal/standin/control"
+	"kedge.dev/kedge/internal/dev/standin"
+	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
 // Name is the name of the bucket in the stores that this package starts.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/gotool"
 )
 
 const dialInterval = 10 * time.Millisecond

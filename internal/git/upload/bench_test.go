@@ -18,7 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/lab/gen"
+	"kedge.dev/kedge/lab/gen"
 )
 
 // A monorepo has 100,000 files and 20,000 commits, and on top of them one thin

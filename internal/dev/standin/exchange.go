@@ -1,0 +1,141 @@
+package standin
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/dev/standin/control"
+)
+
+// serveS3 carries one request from its arrival to its reply, or to whatever a
+// fault puts in the reply's place.
+func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
+	req, err := parseRequest(r)
+	if err == nil {
+		err = s.disk.receive(req, r.Body, r.ContentLength)
+	}
+	if err != nil {
+		errorReply(err).send(w)
+		return
+	}
+	defer s.disk.discard(req.content)
+	s.stats.add(req, control.Counts{Requests: 1, BytesIn: max(r.ContentLength, 0)})
+
+	answer, ok := s.suffer(s.faults.choose(req), req, w, r)
+	defer answer.spans.close()
+	if !ok {
+		hangUp(w)
+		return
+	}
+	// Count first, so that whoever has the reply finds it in the statistics.
+	s.stats.add(req, control.Counts{BytesOut: answer.size()})
+	if unsent := answer.size() - answer.send(w); unsent > 0 {
+		s.stats.add(req, control.Counts{BytesOut: -unsent})
+	}
+}
+
+var refusals = map[control.Kind]error{
+	control.Error:    errInternal,
+	control.Throttle: errSlowDown,
+	control.Conflict: errConflict,
+}
+
+// suffer runs req as the fault f has it. It reports whether to send the reply.
+// A wait that comes before the request's effect ends early only if the store
+// stops; one that comes after, also if the client leaves.
+func (s *Store) suffer(f *fault, req *request, w http.ResponseWriter, r *http.Request) (reply, bool) {
+	latency, delay := s.drawLatency(req.op), time.Duration(f.Delay)
+	if f == noFault {
+		return s.perform(req, latency), true
+	}
+	if f.Kind == control.LoseReply || f.Kind == control.HoldReply {
+		answer := s.perform(req, latency)
+		s.faults.strike(f, req)
+		if f.Kind == control.HoldReply {
+			return answer, f.awaitRemoval(r.Context())
+		}
+		sleep(r.Context(), delay)
+		return answer, false
+	}
+
+	s.faults.strike(f, req)
+	switch f.Kind {
+	case control.Error, control.Throttle, control.Conflict:
+		return errorReply(refusals[f.Kind]), sleep(r.Context(), latency)
+	case control.Hang:
+		f.awaitRemoval(r.Context())
+	case control.Slow:
+		return s.perform(req, latency+delay), true
+	case control.Late:
+		hangUp(w)
+		if sleep(s.running, delay) {
+			return s.perform(req, 0), false
+		}
+	case control.Hold:
+		defer f.held.Done()
+		if f.awaitRemoval(s.running) {
+			return s.perform(req, latency), true
+		}
+	}
+	return reply{}, false
+}
+
+func (s *Store) drawLatency(op control.Op) time.Duration {
+	l := s.latency.Load()
+	latency := l.Write
+	if slices.Contains(control.Reads, op) {
+		latency = l.Read
+	}
+	if rand.Float64() < l.TailFraction {
+		return time.Duration(float64(latency) * l.TailFactor)
+	}
+	return time.Duration(latency)
+}
+
+// perform gives req its effect and returns when latency has passed. The effect
+// comes at a random point, so that requests overtake each other as they do in
+// a real store, but in the first half, which leaves the rest for an fsync.
+func (s *Store) perform(req *request, latency time.Duration) reply {
+	due := time.Now().Add(latency)
+	sleep(s.running, rand.N(latency/2+1))
+	answer, err := s.disk.execute(req)
+	if err != nil {
+		answer = errorReply(err)
+	}
+	sleepUntil(s.running, due)
+	return answer
+}
+
+func (d *disk) execute(req *request) (reply, error) {
+	switch req.op {
+	case control.Get, control.Head:
+		return d.read(req)
+	case control.List:
+		if req.query.Has("uploads") {
+			return d.listUploads(req)
+		}
+		return d.listObjects(req)
+	case control.Put, control.Swap:
+		return d.put(req)
+	case control.Delete:
+		return d.delete(req)
+	case control.Begin:
+		return d.beginUpload(req)
+	case control.Part:
+		return d.putPart(req)
+	case control.Complete:
+		return d.completeUpload(req)
+	case control.Abort:
+		return d.abortUpload(req)
+	}
+	return reply{}, errNotImplemented
+}
+
+// hangUp closes the connection, if it is still open, without a byte of reply.
+func hangUp(w http.ResponseWriter) {
+	if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		_ = conn.Close() // there is no one to tell
+	}
+}

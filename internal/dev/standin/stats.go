@@ -1,0 +1,60 @@
+package standin
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+
+	"kedge.dev/kedge/internal/dev/standin/control"
+)
+
+const (
+	// Clients beyond this many are counted only by operation and in the total.
+	maxCountedClients = 100_000
+	maxWatches        = 256
+)
+
+type stats struct {
+	mu sync.Mutex
+	control.Stats
+}
+
+func newStats() *stats {
+	return &stats{Stats: control.Stats{
+		ByOp:     map[control.Op]control.Counts{},
+		ByClient: map[string]control.Counts{},
+		ByPrefix: map[string]control.Counts{},
+	}}
+}
+
+func (s *stats) add(req *request, c control.Counts) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Total = s.Total.Add(c)
+	s.ByOp[req.op] = s.ByOp[req.op].Add(c)
+	if old, ok := s.ByClient[req.client]; ok || len(s.ByClient) < maxCountedClients {
+		s.ByClient[req.client] = old.Add(c)
+	}
+	for prefix, old := range s.ByPrefix {
+		if strings.HasPrefix(req.path(), prefix) {
+			s.ByPrefix[prefix] = old.Add(c)
+		}
+	}
+}
+
+func (s *stats) watch(prefix string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.ByPrefix[prefix]; !ok && len(s.ByPrefix) == maxWatches {
+		return fmt.Errorf("%d prefixes are watched already", maxWatches)
+	}
+	s.ByPrefix[prefix] = control.Counts{}
+	return nil
+}
+
+func (s *stats) snapshot() control.Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return control.Stats{Total: s.Total, ByOp: maps.Clone(s.ByOp), ByClient: maps.Clone(s.ByClient), ByPrefix: maps.Clone(s.ByPrefix)}
+}

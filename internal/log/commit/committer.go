@@ -1,0 +1,354 @@
+package commit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// maxWaitingBytes bounds the proposals that one committer holds.
+	maxWaitingBytes = 96 << 20
+	// maxRecordBytes bounds a record, unless one proposal alone is larger.
+	maxRecordBytes = 4 << 20
+	// maxRecordWrites bounds the records on their way to the bucket.
+	maxRecordWrites = 8
+	// storageTimeout bounds a read or write, retries included.
+	storageTimeout = 10 * time.Second
+	// linger is how long a committer outlives its last request. It remembers
+	// the head and how the races have been going.
+	linger = 5 * time.Second
+)
+
+// A committer commits to one repository. Requests move through three stages,
+// which overlap:
+//
+//	queue     waiting for a record
+//	writing   their record is on its way to the bucket
+//	ready     their record is durable; the next swap links all such records
+//
+// So a push costs two writes and the wait for the swap in flight, and swaps run
+// back to back however many pushes there are. Taking turns, with one record and
+// then its swap, would halve the swaps and double the wait.
+//
+// There is no goroutine that loops. Every event takes the lock, notes what
+// happened and calls pump, which starts whatever can now start.
+type committer struct {
+	*Service
+	repo    wal.Repo
+	retired atomic.Bool
+
+	mu sync.Mutex
+	// head is the latest known. It is a guess: only a swap proves it current.
+	head Head
+	// stale says that the index must be read before anything else.
+	stale, reading bool
+
+	// open has the requests of all stages, or one of them if several share an id.
+	open     map[wal.EntryID]*request
+	foretold int
+
+	queue        []*request
+	waitingBytes int
+	writing      int
+	lastRecord   time.Time
+	ready        []*batch
+	checkpoints  []*request
+	swapping     bool
+	lastSwap     time.Time
+	page         *spill
+	spilling     bool
+	// writeTime is a running estimate of how long a small write takes.
+	writeTime time.Duration
+
+	race
+	adoption
+
+	tasks      int
+	lastActive time.Time
+	alarm      *time.Timer
+	alarmAt    time.Time
+}
+
+// A request is a proposal or a checkpoint that someone is waiting for.
+type request struct {
+	ctx        context.Context
+	proposal   wal.Proposal
+	checkpoint *wal.Checkpoint
+	origin     origin
+	// skips counts the records that were linked, or given up, before it was submitted.
+	skips int
+	// marker is the key under which the proposal is announced, if it is.
+	marker *marker
+	finish func(result)
+}
+
+type origin uint8
+
+const (
+	local origin = iota
+	forwarded
+	adopted
+	// A foretold request has not been submitted, and may not be linked or announced.
+	foretold
+)
+
+type result struct {
+	head Head
+	err  error
+}
+
+// A batch is a record and the requests in it.
+type batch struct {
+	record   wal.RecordRef
+	requests []*request
+}
+
+func newCommitter(s *Service, repo wal.Repo) *committer {
+	return &committer{
+		Service: s, repo: repo, open: map[wal.EntryID]*request{}, writeTime: 30 * time.Millisecond, lastActive: time.Now(),
+	}
+}
+
+// add takes a request, unless the committer has retired.
+func (c *committer) add(r *request, known Head) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.retired.Load() {
+		return false
+	}
+	if known.After(c.head) {
+		c.head = known
+	}
+	c.enqueue(r)
+	c.pump()
+	return true
+}
+
+func (c *committer) enqueue(r *request) {
+	c.lastActive = time.Now()
+	switch {
+	case r.checkpoint != nil:
+		c.checkpoints = append(c.checkpoints, r)
+	case c.fulfil(r):
+	case c.waitingBytes+len(r.proposal.Bytes) > maxWaitingBytes:
+		r.finish(result{err: ErrBusy})
+	default:
+		c.arrive(r)
+		c.waitingBytes += len(r.proposal.Bytes)
+		c.queue, c.open[r.proposal.ID] = append(c.queue, r), r
+	}
+}
+
+// answer ends requests.
+func (c *committer) answer(requests []*request, res result) {
+	for _, r := range requests {
+		c.waitingBytes -= len(r.proposal.Bytes)
+		if c.open[r.proposal.ID] == r {
+			delete(c.open, r.proposal.ID)
+		}
+		if r.origin == foretold {
+			c.foretold--
+		}
+		c.settleMarker(r, res.err == nil)
+		r.finish(res)
+	}
+}
+
+func (c *committer) hasWork() bool { return len(c.queue)+len(c.ready)+len(c.checkpoints) > 0 }
+
+// pump starts everything that can start.
+func (c *committer) pump() {
+	if c.retired.Load() {
+		return
+	}
+	c.dropAbandoned()
+	if !c.swapping {
+		c.skipUnfulfilled()
+	}
+	c.adopt()
+	switch {
+	case !c.hasWork():
+	case c.yielding():
+		c.announce()
+	case c.stale || !c.head.Known():
+		c.read()
+	default:
+		c.writeRecord()
+		c.writePage()
+		c.swap()
+	}
+	if !c.hasWork() {
+		c.rest()
+	}
+}
+
+// start runs a storage operation without the lock, then what it returns, with.
+func (c *committer) start(operation func(ctx context.Context) (then func())) {
+	c.tasks++
+	c.work.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, storageTimeout)
+		defer cancel()
+		then := operation(ctx)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.tasks--
+		then()
+		c.pump()
+	})
+}
+
+// due reports whether the time has come. If not, pump will run when it has.
+func (c *committer) due(at time.Time) bool {
+	wait := time.Until(at)
+	if wait <= 0 {
+		return true
+	}
+	switch {
+	case c.alarm == nil:
+		c.alarmAt, c.alarm = at, time.AfterFunc(wait, c.wake)
+	case c.alarmAt.IsZero() || at.Before(c.alarmAt):
+		c.alarmAt = at
+		c.alarm.Reset(wait)
+	}
+	return false
+}
+
+func (c *committer) wake() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.alarmAt = time.Time{}
+	c.pump()
+}
+
+// rest retires the committer once it has been idle for long enough.
+func (c *committer) rest() {
+	if c.tasks == 0 && c.due(c.lastActive.Add(linger)) {
+		c.retire()
+		go c.forget(c)
+	}
+}
+
+func (c *committer) retire() {
+	c.retired.Store(true)
+	if c.alarm != nil {
+		c.alarm.Stop()
+	}
+}
+
+// dropAbandoned lets go of what nobody waits for any more.
+func (c *committer) dropAbandoned() {
+	wanted := func(r *request) bool { return r.ctx.Err() == nil }
+	drop := func(r *request) bool {
+		if wanted(r) {
+			return false
+		}
+		c.answer([]*request{r}, result{err: r.ctx.Err()})
+		return true
+	}
+	// The queue is in order of age, so looking at its front is enough.
+	for len(c.queue) > 0 && drop(c.queue[0]) {
+		c.queue = c.queue[1:]
+	}
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, drop)
+	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
+		if slices.ContainsFunc(b.requests, wanted) {
+			return false
+		}
+		c.answer(b.requests, result{err: context.Canceled})
+		return true
+	})
+}
+
+// failAll answers every request that no operation holds.
+func (c *committer) failAll(err error) {
+	for _, b := range c.ready {
+		c.answer(b.requests, result{err: err})
+	}
+	c.answer(slices.Concat(c.queue, c.checkpoints), result{err: err})
+	c.queue, c.ready, c.checkpoints = nil, nil, nil
+}
+
+// recordDue keeps records in step with swaps. A record that is begun with one
+// swap is ready just in time for the next, and takes all that could possibly make
+// that swap. Another is begun sooner only if a write is overdue.
+func (c *committer) recordDue() bool {
+	if c.holding() {
+		return c.due(c.lastRecord.Add(c.crowdGap()))
+	}
+	swapBegins := len(c.ready) > 0 && !c.swapping
+	idle := len(c.ready) == 0 && c.writing == 0
+	return swapBegins || idle || c.due(c.lastRecord.Add(c.writeTime*5/4))
+}
+
+// writeRecord sends the front of the queue to the bucket.
+func (c *committer) writeRecord() {
+	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDue() {
+		return
+	}
+	var proposals []wal.Proposal
+	size := 0
+	for _, r := range c.queue {
+		if size += len(r.proposal.Bytes); size > maxRecordBytes && len(proposals) > 0 {
+			break
+		}
+		proposals = append(proposals, r.proposal)
+	}
+	b := &batch{requests: slices.Clone(c.queue[:len(proposals)])}
+	c.queue = slices.Delete(c.queue, 0, len(proposals))
+	c.writing++
+	c.lastRecord = time.Now()
+	generation := c.head.Index.Generation
+
+	c.start(func(ctx context.Context) func() {
+		var data []byte
+		b.record, data = wal.NewRecord(generation, proposals)
+		key := b.record.Link(c.repo).Key
+		c.config.OnRecord(c.repo, key, data)
+		err := c.config.Bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data)))
+		return func() {
+			c.writing--
+			if err != nil {
+				c.answer(b.requests, result{err: fmt.Errorf("write record: %w", err)})
+				return
+			}
+			c.metrics.records.Inc()
+			c.ready = append(c.ready, b)
+		}
+	})
+}
+
+// A spill is a page that is durable and not yet linked.
+type spill struct {
+	page       *wal.Page
+	link       bucket.Link
+	generation wal.Generation
+}
+
+// writePage stores the old part of a long tail, for a later swap to link.
+func (c *committer) writePage() {
+	page := c.head.Index.Overflow()
+	if page == nil || c.page != nil || c.spilling || c.swapping {
+		return
+	}
+	c.spilling = true
+	generation := c.head.Index.Generation
+	c.start(func(ctx context.Context) func() {
+		link, err := bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode())
+		return func() {
+			c.spilling = false
+			if err != nil {
+				c.failAll(fmt.Errorf("write page: %w", err))
+				return
+			}
+			c.page = &spill{page: page, link: link, generation: generation}
+		}
+	})
+}

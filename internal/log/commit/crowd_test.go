@@ -1,0 +1,93 @@
+package commit
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// Every record is read by every server that has no peer, so their number matters
+// as much as the waits. Both are by the world's fake clock.
+func TestCrowdWithoutPeersFindsOneCommitterAndWritesFewRecords(t *testing.T) {
+	const servers, perSecond, seconds, patience = 300, 250, 12, 2 * time.Second
+	inWorld(t, servers, func(w *world) {
+		var (
+			log     = watchLog(w)
+			random  = rand.New(rand.NewPCG(1, 1))
+			clients sync.WaitGroup
+			waits   = make([]time.Duration, perSecond*seconds)
+		)
+		for i := range waits {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second/perSecond)))
+			s := w.servers[random.IntN(servers)]
+			clients.Go(func() { waits[i] = log.submit(s) })
+		}
+		clients.Wait()
+		log.mu.Lock() // Swaps go on after the last client has left.
+		defer log.mu.Unlock()
+		slices.Sort(waits)
+		p99 := waits[len(waits)*99/100]
+		w.Logf("p50 %v, p99 %v, worst %v, %d records", waits[len(waits)/2], p99, waits[len(waits)-1], log.records)
+		if p99 > patience || log.records > 50*seconds {
+			w.Fail()
+		}
+	})
+}
+
+// A watchedLog ends each submission when its entry is logged, as a copy would.
+type watchedLog struct {
+	w       *world
+	waiting sync.Map // of context.CancelFunc, by wal.EntryID
+
+	mu       sync.Mutex
+	position wal.Position
+	records  int
+}
+
+func watchLog(w *world) *watchedLog {
+	l := &watchedLog{w: w}
+	for _, s := range w.servers {
+		s.lonely.Store(true)
+		s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if err == nil && call.Op == buckettest.Swap {
+				l.catchUp()
+			}
+			return err
+		}
+	}
+	return l
+}
+
+func (l *watchedLog) catchUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, l.w.bucket, link) }
+	index := l.w.head().Index
+	records, _, err := index.RecordsAfter(l.w.Context(), l.position, fetch)
+	l.position, l.records = index.Position, l.records+len(records)
+	for _, record := range must(records, err) {
+		for _, e := range must(record.Decode(testRepo, must(fetch(l.w.Context(), record.Link(testRepo))))) {
+			if logged, ok := l.waiting.Load(e.ID); ok {
+				time.AfterFunc(100*time.Millisecond, logged.(context.CancelFunc))
+			}
+		}
+	}
+}
+
+func (l *watchedLog) submit(s *server) time.Duration {
+	ctx, cancel := context.WithTimeout(l.w.Context(), 10*time.Second)
+	defer cancel()
+	known, begun := l.w.head(), time.Now()
+	p := proposalOf(wal.Entry{ID: wal.EntryID{Stamp: known.Index.Position}, Revoke: &wal.Revoke{}})
+	l.waiting.Store(p.ID, cancel)
+	s.Submit(ctx, testRepo, p, known)
+	return time.Since(begun)
+}

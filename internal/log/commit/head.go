@@ -1,0 +1,102 @@
+package commit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A Head is one version of a repository's index. The zero Head is "not known".
+// A log that does not exist yet has an empty Index and the version Absent.
+type Head struct {
+	Index   *wal.Index
+	Version bucket.Version
+	// Modified is by the bucket's clock. It is zero unless the head came from a
+	// read of the bucket.
+	Modified time.Time
+
+	encoded []byte
+}
+
+// Known reports whether h is a head at all.
+func (h Head) Known() bool { return h.Index != nil }
+
+// After reports whether h is a later version than other.
+func (h Head) After(other Head) bool {
+	return h.Known() && (!other.Known() || h.Index.Swaps > other.Index.Swaps)
+}
+
+// Size returns the length of the stored index.
+func (h Head) Size() int { return len(h.encoded) }
+
+// ReadHead reads a repository's index. If known is still the present version,
+// nothing is downloaded and known is returned.
+func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (Head, error) {
+	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version)
+	switch {
+	case errors.Is(err, bucket.ErrUnchanged):
+		return known, nil
+	case errors.Is(err, bucket.ErrNotFound):
+		return Head{Index: new(wal.Index)}, nil
+	case err != nil:
+		return Head{}, fmt.Errorf("read index: %w", err)
+	}
+	index, err := decodeIndex(data)
+	if err != nil {
+		return Head{}, fmt.Errorf("index of %s: %w", repo, err)
+	}
+	return Head{Index: index, Version: info.Version, Modified: info.Modified, encoded: data}, nil
+}
+
+// lately holds a few indexes, by their last byte, which is of a checksum. A server
+// is sent each index many times: by its parent, in the answer to each push, and by
+// the bucket.
+var lately [16]atomic.Pointer[Head]
+
+func decodeIndex(encoded []byte) (*wal.Index, error) {
+	if len(encoded) == 0 {
+		return wal.DecodeIndex(encoded)
+	}
+	slot := &lately[int(encoded[len(encoded)-1])%len(lately)]
+	if h := slot.Load(); h != nil && bytes.Equal(h.encoded, encoded) {
+		return h.Index, nil
+	}
+	index, err := wal.DecodeIndex(encoded)
+	if err == nil {
+		slot.Store(&Head{Index: index, encoded: encoded})
+	}
+	return index, err
+}
+
+// AppendTo appends the head in the form that peers exchange.
+func (h Head) AppendTo(dst []byte) []byte {
+	if !h.Known() {
+		return dst
+	}
+	return append(wal.AppendField(dst, []byte(h.Version)), h.encoded...)
+}
+
+// ParseHead is the inverse of [Head.AppendTo].
+func ParseHead(data []byte) (Head, error) {
+	if len(data) == 0 {
+		return Head{}, nil
+	}
+	version, encoded, err := wal.CutField(data)
+	if err != nil {
+		return Head{}, err
+	}
+	if len(version) == 0 {
+		return Head{Index: new(wal.Index)}, nil
+	}
+	index, err := decodeIndex(encoded)
+	if err != nil {
+		return Head{}, err
+	}
+	return Head{Index: index, Version: bucket.Version(version), encoded: encoded}, nil
+}

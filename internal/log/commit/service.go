@@ -1,0 +1,166 @@
+// Package commit puts proposals into a repository's log.
+//
+// A store allows about thirty swaps a second on one key, so the pushes of all
+// servers have to share them. Each server forwards its proposals to the
+// repository's first-ranked server (forward.go), which commits them in batches
+// (committer.go), and can begin on one before it is submitted (foretell.go).
+// A server that reaches no peer, and so loses every race with
+// that busy committer, leaves its proposals in the bucket for the winner to
+// adopt (announce.go).
+//
+// All of this only decides how fast things happen. The swap orders the log, and
+// an entry that is logged twice applies once, so any number of servers may
+// commit the same proposal at once, and nothing here ever has to learn whether
+// a swap that timed out has landed. It tries again until one is known to have.
+// For the same reason this package gives no verdicts: the proposer reads its
+// own from the log.
+package commit
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// Peers is what committing needs of a [cluster.Cluster].
+type Peers interface {
+	Self() cluster.Member
+	Rank(repo string) []cluster.Member
+	Suspect(cluster.Member)
+	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
+	Handle(name string, handler func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error))
+}
+
+// Config is what a Service depends on. Its callbacks must not block.
+type Config struct {
+	Bucket  bucket.Bucket
+	Peers   Peers
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// OnRecord hears of each record as it is sent to the bucket, so that copies
+	// can have it by the time it is committed, if it ever is.
+	OnRecord func(repo wal.Repo, key string, data []byte)
+	// OnCommit hears of each swap that this server wins.
+	OnCommit func(repo wal.Repo, head Head, recordBytes int64)
+}
+
+// ErrBusy means that too much is waiting to be committed.
+var ErrBusy = errors.New("too many pushes are waiting to be committed")
+
+// A Service commits for one server. It holds nothing for an idle repository.
+type Service struct {
+	config   Config
+	metrics  metrics
+	liveness liveness
+	// foretelling counts the calls of Foretell that are under way.
+	foretelling atomic.Int64
+
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mu         sync.Mutex
+	committers map[wal.Repo]*committer
+}
+
+// New returns a Service that answers its peers' calls.
+func New(config Config) *Service {
+	s := &Service{config: config, metrics: newMetrics(config.Metrics), committers: map[wal.Repo]*committer{}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	config.Peers.Handle(commitCall, s.serveCommit)
+	config.Peers.Handle(foretellCall, s.serveForetell)
+	config.Peers.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
+	return s
+}
+
+// Close abandons the work in progress and waits for it to stop.
+func (s *Service) Close() {
+	s.stop()
+	s.mu.Lock()
+	for _, c := range s.committers {
+		c.mu.Lock()
+		c.retire()
+		c.mu.Unlock()
+	}
+	s.mu.Unlock()
+	s.work.Wait()
+}
+
+// Install makes a checkpoint the repository's, if [wal.Index.Install] allows,
+// and returns a head from which the caller can see whether it did.
+func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, known Head) (Head, error) {
+	return s.commit(ctx, repo, &request{checkpoint: &checkpoint}, known)
+}
+
+// Leading reports whether this server has been winning the repository's swaps.
+// That makes it the primary: the role moves with the committing, at once, and
+// among servers that cannot reach each other there is still only one.
+func (s *Service) Leading(repo wal.Repo) bool {
+	c := s.peek(repo)
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leading()
+}
+
+// commit hands a request to this server's own committer and waits for it.
+func (s *Service) commit(ctx context.Context, repo wal.Repo, r *request, known Head) (Head, error) {
+	done := make(chan result, 1)
+	r.ctx, r.finish = ctx, func(res result) { done <- res }
+	for {
+		if err := s.ctx.Err(); err != nil {
+			return Head{}, err
+		}
+		if s.committerOf(repo).add(r, known) {
+			break
+		}
+	}
+	select {
+	case res := <-done:
+		return res.head, res.err
+	case <-ctx.Done():
+		return Head{}, ctx.Err()
+	case <-s.ctx.Done():
+		return Head{}, s.ctx.Err()
+	}
+}
+
+// peek returns the repository's committer, or nil.
+func (s *Service) peek(repo wal.Repo) *committer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.committers[repo]
+}
+
+func (s *Service) committerOf(repo wal.Repo) *committer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.committers[repo]
+	if c == nil || c.retired.Load() {
+		c = newCommitter(s, repo)
+		s.committers[repo] = c
+	}
+	return c
+}
+
+// forget drops a committer that has retired.
+func (s *Service) forget(c *committer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.committers[c.repo] == c {
+		delete(s.committers, c.repo)
+	}
+	if len(s.committers) == 0 {
+		s.committers = map[wal.Repo]*committer{} // A map never shrinks by itself.
+	}
+}

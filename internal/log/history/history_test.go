@@ -1,0 +1,86 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const branch = "refs/heads/main"
+
+// story returns a log in which the push at position n gives the branch the value
+// {n}. Positions 1 to 3 and 4 to 6 are in segments, and 7 and 8 in none yet.
+func story(t *testing.T) (s *wal.State, fetch wal.Fetch, fetched *int) {
+	s = wal.NewState("acme/app")
+	stored := map[string][]byte{}
+	for n := range byte(8) {
+		push := &wal.Push{Updates: []wal.Update{{Name: branch, Old: git.ID{n}, New: git.ID{n + 1}}}}
+		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Push: push}); err != nil || v.Code != wal.Accepted {
+			t.Fatal(v, err)
+		}
+		if len(s.Events) == 3 {
+			key := s.Repo.NewKey(0, wal.KindHistory)
+			stored[key] = wal.EncodeEvents(s.Events)
+			s.History = append(s.History, wal.Segment{Link: bucket.NewLink(key, stored[key]), First: s.Position - 2, Last: s.Position})
+			s.Events = nil
+		}
+	}
+	fetched = new(int)
+	return s, func(_ context.Context, link bucket.Link) ([]byte, error) {
+		*fetched++
+		return stored[link.Key], nil
+	}, fetched
+}
+
+func expect(t *testing.T, events iter.Seq2[wal.Event, error], want ...wal.Position) {
+	t.Helper()
+	var got []wal.Position
+	for event, err := range events {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, event.Position)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got positions %v, want %v", got, want)
+	}
+}
+
+func TestEventsAreReadInBothDirections(t *testing.T) {
+	s, fetch, fetched := story(t)
+	if expect(t, After(t.Context(), s, fetch, 6), 7, 8); *fetched != 0 {
+		t.Error("a segment was read for nothing")
+	}
+	expect(t, After(t.Context(), s, fetch, 0), 1, 2, 3, 4, 5, 6, 7, 8)
+	expect(t, After(t.Context(), s, fetch, 4), 5, 6, 7, 8)
+	expect(t, After(t.Context(), s, fetch, 8))
+	expect(t, Back(t.Context(), s, fetch, 4), 4, 3, 2, 1)
+	s.Expired = 2
+	expect(t, Back(t.Context(), s, fetch, 99), 8, 7, 6, 5, 4, 3)
+}
+
+func TestEveryRetainedPositionIsRebuiltAndRooted(t *testing.T) {
+	s, fetch, _ := story(t)
+	s.Expired = 2
+	if _, err := Undo(t.Context(), s, fetch, 1); !errors.Is(err, ErrExpired) {
+		t.Errorf("an expired position gave %v", err)
+	}
+	for at := Oldest(s); at < s.Position; at++ {
+		if values, err := Undo(t.Context(), s, fetch, at); err != nil || values[branch] != (git.ID{byte(at)}) {
+			t.Errorf("at %d: %v, %v", at, values, err)
+		}
+	}
+	roots := maps.Collect(Roots(t.Context(), s, fetch, Oldest(s)))
+	for n := range byte(10) {
+		if _, rooted := roots[git.ID{n}]; rooted != (2 <= n && n <= 8) {
+			t.Errorf("value %d is rooted: %v", n, rooted)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// maxInlineManifestBytes is the largest manifest that rides in the index. That
+// saves a small repository a round of reads, and lets a tombstone stand alone.
+const maxInlineManifestBytes = 3 << 10
+
+// A Checkpoint is the index's note of a stored state, from which a copy can
+// start without replaying the log. The zero Checkpoint is the empty log.
+type Checkpoint struct {
+	Position Position `cbor:"1,keyasint,omitempty"`
+	// Follows is the position of the checkpoint whose files this one builds on.
+	Follows Position `cbor:"2,keyasint,omitempty"`
+	// Generation is the one in which its new files were written.
+	Generation Generation `cbor:"3,keyasint,omitempty"`
+	// The manifest is either linked or inline.
+	Link   bucket.Link `cbor:"4,keyasint,omitzero"`
+	Inline []byte      `cbor:"5,keyasint,omitempty"`
+}
+
+// A Manifest is a stored state.
+type Manifest struct {
+	Position Position      `cbor:"1,keyasint"`
+	Facts    Facts         `cbor:"2,keyasint"`
+	Tables   []bucket.Link `cbor:"3,keyasint,omitempty"`
+	History  []Segment     `cbor:"4,keyasint,omitempty"`
+	// Memory links to the result of [State.EncodeMemory]. A tombstone has none.
+	Memory bucket.Link `cbor:"5,keyasint,omitzero"`
+}
+
+// memory is the part of a state that is bounded but not small.
+type memory struct {
+	Verdicts   []remembered `cbor:"1,keyasint,omitempty"`
+	Recent     []*RecentRef `cbor:"2,keyasint,omitempty"`
+	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
+	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
+	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
+	Receipts   []*Receipt   `cbor:"8,keyasint,omitempty"`
+}
+
+// EncodeMemory returns the state's remembered verdicts, receipts, recent refs and
+// timeline, or nil if it has none.
+func (s *State) EncodeMemory() []byte {
+	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 && s.Timeline.Latest.Position == 0 {
+		return nil
+	}
+	return seal(magicMemory, memory{
+		Verdicts:   slices.Collect(s.verdicts.Scan),
+		Recent:     slices.Collect(s.Recent.ByName()),
+		Trunk:      s.Recent.Trunk,
+		Timeline:   s.Timeline,
+		TrunkMoves: s.Recent.trunkMoves,
+		Receipts:   s.receipts.all(),
+	})
+}
+
+// NewCheckpoint returns the checkpoint for a manifest that was made from s. If
+// the manifest is too large to be inline, it is first stored through write.
+func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
+	c = Checkpoint{Position: m.Position, Follows: s.Base, Generation: s.Generation}
+	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
+		c.Inline = data
+	} else {
+		c.Link, err = write(KindManifest, data)
+	}
+	return c, err
+}
+
+// Manifest reads the checkpoint's manifest.
+func (c Checkpoint) Manifest(ctx context.Context, fetch Fetch) (*Manifest, error) {
+	m := new(Manifest)
+	if c.Position == 0 {
+		return m, nil
+	}
+	data := c.Inline
+	if !c.Link.IsZero() {
+		var err error
+		if data, err = fetch(ctx, c.Link); err != nil {
+			return nil, fmt.Errorf("read manifest: %w", err)
+		}
+	}
+	if err := unseal(magicManifest, data, m); err != nil {
+		return nil, err
+	}
+	if m.Position != c.Position || slices.Contains(m.Facts.Packs, nil) {
+		return nil, fmt.Errorf("%w: malformed manifest for position %d", ErrFormat, c.Position)
+	}
+	return m, nil
+}
+
+// Restore returns the state that a manifest stores, given its tables, opened,
+// and the bytes of its memory, if it has one.
+func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*State, error) {
+	var mem memory
+	if !m.Memory.IsZero() {
+		if err := unseal(magicMemory, memoryBytes, &mem); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Contains(mem.Recent, nil) || slices.Contains(mem.Receipts, nil) {
+		return nil, fmt.Errorf("%w: malformed memory", ErrFormat)
+	}
+	s := NewState(repo)
+	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
+	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
+	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
+	for _, v := range mem.Verdicts {
+		s.verdicts.Load(v)
+	}
+	for _, receipt := range mem.Receipts {
+		s.receipts.add(receipt)
+	}
+	for _, ref := range mem.Recent {
+		s.Recent.note(ref)
+	}
+	return s, nil
+}
+
+// Rebase moves a clone onto a newer checkpoint, at or before its position, and
+// so frees the memory of the changes that the checkpoint holds. What the state
+// means stays the same.
+func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
+	s.Base = m.Position
+	if m.Position < s.Born {
+		return // The checkpoint is of an earlier repository of this name.
+	}
+	s.Refs, s.Tables, s.History = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables, m.History
+	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e Event) bool { return e.Position <= m.Position })
+	s.eventsEnd = nil
+}

@@ -1,0 +1,186 @@
+package wal
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// checkpoint stores a state. It leaves out the history, which is not this
+// package's to write.
+func (b shelf) checkpoint(s *State) Checkpoint {
+	var table bytes.Buffer
+	keep := must(s.Refs.Flush(&table))
+	m := &Manifest{Position: s.Position, Facts: s.Facts}
+	m.Tables = append(slices.Clip(s.Tables[:keep]), must(b.write(KindTable, table.Bytes())))
+	if memory := s.EncodeMemory(); memory != nil {
+		m.Memory = must(b.write(KindMemory, memory))
+	}
+	return must(s.NewCheckpoint(m, b.write))
+}
+
+func (b shelf) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
+	m = must(c.Manifest(context.Background(), b.fetch))
+	for _, link := range m.Tables {
+		tables = append(tables, must(refs.OpenTable(b[link.Key])))
+	}
+	return m, tables
+}
+
+func (b shelf) restore(c Checkpoint) *State {
+	m, tables := b.open(c)
+	return must(Restore(testRepo, m, tables, b[m.Memory.Key]))
+}
+
+// meaning is all of a state that can bear on a verdict or an answer.
+func meaning(s *State) []byte {
+	var all []refs.Ref
+	for ref, err := range s.Refs.Scan("", "") {
+		all = append(all, must(ref, err))
+	}
+	return must(encoding.Marshal([]any{s.Position, s.Facts, all, s.EncodeMemory()}))
+}
+
+// drawEntry makes an entry that has a fair chance against s.
+func drawEntry(t *rapid.T, s *State) *Entry {
+	e := &Entry{
+		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
+		Seen: Sighting{Position: s.Position, Unix: int64(s.Position) / 2},
+	}
+	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})
+	name := rapid.SampledFrom([]string{main, topic, topic + "/x", "refs/tags/v1"})
+	pack := &Pack{Link: bucket.NewLink(testRepo.NewKey(s.Generation, KindPack), []byte("pack"))}
+	start := rapid.IntRange(0, len(s.Packs)).Draw(t, "start")
+	run := namesOf(s.Packs[start:rapid.IntRange(start, len(s.Packs)).Draw(t, "end")]...)
+	switch rapid.IntRange(0, 19).Draw(t, "operation") {
+	case 10:
+		e.Create = &Create{}
+	case 11:
+		e.Delete = &Delete{}
+	case 12:
+		e.Purge = &Purge{Deleted: s.Changed}
+	case 13:
+		e.Repack = &Repack{Inputs: run, Outputs: []*Pack{pack}}
+	case 14:
+		e.Condemn = &Condemn{Packs: run, Expire: s.Position / 2}
+	case 15:
+		e.Intend = &Intend{Key: pack.Link.Key}
+	case 16:
+		e.Notice = &Notice{Names: []string{name.Draw(t, "name")}}
+	case 17:
+		e.Configure = &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: name.Draw(t, "name")}}
+	default:
+		e.Push = &Push{Pack: pack}
+		for _, name := range rapid.SliceOfNDistinct(name, 1, 3, rapid.ID).Draw(t, "names") {
+			old := rapid.OneOf(rapid.Just(refsOf(s)[name]), rapid.Just(refsOf(s)[name]), value)
+			e.Push.Updates = append(e.Push.Updates, set(name, old.Draw(t, "old"), value.Draw(t, "new")))
+		}
+	}
+	return e
+}
+
+// A copy that is checkpointed, rebased and restored at any moments must stay the
+// same as a twin that only ever applies entries, and as a plain map of the refs.
+func TestCheckpointsChangeNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var (
+			twin, copied = NewState(testRepo), NewState(testRepo)
+			plain        = map[string]git.ID{}
+			log          []*Entry
+			bucket       = shelf{}
+			latest       Checkpoint
+		)
+		apply := func(e *Entry) {
+			earlier, was := copied, meaning(copied)
+			copied, log = copied.Clone(), append(log, e)
+			verdict := must(twin.Apply(e))
+			if got := must(copied.Apply(e)); got != verdict {
+				t.Fatalf("the verdict is %+v, and the twin's %+v", got, verdict)
+			}
+			if !bytes.Equal(meaning(earlier), was) {
+				t.Fatal("a state was changed through its clone")
+			}
+			if twin.Born == twin.Position {
+				clear(plain)
+			}
+			if e.Push != nil && verdict == (Verdict{Code: Accepted, Position: twin.Position}) {
+				for _, u := range e.Push.Updates {
+					if plain[u.Name] != u.Old {
+						t.Fatalf("%v was accepted over %v", u, plain[u.Name])
+					}
+					plain[u.Name] = u.New
+				}
+				maps.DeleteFunc(plain, func(_ string, id git.ID) bool { return id.IsZero() })
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"entries": func(t *rapid.T) {
+				for range rapid.IntRange(1, 4).Draw(t, "count") {
+					apply(drawEntry(t, twin))
+				}
+			},
+			"repeat": func(t *rapid.T) {
+				if len(log) > 0 {
+					apply(rapid.SampledFrom(log).Draw(t, "entry"))
+				}
+			},
+			"checkpoint": func(*rapid.T) {
+				if copied.Base == latest.Position && copied.Position > latest.Position {
+					latest = bucket.checkpoint(copied)
+				}
+			},
+			"rebase": func(*rapid.T) {
+				if latest.Position > copied.Base {
+					copied = copied.Clone()
+					copied.Rebase(bucket.open(latest))
+				}
+			},
+			"restore": func(*rapid.T) {
+				copied = bucket.restore(latest)
+				for _, e := range log[latest.Position:] {
+					must(copied.Apply(e))
+				}
+			},
+			"": func(t *rapid.T) {
+				if !bytes.Equal(meaning(copied), meaning(twin)) || !maps.Equal(refsOf(copied), plain) {
+					t.Fatalf("the copy has %+v %v\nits twin has %+v %v", copied.Facts, refsOf(copied), twin.Facts, plain)
+				}
+			},
+		})
+	})
+}
+
+func TestLargeManifestIsLinked(t *testing.T) {
+	s, b := newStory(t), shelf{}
+	packs := s.pushPacks(1)
+	if c := b.checkpoint(s.State); !c.Link.IsZero() {
+		t.Fatal("a small manifest costs a read of its own")
+	}
+	packs = append(packs, s.pushPacks(100)...)
+	c := b.checkpoint(s.State)
+	if len(c.Inline) > 0 {
+		t.Fatalf("%d bytes ride in the index", len(c.Inline))
+	}
+	story{t, b.restore(c)}.wantPacks(packs...)
+}
+
+// Two clones of one state, such as a failed replay and its retry, share arrays.
+func TestSiblingClonesDoNotSeeEachOther(t *testing.T) {
+	s := newStory(t)
+	shared := s.pushPacks(3)
+	left, right := story{t, s.Clone()}, story{t, s.Clone()}
+	own := left.pushPacks(1)
+	event := left.Events[3].Updates[0]
+	right.pushPacks(1)
+	if left.wantPacks(append(shared, own...)...); left.Events[3].Updates[0] != event {
+		t.Fatal("one clone has the other's event")
+	}
+}

@@ -1,0 +1,136 @@
+package wal
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+const (
+	// MaxAncestors bounds a chain of forks of forks.
+	MaxAncestors = 32
+	// Holds are in every manifest, so maxHolders bounds the forks that share one
+	// repository's files, and maxHeldKeys the keys of all its shares together.
+	maxHolders  = 32768
+	maxHeldKeys = 65536
+)
+
+// Fork begins a repository with the files of another. Each of them must already
+// be held, in the log of its owner, by a [Holder] of the entry's generation.
+//
+// Applying it leaves the refs empty, since their tables have to be read. Whoever
+// finds that Forked is the state's position must call [State.OpenTables].
+type Fork struct {
+	Ancestors []Incarnation `cbor:"1,keyasint"`
+	Packs     []*Pack       `cbor:"2,keyasint,omitempty"`
+	Tables    []bucket.Link `cbor:"3,keyasint,omitempty"`
+	RefCount  int64         `cbor:"4,keyasint,omitempty"`
+	Head      string        `cbor:"5,keyasint,omitempty"`
+}
+
+func (f *Fork) valid() bool {
+	return len(f.Ancestors) > 0 && !slices.ContainsFunc(f.Packs, func(p *Pack) bool { return !p.valid() }) &&
+		!slices.ContainsFunc(f.Tables, func(l bucket.Link) bool { return !l.Valid() })
+}
+
+func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
+	switch {
+	case s.Life == Alive:
+		return verdict(Exists)
+	case e.Generation != s.Generation:
+		return verdict(Stale)
+	}
+	s.erase()
+	s.begin()
+	s.Forked, s.Ancestors = s.Position, f.Ancestors
+	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
+	s.configure(Settings{DefaultBranch: f.Head})
+	s.record(e, Event{Kind: EventFork})
+	return verdict(Accepted)
+}
+
+// OpenTables gives a state that has just been forked its Tables, opened.
+func (s *State) OpenTables(tables []*refs.Table) { s.Refs = refs.NewMap(tables...) }
+
+// A Holder is one attempt to make a fork. It can only succeed in the given
+// generation of the fork's log.
+type Holder struct {
+	_          struct{} `cbor:",toarray"`
+	Repo       Repo
+	Generation Generation
+	Nonce      Nonce
+}
+
+// A Share is keys, sorted, that the sweep must leave for the sake of forks. The
+// forks of a repository that has not changed between them have one share.
+type Share struct {
+	Keys    []string `cbor:"1,keyasint"`
+	Holders []Holder `cbor:"2,keyasint"`
+}
+
+// Held reports whether some fork holds a key.
+func (s *State) Held(key string) bool {
+	return slices.ContainsFunc(s.Holds, func(share Share) bool {
+		_, found := slices.BinarySearch(share.Keys, key)
+		return found
+	})
+}
+
+// Hold shields keys from every sweep that is planned after it. It cannot tell
+// whether one planned before has doomed them, so its proposer must then see that
+// they are still in use. It outlasts the deletion and purge of the repository.
+type Hold struct {
+	Holder Holder   `cbor:"1,keyasint"`
+	Keys   []string `cbor:"2,keyasint"`
+}
+
+func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
+	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))))
+	holders, keys := 0, 0
+	for _, share := range holds {
+		holders, keys = holders+len(share.Holders), keys+len(share.Keys)
+	}
+	if holders > maxHolders || keys > maxHeldKeys {
+		return verdict(Full)
+	}
+	s.Holds = holds
+	return verdict(Accepted)
+}
+
+// Release lets go of all that a holder holds, but for some keys. It never adds
+// one, so it is safe however late it lands.
+type Release struct {
+	Holder Holder   `cbor:"1,keyasint"`
+	Keep   []string `cbor:"2,keyasint,omitempty"`
+}
+
+func (r *Release) apply(s *State, _ *Entry) (Verdict, error) {
+	for i, share := range s.Holds {
+		k := slices.Index(share.Holders, r.Holder)
+		if k < 0 {
+			continue
+		}
+		holds := slices.Clone(s.Holds)
+		if holds[i].Holders = slices.Concat(share.Holders[:k], share.Holders[k+1:]); len(holds[i].Holders) == 0 {
+			holds = slices.Delete(holds, i, i+1)
+		}
+		kept := slices.DeleteFunc(slices.Clone(share.Keys), func(key string) bool { return !slices.Contains(r.Keep, key) })
+		s.Holds = withHolder(holds, r.Holder, kept)
+		break
+	}
+	return verdict(Accepted)
+}
+
+func withHolder(holds []Share, holder Holder, keys []string) []Share {
+	if len(keys) == 0 {
+		return holds
+	}
+	holds = slices.Clone(holds)
+	i := slices.IndexFunc(holds, func(share Share) bool { return slices.Equal(share.Keys, keys) })
+	if i < 0 {
+		return append(holds, Share{Keys: keys, Holders: []Holder{holder}})
+	}
+	holds[i].Holders = append(slices.Clip(holds[i].Holders), holder)
+	return holds
+}

@@ -1,0 +1,78 @@
+package wal
+
+import "kedge.dev/kedge/internal/log/refs"
+
+// Life is whether a log holds a repository.
+type Life uint8
+
+const (
+	// Unborn means nothing was ever accepted, or all of it has been purged.
+	Unborn Life = iota
+	// Alive means the repository exists.
+	Alive
+	// Deleted means clients cannot see the repository, but it can still be exported.
+	Deleted
+)
+
+// Create begins an empty repository. A push does so too.
+type Create struct {
+	Settings Settings `cbor:"1,keyasint,omitzero"`
+}
+
+func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
+	if s.Life == Alive {
+		return verdict(Exists)
+	}
+	if s.Life == Deleted {
+		s.erase()
+	}
+	s.begin()
+	s.configure(c.Settings)
+	s.record(e, Event{Kind: EventCreate})
+	return verdict(Accepted)
+}
+
+// Delete hides a repository. It closes the generation, so that no push that
+// was checked against the old objects can land in a successor.
+type Delete struct{}
+
+func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
+	if s.Life != Alive {
+		return verdict(NoRepository)
+	}
+	s.Life = Deleted
+	s.record(e, Event{Kind: EventDelete})
+	return verdict(Accepted)
+}
+
+// Purge lets go of all that a deleted repository held. The collector proposes
+// it when the retention window has passed. It closes the generation. A purge
+// that is accepted forgets its own verdict with all the others.
+//
+// A log that holds no repository can be purged too, as if deleted at position 0.
+type Purge struct {
+	// Deleted is the position of the deletion that is meant.
+	Deleted Position `cbor:"1,keyasint"`
+}
+
+func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
+	if s.Life == Alive || s.Changed != p.Deleted {
+		return verdict(Outdated)
+	}
+	s.erase()
+	s.Purged = s.Position
+	return verdict(Accepted)
+}
+
+func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
+
+// erase forgets the repository. What belongs to the log itself stays.
+func (s *State) erase() {
+	s.Facts = Facts{
+		Generation: s.Generation, Intents: s.Intents, Purged: s.Purged, Forked: s.Forked, Holds: s.Holds,
+		Born: s.Position, TagsChanged: s.Position,
+	}
+	s.Refs, s.Tables = refs.NewMap(), nil
+	s.History, s.Events, s.eventsEnd = nil, nil, nil
+	s.Recent, s.Timeline, s.receipts = newRecent(), Timeline{}, receipts{}
+}

@@ -1,0 +1,162 @@
+package wal
+
+import (
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// A Push changes refs, all of them or none.
+type Push struct {
+	// Updates names each ref once.
+	Updates []Update `cbor:"1,keyasint"`
+	// Pack holds the objects that the push brings, if any. With it, everything
+	// that the updates name is in packs that were live in the entry's generation.
+	Pack    *Pack    `cbor:"2,keyasint,omitempty"`
+	Options []string `cbor:"3,keyasint,omitempty"`
+	Once    *Once    `cbor:"8,keyasint,omitempty"`
+	// Revision, unless zero, is that of the settings which called for the push.
+	Revision Position `cbor:"9,keyasint,omitempty"`
+}
+
+// An Update changes one ref. A zero Old expects it to be absent, and a zero New
+// deletes it. Whatever needs objects was worked out by the receiver.
+type Update struct {
+	Name   string `cbor:"1,keyasint"`
+	Old    git.ID `cbor:"2,keyasint,omitzero"`
+	New    git.ID `cbor:"3,keyasint,omitzero"`
+	Peeled git.ID `cbor:"4,keyasint,omitzero"`
+	// Forced says that New replaces Old without descending from it.
+	Forced bool `cbor:"5,keyasint,omitempty"`
+}
+
+// attempt is apply, but for the idempotency key.
+func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
+	if e.Generation != s.Generation || p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack) {
+		return verdict(Stale)
+	}
+	if p.Revision != 0 && p.Revision != s.Settings.Revision {
+		return verdict(Outdated)
+	}
+	if s.Life == Deleted {
+		// The push begins a new repository under the old name. It is tried on
+		// a clone, so that a refusal leaves the deleted one as it was.
+		reborn := s.Clone()
+		reborn.erase()
+		v, err := p.attempt(reborn, e)
+		if err == nil && v.Code == Accepted {
+			*s = *reborn
+		}
+		return v, err
+	}
+	if v, err := p.check(s, e); err != nil || v.Code != Accepted {
+		return v, err
+	}
+	if s.Life == Unborn {
+		s.begin()
+	}
+	if p.Pack != nil {
+		s.Packs = append(s.Packs, p.Pack)
+		s.fulfil(p.Pack)
+	}
+	for _, u := range p.Updates {
+		s.update(u, e)
+	}
+	s.Recent.notePush(s, e)
+	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
+	return verdict(Accepted)
+}
+
+// check finds the first update that cannot be made, if there is one.
+func (p *Push) check(s *State, e *Entry) (Verdict, error) {
+	refuse := func(i int, code Code) (Verdict, error) { return Verdict{Code: code, Update: uint32(i)}, nil }
+	for i, u := range p.Updates {
+		current, _, err := s.Refs.Get(u.Name)
+		if err != nil {
+			return Verdict{}, err
+		}
+		if current.ID != u.Old {
+			return refuse(i, Moved)
+		}
+		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
+			return refuse(i, code)
+		}
+	}
+	// Names are checked against the refs as the push would leave them, so one
+	// push can replace x with x/y.
+	after := s.Refs
+	if len(p.Updates) > 1 {
+		after = s.Refs.Clone()
+		for _, u := range p.Updates {
+			write(after, u, e, s.Position)
+		}
+	}
+	for i, u := range p.Updates {
+		if !u.Old.IsZero() || u.New.IsZero() {
+			continue
+		}
+		other, err := after.Conflict(u.Name)
+		if err != nil {
+			return Verdict{}, err
+		}
+		if other != "" {
+			return refuse(i, Clash)
+		}
+	}
+	return verdict(Accepted)
+}
+
+func write(m *refs.Map, u Update, e *Entry, at Position) {
+	if u.New.IsZero() {
+		m.Delete(u.Name, uint64(at))
+		return
+	}
+	ref := git.Ref{Name: u.Name, ID: u.New, Peeled: u.Peeled}
+	m.Set(refs.Ref{Ref: ref, Written: e.UnixMillis / 1000}, uint64(at))
+}
+
+// update makes one update that has been checked.
+func (s *State) update(u Update, e *Entry) {
+	write(s.Refs, u, e, s.Position)
+	if u.Old.IsZero() {
+		s.RefCount++
+	}
+	if u.New.IsZero() {
+		s.RefCount--
+	}
+	if strings.HasPrefix(u.Name, "refs/tags/") {
+		s.TagsChanged = s.Position
+	}
+	if s.Settings.DefaultBranch == "" {
+		s.guessHead(u)
+	}
+}
+
+// guessHead picks a default branch until one is configured: main if it was
+// ever pushed, or else master, or else the first branch.
+func (s *State) guessHead(u Update) {
+	rank := func(name string) int {
+		switch {
+		case name == "refs/heads/main":
+			return 3
+		case name == "refs/heads/master":
+			return 2
+		case strings.HasPrefix(name, "refs/heads/"):
+			return 1
+		}
+		return 0
+	}
+	switch {
+	case u.New.IsZero() && u.Name == s.Head:
+		s.setHead("")
+	case !u.New.IsZero() && rank(u.Name) > rank(s.Head):
+		s.setHead(u.Name)
+	}
+}
+
+func (s *State) setHead(name string) {
+	if name != s.Head {
+		s.Head, s.Recent.Trunk = name, nil
+	}
+}

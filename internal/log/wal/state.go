@@ -1,0 +1,133 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// A State is a repository at one position. Once shared it is immutable: to
+// move on, apply entries to a [State.Clone].
+type State struct {
+	Repo     Repo
+	Position Position
+	Facts
+
+	// Base is the position of the checkpoint that the fields below start from.
+	Base Position
+	// Refs is Tables, opened, with the changes since.
+	Refs   *refs.Map
+	Tables []bucket.Link
+	// History and then Events tell of every change after Expired, oldest first.
+	History []Segment
+	Events  []Event
+	// eventsEnd is shared by the states whose Events share an array, and is how
+	// much of it is in use. Only the state that has all of that may append.
+	eventsEnd *atomic.Int64
+
+	Recent   Recent
+	Timeline Timeline
+
+	verdicts *btree.BTreeG[remembered]
+	receipts receipts
+}
+
+// Facts is the part of a state that a manifest stores as it is. Its slices are
+// shared between states, so they are replaced or appended to, never edited.
+type Facts struct {
+	Generation Generation `cbor:"1,keyasint,omitempty"`
+	Life       Life       `cbor:"2,keyasint,omitempty"`
+	// Born is where the repository last began afresh. A name can be used again
+	// after a deletion, and nothing from before then belongs to it.
+	Born Position `cbor:"3,keyasint,omitempty"`
+	// Changed is the position of the last [Event].
+	Changed Position `cbor:"4,keyasint,omitempty"`
+	// TagsChanged is the position of the last change under refs/tags/.
+	TagsChanged Position `cbor:"5,keyasint,omitempty"`
+	RefCount    int64    `cbor:"6,keyasint,omitempty"`
+	// Head is the full name of the default branch, or empty before there is one.
+	Head     string   `cbor:"7,keyasint,omitempty"`
+	Settings Settings `cbor:"8,keyasint,omitzero"`
+	// Packs holds every object. Each prefix of the list is closed: whatever its
+	// objects name, and their delta bases, is in that prefix.
+	Packs   []*Pack  `cbor:"9,keyasint,omitempty"`
+	Intents []Intent `cbor:"10,keyasint,omitempty"`
+	// Purged is the position of the last purge. No verdict from before it is
+	// remembered, so a tombstone needs nothing beside its index.
+	Purged Position `cbor:"11,keyasint,omitempty"`
+	// Expired is the position up to which events are no longer retained.
+	Expired Position `cbor:"12,keyasint,omitempty"`
+	// Closed is the position of the last accepted [Condemn].
+	Closed Position `cbor:"13,keyasint,omitempty"`
+
+	// Ancestors is what the repository was forked from, its parent first.
+	Ancestors []Incarnation `cbor:"20,keyasint,omitempty"`
+	// Forked is the position of the last accepted [Fork], in this life or another.
+	Forked Position `cbor:"21,keyasint,omitempty"`
+	// Holds is what forks use of this log's files, from this life or another.
+	Holds []Share `cbor:"22,keyasint,omitempty"`
+	Hooks []Hook  `cbor:"23,keyasint,omitempty"`
+}
+
+// NewState returns the state of an empty log.
+func NewState(repo Repo) *State {
+	return &State{
+		Repo:     repo,
+		Refs:     refs.NewMap(),
+		Recent:   newRecent(),
+		verdicts: newTree(func(a, b remembered) bool { return a.ID.less(b.ID) }),
+	}
+}
+
+// newTree returns a tree without locks, which is safe to read while it is
+// cloned, but not to clone twice at once.
+func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
+	return btree.NewBTreeGOptions(less, btree.Options{NoLocks: true, Degree: 16})
+}
+
+// Clone returns a state that can be changed while others read s. Only one
+// goroutine at a time may clone s.
+func (s *State) Clone() *State {
+	next := *s
+	next.Packs = slices.Clip(s.Packs)
+	next.Refs = s.Refs.Clone()
+	next.Recent = s.Recent.clone()
+	next.verdicts = s.verdicts.Copy()
+	next.receipts = s.receipts.clone()
+	return &next
+}
+
+// Apply moves the state past one entry and returns the entry's first verdict.
+// It fails only if a ref table cannot be read; s must then be thrown away.
+func (s *State) Apply(e *Entry) (Verdict, error) {
+	outcome, verdict := s.Outcome(e.ID)
+	s.Position++
+	switch outcome {
+	case Pending:
+		if e.Seen.Position < s.Position {
+			s.Timeline.note(e.Seen)
+		}
+		var err error
+		if verdict, err = e.operations()[0].apply(s, e); err != nil {
+			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
+		}
+		verdict.Position = s.Position
+		s.verdicts.Set(remembered{ID: e.ID, Verdict: verdict})
+	case Forgotten:
+		verdict = Verdict{Code: Void, Position: s.Position}
+	case Decided:
+	}
+	if e.closesGeneration() {
+		s.Generation++
+	}
+	s.forgetOldVerdicts()
+	return verdict, nil
+}
+
+// verdict is for operations that have nothing to add to their code.
+func verdict(code Code) (Verdict, error) { return Verdict{Code: code}, nil }

@@ -1,0 +1,182 @@
+// Package access decides whether an HTTP request may use a repository. Every
+// route that clients can reach asks it, and none of its answers to someone
+// without access depends on whether the repository exists.
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// publicTimeout bounds the look at whether a repository is public. Git tries
+// without its token first, and must have time left to try with it.
+const publicTimeout = 2 * time.Second
+
+// A Denial is a refusal of access, with its HTTP status.
+type Denial struct {
+	Status int
+	Reason string
+}
+
+func (d *Denial) Error() string { return d.Reason }
+
+// ErrNotFound is for a caller who may know that the repository does not exist.
+var ErrNotFound = &Denial{http.StatusNotFound, "repository not found"}
+
+// A Gate admits callers.
+type Gate struct {
+	Keys   *auth.Keys
+	Copies *replica.Copies
+	// Revoked fails for a token that is revoked, or may be. It may be nil.
+	Revoked func(context.Context, *auth.Grant) error
+}
+
+// A Caller has been admitted to one repository, and holds its copy open.
+type Caller struct {
+	*replica.Copy
+	// Grant is nil for someone who is there only because the repository is public.
+	Grant *auth.Grant
+	// denial is what such a caller is told if it turns out not to be.
+	denial error
+}
+
+// Identify returns the grant of the request's token.
+func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
+	grant, err := g.Keys.Verify(auth.FromRequest(r))
+	if errors.Is(err, auth.ErrNoToken) {
+		return nil, &Denial{http.StatusUnauthorized, "a token is needed: give it as the password, or as a bearer token"}
+	} else if err != nil {
+		return nil, &Denial{http.StatusUnauthorized, err.Error()}
+	}
+	if g.Revoked != nil {
+		if err := g.Revoked(r.Context(), grant); err != nil {
+			return nil, err
+		}
+	}
+	return grant, nil
+}
+
+// Admit returns the caller of a request, who must be closed, or a [*Denial].
+func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+	if repo.Reserved() {
+		return nil, &Denial{http.StatusForbidden, "the owner " + wal.ReservedOwner + " is reserved"}
+	}
+	grant, denial := g.Identify(r)
+	if denial == nil {
+		if grant.Allows(string(repo), need) {
+			return &Caller{Copy: g.Copies.Open(repo), Grant: grant}, nil
+		}
+		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
+	}
+	if need != auth.Read || grant == nil && auth.FromRequest(r) != "" {
+		return nil, denial
+	}
+	caller := &Caller{Copy: g.Copies.Open(repo), denial: denial}
+	if !caller.isPublic(r.Context()) {
+		caller.Close()
+		return nil, denial
+	}
+	return caller, nil
+}
+
+// Readmit fails if a request that is still being answered could no longer read the
+// repository, as when its token has expired or been revoked.
+func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
+	caller, err := g.Admit(r, repo, auth.Read)
+	if err == nil {
+		caller.Close()
+	}
+	return err
+}
+
+// isPublic may go on saying no for [replica.Lately] after a repository is opened
+// to all. Git's every fetch starts with a request that has no token, and reading
+// the index to refuse it would add a read to the main job. A yes only admits the
+// caller: [Caller.Read] checks it against the snapshot that is served.
+func (c *Caller) isPublic(ctx context.Context) bool {
+	brief, cancel := context.WithTimeout(ctx, publicTimeout)
+	defer cancel()
+	if head, err := c.RecentHead(brief); err != nil || !head.Index.MaybePublic {
+		return false
+	}
+	snapshot, err := c.Recent(ctx)
+	if err != nil {
+		return false
+	}
+	defer snapshot.Release()
+	return c.check(snapshot) == nil
+}
+
+// Read returns a fresh snapshot of a repository that exists, and that the caller
+// may read at that position. The caller must release it.
+func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
+	return c.checked(c.Confirm(ctx))
+}
+
+// ReadRecent is Read for a snapshot that was fresh a moment ago.
+func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
+	return c.checked(c.Recent(ctx))
+}
+
+// ReadEvenDeleted is Read, but lets an administrator see a deleted repository, and
+// so export it, until it is purged.
+func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error) {
+	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Admin) {
+		return c.Read(ctx)
+	}
+	snapshot, err := c.Confirm(ctx)
+	if err == nil && snapshot.Life == wal.Unborn {
+		snapshot.Release()
+		return nil, ErrNotFound
+	}
+	return snapshot, err
+}
+
+func (c *Caller) checked(snapshot *replica.Snapshot, err error) (*replica.Snapshot, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := c.check(snapshot); err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (c *Caller) check(s *replica.Snapshot) error {
+	switch {
+	case c.Grant == nil && (s.Life != wal.Alive || !s.Settings.PublicRead):
+		return c.denial
+	case s.Life != wal.Alive:
+		return ErrNotFound
+	}
+	return nil
+}
+
+// Actor names the caller in the log.
+func (c *Caller) Actor() string {
+	if c.Grant == nil {
+		return ""
+	}
+	return c.Grant.Subject
+}
+
+// Account is [AccountOf] the caller's grant.
+func (c *Caller) Account() string { return AccountOf(c.Grant) }
+
+// AccountOf returns what a share of a busy server is counted by. A token and those
+// narrowed from it by its holder have one, or minting would jump queues. So have
+// all strangers, whose grant is nil.
+func AccountOf(grant *auth.Grant) string {
+	if grant == nil {
+		return ""
+	}
+	return grant.Subject
+}

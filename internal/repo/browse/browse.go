@@ -1,0 +1,152 @@
+// Package browse reads a repository for people: refs, commits, trees, files,
+// differences and archives, at the head or at any retained position.
+//
+// Content is hostile. A few kilobytes of trees can name billions of paths, so
+// every walk has a bound, and says so when it is reached. Names, messages and
+// patches are returned as they are stored, and need not be UTF-8.
+package browse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+const (
+	// maxRestarts bounds the damaged or superseded files that one read outlasts.
+	maxRestarts = 8
+	// maxParsedBytes bounds the commits and trees that one read goes through, and
+	// so its time and memory. Each may be tens of megabytes.
+	maxParsedBytes = 256 << 20
+)
+
+// Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrTooLarge = errors.New("too large to be read this way")
+)
+
+// A Repository is what one caller sees at one position. It is valid only within
+// the call of [Read] that made it, and is not for concurrent use.
+type Repository struct {
+	// Position is where the refs are read.
+	Position wal.Position
+	// Now is the head of the log, whatever the position.
+	Now *replica.Snapshot
+
+	ctx   context.Context
+	fetch wal.Fetch
+	// view is the prefix of the refs that are shown beside the default branch.
+	view        string
+	objects     *pack.Set
+	parsedBytes int
+	// streaming says that output has left, so the read cannot start again.
+	streaming bool
+}
+
+// Read calls fn with a fresh view of the caller's repository, at a position, or
+// at the head if that is zero. If a file turns out to be damaged or swept, and
+// no file or archive has begun to be written, it calls fn again.
+func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*Repository) error) error {
+	return read(ctx, caller, caller.Read, at, fn)
+}
+
+// Follow is Read for one who follows the log, and has made a fresh read already.
+// It may be a moment behind, and so needs no read of the index of its own.
+func Follow(ctx context.Context, caller *access.Caller, fn func(*Repository) error) error {
+	return read(ctx, caller, caller.ReadRecent, 0, fn)
+}
+
+func read(ctx context.Context, caller *access.Caller, take func(context.Context) (*replica.Snapshot, error),
+	at wal.Position, fn func(*Repository) error,
+) error {
+	for restarts := 0; ; restarts++ {
+		snapshot, err := take(ctx)
+		if err != nil {
+			return err
+		}
+		r := open(ctx, caller, snapshot)
+		err = func() error {
+			defer snapshot.Release()
+			if err := r.rewind(at); err != nil {
+				return err
+			}
+			return fn(r)
+		}()
+		swept := errors.Is(err, bucket.ErrNotFound)
+		if !caller.Repair(err) && !swept || r.streaming || restarts == maxRestarts {
+			return err
+		}
+		if swept {
+			if err := AwaitCheckpoint(ctx, caller.Copy); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// AwaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
+// even a fresh snapshot names the segments of history that the one before had.
+func AwaitCheckpoint(ctx context.Context, c *replica.Copy) error {
+	head, err := c.ConfirmHead(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := c.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
+	if err == nil {
+		snapshot.Release()
+	}
+	return err
+}
+
+// open returns the head of a snapshot that the caller has taken, and holds.
+func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
+	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: caller.Fetch}
+	if caller.Grant != nil && caller.Grant.View != "" {
+		r.view = auth.ViewPrefix(caller.Grant.View)
+	}
+	return r
+}
+
+func (r *Repository) rewind(at wal.Position) error {
+	switch oldest := r.Oldest(); {
+	case at == 0:
+	case at > r.Now.Position:
+		return fmt.Errorf("position %d %w: the log ends at %d", at, ErrNotFound, r.Now.Position)
+	case at < oldest:
+		return fmt.Errorf("%w: the oldest is %d, not %d", history.ErrExpired, oldest, at)
+	default:
+		r.Position = at
+	}
+	return nil
+}
+
+// Oldest returns the earliest position that can be read.
+func (r *Repository) Oldest() wal.Position { return history.OldestReadable(r.Now.State) }
+
+// Objects returns the stored objects. A copy downloads none until this is called.
+func (r *Repository) Objects() *pack.Set {
+	if r.objects == nil {
+		r.objects = r.Now.Objects(r.ctx)
+	}
+	return r.objects
+}
+
+// metadata returns the body of a commit or a tree.
+func (r *Repository) metadata(id git.ID) ([]byte, error) {
+	if r.parsedBytes > maxParsedBytes {
+		return nil, fmt.Errorf("the commits and trees are %w", ErrTooLarge)
+	}
+	_, body, err := r.Objects().Read(id)
+	r.parsedBytes += len(body)
+	return body, err
+}

@@ -1,0 +1,109 @@
+package browse
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// listReads bounds the indexes that one listing reads at once.
+	listReads = 32
+	// maxLifeAttempts bounds the sweeps that may overtake the look at one log.
+	maxLifeAttempts = 3
+	listTimeout     = 12 * time.Second
+)
+
+// A Listed repository is what its index says of it.
+type Listed struct {
+	Name     wal.Repo     `json:"name"`
+	Position wal.Position `json:"position"`
+	// Updated is when the log last moved, by the bucket's clock.
+	Updated time.Time `json:"updated"`
+}
+
+// Repos returns the repositories that a grant covers among the next limit names
+// with a prefix, and the name after which the next page starts, if there is one.
+// Deleted ones are left out, so a page may be short, or empty. It builds no copy.
+func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (page []Listed, next string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	names, err := coveredNames(ctx, b, grant, prefix, after, limit+1)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(names) > limit {
+		names, next = names[:limit], names[limit-1]
+	}
+	page = make([]Listed, len(names))
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(listReads)
+	for i, name := range names {
+		repo, err := wal.ParseRepo(name)
+		if err != nil || repo.Reserved() {
+			continue
+		}
+		group.Go(func() (err error) {
+			for range maxLifeAttempts {
+				if page[i], err = lookAt(reading, b, repo); !errors.Is(err, bucket.ErrNotFound) {
+					break
+				}
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(page, func(l Listed) bool { return l.Name == "" }), next, err
+}
+
+// coveredNames lists by the grant's own patterns, so that neither the time it
+// takes nor the place where a page ends says anything of other repositories.
+func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) ([]string, error) {
+	var names []string
+	for _, pattern := range grant.Repos {
+		start, wild := strings.CutSuffix(pattern, "*")
+		if !wild {
+			if pattern > after && strings.HasPrefix(pattern, prefix) {
+				names = append(names, pattern)
+			}
+			continue
+		}
+		if !strings.HasPrefix(start, prefix) && !strings.HasPrefix(prefix, start) {
+			continue
+		}
+		objects, err := b.List(ctx, wal.IndexPrefix+max(start, prefix), wal.IndexPrefix+after, limit)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range objects {
+			names = append(names, strings.TrimPrefix(o.Key, wal.IndexPrefix))
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)], nil
+}
+
+// lookAt returns the zero Listed unless the repository exists.
+func lookAt(ctx context.Context, b bucket.Bucket, repo wal.Repo) (Listed, error) {
+	head, err := commit.ReadHead(ctx, b, repo, commit.Head{})
+	if err != nil {
+		return Listed{}, err
+	}
+	alive, err := head.Index.Alive(ctx, repo, func(ctx context.Context, link bucket.Link) ([]byte, error) {
+		return bucket.Read(ctx, b, link)
+	})
+	if err != nil || !alive {
+		return Listed{}, err
+	}
+	return Listed{Name: repo, Position: head.Index.Position, Updated: head.Modified.UTC()}, nil
+}

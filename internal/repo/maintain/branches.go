@@ -1,0 +1,60 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// expiryBatch bounds the branches that one push deletes.
+const expiryBatch = 1000
+
+// expireBranches deletes the branches that have gone too long without a push. The
+// deletions are ordinary pushes: one that races with a user's is refused, and
+// one that is regretted can be undone while it is retained.
+func (j *job) expireBranches(ctx context.Context, now time.Time) error {
+	return j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive {
+			return nil
+		}
+		var batch []wal.Update
+		for _, rule := range snap.Settings.Expiries {
+			for ref, err := range snap.Refs.Scan(rule.Prefix, "") {
+				if err != nil {
+					return err
+				}
+				deletion := wal.Update{Name: ref.Name, Old: ref.ID}
+				if now.Unix()-ref.Written <= rule.Seconds || snap.Settings.ExpiryOf(ref.Name) != rule ||
+					ref.Name == snap.Facts.Head || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+					continue
+				}
+				if batch = append(batch, deletion); len(batch) == expiryBatch {
+					if err := j.deleteBranches(ctx, snap.State, batch); err != nil {
+						return err
+					}
+					batch = nil
+				}
+			}
+		}
+		return j.deleteBranches(ctx, snap.State, batch)
+	})
+}
+
+func (j *job) deleteBranches(ctx context.Context, s *wal.State, batch []wal.Update) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	j.say("Deleting %d expired branches", len(batch))
+	_, err := push.Do(ctx, j.copy, push.Request{
+		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
+	})
+	if _, refused := errors.AsType[*push.Refusal](err); refused {
+		return fmt.Errorf("%w: %w", errOvertaken, err)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package maintain
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const hour = 60 * 60
+
+var expiring = wal.Settings{
+	Expiries:    []wal.Expiry{{Prefix: "refs/heads/", Seconds: 2 * hour}, {Prefix: "refs/heads/slow/", Seconds: 5 * hour}},
+	Protections: []wal.Protection{{Pattern: "refs/heads/kept", NoDelete: true}},
+}
+
+func (s *server) checkBranches(want ...string) {
+	s.Helper()
+	var got []string
+	s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+		for ref := range snap.Refs.Scan("", "") {
+			got = append(got, strings.TrimPrefix(ref.Name, "refs/heads/"))
+		}
+	})
+	if !slices.Equal(got, want) {
+		s.Fatalf("the branches are %v, not %v", got, want)
+	}
+}
+
+func TestTourExpiresTheBranchesOfAnIdleRepository(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+		first := adding(blob(1, 10))
+		for _, name := range []string{"main", "kept", "old", "used", "slow/one"} {
+			s.push(name, git.ID{}, first)
+		}
+		tour := func(after time.Duration) {
+			time.Sleep(after)
+			must(w.start().SweepAll(w.Context(), 100, func(string) {}))
+		}
+		tour(90 * time.Minute)
+		s.checkBranches("kept", "main", "old", "slow/one", "used")
+		s.push("used", first.id, adding(blob(2, 10), first.id))
+		tour(90 * time.Minute)
+		s.checkBranches("kept", "main", "slow/one", "used")
+		tour(3 * time.Hour)
+		s.checkBranches("kept", "main")
+	})
+}
+
+func TestActivityExpiresBranches(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.push("old", git.ID{}, change{id: main})
+		for i := range 3 * dueEntries {
+			time.Sleep(time.Minute)
+			main = s.push("main", main, adding(blob(2+i, 10), main))
+		}
+		s.checkBranches("main")
+	})
+}
+
+func TestExpiryYieldsToAPushAndToANewRule(t *testing.T) {
+	t.Parallel()
+	for _, byRule := range []bool{false, true} {
+		atEveryStep(t, func(w *world, n int) bool {
+			paused, rival := w.start(), w.start()
+			rival.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+			main := rival.push("main", git.ID{}, adding(blob(1, 10)))
+			rival.push("old", git.ID{}, change{id: main})
+			time.Sleep(3 * time.Hour)
+			saved := false
+			reached := paused.pauseAt(n, isWrite, func() {
+				if next := adding(blob(2, 10), main); !byRule {
+					saved = rival.tryPush("old", main, next.id, next.objects...) == nil
+					return
+				}
+				rival.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: rival.state().Settings.Revision}}})
+				saved = rival.state().RefCount == 2
+			})
+			paused.gc()
+			stopped := reached()
+			if saved {
+				rival.checkBranches("main", "old")
+			} else {
+				rival.checkBranches("main")
+			}
+			return stopped
+		})
+	}
+}
+
+func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: "hook"}}})
+		cursor := s.state().Position
+		s.push("main", main, adding(blob(2, 10)))
+		w.outliveRetention()
+		if s.gc(); history.Oldest(s.state()) > cursor {
+			t.Error("an event expired before it was delivered")
+		}
+		time.Sleep(hookGrace)
+		if s.gc(); history.Oldest(s.state()) <= cursor {
+			t.Error("a receiver that is gone keeps events for ever")
+		}
+	})
+}

@@ -1,0 +1,238 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// forkAttempts bounds the repacks and checkpoints that may overtake one fork.
+	forkAttempts = 12
+	// A parent that changes in every busyGap is busy enough for its primary to be
+	// writing checkpoints.
+	busyGap = roundGap / dueEntries
+)
+
+// ErrTooManyForks means that a fork would pass a bound of the log's.
+var ErrTooManyForks = errors.New("the repository has too many forks, or too long a line of ancestors")
+
+// A ForkRequest asks for a new repository with the refs and objects of another.
+type ForkRequest struct {
+	Parent, Child wal.Repo
+	Actor         string
+	// Born is that of the parent which the caller was found to have access to.
+	Born wal.Position
+}
+
+// A Forked is the result of a fork.
+type Forked struct {
+	// Verdict is that of the child's log.
+	Verdict wal.Verdict
+	// From is the position of the parent whose refs the child has.
+	From wal.Position
+}
+
+// Fork makes a repository that shares the packs and ref tables of its parent, as
+// they were at some moment during the call. It reads and writes only what the
+// parent has gained since its last checkpoint.
+//
+// The files are first held in their owners' logs, and then seen to be still in
+// the parent's use. What falls out of use never comes back, so no sweep that was
+// planned before the holds can doom them, and every later one sees the holds.
+//
+// An error that wraps [replica.ErrUnknown] means that the child may be made.
+func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
+	f := &forker{ForkRequest: r, parent: s.newJob(r.Parent, forkAttempts, func(string) {})}
+	defer f.parent.close()
+	child := s.config.Copies.Open(r.Child)
+	defer child.Close()
+	for range forkAttempts {
+		snap, err := child.Confirm(ctx)
+		if err != nil {
+			return Forked{}, err
+		}
+		snap.Release() // Only its facts are used.
+		if snap.Life == wal.Alive {
+			return Forked{Verdict: wal.Verdict{Code: wal.Exists, Position: snap.Position}}, nil
+		}
+		result, err := f.attempt(ctx, child, snap.State)
+		if !errors.Is(err, errOvertaken) && result.Verdict.Code != wal.Stale {
+			return result, err
+		}
+	}
+	return Forked{}, errOvertaken
+}
+
+type forker struct {
+	ForkRequest
+	parent *job
+	// began is the parent's position when the fork began, and goal its last change.
+	began, goal wal.Position
+}
+
+func (f *forker) attempt(ctx context.Context, child *replica.Copy, base *wal.State) (result Forked, err error) {
+	holder := wal.Holder{Repo: f.Child, Generation: base.Generation, Nonce: wal.NewNonce()}
+	fork, from, err := f.prepare(ctx)
+	if err != nil {
+		return result, certain(err)
+	}
+	keys := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
+	if err = f.hold(ctx, holder, keys); err == nil {
+		err = f.checkInUse(ctx, keys)
+	}
+	if err = certain(err); err == nil {
+		result.From = from
+		result.Verdict, err = child.Propose(ctx, base, wal.Entry{Actor: f.Actor, Fork: fork})
+	}
+	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
+		// If this fails, the owners' collections will find the holds idle.
+		_ = f.tellOwners(ctx, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
+	}
+	return result, err
+}
+
+// certain hides that an entry's outcome is unknown, where the fork's is not.
+func certain(err error) error {
+	if errors.Is(err, replica.ErrUnknown) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// prepare returns the refs of a checkpoint that has reached the goal, which it
+// writes if there is none, and the packs that the parent has now.
+func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position, err error) {
+	j := f.parent
+	err = j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive || snap.Born != f.Born {
+			return ErrNoRepository
+		}
+		if len(snap.Ancestors) >= wal.MaxAncestors {
+			return ErrTooManyForks
+		}
+		if f.goal == 0 {
+			f.began, f.goal = snap.Position, snap.Changed
+		}
+		checkpoint := snap.Head.Index.Checkpoint
+		// Once later changes have expired, the checkpoint's objects may be gone.
+		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
+			return cmp.Or(j.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
+		}
+		m, err := checkpoint.Manifest(ctx, j.copy.Fetch)
+		if err != nil {
+			return err
+		}
+		// Between the goal and where the fork began, every position has the same refs.
+		from, fork = max(m.Position, f.began), &wal.Fork{
+			Ancestors: slices.Concat([]wal.Incarnation{snap.Incarnation()}, snap.Ancestors),
+			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head,
+		}
+		for _, p := range snap.Packs {
+			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight, Skeleton: p.Skeleton})
+		}
+		return nil
+	})
+	return fork, from, err
+}
+
+// roundForForks returns once the checkpoint at a position has been replaced. The
+// forks on one server share the work.
+func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
+	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
+		j := s.newJob(repo, backgroundAttempts, func(string) {})
+		defer j.close()
+		if replaced, err := j.yieldToPrimary(s.ctx, after); replaced || err != nil {
+			return nil, err
+		}
+		return nil, s.light.run(s.ctx, func() error { return j.round(s.ctx) })
+	})
+	select {
+	case result := <-done:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// yieldToPrimary waits for the next checkpoint of a repository that is taking
+// pushes, and reports whether one came. Its primary writes one in any case. More
+// would cost every copy a download, and keep replacing what other forks have held.
+func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced bool, err error) {
+	var seen wal.Position
+	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
+		snap, err := j.copy.Confirm(ctx)
+		if err != nil {
+			return false, err
+		}
+		snap.Release() // Only its facts are used.
+		if replaced = snap.Head.Index.Checkpoint.Position > after; replaced || snap.Changed == seen {
+			return replaced, nil
+		}
+		seen = snap.Changed
+		if !clock.Sleep(ctx, busyGap) {
+			return false, ctx.Err()
+		}
+	}
+	return false, nil
+}
+
+func (f *forker) hold(ctx context.Context, holder wal.Holder, keys []string) error {
+	return f.tellOwners(ctx, keys, func(owned []string) wal.Entry {
+		return wal.Entry{Hold: &wal.Hold{Holder: holder, Keys: owned}}
+	})
+}
+
+// tellOwners logs an entry with each repository that owns some of the keys.
+func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned []string) wal.Entry) error {
+	byOwner := make(map[wal.Repo][]string)
+	for _, key := range keys {
+		byOwner[ownerOf(key)] = append(byOwner[ownerOf(key)], key)
+	}
+	var group errgroup.Group
+	for owner, owned := range byOwner {
+		group.Go(func() error {
+			j := f.parent.newJob(owner, 1, func(string) {})
+			defer j.close()
+			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+				code, err := j.ask(ctx, snap.State, entry(owned))
+				switch {
+				case err != nil || code == wal.Accepted:
+					return err
+				case code == wal.Full:
+					return ErrTooManyForks
+				}
+				return fmt.Errorf("%w (%v)", errOvertaken, code)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// checkInUse covers the keys that the parent has only borrowed, too: its own holds
+// are not released while it uses them.
+func (f *forker) checkInUse(ctx context.Context, keys []string) error {
+	var used []string
+	err := f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		if snap.Life != wal.Alive || snap.Born != f.Born {
+			return ErrNoRepository
+		}
+		used, err = f.parent.usedKeys(ctx, snap)
+		used = append(used, snap.Incarnation().LFSPrefix())
+		return err
+	})
+	if err == nil && len(within(keys, used)) < len(keys) {
+		return errOvertaken
+	}
+	return err
+}

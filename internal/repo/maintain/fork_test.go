@@ -1,0 +1,301 @@
+package maintain
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+const (
+	child      wal.Repo = "ann/app"
+	grandchild wal.Repo = "bob/app"
+)
+
+func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) error {
+	result, err := s.Fork(ctx, ForkRequest{Parent: s.repo, Child: name, Born: born})
+	if err == nil && result.Verdict.Code != wal.Accepted {
+		err = errors.New(result.Verdict.Code.String())
+	}
+	return err
+}
+
+func (s *server) fork(name wal.Repo) *server {
+	s.Helper()
+	if err := s.tryFork(s.Context(), name, s.state().Born); err != nil {
+		s.Fatal(err)
+	}
+	return s.on(name)
+}
+
+// destroy deletes a repository and collects all of it that may go.
+func (s *server) destroy() {
+	s.Helper()
+	s.log(wal.Entry{Delete: &wal.Delete{}})
+	s.outliveRetention()
+	if !s.gc().Purged {
+		s.Fatalf("%s was not purged", s.repo)
+	}
+}
+
+// checkFork fails unless the bucket alone holds a sound repository with this main.
+func (w *world) checkFork(repo wal.Repo, main git.ID) {
+	w.Helper()
+	s := w.start().on(repo)
+	if _, err := s.Verify(w.Context(), repo, func(string) {}); err != nil {
+		w.Fatal(err)
+	}
+	s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+		ref, _, err := snap.Refs.Get("refs/heads/main")
+		if err := errors.Join(err, read(snap.Objects(w.Context()), main)); err != nil || ref.ID != main {
+			w.Fatalf("main of %s is %v, not %v: %v", repo, ref.ID, main, err)
+		}
+	})
+}
+
+func (w *world) checkNoData() {
+	w.Helper()
+	if keys, _ := w.usage(wal.DataPrefix); keys > 0 {
+		w.Fatalf("the bucket still holds %v", must(w.bucket.List(w.Context(), wal.DataPrefix, "", 20)))
+	}
+}
+
+func TestForkCostDoesNotGrowWithTheParent(t *testing.T) {
+	cost := func(packBytes, branches int) (calls, written int64) {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			main := s.push("main", git.ID{}, adding(blob(1, packBytes)))
+			var updates []wal.Update
+			for i := range branches {
+				updates = append(updates, wal.Update{Name: fmt.Sprintf("refs/heads/agent/%d", i), New: main})
+			}
+			s.with(func(c *replica.Copy, _ *replica.Snapshot) {
+				must(push.Do(w.Context(), c, push.Request{Updates: updates}))
+			})
+			s.gc()
+			_, before := w.usage("")
+			var count atomic.Int64
+			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				count.Add(1)
+				return apply()
+			})
+			s.fork(child)
+			_, after := w.usage("")
+			calls, written = count.Load(), after-before
+			w.checkFork(child, main)
+			if got := s.on(child).state().RefCount; got != int64(branches)+1 {
+				t.Errorf("the fork has %d refs", got)
+			}
+		})
+		t.Logf("%d bytes and %d branches: %d requests, %d bytes stored", packBytes, branches, calls, written)
+		return calls, written
+	}
+	smallCalls, smallBytes := cost(1<<10, 1)
+	if calls, written := cost(20<<20, 100_000); calls > smallCalls+3 || written > smallBytes+512 {
+		t.Error("a large parent costs more")
+	}
+}
+
+func TestForksOutliveTheirAncestors(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		l := parent.litter()
+		large := parent.state().Incarnation().LFSKey(fmt.Sprintf("%x", sha256.Sum256([]byte("large"))))
+		must(bucket.Write(w.Context(), w.bucket, large, []byte("large")))
+		fork := parent.fork(child)
+		own := fork.push("main", l.main, adding(blob(4, litterBytes), l.main))
+		forkOfFork := fork.fork(grandchild)
+
+		parent.push("main", l.main, adding(blob(5, 10)))
+		w.outliveRetention()
+		parent.gc()
+		w.checkFork(child, own)
+
+		parent.destroy()
+		parent.push("main", git.ID{}, adding(blob(6, 10)))
+		parent.destroy()
+		w.checkFork(child, own)
+
+		fork.destroy()
+		parent.gc()
+		w.checkFork(grandchild, own)
+		if keys, _ := w.usage(large); keys != 1 {
+			t.Error("the ancestor's LFS object is gone")
+		}
+
+		forkOfFork.destroy()
+		fork.gc()
+		parent.gc()
+		w.checkNoData()
+	})
+}
+
+func TestForkReleasesWhatItHasReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		l := parent.litter()
+		fork := parent.fork(child)
+		parent.destroy()
+		main := fork.push("main", l.main, adding(blob(5, 10)))
+		w.outliveRetention()
+		fork.gc()
+		parent.gc()
+		w.checkFork(child, main)
+		if _, size := w.usage(""); size > litterBytes/10 {
+			t.Errorf("the bucket holds %d bytes", size)
+		}
+	})
+}
+
+func TestCollectingAForkLeavesLivePacksShared(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		parent.delete("old", parent.push("old", git.ID{}, adding(blob(2, 100), main)))
+		fork := parent.fork(child)
+		if report := fork.gc(); report.WrittenBytes > litterBytes/10 {
+			t.Errorf("the fork wrote %d bytes", report.WrittenBytes)
+		}
+		w.checkFork(child, main)
+	})
+}
+
+func TestForkIntoAnAncestorsName(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		l := parent.litter()
+		fork := parent.fork(child)
+		parent.log(wal.Entry{Delete: &wal.Delete{}})
+		fork.fork(testRepo)
+		w.checkFork(testRepo, l.main)
+		fork.destroy()
+		parent.gc()
+		parent.gc()
+		w.checkFork(testRepo, l.main)
+	})
+}
+
+// A copy that moves to a checkpoint from before a fork must keep the fork's tables.
+func TestForkIsFollowedByAWarmCopy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent, follower := w.start(), w.start().on(child)
+		l := parent.litter()
+		follower.push("main", git.ID{}, adding(blob(7, 10)))
+		parent.on(child).log(wal.Entry{Delete: &wal.Delete{}})
+		parent.on(child).gc()
+		parent.fork(child)
+		main := follower.push("main", l.main, adding(blob(8, 10), l.main))
+		follower.gc()
+		w.checkFork(child, main)
+	})
+}
+
+func TestForkerPausedAtEveryStep(t *testing.T) {
+	t.Parallel()
+	atEveryStep(t, func(w *world, n int) bool {
+		paused, rival := w.start(), w.start()
+		l := rival.litter()
+		born, mains := rival.state().Born, []git.ID{l.main}
+		reached := paused.pauseAt(n, anyCall, func() {
+			mains = append(mains, rival.push("main", l.main, adding(blob(9, 100), l.main)))
+			rival.gc()
+			rival.gc()
+		})
+		err := paused.tryFork(w.Context(), child, born)
+		stopped := reached()
+		if err != nil {
+			w.Fatal(err)
+		}
+		rival.destroy()
+		var main git.ID
+		rival.on(child).with(func(_ *replica.Copy, snap *replica.Snapshot) {
+			ref, _, _ := snap.Refs.Get("refs/heads/main")
+			main = ref.ID
+		})
+		if main != mains[0] && main != mains[len(mains)-1] {
+			w.Fatalf("the fork's main is %v", main)
+		}
+		w.checkFork(child, main)
+		return stopped
+	})
+}
+
+func TestForkerPausedAtEveryStepWhileItsParentIsDestroyed(t *testing.T) {
+	t.Parallel()
+	atEveryStep(t, func(w *world, n int) bool {
+		paused, rival := w.start().on(child), w.start()
+		l := rival.litter()
+		born := rival.fork(child).state().Born
+		reached := paused.pauseAt(n, anyCall, func() {
+			rival.on(child).destroy()
+			rival.destroy()
+		})
+		err := paused.tryFork(w.Context(), grandchild, born)
+		stopped := reached()
+		time.Sleep(time.Minute)
+		switch alive := rival.on(grandchild).state().Life == wal.Alive; {
+		case alive && (err == nil || errors.Is(err, replica.ErrUnknown)):
+			w.checkFork(grandchild, l.main)
+		case alive || err == nil:
+			w.Fatalf("alive is %v after %v", alive, err)
+		}
+		return stopped
+	})
+}
+
+func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
+	t.Parallel()
+	atEveryStep(t, func(w *world, n int) bool {
+		doomed, heir := w.start(), w.start()
+		l := heir.litter()
+		ctx := doomed.killAt(n)
+		err := doomed.tryFork(ctx, child, heir.state().Born)
+		heir.destroy()
+		if heir.on(child).state().Life == wal.Alive {
+			w.checkFork(child, l.main)
+		} else if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 || len(heir.state().Holds) > 0 {
+			w.Fatalf("%d keys are left, and the holds %v", keys, heir.state().Holds)
+		}
+		return err != nil
+	})
+}
+
+// A second fork of one parent has the packs of the first, under the same names,
+// and needs objects in them that the first did not.
+func TestCollectorPausedAtEveryStepWhileItsForkIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, condemnAgain := range map[string]bool{"live": false, "condemned again": true} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, func(w *world, n int) bool {
+				paused, parent := w.start().on(child), w.start()
+				main := parent.push("main", git.ID{}, adding(blob(1, litterBytes)))
+				fork := parent.fork(child)
+				fork.delete("main", main)
+				w.outliveRetention()
+				fork.log(wal.Entry{Revoke: &wal.Revoke{}})
+				fork.log(wal.Entry{Delete: &wal.Delete{}})
+				reached := paused.pauseAt(n, anyCall, func() {
+					if parent.fork(child); condemnAgain {
+						fork.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(fork.state().Packs)}})
+					}
+				})
+				_, _ = paused.GC(w.Context(), child, Options{}, func(string) {})
+				stopped := reached()
+				if stopped {
+					w.checkFork(child, main)
+				}
+				return stopped
+			})
+		})
+	}
+}

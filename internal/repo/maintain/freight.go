@@ -1,0 +1,47 @@
+package maintain
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// Merging freight would cost every full copy a download, and save no lookup. The
+// first repack that meets enough of it sets it apart in a pack of its own, and later
+// merges go around that.
+const (
+	minFreightPackBytes = 16 << 20
+	// Every checkpoint lists every pack, so beyond this even freight is merged.
+	crowdedFreightPacks = 1024
+)
+
+func isOrdinary(o pack.Object) bool { return !o.IsFreight() }
+
+func withoutFreight(packs []*wal.Pack) []*wal.Pack {
+	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.Freight })
+}
+
+// divide returns, for each pack that a merge is to write, what that pack leaves out.
+func (r *repack) divide(m *pack.Merger) (omissions []func(pack.Object) bool, err error) {
+	var freightBytes, others int64
+	for o, err := range m.All() {
+		switch {
+		case err != nil:
+			return nil, err
+		case o.IsFreight():
+			freightBytes += o.Length
+		default:
+			others++
+		}
+	}
+	if freightBytes < minFreightPackBytes {
+		return append(omissions, nil), nil
+	}
+	r.freight = 1
+	omissions = append(omissions, isOrdinary)
+	if others > 0 {
+		omissions = append(omissions, pack.Object.IsFreight)
+	}
+	return omissions, nil
+}

@@ -1,0 +1,278 @@
+package maintain
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+func TestDryRunForetellsAndWritesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.litter()
+		wrote := s.pauseAt(0, isWrite, func() {})
+		plan := must(s.GC(w.Context(), testRepo, Options{DryRun: true}, func(string) {}))
+		if wrote() || plan.GarbageObjects != 3 || plan.GarbageBytes < litterBytes {
+			w.Errorf("the plan is %+v", plan)
+		}
+		if done := s.gc(); done.GarbageObjects != 3 || done.DeletedBytes < litterBytes {
+			w.Errorf("the result is %+v", done)
+		}
+		w.checkFreed()
+		w.check(l.main)
+		if again := s.gc(); again.GarbageObjects != 0 || again.WrittenBytes > 4096 {
+			w.Errorf("a second collection did %+v", again)
+		}
+	})
+}
+
+func TestCollectingNothingCreatesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, err := w.start().GC(w.Context(), testRepo, Options{}, func(string) {})
+		if keys, _ := w.usage(""); !errors.Is(err, ErrNoRepository) || keys > 0 {
+			w.Errorf("%v, and %d keys", err, keys)
+		}
+	})
+}
+
+func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.litter()
+		for i := range 150 { // Enough to spill a page.
+			l.main = s.push("main", l.main, adding(blob(10+i, 10), l.main))
+		}
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		if s.gc().Purged || !w.start().stores(l.main) {
+			w.Fatal("the repository did not outlast its deletion")
+		}
+		w.outliveRetention()
+		for range 2 {
+			purged := s.gc().Purged
+			if keys, _ := w.usage(""); !purged || keys != 1 {
+				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
+			}
+		}
+		w.check(w.start().push("main", git.ID{}, adding(blob(1, 10))))
+	})
+}
+
+// unfinished gives a bucket multipart uploads.
+type unfinished struct {
+	bucket.Bucket
+	uploads []bucket.Upload
+}
+
+func (u *unfinished) Uploads(context.Context, string) ([]bucket.Upload, error) {
+	return slices.Clone(u.uploads), nil
+}
+
+func (u *unfinished) Abort(_ context.Context, upload bucket.Upload) error {
+	u.uploads = slices.DeleteFunc(u.uploads, func(other bucket.Upload) bool { return other == upload })
+	return nil
+}
+
+func TestSweepTakesLeftoversAndNothingOfOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		put := func(key string) string { return must(bucket.Write(w.Context(), w.bucket, key, []byte("x"))).Key }
+		gone := []string{put(testRepo.NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "old")}
+		s.litter()
+		stay := []string{put((testRepo + "2").NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "new")}
+		shielded := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack)}
+		s.log(wal.Entry{Intend: &wal.Intend{Key: shielded.Key}})
+		parts := &unfinished{s.client, []bucket.Upload{shielded, {Key: testRepo.NewKey(0, wal.KindPack)}}}
+		s.config.Bucket = parts
+		s.gc()
+		for _, key := range slices.Concat(gone, stay) {
+			if n, _ := w.usage(key); (n == 1) != slices.Contains(stay, key) {
+				w.Errorf("%d keys are %s", n, key)
+			}
+		}
+		if !slices.Equal(parts.uploads, []bucket.Upload{shielded}) {
+			w.Errorf("the uploads left are %v", parts.uploads)
+		}
+	})
+}
+
+func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		side := s.push("side", git.ID{}, adding(blob(8, 2*trunkPackBytes)))
+		l := s.litter()
+		l.main = s.push("main", l.main, adding(blob(9, trunkPackBytes), l.main))
+		s.gc()
+		s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
+			if err := read(first, l.main); err != nil || read(first, side) == nil {
+				w.Errorf("the first pack is not just the default branch: %v", err)
+			}
+		})
+		w.check(l.main, side)
+	})
+}
+
+// Staged packs may be deltas on earlier packs that their inputs were not.
+func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, rival := w.start(), w.start()
+		first := s.push("first", git.ID{}, adding(blob(7, 2*trivialBytes)))
+		s.gc()
+		l := s.litter()
+		uploads := func(c buckettest.Call) bool { return strings.HasSuffix(c.Key, ".pack") && c.Op == buckettest.Put }
+		s.pauseAt(1, uploads, func() { // The fold is first.
+			rival.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(rival.state().Packs[:1])}})
+		})
+		j := s.newJob(testRepo, 1, func(string) {})
+		defer j.close()
+		err := errors.Join(j.step(w.Context(), taskFold, j.fold),
+			j.step(w.Context(), taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+				_, err := j.stage(ctx, must(j.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
+				return err
+			}))
+		if !errors.Is(err, errOvertaken) {
+			w.Errorf("staging gave %v", err)
+		}
+		w.check(first, l.main)
+	})
+}
+
+func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		s, rival := w.start(), w.start()
+		var main git.ID
+		for i := range shieldedBytes/(standaloneBytes/2) + 1 {
+			main = s.push(fmt.Sprint(i), git.ID{}, adding(blob(i, standaloneBytes/2)))
+		}
+		var uploads atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Op == buckettest.Put && strings.HasSuffix(call.Key, ".pack") {
+				uploads.Add(1)
+				rival.closeAndSweep()
+			}
+			return err
+		})
+		// One pack is of the freight, and one of the rest.
+		if report := s.gc(); uploads.Load() != 2 || report.Packs != 2 {
+			w.Errorf("%d uploads made %d packs", uploads.Load(), report.Packs)
+		}
+		w.check(main)
+	})
+}
+
+func TestRottedDraftIsNotPublished(t *testing.T) {
+	inWorld(t, func(w *world) {
+		j := w.start().newJob(testRepo, 1, func(string) {})
+		defer j.close()
+		d := draftOf([]byte("the only copy"))
+		d.data[3] ^= 1
+		if _, err := j.upload(w.Context(), testRepo.NewKey(0, wal.KindPack), d); !errors.Is(err, errRotted) {
+			w.Errorf("upload gave %v", err)
+		}
+	})
+}
+
+func TestVerifyFindsDamage(t *testing.T) {
+	lastPack := func(s *server) *wal.Pack { return s.state().Packs[len(s.state().Packs)-1] }
+	drop := func(s *server, packs ...*wal.Pack) { s.log(wal.Entry{Repack: &wal.Repack{Inputs: names(packs)}}) }
+	for name, damage := range map[string]func(*server){
+		"missing file": func(s *server) { _ = s.bucket.Delete(s.Context(), lastPack(s).Link.Key) },
+		"changed file": func(s *server) {
+			link := lastPack(s).Link
+			must(bucket.Write(s.Context(), s.bucket, link.Key, bytes.Repeat([]byte{1}, int(link.Size))))
+		},
+		"changed LFS object": func(s *server) {
+			key, content := s.state().Incarnation().LFSKey, bytes.Repeat([]byte{1}, bucket.ChunkBytes+1)
+			oid := fmt.Sprintf("%x", sha256.Sum256(content))
+			must(bucket.Write(s.Context(), s.bucket, key(oid), content))
+			if v := must(s.Verify(s.Context(), testRepo, func(string) {})); v.LFSObjects != 1 {
+				s.Errorf("%d LFS objects were checked", v.LFSObjects)
+			}
+			content[len(content)-1]++
+			must(bucket.Write(s.Context(), s.bucket, key(oid), content))
+		},
+		"missing ref value":  func(s *server) { drop(s, lastPack(s)) },
+		"missing delta base": func(s *server) { drop(s, s.state().Packs[0]) },
+		"missing parent":     func(s *server) { drop(s, s.state().Packs[1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s, base := w.start(), blob(1, 1000)
+				first := s.push("main", git.ID{}, adding(base))
+				second := s.push("main", first, adding(base.edited("more")))
+				third := s.push("main", second, adding(blob(2, litterBytes), second))
+				s.log(wal.Entry{Condemn: &wal.Condemn{Expire: s.state().Position}})
+				w.check(third)
+				damage(s)
+				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+					w.Errorf("Verify gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestTourIsResumableAndLeavesTidyRepositoriesAlone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		for i := range 5 {
+			s.on(wal.Repo(fmt.Sprint("small/", i))).push("main", git.ID{}, adding(blob(i, 10)))
+		}
+		deleted := s.on("was/here")
+		deleted.push("main", git.ID{}, adding(blob(1, 10)))
+		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		must(bucket.Write(w.Context(), w.bucket, wal.Repo("never/born").NewKey(0, wal.KindRecord), []byte("x")))
+		l := s.litter()
+
+		ctx, interrupt := context.WithCancel(w.Context())
+		defer interrupt()
+		first, err := s.SweepAll(ctx, 10, func(string) { interrupt() })
+		if err == nil || first.Visited != 1 || first.Collected != 1 {
+			w.Fatalf("the first part did %+v: %v", first, err)
+		}
+		begun := time.Now()
+		rest := must(w.start().SweepAll(w.Context(), 0.1, func(string) {}))
+		if rest.Visited != 7 || rest.Collected != 2 || time.Since(begun) < time.Minute {
+			w.Fatalf("the rest did %+v in %v", rest, time.Since(begun))
+		}
+		for _, repo := range []wal.Repo{"was/here", "never/born"} {
+			if keys, _ := w.usage(repo.DataPrefix()); keys > 0 {
+				w.Errorf("%s has %d keys", repo, keys)
+			}
+		}
+		if w.check(l.main); s.stores(l.garbage) {
+			w.Error("the garbage is still there")
+		}
+
+		w.outliveRetention()
+		if again := must(s.SweepAll(w.Context(), 10, func(string) {})); again != (Tour{Visited: 6}) {
+			w.Errorf("the next tour did %+v", again)
+		}
+	})
+}
+
+func TestReportsNameAnOldestPositionThatCanBeRead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		if v, report := must(s.Verify(w.Context(), testRepo, func(string) {})), s.gc(); v.Oldest != 1 || v.Events != 1 || report.Oldest != 1 {
+			t.Errorf("%+v, and %+v", v, report)
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// routineHolders bounds the forks that a routine collection looks at, which it
+	// picks at random. One that is asked for looks at all.
+	routineHolders = 64
+	holderChecks   = 8
+)
+
+// sharedKeys returns, sorted, what a fork with these parts needs to hold.
+func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Incarnation) (keys []string) {
+	for _, p := range packs {
+		keys = append(keys, p.Link.Key)
+	}
+	for _, table := range tables {
+		keys = append(keys, table.Key)
+	}
+	for _, a := range ancestors {
+		keys = append(keys, a.LFSPrefix())
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// usedKeys returns those of a snapshot's keys that can be shared.
+func (j *job) usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+	m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.copy.Fetch)
+	if err != nil {
+		return nil, err
+	}
+	return sharedKeys(snap.Packs, m.Tables, snap.Ancestors), nil
+}
+
+// within returns the keys that are also among others.
+func within(keys, others []string) []string {
+	slices.Sort(others)
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		_, found := slices.BinarySearch(others, key)
+		return !found
+	})
+}
+
+// borrowed reports whether a pack is another repository's.
+func borrowed(s *wal.State, p *wal.Pack) bool { return ownerOf(p.Link.Key) != s.Repo }
+
+// releaseHolds looks at up to limit forks, and releases what they no longer use.
+// A fork that cannot be read keeps its hold, and does not stop the collection.
+func (j *job) releaseHolds(ctx context.Context, limit int) error {
+	return j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+		var holds []wal.Hold
+		for _, share := range snap.Holds {
+			for _, holder := range share.Holders {
+				holds = append(holds, wal.Hold{Holder: holder, Keys: share.Keys})
+			}
+		}
+		if len(holds) > limit {
+			holds = slices.Concat(holds, holds)[random.Below(len(holds)):][:limit]
+		}
+		var group errgroup.Group
+		group.SetLimit(holderChecks)
+		for _, hold := range holds {
+			group.Go(func() error {
+				keep, err := j.stillNeeded(ctx, hold)
+				if err != nil {
+					j.config.Log.Warn("cannot tell what a fork uses", "repo", j.repo, "fork", hold.Holder.Repo, "error", err)
+				}
+				if err != nil || len(keep) == len(hold.Keys) {
+					return ctx.Err()
+				}
+				return j.propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// stillNeeded returns the keys of a hold that its fork may ever read again.
+//
+// A fork that has not been made may only be slow. So its generation is closed
+// first, which makes it start again, with new holds, if it is still being made.
+func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string, err error) {
+	j := s.newJob(hold.Holder.Repo, backgroundAttempts+1, func(string) {})
+	defer j.close()
+	err = j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive && snap.Generation <= hold.Holder.Generation {
+			if err := j.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
+				return err
+			}
+			return errOvertaken
+		}
+		if snap.Forked > snap.Head.Index.Checkpoint.Position {
+			keep = hold.Keys // A cold start still replays the fork, and reads its tables.
+			return nil
+		}
+		used, err := j.usedKeys(ctx, snap)
+		keep = within(hold.Keys, used)
+		return err
+	})
+	return keep, err
+}

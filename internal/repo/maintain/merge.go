@@ -1,0 +1,148 @@
+package maintain
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// maxPackBytes caps what is written as one pack, since every copy must
+	// download it.
+	maxPackBytes = 1 << 30
+	// standaloneBytes is the size from which a pushed pack is not folded.
+	standaloneBytes = 16 << 20
+
+	// A merge must yield a pack mergeGrowth times the size of its largest
+	// input, which bounds how often a byte is rewritten. Beyond crowdedPacks,
+	// lookups matter more, and crowdedGrowth will do.
+	mergeGrowth   = 8
+	crowdedGrowth = 2
+	crowdedPacks  = 48
+	// A pack over strandedBytes can never grow by mergeGrowth. Smaller ones will,
+	// so they are not hurried merely because a large repository has many others.
+	strandedBytes = maxPackBytes / mergeGrowth
+	// Any merge that writes at most trivialBytes is worth a request saved on
+	// each cold start.
+	trivialBytes = 256 << 10
+)
+
+// loose packs are those that a fold takes. Merges and collections leave them
+// alone, so the two lanes never want the same pack.
+func loose(p *wal.Pack) bool { return !p.Repacked && !p.Condemned && p.Link.Size < standaloneBytes }
+
+// settled returns the packs before the first loose one.
+func settled(s *wal.State) []*wal.Pack {
+	if i := slices.IndexFunc(s.Packs, loose); i >= 0 {
+		return s.Packs[:i]
+	}
+	return s.Packs
+}
+
+// fold turns each run of loose packs into one, which frees the records that
+// they rode in, and the memory in which every copy holds them.
+func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
+	for start := 0; start < len(snap.Packs); {
+		end, total := start, int64(0)
+		for end < len(snap.Packs) && loose(snap.Packs[end]) && total+snap.Packs[end].Link.Size <= maxPackBytes {
+			end, total = end+1, total+snap.Packs[end].Link.Size
+		}
+		if end > start {
+			if err := j.merge(ctx, snap, &repack{inputs: snap.Packs[start:end]}); err != nil {
+				return err
+			}
+		}
+		start = max(end, start+1)
+	}
+	return nil
+}
+
+// mergeAll merges until no merge is worthwhile, or a collection is found open.
+func (j *job) mergeAll(ctx context.Context) error {
+	for more := true; more; {
+		err := j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+			r := planMerge(settled(snap.State))
+			if more = r != nil && !collecting(snap.State); !more {
+				return nil
+			}
+			return j.merge(ctx, snap, r)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planMerge returns a merge that is worthwhile, with no drafts yet, or nil.
+func planMerge(packs []*wal.Pack) *repack {
+	ordinary := withoutFreight(packs)
+	if start, end := chooseMerge(sizes(ordinary)); start < end {
+		run := packs[slices.Index(packs, ordinary[start]) : slices.Index(packs, ordinary[end-1])+1]
+		return &repack{inputs: run, keepFreight: true}
+	}
+	if len(packs)-len(ordinary) > crowdedFreightPacks {
+		if start, end := longestRun(sizes(packs), mergeGrowth, 0); start < end {
+			return &repack{inputs: packs[start:end]}
+		}
+	}
+	return nil
+}
+
+func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	rewritten := r.inputs
+	if r.keepFreight {
+		rewritten = withoutFreight(r.inputs)
+	}
+	j.say("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))
+	files, err := snap.Files(ctx, rewritten)
+	if err != nil {
+		return err
+	}
+	space := j.newSpace()
+	defer space.Close()
+	merger, err := pack.NewMerger(ctx, files, space)
+	if err != nil {
+		return err
+	}
+	omissions, err := r.divide(merger)
+	if err != nil {
+		return err
+	}
+	for _, omit := range omissions {
+		if _, err := r.add(space, func(w io.Writer) error { return merger.Write(ctx, w, omit) }); err != nil {
+			return err
+		}
+	}
+	return j.publish(ctx, snap.State, r)
+}
+
+// chooseMerge returns the longest run that is worth merging, or an empty one.
+func chooseMerge(sizes []int64) (start, end int) {
+	if start, end = longestRun(sizes, mergeGrowth, 0); start < end || len(sizes) <= crowdedPacks {
+		return start, end
+	}
+	if small := slices.DeleteFunc(slices.Clone(sizes), func(n int64) bool { return n > strandedBytes }); len(small) > crowdedPacks {
+		return longestRun(sizes, crowdedGrowth, 0)
+	}
+	return longestRun(sizes, crowdedGrowth, strandedBytes)
+}
+
+// longestRun looks only at runs that have a pack of more than overBytes.
+func longestRun(sizes []int64, growth float64, overBytes int64) (start, end int) {
+	for i, total := range sizes {
+		largest := total
+		for k := i + 1; k < len(sizes) && total+sizes[k] <= maxPackBytes; k++ {
+			total, largest = total+sizes[k], max(largest, sizes[k])
+			pays := float64(total) >= growth*float64(largest) || total <= trivialBytes
+			if pays && largest > overBytes && k+1-i > end-start {
+				start, end = i, k+1
+			}
+		}
+	}
+	return start, end
+}

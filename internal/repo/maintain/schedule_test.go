@@ -1,0 +1,143 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func (s *server) busy() bool {
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.tended)+len(s.repacking) > 0
+}
+
+func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
+	for i := range n {
+		if tip.IsZero() {
+			tip = s.push("main", tip, adding(blob(seed+i, 10)))
+		} else {
+			tip = s.push("main", tip, adding(blob(seed+i, 10), tip))
+		}
+	}
+	return tip
+}
+
+func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		tip := s.pushMany(git.ID{}, 0, dueEntries-1)
+		if keys, _ := w.usage(""); s.busy() || keys != dueEntries {
+			w.Fatalf("a few pushes left %d keys, or work under way", keys)
+		}
+		tip = s.pushMany(tip, 100, 1)
+		time.Sleep(2 * roundGap)
+		if state := w.start().state(); state.Base < dueEntries || len(state.Packs) != 1 || s.busy() {
+			w.Fatalf("the checkpoint is at %d, with %d packs", state.Base, len(state.Packs))
+		}
+		touched := s.pauseAt(0, anyCall, func() {})
+		if time.Sleep(24 * time.Hour); touched() {
+			w.Error("an idle repository caused a request")
+		}
+		w.check(tip)
+	})
+}
+
+// Branches live for a few seconds, and one push in twenty stays.
+func TestBusyRepositoryLevelsOffUntended(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		w.retain = 20 * time.Second
+		s := w.startTending()
+		main := s.pushMany(git.ID{}, 0, 1)
+		var (
+			tips            []git.ID
+			keys, packs     [2]int // the most in each half
+			pushed, largest int64
+		)
+		const pushes, fileBytes = 2400, 4 << 10
+		for i := range pushes {
+			tips = append(tips, s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(1000+i, fileBytes), main)))
+			if pushed += fileBytes; i >= 20 {
+				s.delete(fmt.Sprint("agent/", i-20), tips[i-20])
+			}
+			if i%20 == 0 {
+				main = s.pushMany(main, 100000+i, 1)
+				n, _ := w.usage("")
+				state, half := s.state(), 2*i/pushes
+				keys[half], packs[half] = max(keys[half], n), max(packs[half], len(settled(state)))
+				largest = max(largest, sum(sizes(state.Packs)))
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		var written float64
+		for _, t := range []task{taskFold, taskMerge, taskCollect, taskRescue} {
+			written += testutil.ToFloat64(s.metrics.writtenBytes.WithLabelValues(string(t)))
+		}
+		w.Logf("keys %v, packs %v; %d bytes pushed, %.0f written, at most %d kept", keys, packs, pushed, written, largest)
+		if keys[1] > keys[0]*5/4 || packs[1] > 2*mergeGrowth+4 || largest > pushed/3 || written > 5*float64(pushed) {
+			w.Error("the repository is not bounded")
+		}
+		w.check(main, tips[pushes-1])
+	})
+}
+
+func TestCheckpointsGoOnWhileACollectionIsStuck(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		l := s.litter()
+		s.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(s.state().Packs)}})
+		l.main = s.pushMany(l.main, 500, 1) // It copies all that it needs.
+		stuck, uploads := make(chan struct{}), new(atomic.Int64)
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			// The first pack is a fold's, and the second the rescue's.
+			if call.Op == buckettest.Put && strings.HasSuffix(call.Key, ".pack") && uploads.Add(1) == 2 {
+				<-stuck
+			}
+			return apply()
+		})
+		for round := range 3 {
+			l.main = s.pushMany(l.main, 1000*(round+1), dueEntries)
+			time.Sleep(2 * roundGap)
+		}
+		if state := s.state(); !collecting(state) || state.Position-state.Base >= dueEntries {
+			w.Errorf("at position %d the checkpoint is at %d", state.Position, state.Base)
+		}
+		close(stuck)
+		if time.Sleep(time.Minute); collecting(s.state()) {
+			w.Error("the primary did not finish the collection that it found open")
+		}
+		w.check(l.main)
+	})
+}
+
+func TestBusyRepositoryGetsCheckpointsSoonerOnceItHasForks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		tip, seed := s.pushMany(git.ID{}, 0, 1), 1
+		checkpointsIn := func(d time.Duration) int {
+			seen := map[wal.Position]bool{}
+			for begun := time.Now(); time.Since(begun) < d; time.Sleep(time.Second) {
+				tip, seed = s.pushMany(tip, seed, dueEntries/2), seed+dueEntries
+				seen[s.state().Base] = true
+			}
+			return len(seen)
+		}
+		before := checkpointsIn(3 * roundGap)
+		s.fork("acme/fork")
+		if after := checkpointsIn(3 * roundGap); after < before+2 {
+			w.Errorf("%d checkpoints without a fork, and %d with one", before, after)
+		}
+	})
+}

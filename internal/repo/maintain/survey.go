@@ -1,0 +1,115 @@
+package maintain
+
+import (
+	"context"
+	"iter"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// walkCacheBytes bounds the resolved objects of one walk. It has a cache of its
+// own, so that it does not flush out what requests are using.
+const walkCacheBytes = 16 << 20
+
+func newSource(files []*pack.File) *pack.Set {
+	return pack.NewSet(pack.NewCache(walkCacheBytes), files...)
+}
+
+// A survey tells the live objects of a run of packs from the garbage.
+// It is an estimate, which the rescue corrects, and is valid while its snapshot
+// is held.
+type survey struct {
+	state   *wal.State
+	horizon wal.Position
+	// files are those of all the state's packs, and source reads them.
+	files  []*pack.File
+	source *pack.Set
+
+	// packs are the surveyed ones, which start at state.Packs[first].
+	packs []*wal.Pack
+	first int
+	// trunk is the part of live that the default branch reaches.
+	live, trunk prune.Selection
+	liveBytes   []int64
+}
+
+// survey marks what the refs have reached since the horizon, in the packs from
+// first up to end.
+func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
+	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
+	j.say("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
+	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
+		return nil, err
+	}
+	v.source = newSource(v.files)
+	marker := prune.NewMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
+	if err := marker.Reach(ctx, trunkValues(snap.State)); err != nil {
+		return nil, err
+	}
+	v.trunk = marker.Marked()
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.copy.Fetch, horizon)); err != nil {
+		return nil, err
+	}
+	v.live = marker.Marked()
+	v.liveBytes = make([]int64, len(v.packs))
+	for i := range v.packs {
+		if v.liveBytes[i], err = v.live.Slice(i, i+1).Bytes(); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// trunkValues yields the default branch's value after some earlier ones, since
+// the latest may be in a pack that is not surveyed.
+func trunkValues(s *wal.State) iter.Seq2[git.ID, error] {
+	return func(yield func(git.ID, error) bool) {
+		for _, id := range s.Recent.Trunk {
+			if !yield(id, nil) {
+				return
+			}
+		}
+		if head, ok, err := s.Refs.Get(s.Head); ok || err != nil {
+			yield(head.ID, err)
+		}
+	}
+}
+
+func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liveBytes[i] }
+
+// mostlyGarbage returns the run whose garbage outweighs its live bytes by most,
+// or an empty one.
+//
+// Freight is named by the ordinary packs that follow it, and would be rescued for
+// their sake, even from dead trees. So a run with freight takes those too.
+func (v *survey) mostlyGarbage() (start, end int) {
+	var best, gain int64
+	from, freighted := 0, false
+	for i, p := range v.packs {
+		if gain <= 0 {
+			from, gain, freighted = i, 0, false
+		}
+		freighted = freighted || p.Freight
+		mayEnd := !freighted || i+1 == len(v.packs) || !p.Freight && v.packs[i+1].Freight
+		if gain += v.garbageBytes(i) - v.liveBytes[i]; gain > best && mayEnd {
+			start, end, best = from, i+1, gain
+		}
+	}
+	return start, end
+}
+
+// anyGarbage returns the run from the first pack that has garbage to the last
+// pack of all, since even a clean one may hold deltas on the garbage. A fork
+// keeps a borrowed pack that is mostly live, since a copy of its own costs more.
+func (v *survey) anyGarbage() (start, end int) {
+	for start < len(v.packs) && (v.garbageBytes(start) == 0 ||
+		borrowed(v.state, v.packs[start]) && v.garbageBytes(start) < v.liveBytes[start]) {
+		start++
+	}
+	return start, len(v.packs)
+}

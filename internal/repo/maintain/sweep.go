@@ -1,0 +1,173 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// listKeys is the page size of listings and the batch size of deletions.
+	listKeys = 1000
+	// staleMarkerAge is when an announcement is deleted. That is always safe,
+	// because its owner, if alive, goes on trying.
+	staleMarkerAge = 10 * time.Minute
+)
+
+// A sweepPlan says which of a repository's keys will never be read again. It
+// stays true however old it gets.
+type sweepPlan struct {
+	repo wal.Repo
+	// open is the first generation that was not closed.
+	open  wal.Generation
+	named map[string]bool
+	// born is where the latest repository of the name began. LFS objects of an
+	// earlier one are never looked for again.
+	born wal.Position
+	// now is a time that the bucket's clock had reached, and made is ours.
+	now, made time.Time
+}
+
+func (p *sweepPlan) dooms(key string) bool {
+	if born, isLFS := p.repo.BornOf(key); isLFS {
+		return born < p.born && !p.named[wal.Incarnation{Repo: p.repo, Born: born}.LFSPrefix()]
+	}
+	g, ours := p.repo.GenerationOf(key)
+	return ours && g < p.open && !p.named[key]
+}
+
+func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
+	err = j.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
+		links, err := j.links(ctx, snap)
+		if err != nil {
+			return err
+		}
+		plan = &sweepPlan{
+			repo: j.repo, open: snap.Generation, born: snap.Born, named: make(map[string]bool),
+			now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
+		}
+		for _, link := range links {
+			plan.named[link.Key] = true
+		}
+		for _, share := range snap.Holds {
+			for _, key := range share.Keys {
+				plan.named[key] = true
+			}
+		}
+		for _, intent := range snap.Intents {
+			plan.named[intent.Key] = true
+		}
+		return nil
+	})
+	return plan, err
+}
+
+// links returns all that a cold start from the snapshot's index would read. The
+// checkpoint's own list of packs is not among it, since later records may have
+// replaced them.
+func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
+	ix := snap.Head.Index
+	m, err := ix.Checkpoint.Manifest(ctx, j.copy.Fetch)
+	if err != nil {
+		return nil, err
+	}
+	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Position, j.copy.Fetch)
+	if err != nil {
+		return nil, err
+	}
+	links = append(links, checkpointLinks(ix.Checkpoint, m)...)
+	for _, record := range records {
+		links = append(links, record.Link(j.repo))
+	}
+	for _, p := range snap.Packs {
+		if links = append(links, p.Link); !p.Skeleton.IsZero() {
+			links = append(links, p.Skeleton)
+		}
+	}
+	return links, nil
+}
+
+func checkpointLinks(c wal.Checkpoint, m *wal.Manifest) []bucket.Link {
+	links := append([]bucket.Link{c.Link, m.Memory}, m.Tables...)
+	for _, segment := range m.History {
+		links = append(links, segment.Link)
+	}
+	return slices.DeleteFunc(links, bucket.Link.IsZero)
+}
+
+// sweep carries out a plan.
+func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
+	j.say("Sweeping the bucket")
+	doomed := func(o bucket.Info) bool { return plan.dooms(o.Key) }
+	if err := j.deleteWhere(ctx, j.repo.DataPrefix(), doomed, &j.report); err != nil {
+		return err
+	}
+	stale := func(o bucket.Info) bool { return plan.now.Sub(o.Modified) > staleMarkerAge }
+	if err := j.deleteWhere(ctx, j.repo.MarkerPrefix(), stale, &j.report); err != nil {
+		return err
+	}
+	uploads, err := j.config.Bucket.Uploads(ctx, j.repo.DataPrefix())
+	if err != nil {
+		return fmt.Errorf("list uploads: %w", err)
+	}
+	for _, upload := range uploads {
+		if !plan.dooms(upload.Key) {
+			continue
+		}
+		j.report.AbortedUploads++
+		if j.report.DryRun {
+			continue
+		}
+		if err := j.config.Bucket.Abort(ctx, upload); err != nil {
+			return fmt.Errorf("abort upload: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *Service) deleteWhere(ctx context.Context, prefix string, doomed func(bucket.Info) bool, r *Report) error {
+	for page, err := range pages(ctx, s.config.Bucket, prefix, "") {
+		if err != nil {
+			return err
+		}
+		var keys []string
+		var size int64
+		for _, o := range page {
+			if doomed(o) {
+				keys, size = append(keys, o.Key), size+o.Size
+			}
+		}
+		if len(keys) > 0 && !r.DryRun {
+			if err := s.config.Bucket.Delete(ctx, keys...); err != nil {
+				return fmt.Errorf("delete under %s: %w", prefix, err)
+			}
+			s.metrics.deletedBytes.Add(float64(size))
+		}
+		r.DeletedKeys += len(keys)
+		r.DeletedBytes += size
+	}
+	return nil
+}
+
+// pages lists the keys under prefix that sort after the given one.
+func pages(ctx context.Context, b bucket.Bucket, prefix, after string) iter.Seq2[[]bucket.Info, error] {
+	return func(yield func([]bucket.Info, error) bool) {
+		for {
+			page, err := b.List(ctx, prefix, after, listKeys)
+			if err != nil {
+				yield(nil, fmt.Errorf("list %s: %w", prefix, err))
+				return
+			}
+			if !yield(page, nil) || len(page) < listKeys {
+				return
+			}
+			after = page[len(page)-1].Key
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package push
+
+import (
+	"cmp"
+	"context"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// receive checks the push while the copy is being confirmed. An older snapshot
+// will do for a push that passes, since the log judges it, but not for a refusal.
+func (p *pusher) receive(ctx context.Context) (err error) {
+	if p.ID == (wal.EntryID{}) {
+		p.snapshot, p.confirm, err = p.copy.Presume(ctx)
+	} else {
+		p.snapshot, err = p.copy.Confirm(ctx) // The id's stamp may be newer than the copy.
+	}
+	if err != nil {
+		return err
+	}
+	p.limits = lower(p.Limits, p.snapshot.Settings)
+	tips := make([]git.ID, len(p.Updates))
+	for i, u := range p.Updates {
+		tips[i] = u.New
+	}
+	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
+		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
+		TempDir: p.copy.TempDir(), Limits: p.limits, Progress: p.Progress,
+		Mend: func(err error) (live, condemned *pack.Set, ok bool) {
+			if again := p.mend(ctx, err) || p.stopPresuming(); !again {
+				return nil, nil, false
+			}
+			return p.snapshot.Live(ctx), p.snapshot.Spare(ctx), true
+		},
+	})
+	if err != nil {
+		return cmp.Or(p.awaitConfirmation(), err)
+	}
+	for {
+		if err = p.describeUpdates(ctx); !p.mend(ctx, err) {
+			return err
+		}
+	}
+}
+
+// confirmed returns the snapshot for which confirm waits, if the push was read
+// under the limits that it sets. A failure is final: were it to pass, a refusal
+// that rests on the presumed snapshot could seem to have been confirmed.
+func (p *pusher) confirmed() (*replica.Snapshot, error) {
+	snapshot, err := p.confirm()
+	if err == nil && lower(p.Limits, snapshot.Settings) != p.limits {
+		snapshot.Release()
+		err = errLimitsChanged
+	}
+	if err != nil {
+		p.confirm = func() (*replica.Snapshot, error) { return nil, err }
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// stopPresuming reports whether a presumed snapshot has been replaced by a
+// confirmed one, against which the push has yet to be checked.
+func (p *pusher) stopPresuming() bool {
+	if p.confirm == nil {
+		return false
+	}
+	snapshot, err := p.confirmed()
+	if err != nil {
+		return false // awaitConfirmation will say why.
+	}
+	p.snapshot.Release()
+	p.snapshot, p.confirm = snapshot, nil
+	return true
+}
+
+// awaitConfirmation comes before any entry is submitted, because that is the last
+// moment at which a push can be refused for want of storage.
+func (p *pusher) awaitConfirmation() error {
+	if p.confirm == nil {
+		return nil
+	}
+	snapshot, err := p.confirmed()
+	if err == nil {
+		snapshot.Release()
+		p.confirm = nil
+	}
+	return err
+}
+
+// mend reports whether err came of a damaged local file, and the snapshot has
+// been replaced by one that will have it afresh. The new one is of the same
+// generation, so whatever was checked against the old still holds.
+func (p *pusher) mend(ctx context.Context, err error) bool {
+	if p.repairs++; !p.copy.Repair(err) || p.repairs > maxRepairs {
+		return false
+	}
+	snapshot, err := p.copy.Recent(ctx)
+	if err != nil {
+		return false
+	}
+	if snapshot.Generation != p.snapshot.Generation {
+		snapshot.Release()
+		return false
+	}
+	p.snapshot.Release()
+	p.snapshot = snapshot
+	return true
+}
+
+// lower applies a repository's limits to the server's.
+func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
+	least := func(a, b int64) int64 {
+		if a == 0 || b == 0 {
+			return max(a, b)
+		}
+		return min(a, b)
+	}
+	limits.PackBytes = least(limits.PackBytes, settings.MaxPushBytes)
+	limits.ObjectBytes = least(limits.ObjectBytes, settings.MaxObjectBytes)
+	return limits
+}
+
+func (p *pusher) renewSnapshot(ctx context.Context) error {
+	snapshot, err := p.copy.Recent(ctx)
+	if err == nil {
+		p.snapshot.Release()
+		p.snapshot = snapshot
+	}
+	return err
+}
+
+// recheck checks the push against the present generation.
+func (p *pusher) recheck(ctx context.Context) error {
+	if err := p.renewSnapshot(ctx); err != nil {
+		return err
+	}
+	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Spare(ctx))
+	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key)) {
+		p.uploaded = nil
+	}
+	p.copy.Repair(err)
+	return err
+}

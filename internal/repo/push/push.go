@@ -1,0 +1,213 @@
+// Package push checks a push and puts it into the log. Every change of a ref
+// comes this way, whether from a Git client, the API or an import.
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// A pack of intentBytes or more is uploaded under an intent. So is one that
+	// has already lost a race with a collection.
+	intentBytes = 32 << 20
+	// A pack of bulkBytes or more is given no skeleton. It is likely to be history
+	// that all will want, so every copy downloads it.
+	bulkBytes = 16 << 20
+	// maxAttempts bounds the collections that may overtake one push.
+	maxAttempts = 8
+	// maxRepairs bounds the damaged files that one push will wait for.
+	maxRepairs = 8
+)
+
+var errLimitsChanged = refuse(Whole, "the repository's size limits changed during the push; push again")
+
+// A Request is a push.
+type Request struct {
+	// ID, unless zero, lets several servers be given the same push. It applies at
+	// most once, and all that get a verdict from the log get the same one.
+	ID wal.EntryID
+	// Repeated says that another server may have been given the push already.
+	Repeated bool
+	Actor    string
+	// Updates needs only the names and the old and new values.
+	Updates []wal.Update
+	Options []string
+	// Once and Revision may be zero. They are as in a [wal.Push].
+	Once     *wal.Once
+	Revision wal.Position
+	// Pack is a Git pack, or nil.
+	Pack   io.Reader
+	Limits ingest.Limits
+	// Progress, if set, is given lines for a person who is waiting.
+	Progress func(string)
+}
+
+// Do applies a push and returns its position.
+//
+// If the error wraps [replica.ErrUnknown], the push may have been applied, or
+// may yet be. After any other error it has not been and never will be. A
+// [*Refusal] is the client's doing, and the rest are ours.
+func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
+	if err := checkForm(r); err != nil {
+		return 0, err
+	}
+	p := &pusher{Request: r, copy: c}
+	defer p.close()
+	position, err := p.do(ctx)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && r.Repeated && r.ID != (wal.EntryID{}) {
+		return p.settle(ctx, refusal)
+	}
+	return position, err
+}
+
+func (p *pusher) do(ctx context.Context) (wal.Position, error) {
+	if err := p.receive(ctx); err != nil {
+		return 0, explain(err)
+	}
+	for attempt := range maxAttempts {
+		verdict, err := p.propose(ctx, attempt > 0)
+		switch {
+		case err != nil:
+			return 0, explain(err)
+		case verdict.Code == wal.Accepted:
+			return verdict.Position, nil
+		case verdict.Code != wal.Stale:
+			return 0, refusalOf(verdict)
+		}
+		if err := p.recheck(ctx); err != nil {
+			return 0, explain(err)
+		}
+	}
+	return 0, errors.New("collections kept overtaking the push")
+}
+
+// settle makes this server's refusal bind any other that has the push, by spending
+// the shared id on an entry that cannot apply. If the other's came first, its
+// verdict stands. A stale id binds nobody, so its successor must be spent too.
+func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
+	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
+		var verdict wal.Verdict
+		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
+		switch {
+		case err != nil:
+		case verdict.Code == wal.Stale:
+			err = p.renewSnapshot(ctx)
+		case verdict.Code == wal.Accepted:
+			return verdict.Position, nil
+		default:
+			refusal.Verdict.Position = verdict.Position
+			return 0, refusal
+		}
+	}
+	return 0, fmt.Errorf("%w: another server has the push", replica.ErrUnknown)
+}
+
+// A pusher is one push in progress.
+type pusher struct {
+	Request
+	copy *replica.Copy
+	// result has been checked against snapshot.
+	snapshot *replica.Snapshot
+	result   *ingest.Result
+	// limits are those under which it was read.
+	limits ingest.Limits
+	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
+	confirm func() (*replica.Snapshot, error)
+	// uploaded is the result's pack, if that is in the bucket.
+	uploaded *wal.Pack
+	repairs  int
+}
+
+func (p *pusher) close() {
+	if p.result != nil {
+		p.result.Close()
+		p.result = nil
+	}
+	if p.snapshot != nil {
+		p.snapshot.Release()
+		p.snapshot = nil
+	}
+}
+
+func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
+	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision}}
+	data := p.result.Bytes()
+	switch {
+	case len(data) <= wal.MaxInlinePackBytes:
+		e.Inline = data
+		return p.decide(ctx, e, nil)
+	case p.uploaded != nil:
+		e.Push.Pack = p.uploaded
+		return p.decide(ctx, e, nil)
+	}
+	key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
+	if overtaken || len(data) >= intentBytes {
+		if stale, err := p.intend(ctx, key); stale || err != nil {
+			return wal.Verdict{Code: wal.Stale}, err
+		}
+	}
+	e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, data)}
+	if len(data) < bulkBytes {
+		skeleton, err := p.result.File.Skeleton(wal.MaxInlinePackBytes)
+		if err != nil {
+			return wal.Verdict{}, ingest.ErrRotted
+		}
+		e.Carry(e.Push.Pack, skeleton)
+	}
+	return p.decide(ctx, e, func() error {
+		if err := p.copy.Upload(ctx, e.Push.Pack.Link, data); err != nil {
+			return fmt.Errorf("store the pack: %w", err)
+		}
+		if !p.result.Intact() {
+			return ingest.ErrRotted
+		}
+		p.uploaded = e.Push.Pack
+		return nil
+	})
+}
+
+// intend shields a key from the sweep, unless its generation has closed.
+func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
+	if err := p.awaitConfirmation(); err != nil {
+		return false, err
+	}
+	verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
+	if err != nil {
+		// Only the intent's outcome is unknown, so this must not wrap.
+		return false, replica.ErrUnconfirmed
+	}
+	return verdict.Code == wal.Stale, nil
+}
+
+// decide has the log judge an entry, once upload, if it is not nil, has succeeded.
+//
+// It moves on from a shared id only when the log has called that id stale, so no
+// two servers ever have different ids of one push open.
+func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
+	if e.ID = p.ID; e.ID.Stamp > p.snapshot.Position {
+		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
+	}
+	prepare := upload
+	if p.confirm != nil {
+		prepare = func() (err error) {
+			if upload != nil {
+				err = upload()
+			}
+			return cmp.Or(p.awaitConfirmation(), err)
+		}
+	}
+	verdict, err := p.copy.ProposeAfter(ctx, p.snapshot.State, e, prepare)
+	if verdict.Code == wal.Stale && p.ID != (wal.EntryID{}) {
+		p.ID = p.ID.Successor()
+	}
+	return verdict, err
+}

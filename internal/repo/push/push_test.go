@@ -1,0 +1,92 @@
+package push_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+func openCopy(t *testing.T) *replica.Copy {
+	disk, err := cache.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copies := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+	c := copies.Open("team/app")
+	t.Cleanup(func() {
+		c.Close()
+		copies.Close()
+		disk.Close()
+	})
+	return c
+}
+
+// tagging returns a push that tags a new blob.
+func tagging(t *testing.T, name string) push.Request {
+	var objects compose.Pack
+	id, err := objects.Add(git.TypeBlob, []byte(name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return push.Request{Updates: []wal.Update{{Name: "refs/tags/" + name, New: id}}, Pack: bytes.NewReader(objects.Bytes())}
+}
+
+// An interlude is an empty reader that does something when it is read.
+type interlude func()
+
+func (do interlude) Read([]byte) (int, error) {
+	do()
+	return 0, io.EOF
+}
+
+func TestRefusalOfARepeatedPushBindsTheServerThatHadItFirst(t *testing.T) {
+	for name, closings := range map[string]int{"in one generation": 0, "across collections": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, id := openCopy(t), wal.EntryID{Nonce: wal.NewNonce()}
+			if _, err := push.Do(t.Context(), c, tagging(t, "first")); err != nil {
+				t.Fatal(err)
+			}
+			closeGenerations := func() {
+				for range closings {
+					if _, err := c.Propose(t.Context(), wal.NewState(c.Repo()), wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+			second := tagging(t, "x")
+			second.ID, second.Repeated = id, true
+			second.Pack = io.MultiReader(interlude(closeGenerations), tagging(t, "not what it names").Pack)
+			_, err := push.Do(t.Context(), c, second)
+			if refusal, ok := errors.AsType[*push.Refusal](err); !ok || !refusal.BadPack || refusal.Verdict.Position == 0 {
+				t.Fatalf("the second server says %v", err)
+			}
+			first := tagging(t, "x")
+			first.ID = id
+			if _, err := push.Do(t.Context(), c, first); err == nil {
+				t.Error("the first server applied a push that the client was told is refused")
+			}
+		})
+	}
+}
+
+func TestRepeatedPushThatHasLandedIsNotRefused(t *testing.T) {
+	c, first, second := openCopy(t), tagging(t, "x"), tagging(t, "x")
+	first.ID = wal.EntryID{Nonce: wal.NewNonce()}
+	want, err := push.Do(t.Context(), c, first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second.ID, second.Repeated, second.Pack = first.ID, true, bytes.NewReader([]byte("PACK, but damaged"))
+	if got, err := push.Do(t.Context(), c, second); got != want || err != nil {
+		t.Errorf("got position %d and %v, want %d", got, err, want)
+	}
+}

@@ -1,0 +1,78 @@
+// Package api serves the JSON API, which openapi.json describes.
+//
+// It adds nothing to the log's promises and takes nothing from them. A read
+// confirms a snapshot as a fetch does, and a change of refs is a push. The table
+// in routes.go says what access each route needs, and no handler runs without it.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/revocation"
+)
+
+// Prefix is what the path of every route starts with.
+const Prefix = "/api/v1/"
+
+// maxWatchers bounds the long polls and event streams of one server, which would
+// otherwise use up its room for requests.
+const maxWatchers = 1024
+
+// Config is what a Handler depends on.
+type Config struct {
+	Gate        *access.Gate
+	Lanes       *admit.Lanes
+	Bucket      bucket.Bucket
+	Maintain    *maintain.Service
+	Revocations *revocation.List
+	Limits      ingest.Limits
+	Now         func() time.Time
+	Log         *slog.Logger
+	// Peers is nil outside a cluster.
+	Peers Peers
+}
+
+// A Handler serves the paths under [Prefix].
+type Handler struct {
+	Config
+	mux                          *http.ServeMux
+	watchers, largeBodies, forks *admit.Lane
+	origins                      http.CrossOriginProtection
+
+	// watching ends when the server drains.
+	watching     context.Context
+	stopWatching context.CancelFunc
+}
+
+// New returns a Handler.
+func New(config Config) *Handler {
+	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers * 3 / 4})}
+	h.largeBodies = admit.NewLane(admit.Limits{
+		Running: maxLargeBodies, Share: maxLargeBodies * 3 / 4, Waiting: 64 * maxLargeBodies, Patience: bodyTimeout,
+	})
+	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, Patience: time.Minute})
+	h.watching, h.stopWatching = context.WithCancel(context.Background())
+	for _, route := range routes {
+		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
+			h.serve(w, r, route)
+		})
+	}
+	h.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		h.newExchange(w, r).fail(problem(http.StatusNotFound, "no route for %.16s %.200s; see %sopenapi.json",
+			r.Method, r.URL.Path, Prefix))
+	})
+	return h
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+
+// StopWatching ends long polls and event streams, so that the server can drain.
+func (h *Handler) StopWatching() { h.stopWatching() }

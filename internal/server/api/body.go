@@ -1,0 +1,100 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+const (
+	// maxSmallBodyBytes bounds a request's body, unless it changes refs.
+	maxSmallBodyBytes = 64 << 10
+	// maxChangeBytes bounds the body of a request that changes refs. Only
+	// maxLargeBodies that are not small are in memory at once.
+	maxChangeBytes = 16 << 20
+	maxLargeBodies = 4
+	// maxValues bounds the values in such a body, since "{}" takes thirty times its
+	// length once it is parsed. It leaves room for [push.MaxUpdates] updates.
+	maxValues = 3*push.MaxUpdates + 1000
+	// bodyTimeout is how long a client has to send one.
+	bodyTimeout = time.Minute
+)
+
+// body reads the request's body, whatever its Content-Type says.
+func (x *exchange) body(limit int64) ([]byte, error) {
+	leave, err := x.Lanes.Open.Enter(x.ctx, access.AccountOf(x.grant))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	x.w.SetReadDeadline(time.Now().Add(bodyTimeout))
+	data, err := io.ReadAll(http.MaxBytesReader(x.w, x.r.Body, limit))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
+	} else if err != nil {
+		return nil, invalid("cannot read the body: %v", err)
+	}
+	x.w.SetReadDeadline(time.Time{})
+	return data, nil
+}
+
+func (x *exchange) decode(v any) error {
+	data, err := x.body(maxSmallBodyBytes)
+	if err != nil {
+		return err
+	}
+	return parse(data, v)
+}
+
+// parse takes an empty body for an empty object. It refuses unknown fields,
+// since a misspelled condition would otherwise be no condition at all.
+func parse(data []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {
+		return invalid("malformed body: %.300v", err)
+	}
+	if decoder.More() {
+		return invalid("malformed body: more than one value")
+	}
+	return nil
+}
+
+func (x *exchange) decodeChange(v any) error {
+	lane := x.largeBodies
+	if x.r.ContentLength >= 0 && x.r.ContentLength <= maxSmallBodyBytes {
+		lane = x.Lanes.Light
+	}
+	if err := x.enter(lane); err != nil {
+		return err
+	}
+	data, err := x.body(maxChangeBytes)
+	if err != nil {
+		return err
+	}
+	if countValues(data) > maxValues {
+		return problem(http.StatusRequestEntityTooLarge, "the body has over %d values", maxValues)
+	}
+	return parse(data, v)
+}
+
+// countValues counts the commas of a JSON text that are outside its strings.
+func countValues(data []byte) (count int) {
+	for i, quoted := 0, false; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == ',' && !quoted:
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+// DefaultBranchHeader names the default branch, which a bundle cannot.
+const DefaultBranchHeader = "Kedge-Default-Branch"
+
+// maxBundleRestarts bounds the repacks and sweeps that one bundle outlasts.
+const maxBundleRestarts = 16
+
+// bundle sends every ref of a position, and what they reach, as a Git bundle.
+// Nothing is sent until all the packs are here and pinned. Up to then a collection
+// costs a restart, which keeps what has arrived. After that it has no effect.
+func (x *exchange) bundle() error {
+	at, err := x.position("at")
+	if err != nil {
+		return err
+	}
+	if x.grant != nil && x.grant.View != "" {
+		return problem(http.StatusForbidden, "a bundle holds all refs, and the token is limited to a view")
+	}
+	if err := x.enter(x.Lanes.Bulk); err != nil {
+		return err
+	}
+	for restarts := 0; ; restarts++ {
+		snapshot, err := x.caller.ReadEvenDeleted(x.ctx)
+		if err != nil {
+			return err
+		}
+		err = func() error {
+			defer snapshot.Release()
+			return x.sendBundle(snapshot, cmp.Or(at, snapshot.Position))
+		}()
+		overtaken := errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded)
+		if !x.caller.Repair(err) && !overtaken || x.w.Begun() || restarts == maxBundleRestarts {
+			return err
+		}
+		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Copy); err != nil {
+			return err
+		}
+	}
+}
+
+func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
+	if at > s.Position {
+		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
+	}
+	undone, err := history.Undo(x.ctx, s.State, x.caller.Fetch, at)
+	if err != nil {
+		return err
+	}
+	files, err := s.Files(x.ctx, s.Packs)
+	if err != nil {
+		return err
+	}
+	x.setPosition(at)
+	x.w.Header().Set(DefaultBranchHeader, s.Facts.Head)
+	x.w.Stream("application/x-git-bundle")
+	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
+	tips, err := writeBundleRefs(out, history.Refs(s.State, undone), s.Facts.Head)
+	if err != nil {
+		return err
+	}
+	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), tips); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+// writeBundleRefs returns the distinct values of the refs.
+func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], head string) (tips []git.ID, err error) {
+	fmt.Fprintln(out, "# v2 git bundle")
+	for ref, err := range refs {
+		if err != nil {
+			return nil, err
+		}
+		if ref.Name == head {
+			fmt.Fprintln(out, ref.ID, "HEAD")
+		}
+		if _, err := fmt.Fprintln(out, ref.ID, ref.Name); err != nil {
+			return nil, err
+		}
+		tips = append(tips, ref.ID)
+	}
+	_, err = fmt.Fprintln(out)
+	slices.SortFunc(tips, git.ID.Compare)
+	return slices.Compact(tips), err
+}

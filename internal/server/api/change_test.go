@@ -1,0 +1,222 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestCommitIsTheOneGitWouldMake(t *testing.T) {
+	c, admins := start(t, 2)
+	r, a := c.Init(t), admins[0]
+	old := r.Commit(map[string]string{"keep": "1", "gone/only": "2", "swap": "3", "dir/a": "4", "dir/b": "5"})
+	r.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	made := call[Committed](a, "POST "+web+"/commits", fmt.Sprintf(`{
+		"branch": "main", "old": "%s", "message": "work",
+		"author": {"name": "Ann", "email": "ann@example.com", "time": "2020-01-02T03:04:05+01:00"},
+		"files": [
+			{"path": "swap/inner", "content": "6"}, {"path": "swap", "delete": true},
+			{"path": "gone/only", "delete": true}, {"path": "dir.txt", "content": ""},
+			{"path": "dir/b", "content_base64": "AAE=", "mode": "100755"}]}`, old))
+
+	r.Git("rm", "-q", "swap", "gone/only")
+	r.Commit(map[string]string{"swap/inner": "6", "dir.txt": "", "dir/b": "\x00\x01"})
+	r.Git("update-index", "--chmod=+x", "dir/b")
+	for _, who := range []string{"GIT_AUTHOR", "GIT_COMMITTER"} {
+		r.Env = append(r.Env, who+"_NAME=Ann", who+"_EMAIL=ann@example.com", who+"_DATE=2020-01-02T03:04:05+01:00")
+	}
+	equal(t, "id", made.ID.String(), r.Git("commit-tree", "-p", old.String(), "-m", "work", r.Git("write-tree")))
+	clone := c.Clone(t, c.Servers[1].Remote("acme/web"))
+	clone.Git("fsck", "--strict")
+	equal(t, "cloned", clone.ID("HEAD"), made.ID)
+
+	branched := a.commit("topic", "new", "1")
+	equal(t, "a new branch's parent", get[CommitAt](a, web+"/commits/topic").Parents[0], made.ID)
+	for _, path := range []string{".git/config", "a/../b", "/a", "a//b", "keep/under", "dir"} {
+		a.fails("refused", "POST "+web+"/commits", commitBody("main", path, "x"))
+	}
+	a.fails("refused", "POST "+web+"/commits", `{"branch": "main", "message": "m", "files": [{"path": "none", "delete": true}]}`)
+	a.fails("refused", "POST "+web+"/commits", `{"branch": "main", "message": "m", "author": {"name": "a\nparent"}}`)
+	a.fails("invalid", "POST "+web+"/commits", `{"branch": "main", "message": "m", "files": [{"path": "keep"}]}`)
+	a.fails("invalid", "POST "+web+"/commits", `{"branch": "main", "message": "m", "expected": "misspelled"}`)
+	a.fails("not_found", "POST repos/acme/none/commits", commitBody("main", "a", "1"))
+	equal(t, "position", get[Repo](a, web).Position, branched.Position)
+	a.fails("moved", "POST "+web+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "old": "%s"}`, old))
+}
+
+func TestRacingCommitsAllLand(t *testing.T) {
+	_, admins := start(t, 2)
+	admins[0].create()
+	var writers sync.WaitGroup
+	for i := range 8 {
+		writers.Go(func() {
+			admins[i%2].try("POST "+web+"/commits", commitBody("main", fmt.Sprint(i), "1"), "Idempotency-Key", fmt.Sprint(i))
+		})
+	}
+	writers.Wait()
+	equal(t, "files", len(get[Tree](admins[0], web+"/tree").Entries), 9)
+}
+
+func TestRefsChangeTogetherOrNotAtAll(t *testing.T) {
+	_, admins := start(t, 2)
+	a := admins[0]
+	first, second := a.create().ID, a.commit("main", "a", "1").ID
+	update := func(old any) string {
+		return fmt.Sprintf(`{"updates": [{"ref": "new", "new": "%s"}, {"ref": "main", "old": "%s", "new": "%[1]s"}]}`, first, old)
+	}
+	equal(t, "the ref at fault", a.fails("moved", "POST "+web+"/refs", update(first)).Ref, "refs/heads/main")
+	admins[1].fails("not_found", "GET "+web+"/refs/new", "")
+	a.ok("POST "+web+"/refs", update(second))
+	equal(t, "new", admins[1].value("new"), first)
+	equal(t, "main", admins[1].value("main"), first)
+	a.fails("invalid", "POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "new", "old": "%s"}]}`, first))
+	a.fails("conflict", "POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "new/under", "new": "%s"}]}`, first))
+}
+
+func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
+	c, admins := start(t, 2)
+	a, b := admins[0], admins[1]
+	first := a.create().ID
+	commits, body := "POST "+web+"/commits", commitBody("topic", "a", "1")
+
+	var racers sync.WaitGroup
+	answers := make([]string, 8)
+	for i := range answers {
+		racers.Go(func() { _, answers[i] = admins[i%2].try(commits, body, "Idempotency-Key", "k") })
+	}
+	racers.Wait()
+	for _, answer := range answers {
+		equal(t, "a racer's answer", answer, answers[0])
+	}
+	equal(t, "commits", len(get[Commits](a, web+"/commits?ref=topic").Commits), 2)
+
+	// A refusal stands too, even once the request would succeed.
+	refs := "POST " + web + "/refs"
+	recreate := fmt.Sprintf(`{"idempotency_key": "r", "updates": [{"ref": "topic", "new": "%s"}]}`, first)
+	refused := *a.fails("moved", refs, recreate)
+	a.ok(refs, fmt.Sprintf(`{"updates": [{"ref": "topic", "old": "%s", "delete": true}]}`, a.value("topic")))
+	unstored := fmt.Sprintf(`{"idempotency_key": "u", "branch": "main", "old": "%040d", "message": "m"}`, 1)
+	refusedUnstored := *a.fails("moved", commits, unstored)
+	a.ok(commits, commitBody("later", "a", "1"))
+	a.collect(web)
+	loseEverything(c)
+	equal(t, "the refusal of a value that is not stored", *b.fails("moved", commits, unstored), refusedUnstored)
+	equal(t, "the repeated refusal", *b.fails("moved", refs, recreate), refused)
+	equal(t, "the repeat", b.ok(commits, body, "Idempotency-Key", "k"), answers[0])
+	b.fails("not_found", "GET "+web+"/refs/topic", "")
+
+	b.fails("key_reused", commits, commitBody("topic", "a", "2"), "Idempotency-Key", "k")
+	b.with(c.Mint(auth.Grant{Subject: "bob"})).ok(commits, body, "Idempotency-Key", "k")
+	b.value("topic")
+}
+
+func TestUnknownOutcomeIsSaidToBeUnknown(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	commits, body := "POST "+web+"/commits", commitBody("main", "a", "1")
+	held := c.Fault("hold,ops=swap,key=index/acme/")
+	a.fails(CodeUnknown, commits, body, "Idempotency-Key", "k")
+	held.End()
+	made := call[Committed](a, commits, body, "Idempotency-Key", "k")
+	equal(t, "main", a.value("main"), made.ID)
+	equal(t, "commits", len(get[Commits](a, web+"/commits").Commits), 2)
+}
+
+func TestRepositoriesAreCreatedListedAndDeleted(t *testing.T) {
+	c, admins := start(t, 2)
+	a, b := admins[0], admins[1]
+	for _, name := range []string{"acme/a", "acme/b", "acme/c", "acme/d", "acme/web", "other/a", "other/b"} {
+		a.ok("POST repos", fmt.Sprintf(`{"name": %q}`, name))
+	}
+	b.fails("exists", "PUT repos/acme/a", "")
+	b.fails("invalid", "POST repos", `{"name": "no-owner"}`)
+	b.fails("not_found", "DELETE repos/acme/none", "")
+	b.collect("repos/acme/a")
+	b.collect("repos/acme/b")
+	for _, name := range []string{"b", "c", "d"} {
+		b.ok("DELETE repos/acme/"+name, "")
+	}
+	a.fails("not_found", "GET repos/acme/c", "")
+	r := c.Init(t)
+	r.Commit(map[string]string{"a": "1"})
+	r.Git("push", c.Servers[0].Remote("acme/d"), "main")
+
+	limited := a.with(c.Mint(auth.Grant{Access: auth.Read, Repos: []string{"other/b", "acme/*", "acme/a", "other/none"}}))
+	var names []string
+	for after, more := "", true; more; more = after != "" {
+		page := get[Repos](limited, "repos?limit=2&after=%s", after)
+		for _, repo := range page.Repos {
+			names = append(names, string(repo.Name))
+		}
+		after = page.Next
+	}
+	equal(t, "names", strings.Join(names, " "), "acme/a acme/d acme/web other/b")
+}
+
+func TestPolicyBindsLaterPushes(t *testing.T) {
+	c, admins := start(t, 2)
+	a, settings := admins[0], "PATCH "+web+"/settings"
+	a.create()
+	a.commit("main", "a", "1")
+	a.commit("agent/old", "a", "2")
+	ann := c.Clone(t, c.Servers[1].Remote("acme/web"))
+	first := call[SettingsAt](a, settings, `{"protections": [
+		{"pattern": "main", "no_force": true, "no_delete": true}, {"pattern": "release/*", "writers": ["bob"]}]}`)
+	ann.Fails("force-pushes are not allowed", "push", "-f", "origin", "main~:main")
+	ann.Fails("may not be deleted", "push", "origin", ":main")
+	a.fails("protected", "POST "+web+"/commits", commitBody("release/1", "a", "2"))
+	a.with(c.Mint(auth.Grant{Subject: "bob"})).commit("release/1", "a", "2")
+
+	next := call[SettingsAt](a, settings, `{"protections": [{"pattern": "main"}], "max_object_bytes": 1000, "default_branch": "release/1"}`)
+	equal(t, "a replaced rule", next.Protections[0].NoForce, false)
+	ann.Git("push", "-f", "origin", "main~:main")
+	a.fails("refused", "POST "+web+"/commits", commitBody("main", "a", strings.Repeat("x", 2000)))
+	equal(t, "HEAD", ann.Listed("origin")["HEAD"], a.value("release/1").String())
+	a.fails("conflict", settings, fmt.Sprintf(`{"revision": %d, "public_read": true}`, first.Revision))
+	for _, bad := range []string{
+		`{"public": true}`, `null`, `{"max_push_bytes": -1}`, `{"default_branch": "refs/tags/v1"}`,
+		`{"protections": [{"pattern": "a*b"}]}`, `{"expiries": [{"prefix": "refs/tags/", "seconds": 1}]}`,
+		`{"expiries": [{"prefix": "agent/"}]}`, `{"expiries": [{"seconds": 1}]}`,
+	} {
+		a.fails("invalid", settings, bad)
+	}
+
+	a.ok(settings, `{"expiries": [{"prefix": "agent/", "seconds": 1}]}`)
+	testcluster.Eventually(t, "the branch has expired", func() bool {
+		a.collect(web)
+		return len(ann.Listed("origin")) == 3
+	})
+	equal(t, "who deleted it", get[Events](a, web+"/events?order=desc&limit=1").Events[0].Actor, "kedge")
+}
+
+func TestForkOutlivesItsParent(t *testing.T) {
+	c, admins := start(t, 2, "--retain=1s")
+	r, a, b := c.Init(t), admins[0], admins[1]
+	r.Grow(2, 300, 40)
+	r.Git("push", "--mirror", c.Servers[0].Remote("acme/web"))
+	b.ok("POST "+web+"/forks", `{"name": "ann/web"}`)
+	b.fails("exists", "POST "+web+"/forks", `{"name": "ann/web"}`)
+	equal(t, "parent", get[Repo](a, "repos/ann/web").Parent, "acme/web")
+	own := call[Committed](a, "POST repos/ann/web/commits", commitBody("main", "own", "1"))
+	equal(t, "the parent's main", a.value("main"), r.ID("main"))
+	a.ok("POST repos/ann/web/forks", `{"name": "bob/web"}`)
+
+	for _, repo := range []string{web, "repos/ann/web"} {
+		a.ok("DELETE "+repo, "")
+		testcluster.Eventually(t, "it is purged", func() bool {
+			return strings.Contains(a.ok("POST "+repo+"/gc", ""), `"purged":true`)
+		})
+	}
+	a.collect(web)
+	loseEverything(c)
+	clone := c.Clone(t, "--mirror", c.Servers[1].Remote("bob/web"))
+	clone.Git("fsck", "--strict")
+	equal(t, "main", clone.ID("main"), own.ID)
+	equal(t, "tags", gitRefs(clone, "refs/tags"), gitRefs(r, "refs/tags"))
+	equal(t, "repositories", len(get[Repos](a, "repos").Repos), 1)
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/api"
+)
+
+// GC repacks and collects a repository, and tells progress of each step.
+func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progress func(string)) (maintain.Report, error) {
+	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", url.Values{"dry_run": {strconv.FormatBool(o.DryRun)}}, progress)
+}
+
+// Verify checks a repository in the bucket.
+func (c *Client) Verify(ctx context.Context, repo string, progress func(string)) (maintain.Verification, error) {
+	return runJob[maintain.Verification](ctx, c, "repos/"+repo+"/verify", nil, progress)
+}
+
+// Sweep collects the idle repositories, visiting perSecond of them a second.
+func (c *Client) Sweep(ctx context.Context, perSecond int, progress func(string)) (maintain.Tour, error) {
+	return runJob[maintain.Tour](ctx, c, "sweep", url.Values{"rate": {strconv.Itoa(perSecond)}}, progress)
+}
+
+func runJob[Report any](ctx context.Context, c *Client, path string, query url.Values, progress func(string)) (none Report, err error) {
+	response, err := c.Open(ctx, http.MethodPost, path, query, nil)
+	if err != nil {
+		return none, err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); ; {
+		var line api.JobLine[Report]
+		switch err := lines.Decode(&line); {
+		case errors.Is(err, io.EOF):
+			return none, io.ErrUnexpectedEOF
+		case err != nil:
+			return none, err
+		case line.Error != nil:
+			return none, line.Error
+		case line.Report != nil:
+			return *line.Report, nil
+		case line.Progress != "":
+			progress(line.Progress)
+		}
+	}
+}

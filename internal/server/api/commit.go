@@ -1,0 +1,157 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/http"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// maxFileEdits bounds the files of one commit.
+const maxFileEdits = 10_000
+
+// A NewCommit asks for a commit on a branch.
+type NewCommit struct {
+	Branch string `json:"branch"`
+	// Old is the value that the branch must have, and so the commit's parent. The
+	// zero ID means that it must not exist, and nil that any value will do.
+	Old *git.ID `json:"old,omitempty"`
+	// Base is the parent if the branch is new. The default is the default branch,
+	// if that exists.
+	Base    string `json:"base,omitempty"`
+	Message string `json:"message"`
+	// Author defaults to the token's subject, and Committer to the author.
+	Author         *browse.Person `json:"author,omitempty"`
+	Committer      *browse.Person `json:"committer,omitempty"`
+	Files          []FileEdit     `json:"files"`
+	Options        []string       `json:"options,omitempty"`
+	IdempotencyKey string         `json:"idempotency_key,omitempty"`
+}
+
+// A FileEdit has one of Content, Base64 and Delete.
+type FileEdit struct {
+	Path    string  `json:"path"`
+	Content *string `json:"content,omitempty"`
+	Base64  []byte  `json:"content_base64,omitzero"`
+	Delete  bool    `json:"delete,omitempty"`
+	Mode    string  `json:"mode,omitempty"`
+}
+
+// Committed is the commit that a branch was given.
+type Committed struct {
+	Position wal.Position `json:"position"`
+	Ref      string       `json:"ref"`
+	ID       git.ID       `json:"id"`
+}
+
+var fileModes = map[string]git.Mode{"": 0, "100644": git.ModeFile, "100755": git.ModeExecutable, "120000": git.ModeSymlink}
+
+func (f FileEdit) check() (compose.Edit, error) {
+	mode, known := fileModes[f.Mode]
+	edit := compose.Edit{Path: f.Path, Delete: f.Delete, Content: f.Base64, Mode: mode}
+	switch {
+	case !known:
+		return edit, invalid("the mode of %.200q must be 100644, 100755 or 120000", f.Path)
+	case f.Content != nil && f.Base64 != nil, f.Delete != (f.Content == nil && f.Base64 == nil):
+		return edit, invalid("%.200q needs one of content, content_base64 and delete", f.Path)
+	case f.Content != nil:
+		edit.Content = []byte(*f.Content)
+	}
+	return edit, nil
+}
+
+func (x *exchange) createCommit() (err error) {
+	var request NewCommit
+	if err := x.decodeChange(&request); err != nil {
+		return err
+	}
+	switch {
+	case request.Branch == "" || request.Message == "":
+		return invalid("a commit needs a branch and a message")
+	case len(request.Files) > maxFileEdits:
+		return invalid("a commit may change up to %d files", maxFileEdits)
+	}
+	edits := make([]compose.Edit, len(request.Files))
+	for i, f := range request.Files {
+		if edits[i], err = f.check(); err != nil {
+			return err
+		}
+	}
+	key := request.IdempotencyKey
+	request.Branch, request.IdempotencyKey = git.FullRefName(request.Branch), ""
+	receipt, err := x.change(change{
+		refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil,
+		prepare: func(r *browse.Repository) (push.Request, error) { return x.compose(r, request, edits) },
+	})
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Branch, receipt.New})
+}
+
+func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []compose.Edit) (p push.Request, err error) {
+	old, parent, err := request.start(r)
+	if errors.Is(err, errOldIsGone) {
+		// No commit can be made, but the refusal must still be the log's, to be
+		// remembered under the key.
+		return push.Request{Updates: push.Impossible(request.Branch)}, nil
+	}
+	if err != nil {
+		return p, err
+	}
+	c := git.Commit{Message: []byte(request.Message)}
+	if !parent.ID.IsZero() {
+		c.Parents = []git.ID{parent.ID}
+	}
+	if c.Author, err = x.ident(request.Author); err != nil {
+		return p, err
+	}
+	if c.Committer, err = x.ident(cmp.Or(request.Committer, request.Author)); err != nil {
+		return p, err
+	}
+	var objects compose.Pack
+	if c.Tree, err = objects.Tree(r.Objects(), parent.Tree, edits); err != nil {
+		return p, err
+	}
+	id, err := objects.Commit(c)
+	return push.Request{
+		Updates: []wal.Update{{Name: request.Branch, Old: old, New: id}},
+		Options: request.Options, Pack: bytes.NewReader(objects.Bytes()),
+	}, err
+}
+
+var errOldIsGone = errors.New("the expected value is not stored")
+
+// start returns the branch's expected value, and the parent, which may be zero.
+// A value that is not the present one is left for the log to refuse.
+func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit, err error) {
+	current, _, err := r.Now.Refs.Get(n.Branch)
+	if err != nil {
+		return old, parent, err
+	}
+	if old = *cmp.Or(n.Old, &current.ID); old.IsZero() {
+		if parent, err = r.Resolve(n.Base); n.Base == "" && errors.Is(err, browse.ErrNotFound) {
+			err = nil
+		}
+		return old, parent, err
+	}
+	if parent, err = r.Resolve(old.String()); errors.Is(err, browse.ErrNotFound) && old != current.ID {
+		return old, parent, errOldIsGone
+	}
+	return old, parent, err
+}
+
+func (x *exchange) ident(p *browse.Person) (git.Ident, error) {
+	p = cmp.Or(p, new(browse.Person))
+	when := p.Time
+	if when.IsZero() {
+		when = x.Now().UTC()
+	}
+	return compose.Ident(cmp.Or(p.Name, x.caller.Actor(), "Kedge"), p.Email, when)
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+// maxLightFileBytes is the largest file that is not bulk work to send.
+const maxLightFileBytes = 1 << 20
+
+// An Entry is one name in a folder.
+type Entry struct {
+	Name string `json:"name"`
+	Type string `json:"type"`
+	Mode string `json:"mode"`
+	ID   git.ID `json:"id"`
+	Size int64  `json:"size"`
+}
+
+// A Tree is a page of a folder.
+type Tree struct {
+	Page
+	Commit  git.ID  `json:"commit"`
+	ID      git.ID  `json:"id"`
+	Entries []Entry `json:"entries"`
+}
+
+func entryOf(e browse.Entry) Entry {
+	if e.ID.IsZero() {
+		return Entry{}
+	}
+	return Entry{Name: e.Name, Type: e.Kind(), Mode: fmt.Sprintf("%06o", e.Mode), ID: e.ID, Size: e.Size}
+}
+
+// locate finds the request's path in the commit that it asks for.
+func (x *exchange) locate(r *browse.Repository) (browse.Commit, browse.Entry, error) {
+	c, err := r.Resolve(x.query.Get("ref"))
+	if err != nil {
+		return c, browse.Entry{}, err
+	}
+	e, err := r.Entry(c.Tree, cmp.Or(x.r.PathValue("path"), x.query.Get("path")))
+	return c, e, err
+}
+
+func (x *exchange) listTree() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		c, folder, err := x.locate(r)
+		if err != nil {
+			return err
+		}
+		entries, more, err := r.List(folder, x.after(), x.limit())
+		if err != nil {
+			return err
+		}
+		answer := Tree{pageOf(r, entries, more, func(e browse.Entry) string { return e.Name }), c.ID, folder.ID, []Entry{}}
+		for _, e := range entries {
+			answer.Entries = append(answer.Entries, entryOf(e))
+		}
+		return x.reply(http.StatusOK, answer)
+	})
+}
+
+// getFile never names a file's real type, lest a browser run it.
+func (x *exchange) getFile() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		c, file, err := x.locate(r)
+		if err == nil && file.Size > maxLightFileBytes {
+			err = x.enter(x.Lanes.Bulk)
+		}
+		if err != nil {
+			return err
+		}
+		header := x.w.Header()
+		header.Set("Content-Type", "application/octet-stream")
+		header.Set("Content-Length", strconv.FormatInt(file.Size, 10))
+		header.Set("ETag", strconv.Quote(file.ID.String()))
+		header.Set("Kedge-Commit", c.ID.String())
+		return r.Stream(x.w, file)
+	})
+}
+
+var archiveTypes = map[browse.Format]string{browse.TarGz: "application/gzip", browse.Zip: "application/zip"}
+
+func (x *exchange) archive() error {
+	format := browse.Format(cmp.Or(x.query.Get("format"), string(browse.TarGz)))
+	if archiveTypes[format] == "" {
+		return invalid("format must be %s or %s", browse.TarGz, browse.Zip)
+	}
+	return x.browse(x.Lanes.Bulk, func(r *browse.Repository) error {
+		c, err := r.Resolve(x.query.Get("ref"))
+		if err != nil {
+			return err
+		}
+		folder := fmt.Sprintf("%s-%.12s", path.Base(string(r.Now.Repo)), c.ID)
+		header := x.w.Header()
+		header.Set("Content-Type", archiveTypes[format])
+		header.Set("Content-Disposition",
+			mime.FormatMediaType("attachment", map[string]string{"filename": folder + "." + string(format)}))
+		header.Set("Kedge-Commit", c.ID.String())
+		return r.Archive(x.w, c, folder, format)
+	})
+}

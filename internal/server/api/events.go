@@ -1,0 +1,172 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+const (
+	// maxWait bounds a long poll.
+	maxWait = 5 * time.Minute
+	// pageGap bounds how often a busy repository wakes one watcher.
+	pageGap = 50 * time.Millisecond
+)
+
+// Events is a page of the change feed.
+type Events struct {
+	Position wal.Position   `json:"position"`
+	Oldest   wal.Position   `json:"oldest_position"`
+	Events   []browse.Event `json:"events"`
+	// Cursor is the "after" with which to go on, or newest first, the "before".
+	Cursor wal.Position `json:"cursor"`
+	// More says that going on need not wait for a new event.
+	More bool `json:"more"`
+}
+
+func (x *exchange) events() error {
+	q, err := x.eventQuery()
+	if err != nil {
+		return err
+	}
+	streams := x.flag("stream") || strings.Contains(x.r.Header.Get("Accept"), "text/event-stream")
+	wait, err := x.waitTime()
+	switch {
+	case err != nil:
+		return err
+	case q.Newest && (streams || wait > 0):
+		return invalid("only events in order of position can be waited for")
+	case streams:
+		return x.streamEvents(q)
+	}
+	page, err := x.readEvents(q)
+	if err == nil && wait > 0 && len(page.Events) == 0 {
+		err = x.enter(x.watchers)
+	}
+	ctx, cancel := context.WithTimeout(x.ctx, wait)
+	defer cancel()
+	for err == nil && wait > 0 && len(page.Events) == 0 && ctx.Err() == nil && x.watching.Err() == nil {
+		page, err = x.awaitEvents(ctx, q, page)
+	}
+	if err != nil {
+		return err
+	}
+	x.setPosition(page.Position)
+	return x.reply(http.StatusOK, page)
+}
+
+// eventQuery lets a reconnecting stream's last id override the URL.
+func (x *exchange) eventQuery() (q browse.EventQuery, err error) {
+	if last := x.r.Header.Get("Last-Event-ID"); last != "" {
+		x.query.Set("after", last)
+	}
+	q = browse.EventQuery{Newest: x.query.Get("order") == "desc" || x.query.Has("before"), Limit: x.limit()}
+	if ref := x.query.Get("ref"); ref != "" {
+		if q.Ref, err = checkPattern(ref); err != nil {
+			return q, err
+		}
+	}
+	if q.Before, err = x.position("before"); err != nil {
+		return q, err
+	}
+	q.After, err = x.position("after")
+	q.FromStart = x.query.Get("after") != ""
+	return q, err
+}
+
+// waitTime reads seconds, or a duration with its unit.
+func (x *exchange) waitTime() (time.Duration, error) {
+	text := cmp.Or(x.query.Get("wait"), "0")
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		text += "s"
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, invalid("wait must be a number of seconds")
+	}
+	return min(wait, maxWait), nil
+}
+
+// readEvents answers from a fresh snapshot.
+func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
+	if err := x.enter(x.Lanes.Light); err != nil {
+		return page, err
+	}
+	err = browse.Read(x.ctx, x.caller, 0, page.filler(q))
+	return page, err
+}
+
+func (page *Events) filler(q browse.EventQuery) func(*browse.Repository) error {
+	return func(r *browse.Repository) error {
+		if q.After > r.Position {
+			return problem(http.StatusNotFound, "position %d not found: the log ends at %d", q.After, r.Position)
+		}
+		found, err := r.Events(q)
+		if err != nil {
+			return err
+		}
+		*page = Events{Position: r.Position, Oldest: r.Oldest(), Events: list(found.Events), Cursor: found.Through, More: found.Full()}
+		if !page.More && !q.Newest {
+			page.Cursor = r.Position
+		}
+		return nil
+	}
+}
+
+// awaitEvents reads the events after a page once there may be some, or patience has
+// run out. The token may have expired or been revoked meanwhile.
+func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, last Events) (page Events, err error) {
+	if q.After = last.Cursor; !last.More {
+		time.Sleep(pageGap)
+	}
+	patience, cancel := context.WithCancel(patience)
+	defer cancel()
+	defer context.AfterFunc(x.watching, cancel)()
+	if err := browse.Wait(patience, x.caller, q.After); err != nil {
+		return Events{}, err
+	}
+	if err := x.Gate.Readmit(x.r, x.caller.Repo()); err != nil {
+		return Events{}, err
+	}
+	err = browse.Follow(x.ctx, x.caller, page.filler(q))
+	return page, err
+}
+
+// streamEvents sends server-sent events until the client leaves or the server
+// drains. Each part ends by moving the id on, so that a client whose filter
+// matches nothing for a long time can still resume from a retained position.
+func (x *exchange) streamEvents(q browse.EventQuery) error {
+	page, err := x.readEvents(q)
+	if err == nil {
+		err = x.enter(x.watchers)
+	}
+	if err != nil {
+		return err
+	}
+	x.setPosition(page.Position)
+	x.w.Stream("text/event-stream")
+	for err == nil {
+		var part []byte
+		for _, event := range page.Events {
+			data, _ := json.Marshal(event)
+			part = fmt.Appendf(part, "id: %d\ndata: %s\n\n", event.Position, data)
+		}
+		if err := x.w.Send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
+			return nil
+		}
+		patience, cancel := context.WithTimeout(x.ctx, keepAliveGap)
+		page, err = x.awaitEvents(patience, q, page)
+		cancel()
+	}
+	data, _ := json.Marshal(Failure{x.explain(err)})
+	_ = x.w.Send(fmt.Appendf(nil, "event: error\ndata: %s\n\n", data))
+	return nil
+}

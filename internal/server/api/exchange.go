@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+const (
+	// PositionHeader repeats an answer's position, for those that are not JSON.
+	PositionHeader = "Kedge-Position"
+
+	// writeTimeout is how long a client has to take each chunk of the answer.
+	writeTimeout = time.Minute
+)
+
+// An exchange is one request and its answer.
+type exchange struct {
+	*Handler
+	ctx   context.Context
+	r     *http.Request
+	query url.Values
+	w     *reply.Writer
+
+	// grant is nil for a caller with no token, and caller outside a repository.
+	grant  *auth.Grant
+	caller *access.Caller
+	seat   admit.Seat
+}
+
+func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	return &exchange{Handler: h, ctx: r.Context(), r: r, query: r.URL.Query(), w: reply.NewWriter(w, writeTimeout)}
+}
+
+func (x *exchange) close() {
+	x.seat.Leave()
+	if x.caller != nil {
+		x.caller.Close()
+	}
+}
+
+// enter moves the request into a lane, until it ends or moves again.
+func (x *exchange) enter(lane *admit.Lane) error {
+	return x.seat.Take(x.ctx, lane, access.AccountOf(x.grant))
+}
+
+// browse answers from the position that the request asks for. An earlier one
+// means reading the events since, which makes any request bulk work.
+func (x *exchange) browse(lane *admit.Lane, answer func(*browse.Repository) error) error {
+	at, err := x.position("at")
+	if err != nil {
+		return err
+	}
+	if at > 0 {
+		lane = x.Lanes.Bulk
+	}
+	if err := x.enter(lane); err != nil {
+		return err
+	}
+	return browse.Read(x.ctx, x.caller, at, func(r *browse.Repository) error {
+		x.setPosition(r.Position)
+		return answer(r)
+	})
+}
+
+func (x *exchange) setPosition(p wal.Position) {
+	x.w.Header().Set(PositionHeader, strconv.FormatUint(uint64(p), 10))
+}
+
+// position reads a parameter, which is zero if it is absent.
+func (x *exchange) position(name string) (wal.Position, error) {
+	if x.query.Get(name) == "" {
+		return 0, nil
+	}
+	n, err := strconv.ParseUint(x.query.Get(name), 10, 64)
+	if err != nil {
+		return 0, invalid("%s must be a position in the log", name)
+	}
+	return wal.Position(n), nil
+}
+
+func (x *exchange) flag(name string) bool {
+	on, _ := strconv.ParseBool(x.query.Get(name))
+	return on || x.query.Has(name) && x.query.Get(name) == ""
+}
+
+func (x *exchange) reply(status int, v any) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	x.w.Header().Set("Content-Type", "application/json")
+	x.w.WriteHeader(status)
+	_, err = x.w.Write(append(data, '\n'))
+	return err
+}

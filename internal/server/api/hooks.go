@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/webhook"
+)
+
+const (
+	maxURLBytes    = 2048
+	minSecretBytes = 16
+	maxSecretBytes = 256
+)
+
+// A NewHook asks for a repository's events to be sent to a URL.
+type NewHook struct {
+	URL string `json:"url"`
+	// Secret is made up if it is empty.
+	Secret string `json:"secret,omitempty"`
+	Ref    string `json:"ref,omitempty"`
+}
+
+// A Hook is a webhook. It has more to send while Pending is true.
+type Hook struct {
+	ID      string       `json:"id"`
+	URL     string       `json:"url"`
+	Ref     string       `json:"ref,omitempty"`
+	Cursor  wal.Position `json:"cursor"`
+	Pending bool         `json:"pending"`
+}
+
+// Hooks is all of a repository's webhooks.
+type Hooks struct {
+	Position wal.Position `json:"position"`
+	Hooks    []Hook       `json:"hooks"`
+}
+
+// A CreatedHook is the only answer that shows a secret.
+type CreatedHook struct {
+	Position wal.Position `json:"position"`
+	Hook
+	Secret string `json:"secret"`
+}
+
+func (n NewHook) check() (hook wal.Hook, err error) {
+	hook = wal.Hook{URL: n.URL, Secret: cmp.Or(n.Secret, rand.Text())}
+	target, err := url.Parse(n.URL)
+	switch {
+	case err != nil || len(n.URL) > maxURLBytes || target.Hostname() == "" || target.Scheme != "http" && target.Scheme != "https":
+		return hook, invalid("url must be an http or https URL of up to %d bytes", maxURLBytes)
+	case target.User != nil:
+		return hook, invalid("url may not hold a user or password; check the signature instead")
+	case len(hook.Secret) < minSecretBytes || len(hook.Secret) > maxSecretBytes:
+		return hook, invalid("secret must have %d to %d bytes, or be left out", minSecretBytes, maxSecretBytes)
+	case n.Ref != "":
+		hook.Pattern, err = checkPattern(n.Ref)
+	}
+	return hook, err
+}
+
+func (x *exchange) createHook() error {
+	var request NewHook
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	hook, err := request.check()
+	if err != nil {
+		return err
+	}
+	verdict, err := x.propose(ifAlive(func(s *wal.State) (_ wal.Entry, err error) {
+		if len(s.Hooks) >= wal.MaxHooks {
+			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
+		}
+		hook.ID, err = webhook.Mark(x.ctx, x.Bucket, s)
+		return wal.Entry{Subscribe: &wal.Subscribe{Hook: hook}}, err
+	}))
+	if err != nil {
+		return err
+	}
+	created := Hook{ID: hook.ID, URL: hook.URL, Ref: hook.Pattern, Cursor: verdict.Position}
+	return x.reply(http.StatusCreated, CreatedHook{verdict.Position, created, hook.Secret})
+}
+
+func (x *exchange) listHooks() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		answer := Hooks{r.Now.Position, []Hook{}}
+		for _, h := range r.Now.Hooks {
+			answer.Hooks = append(answer.Hooks, Hook{h.ID, h.URL, h.Pattern, h.Cursor, h.Cursor < r.Now.Changed})
+		}
+		return x.reply(http.StatusOK, answer)
+	})
+}
+
+func (x *exchange) deleteHook() error {
+	id := x.r.PathValue("id")
+	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
+		if _, ok := s.Hook(id); !ok {
+			return wal.Entry{}, problem(http.StatusNotFound, "hook not found")
+		}
+		return wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: id}}, nil
+	})
+	if err != nil {
+		return err
+	}
+	_ = x.Bucket.Delete(x.ctx, x.caller.Repo().HookKey(id)) // A search for work deletes it otherwise.
+	return x.reply(http.StatusOK, Logged{verdict.Position})
+}

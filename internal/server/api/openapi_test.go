@@ -1,0 +1,133 @@
+package api
+
+import (
+	"encoding"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/webhook"
+)
+
+type schema struct {
+	Ref        string `json:"$ref"`
+	Type       string
+	Items      *schema
+	Properties map[string]schema
+	Required   []string
+}
+
+type document struct {
+	Paths map[string]map[string]struct {
+		Access string `json:"x-access"`
+	}
+	Components struct{ Schemas map[string]schema }
+}
+
+func readDocument(t *testing.T) (d document) {
+	if err := json.Unmarshal(description, &d); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestOpenAPIHasEveryRouteAndNoOther(t *testing.T) {
+	described := make(map[string]string)
+	for path, operations := range readDocument(t).Paths {
+		for method, operation := range operations {
+			described[strings.ToUpper(method)+" "+path] = operation.Access
+		}
+	}
+	for _, r := range routes {
+		name, want := r.method+" /"+strings.ReplaceAll(r.path, "...}", "}"), auth.Access(r.need).String()
+		if special, ok := map[need]string{anyone: "anyone", anyToken: "token"}[r.need]; ok {
+			want = special
+		}
+		if described[name] != want {
+			t.Errorf("%s needs %q, and openapi.json says %q", name, want, described[name])
+		}
+		delete(described, name)
+	}
+	for name := range described {
+		t.Errorf("%s is described, and not served", name)
+	}
+}
+
+// bodies has the type of each body that is sent or received.
+var bodies = map[string]any{
+	"Failure": Failure{}, "Logged": Logged{}, "Repo": Repo{}, "NewRepo": NewRepo{}, "Repos": Repos{},
+	"SettingsAt": SettingsAt{}, "Refs": Refs{}, "RefAt": RefAt{}, "Commits": Commits{}, "CommitAt": CommitAt{},
+	"Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
+	"Committed": Committed{}, "NewFork": NewFork{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
+	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
+	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
+	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[maintain.Verification]{},
+	"TourLine": JobLine[maintain.Tour]{},
+}
+
+func TestOpenAPISchemasAreTheTypes(t *testing.T) {
+	c := schemaCheck{t, readDocument(t).Components.Schemas, make(map[string]bool)}
+	for name, body := range bodies {
+		c.compare(name, schema{Ref: name}, reflect.TypeOf(body))
+	}
+	for name := range c.schemas {
+		if !c.reached[name] {
+			t.Errorf("the schema %s belongs to no type in bodies", name)
+		}
+	}
+}
+
+type schemaCheck struct {
+	*testing.T
+	schemas map[string]schema
+	reached map[string]bool
+}
+
+func (c schemaCheck) compare(where string, s schema, t reflect.Type) {
+	if s.Ref != "" {
+		name := strings.TrimPrefix(s.Ref, "#/components/schemas/")
+		s, c.reached[name] = c.schemas[name], true
+	}
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	switch kind := jsonKind(t); {
+	case kind != s.Type:
+		c.Errorf("%s has the type %s, and is described as %q", where, kind, s.Type)
+	case kind == "array":
+		c.compare(where+"[]", *s.Items, t.Elem())
+	case kind == "object":
+		left := maps.Clone(s.Properties)
+		for _, field := range reflect.VisibleFields(t) {
+			if name, optional, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous {
+				if optional != "" && slices.Contains(s.Required, name) {
+					c.Errorf("%s.%s is said to be required, and may be left out", where, name)
+				}
+				c.compare(where+"."+name, left[name], field.Type)
+				delete(left, name)
+			}
+		}
+		for name := range left {
+			c.Errorf("%s.%s is described, and does not exist", where, name)
+		}
+	}
+}
+
+func jsonKind(t reflect.Type) string {
+	switch {
+	case t.Kind() == reflect.String, t == reflect.TypeFor[[]byte](), t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+		return "string"
+	case t.Kind() == reflect.Bool:
+		return "boolean"
+	case t.Kind() == reflect.Slice:
+		return "array"
+	case t.Kind() == reflect.Struct:
+		return "object"
+	}
+	return "integer"
+}

@@ -1,0 +1,113 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+// A Repo describes a repository.
+type Repo struct {
+	Name     wal.Repo     `json:"name"`
+	Position wal.Position `json:"position"`
+	// Oldest is the earliest position that can still be read.
+	Oldest wal.Position `json:"oldest_position"`
+	// Parent is what it was forked from, if anything.
+	Parent        wal.Repo `json:"parent,omitempty"`
+	DefaultBranch string   `json:"default_branch"`
+	Refs          int64    `json:"refs"`
+	Packs         int      `json:"packs"`
+	Bytes         int64    `json:"bytes"`
+	Settings      Settings `json:"settings"`
+}
+
+// A NewRepo asks for an empty repository.
+type NewRepo struct {
+	Name     string    `json:"name,omitempty"`
+	Settings *Settings `json:"settings,omitempty"`
+}
+
+// A Logged answer says where in the log a change was made.
+type Logged struct {
+	Position wal.Position `json:"position"`
+}
+
+func (x *exchange) describeRepo() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		repo := Repo{
+			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.Head(),
+			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings),
+		}
+		// The parent's name is no secret only from those who may read it.
+		if parents := r.Now.Ancestors; len(parents) > 0 && x.grant != nil && x.grant.Allows(string(parents[0].Repo), auth.Read) {
+			repo.Parent = parents[0].Repo
+		}
+		return x.reply(http.StatusOK, repo)
+	})
+}
+
+func (x *exchange) createNamedRepo() error {
+	var request NewRepo
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	if err := x.admitTo(request.Name, write); err != nil {
+		return err
+	}
+	return x.create(request)
+}
+
+func (x *exchange) createRepo() error {
+	var request NewRepo
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	if request.Name != "" && request.Name != string(x.caller.Repo()) {
+		return invalid("the body and the path name different repositories")
+	}
+	return x.create(request)
+}
+
+// create needs no more access than a first push does, unless it sets policy.
+func (x *exchange) create(request NewRepo) (err error) {
+	var settings wal.Settings
+	if request.Settings != nil {
+		if settings, err = request.Settings.check(); err != nil {
+			return err
+		}
+		if need(x.grant.Access) < admin {
+			return problem(http.StatusForbidden, "giving settings needs admin access")
+		}
+		if err := x.requireAllRefs(); err != nil {
+			return err
+		}
+	}
+	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
+		if s.Life == wal.Alive {
+			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Exists, Position: s.Position})
+		}
+		return wal.Entry{Create: &wal.Create{Settings: settings}}, nil
+	})
+	if err != nil {
+		return err
+	}
+	settings.Revision = verdict.Position
+	awaitPublic(settings)
+	created := Repo{
+		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
+		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
+	}
+	return x.reply(http.StatusCreated, created)
+}
+
+func (x *exchange) deleteRepo() error {
+	verdict, err := x.propose(ifAlive(func(*wal.State) (wal.Entry, error) { return wal.Entry{Delete: &wal.Delete{}}, nil }))
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, Logged{verdict.Position})
+}

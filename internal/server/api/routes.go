@@ -1,0 +1,134 @@
+package api
+
+import (
+	_ "embed"
+	"net/http"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A need is who may use a route: anyone, the holder of any valid token, or one
+// who has that access to the repository in the path.
+type need auth.Access
+
+const (
+	anyone   need = -1
+	anyToken need = 0
+	read          = need(auth.Read)
+	write         = need(auth.Write)
+	admin         = need(auth.Admin)
+)
+
+type route struct {
+	method, path string
+	need         need
+	serve        func(*exchange) error
+}
+
+const repoPath = "repos/{owner}/{name}"
+
+var routes = []route{
+	{"GET", "openapi.json", anyone, (*exchange).describeAPI},
+
+	{"GET", "repos", anyToken, (*exchange).listRepos},
+	{"POST", "repos", anyToken, (*exchange).createNamedRepo},
+	{"PUT", repoPath, write, (*exchange).createRepo},
+	{"GET", repoPath, read, (*exchange).describeRepo},
+	{"DELETE", repoPath, admin, (*exchange).deleteRepo},
+	{"GET", repoPath + "/settings", read, (*exchange).getSettings},
+	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings},
+	{"POST", repoPath + "/gc", admin, (*exchange).collect},
+	{"POST", repoPath + "/verify", admin, (*exchange).verify},
+	{"POST", "sweep", anyToken, (*exchange).sweep},
+
+	{"GET", repoPath + "/refs", read, (*exchange).listRefs},
+	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef},
+	{"GET", repoPath + "/commits", read, (*exchange).listCommits},
+	{"GET", repoPath + "/commits/{ref...}", read, (*exchange).getCommit},
+	{"GET", repoPath + "/tree", read, (*exchange).listTree},
+	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree},
+	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile},
+	{"GET", repoPath + "/diff", read, (*exchange).diff},
+	{"GET", repoPath + "/archive", read, (*exchange).archive},
+	{"GET", repoPath + "/bundle", read, (*exchange).bundle},
+	{"GET", repoPath + "/events", read, (*exchange).events},
+
+	{"POST", repoPath + "/refs", write, (*exchange).updateRefs},
+	{"POST", repoPath + "/commits", write, (*exchange).createCommit},
+	{"POST", repoPath + "/forks", read, (*exchange).fork},
+
+	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks},
+	{"POST", repoPath + "/hooks", admin, (*exchange).createHook},
+	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook},
+
+	{"POST", "tokens", anyToken, (*exchange).mintToken},
+	{"GET", "tokens/self", anyToken, (*exchange).describeToken},
+	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken},
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
+	x := h.newExchange(w, r)
+	defer x.close()
+	err := x.admit(route.need)
+	if err == nil {
+		err = route.serve(x)
+	}
+	if err != nil {
+		x.fail(err)
+	}
+}
+
+func (x *exchange) admit(need need) (err error) {
+	// A browser that has been given a token as a password sends it for any site.
+	if x.origins.Check(x.r) != nil {
+		return problem(http.StatusForbidden, "changes from another site's page are refused")
+	}
+	switch need {
+	case anyone:
+		return nil
+	case anyToken:
+		x.grant, err = x.Gate.Identify(x.r)
+		return err
+	}
+	return x.admitTo(x.r.PathValue("owner")+"/"+x.r.PathValue("name"), need)
+}
+
+func (x *exchange) admitTo(name string, need need) error {
+	repo, err := parseRepo(name)
+	if err != nil {
+		return err
+	}
+	if x.caller, err = x.Gate.Admit(x.r, repo, auth.Access(need)); err != nil {
+		return err
+	}
+	if x.grant = x.caller.Grant; need == admin {
+		return x.requireAllRefs()
+	}
+	return nil
+}
+
+// requireAllRefs is for what can change or reveal any ref of a repository.
+func (x *exchange) requireAllRefs() error {
+	if len(x.grant.RefPrefixes) > 0 || x.grant.View != "" {
+		return problem(http.StatusForbidden, "this needs a token that is not limited to some refs, or to a view")
+	}
+	return nil
+}
+
+func parseRepo(name string) (wal.Repo, error) {
+	repo, err := wal.ParseRepo(name)
+	if err != nil {
+		return "", invalid("%v", err)
+	}
+	return repo, nil
+}
+
+//go:embed openapi.json
+var description []byte
+
+func (x *exchange) describeAPI() error {
+	x.w.Header().Set("Content-Type", "application/json")
+	_, err := x.w.Write(description)
+	return err
+}

@@ -1,0 +1,201 @@
+package api
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+// Every copy checks every update against every protection.
+const (
+	maxRules   = 64
+	maxWriters = 256
+)
+
+// Settings are a repository's options and policy.
+type Settings struct {
+	// Revision is the position of their last change. A change that gives it is
+	// refused if there has been another.
+	Revision       wal.Position `json:"revision"`
+	DefaultBranch  string       `json:"default_branch"`
+	PublicRead     bool         `json:"public_read"`
+	ListAllOnPush  bool         `json:"list_all_on_push"`
+	MaxPushBytes   int64        `json:"max_push_bytes"`
+	MaxObjectBytes int64        `json:"max_object_bytes"`
+	Protections    []Protection `json:"protections"`
+	Expiries       []Expiry     `json:"expiries"`
+}
+
+// An Expiry deletes the branches under a prefix that have had no push for a time.
+type Expiry struct {
+	Prefix  string `json:"prefix"`
+	Seconds int64  `json:"seconds"`
+}
+
+func (e Expiry) check() (wal.Expiry, error) {
+	prefix, err := checkPattern(strings.TrimSuffix(e.Prefix, "*") + "*")
+	if err != nil || e.Prefix == "" || !strings.HasPrefix(prefix, "refs/heads/") || e.Seconds <= 0 {
+		return wal.Expiry{}, invalid("an expiry needs a prefix of branches, and a positive number of seconds")
+	}
+	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds}, nil
+}
+
+// A Protection restricts updates to the refs that match a pattern.
+type Protection struct {
+	Pattern  string   `json:"pattern"`
+	NoForce  bool     `json:"no_force"`
+	NoDelete bool     `json:"no_delete"`
+	Writers  []string `json:"writers,omitempty"`
+}
+
+// SettingsAt is settings as of a position.
+type SettingsAt struct {
+	Position wal.Position `json:"position"`
+	Settings
+}
+
+func settingsOf(s wal.Settings) Settings {
+	out := Settings{
+		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
+	}
+	for _, e := range s.Expiries {
+		out.Expiries = append(out.Expiries, Expiry(e))
+	}
+	for _, p := range s.Protections {
+		out.Protections = append(out.Protections, Protection(p))
+	}
+	return out
+}
+
+// checkPattern returns the full form of a ref name, or of a prefix and a star.
+func checkPattern(pattern string) (string, error) {
+	full := git.FullRefName(pattern)
+	example := full
+	if prefix, wild := strings.CutSuffix(full, "*"); wild {
+		example = prefix + "x"
+	}
+	if git.CheckRefName(example) != nil {
+		return "", invalid("%.200q is neither a ref name nor a prefix followed by one *", pattern)
+	}
+	return full, nil
+}
+
+// check returns the settings as they are logged.
+func (s Settings) check() (out wal.Settings, err error) {
+	out = wal.Settings{
+		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes,
+	}
+	if s.DefaultBranch != "" {
+		out.DefaultBranch = git.FullRefName(s.DefaultBranch)
+		if git.CheckRefName(out.DefaultBranch) != nil || !strings.HasPrefix(out.DefaultBranch, "refs/heads/") {
+			return out, invalid("default_branch %.200q is not the name of a branch", s.DefaultBranch)
+		}
+	}
+	switch {
+	case s.MaxPushBytes < 0 || s.MaxObjectBytes < 0:
+		return out, invalid("a size limit cannot be negative; 0 means the server's")
+	case len(s.Protections) > maxRules || len(s.Expiries) > maxRules:
+		return out, invalid("more than %d rules of one kind", maxRules)
+	}
+	for _, p := range s.Protections {
+		if p.Pattern, err = checkPattern(p.Pattern); err != nil {
+			return out, err
+		}
+		if len(p.Writers) > maxWriters {
+			return out, invalid("%s has more than %d writers", p.Pattern, maxWriters)
+		}
+		out.Protections = append(out.Protections, wal.Protection(p))
+	}
+	for _, e := range s.Expiries {
+		rule, err := e.check()
+		if err != nil {
+			return out, err
+		}
+		if out.ExpiryOf(rule.Prefix).Prefix == rule.Prefix {
+			return out, invalid("two expiries have the prefix %s", rule.Prefix)
+		}
+		out.Expiries = append(out.Expiries, rule)
+	}
+	return out, nil
+}
+
+// patched returns the settings with the fields of a JSON object put in. A list is
+// replaced whole, which decoding into the old one would not do.
+func (s Settings) patched(patch []byte) (Settings, error) {
+	var fields map[string]json.RawMessage
+	old, err := json.Marshal(SettingsAt{Settings: s})
+	if err == nil {
+		err = json.Unmarshal(old, &fields)
+	}
+	if err != nil {
+		return s, err
+	}
+	known := maps.Clone(fields)
+	if err := parse(patch, &fields); err != nil {
+		return s, err
+	}
+	if fields == nil {
+		return s, invalid("the body must be an object")
+	}
+	// Decoding ignores case, and would let the old value win over "Public_Read".
+	for name := range fields {
+		if known[name] == nil {
+			return s, invalid("unknown field %.100q", name)
+		}
+	}
+	merged, err := json.Marshal(fields)
+	if err != nil {
+		return s, err
+	}
+	var next SettingsAt // What was read can be sent back as it is.
+	err = parse(merged, &next)
+	return next.Settings, err
+}
+
+// awaitPublic waits until no server can still refuse a stranger on the strength of an
+// index from before the settings made the repository public.
+func awaitPublic(settings wal.Settings) {
+	if settings.PublicRead {
+		time.Sleep(replica.Lately)
+	}
+}
+
+func (x *exchange) getSettings() error {
+	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
+	})
+}
+
+func (x *exchange) changeSettings() error {
+	patch, err := x.body(maxSmallBodyBytes)
+	if err != nil {
+		return err
+	}
+	var settings wal.Settings
+	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+		next, err := settingsOf(s.Settings).patched(patch)
+		if err != nil {
+			return wal.Entry{}, err
+		}
+		if next.Revision != s.Settings.Revision {
+			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
+		}
+		settings, err = next.check()
+		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
+	}))
+	if err != nil {
+		return err
+	}
+	settings.Revision = verdict.Position
+	awaitPublic(settings)
+	return x.reply(http.StatusOK, SettingsAt{verdict.Position, settingsOf(settings)})
+}

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/revocation"
+)
+
+// never is when a token expires if nothing is known of it.
+var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// A Scope is what a token allows. In a request, what is left out is inherited.
+type Scope struct {
+	Subject     string      `json:"subject,omitempty"`
+	Repos       []string    `json:"repos,omitempty"`
+	Access      auth.Access `json:"access,omitempty"`
+	RefPrefixes []string    `json:"ref_prefixes,omitempty"`
+	View        string      `json:"view,omitempty"`
+	Expires     time.Time   `json:"expires,omitzero"`
+}
+
+// A NewToken asks for a token that is narrower than the caller's.
+type NewToken struct {
+	Scope
+	// TTLSeconds shortens its life, but never to beyond the caller's.
+	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
+}
+
+// A Token describes a token. Only the answer that mints it has its text.
+type Token struct {
+	ID string `json:"id"`
+	Scope
+	Parents []string `json:"parents,omitempty"`
+	Token   string   `json:"token,omitempty"`
+}
+
+// A Revocation names a token by its text or by its id.
+type Revocation struct {
+	Token string `json:"token,omitempty"`
+	ID    string `json:"id,omitempty"`
+}
+
+// Revoked says that a revocation is durable, and when it binds.
+type Revoked struct {
+	Position wal.Position `json:"position"`
+	// Unheard counts the known servers that did not confirm it. It binds those,
+	// and any that are not known, within BindsWithinSeconds.
+	Unheard            int `json:"servers_unheard"`
+	BindsWithinSeconds int `json:"binds_within_seconds"`
+}
+
+func tokenOf(g *auth.Grant, text string) Token {
+	return Token{g.ID, Scope{g.Subject, g.Repos, g.Access, g.RefPrefixes, g.View, g.Expires.UTC()}, g.Parents, text}
+}
+
+func (x *exchange) describeToken() error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
+
+func (x *exchange) mintToken() error {
+	var request NewToken
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	want := auth.Grant{
+		Subject: request.Subject, Repos: request.Repos, Access: request.Access,
+		RefPrefixes: request.RefPrefixes, View: request.View, Expires: request.Expires.Truncate(time.Second),
+	}
+	switch now := x.Now().Unix(); {
+	case request.TTLSeconds < 0, request.TTLSeconds > 0 && !want.Expires.IsZero():
+		return invalid("give expires or a positive ttl_seconds, not both")
+	case request.TTLSeconds > 0:
+		want.Expires = time.Unix(now+min(request.TTLSeconds, x.grant.Expires.Unix()-now), 0)
+	}
+	child, err := x.grant.Narrow(want)
+	if errors.Is(err, auth.ErrWider) {
+		return problem(http.StatusForbidden, "%v", err)
+	} else if err != nil {
+		return invalid("%v", err)
+	}
+	text, err := x.Gate.Keys.Mint(child)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return x.reply(http.StatusCreated, tokenOf(&child, text))
+}
+
+func (x *exchange) revokeToken() error {
+	var request Revocation
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	r := revocation.Request{By: x.grant, ID: request.ID, Until: x.grant.Expires}
+	switch {
+	case (request.Token == "") == (request.ID == ""):
+		return invalid("give either the token or its id")
+	case request.Token != "":
+		// Whoever has a token could revoke it in its own name.
+		grant, err := x.Gate.Keys.Verify(request.Token)
+		if err != nil {
+			return invalid("nothing to revoke: %v", err)
+		}
+		r.ID, r.Until = grant.ID, grant.Expires
+	case request.ID == x.grant.ID:
+	case revocation.Unlimited(x.grant):
+		r.Until = never
+	default:
+		r.Under = x.grant.ID
+	}
+	if err := x.enter(x.Lanes.Light); err != nil {
+		return err
+	}
+	result, err := x.Revocations.Revoke(x.ctx, r)
+	if err != nil {
+		return err
+	}
+	x.setPosition(result.Position)
+	return x.reply(http.StatusOK, Revoked{result.Position, result.Unheard, int(revocation.MaxAge.Seconds())})
+}

@@ -1,0 +1,111 @@
+// Package console serves the web pages on which people look at repositories and
+// at the cluster. It changes nothing.
+//
+// Its paths start with "/-/", as no owner's name can. Refs and the paths of files
+// travel in the query, where any bytes are safe. The session is a cookie that
+// holds a token. Only this package reads it, and hands it to the gate like any
+// other, so the console has no rules of access of its own.
+//
+// Repositories are hostile, and share an origin with that session. Templates
+// escape what comes from them, package markup is the only source of HTML that is
+// not escaped, and should both fail, the content security policy lets nothing run
+// or load but the files in static/.
+package console
+
+import (
+	"context"
+	"embed"
+	"log/slog"
+	"net/http"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/console/survey"
+)
+
+// Prefix is what every path of the console starts with.
+const Prefix = "/-/"
+
+// maxWatchers bounds the live timelines of one server, and those who wait for a
+// report on the cluster: that must be had even when the other lanes are full.
+const maxWatchers = 256
+
+const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+
+//go:embed pages static
+var files embed.FS
+
+// Config is what a Handler depends on.
+type Config struct {
+	Gate     *access.Gate
+	Lanes    *admit.Lanes
+	Bucket   bucket.Bucket
+	Surveyor *survey.Surveyor
+	Log      *slog.Logger
+}
+
+// A Handler serves the paths under [Prefix].
+type Handler struct {
+	Config
+	mux      *http.ServeMux
+	origins  http.CrossOriginProtection
+	watchers *admit.Lane
+
+	// watching ends when the server drains.
+	watching     context.Context
+	stopWatching context.CancelFunc
+}
+
+// routes is the pages. No handler runs until its visitor has been admitted.
+var routes = []struct {
+	method, path string
+	admit, serve func(*visit) error
+}{
+	{"GET", "{$}", (*visit).admitToken, (*visit).repos},
+	{"GET", "sign-in", (*visit).admitAnyone, (*visit).signInForm},
+	{"POST", "sign-in", (*visit).admitAnyone, (*visit).signIn},
+	{"POST", "sign-out", (*visit).admitAnyone, (*visit).signOut},
+	{"GET", "cluster", (*visit).admitOperator, (*visit).cluster},
+	{"GET", "cluster/report", (*visit).admitOperator, (*visit).clusterReport},
+	{"GET", "repos/{owner}/{name}", (*visit).admitReader, (*visit).files},
+	{"GET", "repos/{owner}/{name}/raw", (*visit).admitReader, (*visit).raw},
+	{"GET", "repos/{owner}/{name}/branches", (*visit).admitReader, (*visit).branches},
+	{"GET", "repos/{owner}/{name}/tags", (*visit).admitReader, (*visit).tags},
+	{"GET", "repos/{owner}/{name}/commits", (*visit).admitReader, (*visit).commits},
+	{"GET", "repos/{owner}/{name}/commits/{id}", (*visit).admitReader, (*visit).commit},
+	{"GET", "repos/{owner}/{name}/log", (*visit).admitReader, (*visit).timeline},
+	{"GET", "repos/{owner}/{name}/log/live", (*visit).admitReader, (*visit).liveTimeline},
+	{"GET", "", (*visit).admitAnyone, func(*visit) error { return errNoPage }},
+}
+
+// New returns a Handler.
+func New(config Config) *Handler {
+	h := &Handler{
+		Config: config, mux: http.NewServeMux(),
+		watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers / 2}),
+	}
+	h.watching, h.stopWatching = context.WithCancel(context.Background())
+	h.mux.HandleFunc("GET "+Prefix+"static/{file}", serveStatic)
+	for _, route := range routes {
+		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
+			h.serve(w, r, route.admit, route.serve)
+		})
+	}
+	return h
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set("Content-Security-Policy", contentPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	header.Set("Referrer-Policy", "same-origin")
+	header.Set("Cache-Control", "no-store")
+	h.mux.ServeHTTP(w, r)
+}
+
+// StopWatching ends live timelines, so that the server can drain.
+func (h *Handler) StopWatching() { h.stopWatching() }

@@ -1,0 +1,140 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"html/template"
+	"mime"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/console/markup"
+)
+
+const (
+	// A file over either of these can only be downloaded.
+	maxShownBytes = 512 << 10
+	maxShownLines = 20_000
+	// maxImageBytes bounds a file that is shown as a picture.
+	maxImageBytes = 8 << 20
+	// markupTimeout is how long a page waits before it settles for plain text.
+	markupTimeout = 2 * time.Second
+)
+
+// imageTypes leaves out SVG, which is a document and can hold a script.
+var imageTypes = map[string]string{
+	".png": "image/png", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp",
+}
+
+func extension(name string) string { return strings.ToLower(path.Ext(name)) }
+
+// A file is shown in one way: as a Notice, an image, a Document or Lines.
+type file struct {
+	browse.Entry
+	Path     string
+	Notice   string
+	IsImage  bool
+	Document template.HTML
+	Lines    []template.HTML
+
+	text string
+}
+
+func readFile(r *browse.Repository, entry browse.Entry, path string) (*file, error) {
+	f := &file{Entry: entry, Path: path}
+	switch {
+	case entry.Kind() == "submodule":
+		f.Notice = "This is a submodule, at commit " + entry.ID.String() + "."
+	case entry.Size == 0:
+		f.Notice = "This file is empty."
+	case entry.Kind() == "file" && imageTypes[extension(path)] != "" && entry.Size <= maxImageBytes:
+		f.IsImage = true
+	case entry.Size > maxShownBytes:
+		f.Notice = "This file is too large to show."
+	default:
+		content, err := r.Content(entry, maxShownBytes)
+		if err != nil {
+			return nil, err
+		}
+		f.setContent(content)
+	}
+	return f, nil
+}
+
+func (f *file) setContent(content []byte) {
+	switch text := string(content); {
+	case browse.IsBinary(content):
+		f.Notice = "This file is binary."
+	case f.Kind() == "symlink":
+		f.Notice = "This is a symbolic link to " + clip(maxNameBytes, text)
+	case strings.Count(text, "\n") > maxShownLines:
+		f.Notice = "This file has too many lines to show."
+	default:
+		f.text = text
+	}
+}
+
+// IsMarkdown reports whether the file can be shown as a document.
+func (f *file) IsMarkdown() bool {
+	return f.text != "" && (extension(f.Path) == ".md" || extension(f.Path) == ".markdown")
+}
+
+// present does the slow part of showing a file, which needs no snapshot.
+func (f *file) present(ctx context.Context, at place, asSource bool) {
+	if f.text == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, markupTimeout)
+	defer cancel()
+	if f.IsMarkdown() && !asSource {
+		f.Document, _ = markup.Markdown(ctx, f.text, f.links(at)) // The source will do instead.
+	}
+	if f.Document == "" {
+		f.Lines = markup.Code(ctx, clip(maxNameBytes, f.Name), f.text)
+	}
+}
+
+// links keeps a document's paths inside its repository, at its revision.
+func (f *file) links(at place) markup.Links {
+	resolve := func(target string) string {
+		if !path.IsAbs(target) {
+			target = path.Join("/", path.Dir(f.Path), target)
+		}
+		return path.Clean(target)[1:]
+	}
+	return markup.Links{
+		Page: func(target string) string { return at.File(resolve(target)) },
+		Image: func(target string) string {
+			if imageTypes[extension(target)] == "" {
+				return ""
+			}
+			return at.Raw(resolve(target))
+		},
+	}
+}
+
+// raw sends a file of any size, in such a way that no browser makes a page of it.
+func (v *visit) raw() error {
+	return v.read(v.Lanes.Bulk, func(r *browse.Repository) error {
+		commit, err := r.Resolve(v.place.Ref)
+		if err != nil {
+			return err
+		}
+		entry, err := r.Entry(commit.Tree, v.path())
+		if err != nil {
+			return err
+		}
+		if entry.Kind() == "dir" || entry.Kind() == "submodule" {
+			return errNoPage
+		}
+		header := v.w.Header()
+		header.Set("Content-Type", cmp.Or(imageTypes[extension(entry.Name)], "application/octet-stream"))
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": entry.Name}))
+		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+		header.Set("Content-Length", strconv.FormatInt(entry.Size, 10))
+		return r.Stream(v.w, entry)
+	})
+}

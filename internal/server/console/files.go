@@ -1,0 +1,109 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+const (
+	pageEntries = 500
+	// maxPathBytes bounds a path, which each link of a listing repeats.
+	maxPathBytes = 4096
+	// maxNameBytes bounds the names in a listing. No file system takes longer ones.
+	maxNameBytes = 1024
+)
+
+// readmeNames is in order of preference.
+var readmeNames = []string{"README.md", "readme.md", "Readme.md", "README.markdown", "README", "README.txt", "README.rst"}
+
+// A filesPage is a folder or a file. The root folder is the repository's home.
+type filesPage struct {
+	Path     string
+	CloneURL string
+	// Commit is nil if the default branch does not exist.
+	Commit  *browse.Commit
+	Entries []listedEntry
+	Next    string
+	// File is the file itself, or a folder's README if it has one.
+	File     *file
+	IsFolder bool
+}
+
+type listedEntry struct {
+	browse.Entry
+	URL string
+}
+
+// path returns the path that was asked for, with no slash at either end.
+func (v *visit) path() string { return path.Clean("/" + v.query.Get("path"))[1:] }
+
+func (v *visit) files() error {
+	var page *filesPage
+	err := v.read(v.Lanes.Light, func(r *browse.Repository) error {
+		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.place.Repo) + ".git"}
+		commit, err := r.Resolve(v.place.Ref)
+		if v.isUnborn(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		page.Commit = &commit
+		entry, err := r.Entry(commit.Tree, page.Path)
+		if err != nil {
+			return err
+		}
+		if page.IsFolder = entry.Kind() == "dir"; page.IsFolder {
+			return v.readFolder(r, entry, page)
+		}
+		page.File, err = readFile(r, entry, page.Path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if page.File != nil {
+		page.File.present(v.ctx, v.place, v.query.Has("source"))
+	}
+	return v.show("files", frame{Title: page.Path, Tab: "files"}, page)
+}
+
+// isUnborn reports whether resolving failed for want of a default branch.
+func (v *visit) isUnborn(err error) bool {
+	return v.place.Ref == "" && errors.Is(err, browse.ErrNotFound)
+}
+
+func (v *visit) readFolder(r *browse.Repository, folder browse.Entry, page *filesPage) error {
+	entries, more, err := r.List(folder, v.query.Get("after"), pageEntries)
+	if err != nil {
+		return err
+	}
+	if more {
+		page.Next = v.place.URL("", "ref", v.place.Ref, "path", page.Path, "after", entries[len(entries)-1].Name)
+	}
+	for _, e := range entries {
+		e.Name = clip(maxNameBytes, e.Name)
+		page.Entries = append(page.Entries, listedEntry{e, v.place.File(path.Join(page.Path, e.Name))})
+	}
+	slices.SortStableFunc(page.Entries, func(a, b listedEntry) int { return cmp.Compare(a.rank(), b.rank()) })
+	for _, name := range readmeNames {
+		if i := slices.IndexFunc(entries, func(e browse.Entry) bool { return e.Name == name && e.Kind() == "file" }); i >= 0 {
+			page.File, err = readFile(r, entries[i], strings.TrimPrefix(page.Path+"/"+name, "/"))
+			return err
+		}
+	}
+	return nil
+}
+
+// rank puts folders first.
+func (e listedEntry) rank() int {
+	if e.Kind() == "dir" {
+		return 0
+	}
+	return 1
+}

@@ -1,0 +1,80 @@
+package console
+
+import (
+	"cmp"
+	"net/url"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+// A place is where in a repository a visitor is. It makes the links from there.
+type place struct {
+	Repo wal.Repo
+	// Ref is the revision that was asked for, or empty for the default branch.
+	Ref string
+
+	// The rest is known once the repository has been read.
+	Head     string
+	Position wal.Position
+	Public   bool
+}
+
+func (p *place) describe(r *browse.Repository) {
+	p.Head, p.Position, p.Public = r.Head(), r.Position, r.Now.Settings.PublicRead
+}
+
+// URL returns a page of the repository. Its parameters are names and values in
+// turn, of which the empty ones are left out.
+func (p place) URL(page string, parameters ...string) string {
+	return link(strings.TrimSuffix("repos/"+string(p.Repo)+"/"+page, "/"), parameters...)
+}
+
+// File returns the page of a file or folder at this revision.
+func (p place) File(path string) string { return p.URL("", "ref", p.Ref, "path", path) }
+
+// Raw returns the download of a file at this revision.
+func (p place) Raw(path string) string { return p.URL("raw", "ref", p.Ref, "path", path) }
+
+// Commit returns the page of a commit.
+func (p place) Commit(id git.ID) string { return p.URL("commits/" + id.String()) }
+
+// Revision returns the short name of what is being shown.
+func (p place) Revision() string {
+	if id, err := git.ParseID(p.Ref); err == nil {
+		return shortID(id)
+	}
+	return shortRef(cmp.Or(p.Ref, p.Head))
+}
+
+// A crumb is one step of a path.
+type crumb struct{ Name, URL string }
+
+// Crumbs returns the steps to a path, the repository's root first.
+func (p place) Crumbs(path string) []crumb {
+	// maxCrumbs keeps the links of a deep path from growing as its square.
+	const maxCrumbs = 24
+	_, name, _ := strings.Cut(string(p.Repo), "/")
+	crumbs := []crumb{{name, p.File("")}}
+	if path == "" {
+		return crumbs
+	}
+	names := strings.SplitN(path, "/", maxCrumbs)
+	for i, name := range names {
+		crumbs = append(crumbs, crumb{name, p.File(strings.Join(names[:i+1], "/"))})
+	}
+	return crumbs
+}
+
+func link(page string, parameters ...string) string {
+	query := url.Values{}
+	for i := 0; i+1 < len(parameters); i += 2 {
+		if parameters[i+1] != "" {
+			query.Set(parameters[i], parameters[i+1])
+		}
+	}
+	// A slash needs no escape in a query, and is easier to read without.
+	return (&url.URL{Path: Prefix + page, RawQuery: strings.ReplaceAll(query.Encode(), "%2F", "/")}).String()
+}

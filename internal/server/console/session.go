@@ -1,0 +1,139 @@
+package console
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+const (
+	cookieName = "kedge-session"
+	// maxSessionBytes is the longest token that browsers keep in a cookie.
+	maxSessionBytes = 4000
+	maxFormBytes    = 64 << 10
+	formTimeout     = 15 * time.Second
+)
+
+// withSession returns the request as the gate expects it.
+func withSession(r *http.Request) *http.Request {
+	cookie, err := r.Cookie(cookieName)
+	if err != nil {
+		return r
+	}
+	return withToken(r, cookie.Value)
+}
+
+func withToken(r *http.Request, token string) *http.Request {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+token)
+	return r
+}
+
+func (v *visit) admitAnyone() error {
+	if v.origins.Check(v.r) != nil {
+		return &access.Denial{Status: http.StatusForbidden, Reason: "a form from another site's page is refused"}
+	}
+	v.grant, _ = v.Gate.Identify(v.r)
+	return nil
+}
+
+func (v *visit) admitToken() (err error) {
+	v.grant, err = v.Gate.Identify(v.r)
+	return err
+}
+
+func (v *visit) admitOperator() error {
+	if err := v.admitToken(); err != nil || isOperator(v.grant) {
+		return err
+	}
+	return &access.Denial{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all repositories"}
+}
+
+// isOperator reports whether a grant may see the cluster, and so every name in it.
+func isOperator(g *auth.Grant) bool {
+	return g != nil && g.Allows("*", auth.Admin)
+}
+
+func (v *visit) admitReader() error {
+	v.grant, _ = v.Gate.Identify(v.r) // Someone who is refused is still signed in.
+	repo, err := wal.ParseRepo(v.r.PathValue("owner") + "/" + v.r.PathValue("name"))
+	if err != nil || len(v.query.Get("path")) > maxPathBytes {
+		return errNoPage
+	}
+	v.place = place{Repo: repo, Ref: v.query.Get("ref")}
+	v.caller, err = v.Gate.Admit(v.r, repo, auth.Read)
+	return err
+}
+
+type signInPage struct{ Problem, Next string }
+
+func (v *visit) signInForm() error {
+	return v.render(http.StatusOK, "sign-in", frame{Title: "Sign in"}, signInPage{Next: v.query.Get("next")})
+}
+
+// askForToken shows the form in the place of a page. It drops a session that has
+// ended, which would otherwise keep its holder out of public repositories too.
+func (v *visit) askForToken(reason string) error {
+	page := signInPage{Next: v.r.URL.RequestURI()}
+	if auth.FromRequest(v.r) != "" {
+		page.Problem = reason
+		v.setSession("")
+	}
+	return v.render(http.StatusUnauthorized, "sign-in", frame{Title: "Sign in"}, page)
+}
+
+func (v *visit) signIn() error {
+	if err := v.enter(v.Lanes.Open); err != nil {
+		return err
+	}
+	v.w.SetReadDeadline(time.Now().Add(formTimeout))
+	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxFormBytes)
+	_ = v.r.ParseForm() // A broken form has no token.
+	token, page := strings.TrimSpace(v.r.PostForm.Get("token")), signInPage{Next: v.r.PostForm.Get("next")}
+	if _, err := v.Gate.Identify(withToken(v.r, token)); err != nil {
+		_, page.Problem = v.explain(err)
+	} else if len(token) > maxSessionBytes {
+		page.Problem = "the token is too long for a cookie: mint one that names fewer repositories"
+	}
+	if page.Problem != "" {
+		return v.render(http.StatusUnauthorized, "sign-in", frame{Title: "Sign in"}, page)
+	}
+	v.setSession(token)
+	http.Redirect(v.w, v.r, localURL(page.Next), http.StatusSeeOther)
+	return nil
+}
+
+func (v *visit) signOut() error {
+	v.setSession("")
+	http.Redirect(v.w, v.r, Prefix+"sign-in", http.StatusSeeOther)
+	return nil
+}
+
+// setSession ends the session if the token is empty.
+func (v *visit) setSession(token string) {
+	cookie := &http.Cookie{
+		Name: cookieName, Value: token, Path: Prefix,
+		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: reply.Scheme(v.r) == "https",
+	}
+	if token == "" {
+		cookie.MaxAge = -1
+	}
+	http.SetCookie(v.w, cookie)
+}
+
+// localURL returns the page of the console that a URL names, or else the first.
+func localURL(next string) string {
+	u, _ := url.Parse(next)
+	if u = cmp.Or(u, &url.URL{}); !strings.HasPrefix(path.Clean(u.Path), Prefix) {
+		return Prefix
+	}
+	return (&url.URL{Path: path.Clean(u.Path), RawQuery: u.Query().Encode()}).String()
+}

@@ -1,0 +1,102 @@
+package survey
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// maxRepos bounds the repositories in a report.
+const maxRepos = 12
+
+// A Report is the cluster at about one moment.
+type Report struct {
+	Servers []Server `json:"servers"`
+	// Repos has the repositories that most servers are at work on.
+	Repos []*Repo `json:"repos"`
+}
+
+// A Server is one member of the cluster.
+type Server struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+	// Vitals is nil if the server did not answer.
+	Vitals *Vitals `json:"vitals"`
+	// Roles counts the copies that it told of, and Lag is the greatest of theirs.
+	Roles map[replica.Role]int `json:"roles"`
+	Lag   wal.Position         `json:"lag"`
+}
+
+// A Repo is a repository of which some server has a copy.
+type Repo struct {
+	Name wal.Repo `json:"name"`
+	// Position is the furthest that any server knows of.
+	Position wal.Position `json:"position"`
+	Copies   []Copy       `json:"copies"`
+
+	working int
+}
+
+// A Copy is a repository on one server.
+type Copy struct {
+	Server string       `json:"server"`
+	Role   replica.Role `json:"role"`
+	Parent string       `json:"parent,omitempty"`
+	// Lag is the entries that a primary or follower has yet to apply. Other
+	// copies do not try to keep up. It includes those that were committed between
+	// one server's answer and another's.
+	Lag wal.Position `json:"lag"`
+}
+
+// compile takes an answer, or nil, for each member.
+func compile(members []cluster.Member, answers []*answer) *Report {
+	repos := reposOf(answers)
+	report := &Report{Repos: []*Repo{}}
+	for i, member := range members {
+		server := Server{Name: member.Name, URL: member.URL, Roles: map[replica.Role]int{}}
+		if a := answers[i]; a != nil {
+			server.Vitals = &a.Vitals
+			for _, standing := range a.Standings {
+				server.Roles[standing.Role]++
+				server.Lag = max(server.Lag, repos[standing.Repo].add(member.Name, standing))
+			}
+		}
+		report.Servers = append(report.Servers, server)
+	}
+	busiest := slices.SortedFunc(maps.Values(repos), func(a, b *Repo) int {
+		return cmp.Or(cmp.Compare(b.working, a.working), cmp.Compare(a.Name, b.Name))
+	})
+	report.Repos = append(report.Repos, busiest[:min(len(busiest), maxRepos)]...)
+	return report
+}
+
+func reposOf(answers []*answer) map[wal.Repo]*Repo {
+	repos := map[wal.Repo]*Repo{}
+	for _, a := range answers {
+		if a == nil {
+			continue
+		}
+		for _, s := range a.Standings {
+			if repos[s.Repo] == nil {
+				repos[s.Repo] = &Repo{Name: s.Repo}
+			}
+			repos[s.Repo].Position = max(repos[s.Repo].Position, s.Position, s.Known)
+		}
+	}
+	return repos
+}
+
+func (r *Repo) add(server string, s replica.Standing) (lag wal.Position) {
+	if s.Role == replica.Primary || s.Role == replica.Follower {
+		r.working++
+		if s.Position > 0 { // A server can commit without a copy.
+			lag = r.Position - s.Position
+		}
+	}
+	r.Copies = append(r.Copies, Copy{Server: server, Role: s.Role, Parent: s.Parent, Lag: lag})
+	return lag
+}

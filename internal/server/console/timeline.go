@@ -1,0 +1,127 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+const (
+	pageEvents = 50
+	// maxShownUpdates bounds the refs that are named for one push.
+	maxShownUpdates = 6
+	// A live timeline sends a part at least every keepAliveGap, and at most every
+	// partGap, however busy the repository.
+	keepAliveGap = 15 * time.Second
+	partGap      = 500 * time.Millisecond
+)
+
+type timelinePage struct {
+	Events []event
+	// Live is the stream of later events, for the page that has the newest.
+	Live string
+	Next string
+}
+
+type event struct {
+	browse.Event
+	// Others counts the updates that are left out.
+	Others int
+}
+
+func parsePosition(text string) wal.Position {
+	n, _ := strconv.ParseUint(text, 10, 64) // One that makes no sense is no limit.
+	return wal.Position(n)
+}
+
+// readEvents returns the newest events between two positions.
+func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err error) {
+	err = v.read(v.Lanes.Light, func(r *browse.Repository) error {
+		// Nothing is shown of an earlier repository of the same name.
+		after := max(after, max(r.Now.Born, 1)-1)
+		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents})
+		if err != nil {
+			return err
+		}
+		for _, e := range found.Events {
+			others := max(0, len(e.Updates)-maxShownUpdates)
+			e.Updates = e.Updates[:len(e.Updates)-others]
+			page.Events = append(page.Events, event{e, others})
+		}
+		if found.Full() {
+			page.Next = v.place.URL("log", "before", fmt.Sprint(found.Through))
+		}
+		return nil
+	})
+	return page, err
+}
+
+func (v *visit) timeline() error {
+	before := parsePosition(v.query.Get("before"))
+	page, err := v.readEvents(0, before)
+	if err != nil {
+		return err
+	}
+	if before == 0 {
+		page.Live = v.place.URL("log/live", "after", fmt.Sprint(v.place.Position))
+	}
+	return v.show("timeline", frame{Title: "Log", Tab: "log"}, page)
+}
+
+// A timelinePart is the data of one server-sent event.
+type timelinePart struct {
+	Position wal.Position `json:"position"`
+	// Rows is HTML, the newest first.
+	Rows string `json:"rows"`
+	// Skipped says that there may be events between these and those sent before.
+	Skipped bool `json:"skipped"`
+}
+
+// liveTimeline sends the newest events rather than all, so a slow visitor or a
+// busy repository never makes a backlog. Once it has begun, it ends on any error:
+// the browser then connects again, and is told.
+func (v *visit) liveTimeline() error {
+	after := parsePosition(cmp.Or(v.r.Header.Get("Last-Event-ID"), v.query.Get("after")))
+	err := v.sendEvents(after)
+	if !v.w.Begun() {
+		return err
+	}
+	for err == nil && v.watching.Err() == nil {
+		if err = v.awaitEvents(); err == nil {
+			err = v.sendEvents(v.place.Position)
+		}
+	}
+	return nil
+}
+
+func (v *visit) sendEvents(after wal.Position) error {
+	page, err := v.readEvents(after, 0)
+	if err != nil {
+		return err
+	}
+	rows, err := execute("timeline", "events", frame{At: v.place, Page: page})
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(timelinePart{v.place.Position, string(rows), page.Next != ""})
+	if err := cmp.Or(err, v.Gate.Readmit(v.r, v.place.Repo), v.enter(v.watchers)); err != nil {
+		return err
+	}
+	v.w.Stream("text/event-stream")
+	return v.w.Send(fmt.Appendf(nil, "id: %d\ndata: %s\n\n", v.place.Position, data))
+}
+
+// awaitEvents returns when it is time for the next part.
+func (v *visit) awaitEvents() error {
+	patience, cancel := context.WithTimeout(v.ctx, keepAliveGap)
+	defer cancel()
+	defer context.AfterFunc(v.watching, cancel)()
+	time.Sleep(partGap)
+	return browse.Wait(patience, v.caller, v.place.Position)
+}

@@ -1,0 +1,106 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+// writeTimeout is how long a visitor has to take each chunk of an answer.
+const writeTimeout = 30 * time.Second
+
+var errNoPage = &access.Denial{Status: http.StatusNotFound, Reason: "there is no such page"}
+
+// A visit is one request and its answer.
+type visit struct {
+	*Handler
+	ctx   context.Context
+	r     *http.Request
+	query url.Values
+	w     *reply.Writer
+
+	// grant is nil without a valid token, and caller outside a repository.
+	grant  *auth.Grant
+	caller *access.Caller
+	place  place
+	seat   admit.Seat
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
+	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w, writeTimeout)}
+	defer func() {
+		v.seat.Leave()
+		if v.caller != nil {
+			v.caller.Close()
+		}
+	}()
+	for _, step := range steps {
+		if err := step(v); err != nil {
+			v.fail(err)
+			return
+		}
+	}
+}
+
+// enter moves the visit into a lane, until it ends or moves again.
+func (v *visit) enter(lane *admit.Lane) error {
+	return v.seat.Take(v.ctx, lane, access.AccountOf(v.grant))
+}
+
+// read calls fn, perhaps more than once, with the head of the repository.
+func (v *visit) read(lane *admit.Lane, fn func(*browse.Repository) error) error {
+	if err := v.enter(lane); err != nil {
+		return err
+	}
+	return browse.Read(v.ctx, v.caller, 0, func(r *browse.Repository) error {
+		v.place.describe(r)
+		return fn(r)
+	})
+}
+
+// explain returns what a visitor may be told of an error, and logs our own.
+func (v *visit) explain(err error) (status int, reason string) {
+	if denial, ok := errors.AsType[*access.Denial](err); ok {
+		return denial.Status, denial.Reason
+	}
+	switch {
+	case errors.Is(err, browse.ErrNotFound):
+		return http.StatusNotFound, err.Error()
+	case errors.Is(err, browse.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge, err.Error()
+	case errors.Is(err, history.ErrExpired):
+		return http.StatusGone, err.Error()
+	case errors.Is(err, admit.ErrBusy):
+		return http.StatusServiceUnavailable, admit.ErrBusy.Error()
+	}
+	if v.ctx.Err() == nil {
+		v.Log.WarnContext(v.ctx, "page failed", "path", v.r.URL.Path, "error", err)
+	}
+	return http.StatusServiceUnavailable, replica.Explain(err)
+}
+
+type errorPage struct {
+	Status int
+	Reason string
+}
+
+func (v *visit) fail(err error) {
+	v.w.Retract()
+	v.w.Header().Set("Content-Security-Policy", contentPolicy)
+	// If this fails too, there is nobody left to tell.
+	if status, reason := v.explain(err); status == http.StatusUnauthorized {
+		_ = v.askForToken(reason)
+	} else {
+		_ = v.render(status, "error", frame{Title: http.StatusText(status)}, errorPage{status, reason})
+	}
+}

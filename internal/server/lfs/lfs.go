@@ -1,0 +1,146 @@
+// Package lfs serves Git LFS: the batch API and the basic transfer.
+//
+// An object is one key in the bucket, named by its SHA-256 and by the
+// incarnation of the repository that it was uploaded to. It is written only
+// once its hash has been checked, so to exist is to be whole, and neither the
+// log nor any copy has to know of it. Every request first confirms which
+// incarnation has the name now. That is what keeps a deleted repository's
+// objects from whoever takes the name next.
+package lfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+const (
+	mediaType = "application/vnd.git-lfs+json"
+	rootPath  = "/info/lfs/"
+)
+
+// A Handler serves the requests that [Match] accepts.
+type Handler struct {
+	Gate   *access.Gate
+	Lanes  *admit.Lanes
+	Bucket bucket.Bucket
+	// MaxObjectBytes bounds one object, unless it is zero. A repository's limit
+	// on pushes lowers it.
+	MaxObjectBytes int64
+	Log            *slog.Logger
+}
+
+// A Route is what a request's URL asks for.
+type Route struct{ repo, endpoint string }
+
+// Match reports whether a request is for LFS: whether its path is
+// /OWNER/NAME.git, then perhaps /only/PREFIX, and then /info/lfs/. A view limits
+// only listings of refs, so it makes no difference here.
+func Match(r *http.Request) (Route, bool) {
+	at := strings.LastIndex(r.URL.Path, rootPath)
+	if at < 0 {
+		return Route{}, false
+	}
+	parts := strings.SplitN(strings.TrimPrefix(r.URL.Path[:at], "/"), "/", 4)
+	if len(parts) != 2 && (len(parts) != 4 || parts[2] != "only") {
+		return Route{}, false
+	}
+	return Route{
+		repo:     parts[0] + "/" + strings.TrimSuffix(parts[1], ".git"),
+		endpoint: r.URL.Path[at+len(rootPath):],
+	}, true
+}
+
+// An exchange is one request.
+type exchange struct {
+	*Handler
+	w    *reply.Writer
+	r    *http.Request
+	repo wal.Repo
+	// caller is set by admit.
+	caller *access.Caller
+}
+
+// Serve answers a request.
+func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
+	x := &exchange{Handler: h, w: reply.NewWriter(w, stallTimeout), r: r}
+	defer func() {
+		if x.caller != nil {
+			x.caller.Close()
+		}
+	}()
+	if err := x.serve(route); err != nil {
+		x.drain()
+		x.fail(err)
+	}
+}
+
+func (x *exchange) serve(route Route) (err error) {
+	if x.repo, err = wal.ParseRepo(route.repo); err != nil {
+		return refuse(http.StatusBadRequest, "%v", err)
+	}
+	kind, rest, _ := strings.Cut(route.endpoint, "/")
+	switch method := x.r.Method; {
+	case kind == "locks":
+		return refuse(http.StatusNotImplemented, "Kedge does not support LFS locks")
+	case kind != "objects" || rest != "batch" && !validOID(rest):
+		return refuse(http.StatusNotFound, "no such LFS endpoint")
+	case rest == "batch" && method == http.MethodPost:
+		return x.batch()
+	case rest != "batch" && method == http.MethodPut:
+		return x.upload(rest)
+	case rest != "batch" && (method == http.MethodGet || method == http.MethodHead):
+		return x.download(rest)
+	}
+	return refuse(http.StatusMethodNotAllowed, "wrong method for this path")
+}
+
+func (x *exchange) admit(need auth.Access) (err error) {
+	x.caller, err = x.Gate.Admit(x.r, x.repo, need)
+	return err
+}
+
+func refuse(status int, format string, args ...any) error {
+	return &access.Denial{Status: status, Reason: fmt.Sprintf(format, args...)}
+}
+
+func (x *exchange) fail(err error) {
+	denial, theirs := errors.AsType[*access.Denial](err)
+	switch {
+	case theirs:
+	case errors.Is(err, admit.ErrBusy):
+		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: admit.ErrBusy.Error()}
+	default:
+		x.warn(err)
+		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}
+	}
+	if denial.Status == http.StatusUnauthorized {
+		// Unlike WWW-Authenticate, this does not make a browser ask for a password.
+		x.w.Header().Set("Lfs-Authenticate", `Basic realm="Kedge"`)
+	}
+	x.reply(denial.Status, map[string]string{"message": denial.Reason})
+}
+
+func (x *exchange) warn(err error) {
+	if ctx := x.r.Context(); ctx.Err() == nil {
+		x.Log.WarnContext(ctx, "request failed", "kind", "lfs", "repo", x.repo, "error", err)
+	}
+}
+
+func (x *exchange) reply(status int, body any) {
+	x.w.Header().Set("Content-Type", mediaType)
+	x.w.Header().Set("Cache-Control", "no-store")
+	x.w.WriteHeader(status)
+	_ = json.NewEncoder(x.w).Encode(body) // A client that has gone needs no answer.
+}

@@ -1,0 +1,103 @@
+package lfs_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func admin(t *testing.T, c *testcluster.Cluster, args ...string) {
+	t.Helper()
+	if _, err := c.Kedge(append(args, "--server", c.Servers[0].URL, "--token", c.Token)...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// collectUntil collects a repository until it has that many LFS objects in the bucket.
+func collectUntil(t *testing.T, c *testcluster.Cluster, repo string, objects int64) {
+	t.Helper()
+	testcluster.Eventually(t, "LFS objects to be swept", func() bool {
+		admin(t, c, "repo", "gc", repo)
+		usage, err := c.Store.Usage(t.Context(), "kedge/data/"+repo+"/lfs/")
+		return err == nil && usage.Objects == objects
+	})
+}
+
+func TestPublicRead(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	put(t, s, c.Token, "acme/web", "content", http.StatusOK)
+	admin(t, c, "repo", "set", "acme/web", "public_read=true")
+	get(t, s, "", "acme/web", "content", http.StatusOK)
+	put(t, s, "", "acme/web", "more", http.StatusUnauthorized)
+	admin(t, c, "repo", "set", "acme/web", "public_read=false")
+	get(t, s, "", "acme/web", "content", http.StatusUnauthorized)
+}
+
+func TestObjectsLastAsLongAsTheirRepository(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2, Flags: []string{"--retain", "1s"}})
+	s := c.Servers[1]
+	put(t, s, c.Token, "acme/web", "old", http.StatusOK)
+	collectUntil(t, c, "acme/web", 1)
+	get(t, s, c.Token, "acme/web", "old", http.StatusOK)
+
+	admin(t, c, "repo", "delete", "acme/web")
+	put(t, s, c.Token, "acme/web", "new", http.StatusOK)
+	get(t, s, c.Token, "acme/web", "old", http.StatusNotFound)
+	collectUntil(t, c, "acme/web", 1)
+	get(t, s, c.Token, "acme/web", "new", http.StatusOK)
+
+	admin(t, c, "repo", "delete", "acme/web")
+	collectUntil(t, c, "acme/web", 0)
+}
+
+func TestUploadAgainstDeletion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	admin(t, c, "repo", "create", "acme/web")
+	held, answered := c.Fault("hold,ops=put,key=/lfs/"), make(chan int, 1)
+	go func() {
+		status, _ := s.Do("PUT", pathOf("acme/web", "late"), c.Token, strings.NewReader("late"))
+		answered <- status
+	}()
+	held.Await(1)
+	admin(t, c, "repo", "delete", "acme/web")
+	admin(t, c, "repo", "create", "acme/web")
+	held.End()
+	if status := <-answered; status != http.StatusConflict {
+		t.Errorf("an upload to a deleted repository was answered with %d", status)
+	}
+	get(t, s, c.Token, "acme/web", "late", http.StatusNotFound)
+	collectUntil(t, c, "acme/web", 0)
+}
+
+func TestForksKeepTheirAncestorsObjects(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
+	s, work := c.Servers[0], c.Init(t)
+	put(t, s, c.Token, "acme/web", "shared", http.StatusOK)
+	work.Commit(map[string]string{"a": "1"})
+	work.Git("push", s.Remote("acme/web"), "main")
+	admin(t, c, "repo", "fork", "acme/web", "ann/web")
+	admin(t, c, "repo", "fork", "ann/web", "bob/web")
+	put(t, s, c.Token, "bob/web", "own", http.StatusOK)
+	get(t, s, c.Token, "acme/web", "own", http.StatusNotFound)
+
+	for _, repo := range []string{"acme/web", "ann/web"} {
+		admin(t, c, "repo", "delete", repo)
+		admin(t, c, "repo", "create", repo)
+		admin(t, c, "repo", "gc", repo)
+		get(t, s, c.Token, repo, "shared", http.StatusNotFound)
+	}
+	admin(t, c, "repo", "gc", "acme/web")
+	get(t, s, c.Token, "bob/web", "shared", http.StatusOK)
+
+	admin(t, c, "repo", "delete", "bob/web")
+	collectUntil(t, c, "bob/web", 0)
+	collectUntil(t, c, "acme/web", 0)
+}

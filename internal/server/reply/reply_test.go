@@ -1,0 +1,63 @@
+package reply_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+func get(t *testing.T, patience time.Duration, handler func(*reply.Writer)) *http.Response {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		handler(reply.NewWriter(w, patience))
+	}))
+	t.Cleanup(server.Close)
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+func TestClientThatStopsReadingIsCutOff(t *testing.T) {
+	ended := make(chan error, 1)
+	get(t, time.Second, func(w *reply.Writer) {
+		var err error
+		for part := make([]byte, 4*reply.ChunkBytes); err == nil; {
+			err = w.Send(part)
+		}
+		ended <- err
+	})
+	if err := <-ended; !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("writing ended with %v", err)
+	}
+}
+
+func TestAnswerCanBecomeAnErrorUntilItHasBegun(t *testing.T) {
+	response := get(t, time.Minute, func(w *reply.Writer) {
+		w.Header().Set("Content-Length", "1000")
+		w.Retract()
+		w.WriteHeader(http.StatusNotFound)
+		io.WriteString(w, "no")
+	})
+	if body, err := io.ReadAll(response.Body); string(body) != "no" || err != nil {
+		t.Errorf("got %q, %v", body, err)
+	}
+}
+
+func TestHalfAnAnswerDoesNotPassForWhole(t *testing.T) {
+	response := get(t, time.Minute, func(w *reply.Writer) {
+		w.Send([]byte("half"))
+		w.Retract()
+	})
+	if body, err := io.ReadAll(response.Body); err == nil {
+		t.Errorf("got %q, and no error", body)
+	}
+}

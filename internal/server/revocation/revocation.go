@@ -1,0 +1,219 @@
+// Package revocation keeps the list of revoked tokens.
+//
+// The list is the refs of a reserved repository, so it is ordered, durable,
+// checkpointed and collected as any other is. Each server has it in memory. The
+// server that revokes tells all the others at once. In case that fails, a server
+// that is in use reads the index again in the background, and admits nobody on a
+// list older than [MaxAge]. A server that is not in use reads nothing.
+package revocation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+const (
+	// MaxAge is the longest that a revoked token can still be admitted anywhere.
+	MaxAge = 30 * time.Second
+	// refreshAge is when a request has the list read again, without waiting for it.
+	refreshAge  = MaxAge / 2
+	readTimeout = 10 * time.Second
+
+	logRepo wal.Repo = wal.ReservedOwner + "/revocations"
+
+	refreshCall = "revoked"
+	// A server has tellTimeout to take in a revocation. Up to tellCalls are told
+	// at once.
+	tellTimeout = 3 * time.Second
+	tellCalls   = 128
+)
+
+var errRevoked = &access.Denial{Status: http.StatusUnauthorized, Reason: "token revoked"}
+
+// Peers is what a List needs of a [cluster.Cluster].
+type Peers interface {
+	Self() cluster.Member
+	Members() []cluster.Member
+	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
+	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
+}
+
+// Config is what a List depends on.
+type Config struct {
+	Bucket bucket.Bucket
+	Copies *replica.Copies
+	// Peers is nil for a tool that uses the bucket alone.
+	Peers Peers
+	// Now is the clock by which tokens expire.
+	Now func() time.Time
+}
+
+// A List is one server's knowledge of what is revoked.
+type List struct {
+	config Config
+	known  atomic.Pointer[reading]
+	// turn lets one read run at a time, and refreshing one in the background.
+	turn       *semaphore.Weighted
+	refreshing atomic.Bool
+	answered   answered
+
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+}
+
+// A reading has every revocation that was acknowledged before asOf.
+type reading struct {
+	asOf time.Time
+	head commit.Head
+	set  set
+}
+
+// New returns a List, and begins to read it.
+func New(config Config) *List {
+	l := &List{config: config, turn: semaphore.NewWeighted(1)}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.known.Store(new(reading))
+	if config.Peers != nil {
+		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
+			return nil, l.refresh(ctx, time.Now())
+		})
+	}
+	l.refreshSoon()
+	return l
+}
+
+// Close stops the background work. No other method may be running.
+func (l *List) Close() {
+	l.stop()
+	l.work.Wait()
+}
+
+// Check fails with an [*access.Denial] if a token, or one that it was narrowed
+// from, is revoked, and with another error if that cannot be told.
+func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
+	if l.answered.revokes(grant) {
+		return errRevoked
+	}
+	switch age := time.Since(l.known.Load().asOf); {
+	case age > MaxAge:
+		if err := l.refresh(ctx, time.Now().Add(-MaxAge)); err != nil {
+			return err
+		}
+	case age > refreshAge:
+		l.refreshSoon()
+	}
+	if l.known.Load().set.revokes(grant) {
+		return errRevoked
+	}
+	return nil
+}
+
+func (l *List) refreshSoon() {
+	if l.refreshing.CompareAndSwap(false, true) {
+		l.work.Go(func() {
+			defer l.refreshing.Store(false)
+			_ = l.refresh(l.ctx, time.Now()) // The next request will try again.
+		})
+	}
+}
+
+// refresh makes sure of a reading that was begun after the given time.
+func (l *List) refresh(ctx context.Context, since time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err := l.turn.Acquire(ctx, 1)
+	if err == nil {
+		defer l.turn.Release(1)
+		if !l.known.Load().asOf.After(since) {
+			err = l.read(ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: read revocations: %w", replica.ErrUnconfirmed, err)
+	}
+	return nil
+}
+
+// read needs no copy unless the index has changed.
+func (l *List) read(ctx context.Context) (err error) {
+	last := l.known.Load()
+	next := &reading{asOf: time.Now(), set: last.set}
+	if next.head, err = commit.ReadHead(ctx, l.config.Bucket, logRepo, last.head); err != nil {
+		return err
+	}
+	if next.head.Version != last.head.Version {
+		c := l.config.Copies.Open(logRepo)
+		defer c.Close()
+		err = confirmed(ctx, c, func(s *wal.State) (err error) {
+			next.set, err = setOf(s)
+			return err
+		})
+	}
+	if err == nil {
+		l.known.Store(next)
+	}
+	return err
+}
+
+func confirmed(ctx context.Context, c *replica.Copy, fn func(*wal.State) error) error {
+	snapshot, err := c.Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+	err = fn(snapshot.State)
+	c.Repair(err)
+	return err
+}
+
+// tell has every server read the list, and counts those that have not said so.
+func (l *List) tell(ctx context.Context) int {
+	var (
+		group   errgroup.Group
+		unheard atomic.Int64
+	)
+	group.SetLimit(tellCalls)
+	ask := func(read func(context.Context) error) {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+			defer cancel()
+			if read(ctx) != nil {
+				unheard.Add(1)
+			}
+			return nil
+		})
+	}
+	ask(func(ctx context.Context) error { return l.refresh(ctx, time.Now()) })
+	if peers := l.config.Peers; peers != nil {
+		for _, m := range peers.Members() {
+			if m != peers.Self() {
+				ask(func(ctx context.Context) error {
+					_, err := peers.Call(ctx, m, refreshCall, nil)
+					return err
+				})
+			}
+		}
+	}
+	_ = group.Wait()
+	return int(unheard.Load())
+}
+
+// ErrFull means that a subject has too many unexpired revocations.
+var ErrFull = errors.New("too many tokens of this subject are revoked: revoke the one that they were narrowed from")

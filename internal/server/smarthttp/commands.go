@@ -1,0 +1,85 @@
+package smarthttp
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// maxShallowLines bounds lines that are read and ignored.
+const maxShallowLines = 100_000
+
+// commands is the part of a push that comes before its pack.
+type commands struct {
+	updates      []wal.Update
+	options      []string
+	capabilities []string
+}
+
+func (c *commands) wants(capability string) bool { return slices.Contains(c.capabilities, capability) }
+
+// readCommands reads up to the pack. With an error it returns what it had read.
+func readCommands(body io.Reader) (*commands, error) {
+	c, r := new(commands), pktline.NewReader(body)
+	for shallows, nameBytes := 0, 0; ; {
+		kind, line, err := r.Line()
+		switch {
+		case err != nil:
+			return c, badRequest("cannot read the push's commands: %v", err)
+		case kind == pktline.KindFlush:
+			return c, c.readOptions(r)
+		case bytes.HasPrefix(line, []byte("shallow ")) && shallows < maxShallowLines:
+			// What the client lacks proves nothing. The push must connect to
+			// what is stored, wherever its own history ends.
+			shallows++
+			continue
+		}
+		if err := c.addUpdate(line); err != nil {
+			return c, err
+		}
+		if nameBytes += len(c.updates[len(c.updates)-1].Name); len(c.updates) > push.MaxUpdates || nameBytes > push.MaxNameBytes {
+			return c, push.ErrTooManyRefs
+		}
+	}
+}
+
+func (c *commands) addUpdate(line []byte) error {
+	line, capabilities, _ := bytes.Cut(line, []byte{0})
+	if len(c.updates) == 0 {
+		c.capabilities = strings.Fields(string(capabilities))
+		if c.wants("object-format=sha256") {
+			return badRequest("only SHA-1 repositories are served")
+		}
+	}
+	old, rest, _ := bytes.Cut(line, []byte(" "))
+	next, name, _ := bytes.Cut(rest, []byte(" "))
+	oldID, errOld := git.ParseID(old)
+	newID, errNew := git.ParseID(next)
+	if errOld != nil || errNew != nil || len(name) == 0 {
+		return badRequest("malformed command %.120q", line)
+	}
+	c.updates = append(c.updates, wal.Update{Name: string(name), Old: oldID, New: newID})
+	return nil
+}
+
+func (c *commands) readOptions(r *pktline.Reader) error {
+	for c.wants("push-options") {
+		kind, line, err := r.Line()
+		switch {
+		case err != nil:
+			return badRequest("cannot read the push's options: %v", err)
+		case kind == pktline.KindFlush:
+			return nil
+		case len(c.options) == push.MaxOptions:
+			return &push.Refusal{Update: push.Whole, Reason: "too many push options"}
+		}
+		c.options = append(c.options, string(line))
+	}
+	return nil
+}

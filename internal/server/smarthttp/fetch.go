@@ -1,0 +1,96 @@
+package smarthttp
+
+import (
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/admit"
+)
+
+// maxLightCloneBytes is the size of the largest repository whose clone counts as
+// light work.
+const maxLightCloneBytes = 4 << 20
+
+func (x *exchange) version() int {
+	if slices.Contains(strings.Split(x.r.Header.Get("Git-Protocol"), ":"), "version=2") {
+		return 2
+	}
+	return 0
+}
+
+// listForFetch answers the first request of a fetch.
+func (x *exchange) listForFetch() error {
+	if x.version() == 2 {
+		if err := x.checkExists(); err != nil {
+			return err
+		}
+		return upload.AdvertiseV2(x.w)
+	}
+	x.w.nameService()
+	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
+		x.caller.Preload()
+		repo := x.show(s)
+		return x.inLane(x.listingLane(repo, ""), func() error { return upload.AdvertiseV0(x.w, repo) })
+	})
+}
+
+// checkExists lets a client hear "not found" from its first request. In protocol
+// v2 that request is answered with capabilities alone, which cannot be stale, so
+// only a refusal has to be confirmed.
+func (x *exchange) checkExists() error {
+	if x.caller.Preload() {
+		return nil
+	}
+	head, err := x.caller.ConfirmHead(x.ctx)
+	switch {
+	case err != nil:
+		return err
+	case head.Version == bucket.Absent:
+		return access.ErrNotFound
+	case x.caller.Preload():
+		return nil
+	}
+	return x.withSnapshot(x.caller.Read, func(*replica.Snapshot) error { return nil })
+}
+
+// fetch answers a listing or a round of negotiation, perhaps with a pack.
+func (x *exchange) fetch() error {
+	body, err := x.decode(x.rawBody())
+	if err != nil {
+		return err
+	}
+	lines := &lines{x: x, source: body, freeBytes: maxShortFetchBytes}
+	defer lines.close()
+	request, err := upload.ReadRequest(lines, x.version())
+	if err != nil {
+		x.w.sendError(err.Error())
+		return nil
+	}
+	x.caller.Anticipate(request.Prefixes)
+	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
+		x.caller.Preload()
+		repo := x.show(s)
+		return x.inLane(x.fetchLane(repo, request), func() error {
+			if err := x.noticeFetched(s, request); err != nil {
+				return err
+			}
+			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, x.caller.Served())
+		})
+	})
+}
+
+func (x *exchange) fetchLane(repo shown, request *upload.Request) *admit.Lane {
+	switch {
+	case request.Command == upload.CommandListRefs && request.Prefixes == nil:
+		return x.listingLane(repo, "")
+	case request.Command == upload.CommandListRefs:
+		return x.listingLane(repo, request.Prefixes...)
+	case repo.snapshot.Exceeds(maxLightCloneBytes) && request.Heavy(repo.Objects()):
+		return x.Lanes.Bulk
+	}
+	return x.Lanes.Light
+}

@@ -1,0 +1,181 @@
+// Package smarthttp speaks Git's smart HTTP protocol to stock clients.
+//
+// A push is two requests: a listing (listing.go) and the push itself
+// (receive.go). A fetch is a listing and one or more rounds of negotiation, all
+// answered by package upload (fetch.go). Each request stands alone, so each may
+// go to a different server.
+package smarthttp
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/admit"
+)
+
+const (
+	uploadPack  = "git-upload-pack"
+	receivePack = "git-receive-pack"
+)
+
+// Peers is what relaying needs of a [cluster.Cluster].
+type Peers interface {
+	Forward(cluster.Member) http.RoundTripper
+}
+
+// A Handler serves the requests that [Match] accepts.
+type Handler struct {
+	Gate    *access.Gate
+	Lanes   *admit.Lanes
+	Uploads *upload.Server
+	Peers   Peers
+	Limits  ingest.Limits
+	Log     *slog.Logger
+
+	heldBlocks atomic.Int64
+}
+
+// An exchange is one request from a caller who has been admitted.
+type exchange struct {
+	*Handler
+	Route
+	ctx    context.Context
+	r      *http.Request
+	w      *answer
+	caller *access.Caller
+	view   view
+}
+
+// Serve answers a request.
+func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
+	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
+	if err := x.serve(); err != nil {
+		x.fail(err)
+	}
+}
+
+func (x *exchange) serve() error {
+	repo, err := wal.ParseRepo(x.repo)
+	switch {
+	case err != nil:
+		return &access.Denial{Status: http.StatusBadRequest, Reason: err.Error()}
+	case x.service != uploadPack && x.service != receivePack:
+		return &access.Denial{Status: http.StatusForbidden, Reason: "only Git's smart HTTP protocol is served"}
+	case x.listing && x.r.Method != http.MethodGet, !x.listing && x.r.Method != http.MethodPost:
+		return &access.Denial{Status: http.StatusMethodNotAllowed, Reason: "wrong method for this path"}
+	case !x.listing && x.r.Header.Get("Content-Type") != "application/x-"+x.service+"-request":
+		// No web page can send this type to another site, with its user's password.
+		return &access.Denial{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
+	}
+	need := auth.Read
+	if x.service == receivePack {
+		need = auth.Write
+	}
+	if x.caller, err = x.Gate.Admit(x.r, repo, need); err != nil {
+		return err
+	}
+	defer x.caller.Close()
+	leave, err := x.Lanes.Open.Enter(x.ctx, x.caller.Account())
+	if err != nil {
+		return err
+	}
+	defer leave()
+	x.view = newView(x.Route.view, x.caller.Grant)
+
+	return x.relayOr(x.answerHere)
+}
+
+func (x *exchange) answerHere() error {
+	switch {
+	case x.service == receivePack && x.listing:
+		return x.listForPush()
+	case x.service == receivePack:
+		return x.receive()
+	case x.listing:
+		return x.listForFetch()
+	}
+	return x.fetch()
+}
+
+// fail tells the client of an error, in whatever way will reach a person.
+func (x *exchange) fail(err error) {
+	status, message := x.explain(err)
+	switch {
+	case x.w.begun:
+		// Only breaking the connection keeps half an answer from passing for whole.
+		x.w.Flush()
+		panic(http.ErrAbortHandler)
+	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusServiceUnavailable && !cluster.Relayed(x.r)):
+		// Git does not show the body of a failed POST. A server that relays needs
+		// the status, to know that it should ask elsewhere.
+		x.w.sendError(message)
+	default:
+		if status == http.StatusUnauthorized {
+			x.w.Header().Set("WWW-Authenticate", `Basic realm="Kedge"`)
+		}
+		http.Error(x.w.ResponseWriter, message, status)
+	}
+}
+
+// explain returns what a client may be told of an error, and logs our own.
+func (x *exchange) explain(err error) (status int, message string) {
+	if denial, ok := errors.AsType[*access.Denial](err); ok {
+		return denial.Status, denial.Reason
+	}
+	if errors.Is(err, admit.ErrBusy) {
+		return http.StatusServiceUnavailable, admit.ErrBusy.Error()
+	}
+	if x.ctx.Err() == nil {
+		x.Log.WarnContext(x.ctx, "request failed", "kind", x.Kind(), "repo", x.repo, "error", err)
+	}
+	return http.StatusServiceUnavailable, replica.Explain(err)
+}
+
+// maxRepairs bounds the damaged files that one request will wait for.
+const maxRepairs = 8
+
+// withSnapshot answers from a fresh snapshot. If that turns out to be damaged
+// before any of the answer has left, it starts again.
+func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, error), answer func(*replica.Snapshot) error) error {
+	for repairs := 0; ; repairs++ {
+		err := func() error {
+			snapshot, err := take(x.ctx)
+			if err != nil {
+				return err
+			}
+			defer snapshot.Release()
+			return answer(snapshot)
+		}()
+		if !x.caller.Repair(err) || x.w.begun || repairs == maxRepairs {
+			return err
+		}
+	}
+}
+
+// listingLane returns the lane for a listing of the refs with the prefixes.
+func (x *exchange) listingLane(repo shown, prefixes ...string) *admit.Lane {
+	if repo.many(prefixes...) {
+		return x.Lanes.Listing
+	}
+	return x.Lanes.Light
+}
+
+// inLane runs work once the caller has a place in the lane.
+func (x *exchange) inLane(lane *admit.Lane, work func() error) error {
+	leave, err := lane.Enter(x.ctx, x.caller.Account())
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return work()
+}

@@ -1,0 +1,129 @@
+package smarthttp
+
+import (
+	"io"
+	"iter"
+	"sync"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A push has to be shown refs before it says which one it wants. A repository
+// with more than maxOrdinaryRefs shows only the default branch and up to
+// maxListedRefs that were lately used: the maxCommonRefs that anyone used last,
+// and then older ones that the caller did.
+const (
+	maxOrdinaryRefs = 10_000
+	maxListedRefs   = wal.MaxRecentRefs / 2
+	maxCommonRefs   = maxListedRefs * 3 / 4
+)
+
+const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options " +
+	"object-format=sha1 agent=kedge"
+
+// trims reports whether the caller's push listing leaves refs out unasked.
+func (x *exchange) trims(s *wal.State) bool {
+	return x.view == "" && s.RefCount > maxOrdinaryRefs && !s.Settings.ListAllOnPush
+}
+
+// listForPush answers the first request of a push. A repository that does not
+// exist is listed as empty, since the push will create it.
+func (x *exchange) listForPush() error {
+	x.w.nameService()
+	return x.withSnapshot(x.caller.Confirm, func(s *replica.Snapshot) error {
+		if s.Life != wal.Alive {
+			return writeListing(x.w, func(func(git.Ref, error) bool) {}, nil)
+		}
+		x.caller.Preload()
+		repo := x.show(s)
+		if x.trims(s.State) {
+			refs := recentRefs(repo, x.caller.Actor())
+			return x.inLane(x.Lanes.Light, func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
+		}
+		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.Trunk) })
+	})
+}
+
+// recentRefs yields the default branch and the recent refs that fit.
+func recentRefs(repo shown, actor string) iter.Seq2[git.Ref, error] {
+	recent := repo.snapshot.Recent
+	ownSince, othersSince := recentCutoffs(recent, actor)
+	return func(yield func(git.Ref, error) bool) {
+		head, ok, err := repo.Ref(repo.Head())
+		if (ok || err != nil) && (!yield(head, err) || err != nil) {
+			return
+		}
+		for ref := range recent.ByName() {
+			fits := ref.Used >= othersSince || ref.Used >= ownSince && ref.Actor == actor
+			if fits && ref.Name != head.Name && !yield(git.Ref{Name: ref.Name, ID: ref.ID}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// recentCutoffs returns the positions since which refs must have been used.
+func recentCutoffs(recent wal.Recent, actor string) (own, others wal.Position) {
+	if recent.Len() <= maxListedRefs {
+		return 0, 0
+	}
+	listed := 0
+	for ref := range recent.Newest() {
+		switch {
+		case listed == maxListedRefs:
+			return own, others
+		case listed < maxCommonRefs:
+			own, others, listed = ref.Used, ref.Used, listed+1
+		case ref.Actor == actor:
+			own, listed = ref.Used, listed+1
+		}
+	}
+	return own, others
+}
+
+const listingBufferBytes = 64 << 10
+
+var listingBuffers = sync.Pool{New: func() any { return new([listingBufferBytes + 2048]byte) }}
+
+// writeListing writes refs, and then earlier values of the default branch. A
+// client that holds none of the listed commits uploads all its history, and one
+// whose default branch has moved on holds only an earlier one.
+func writeListing(w io.Writer, refs iter.Seq2[git.Ref, error], trunk []git.ID) error {
+	buffer := listingBuffers.Get().(*[listingBufferBytes + 2048]byte)
+	defer listingBuffers.Put(buffer)
+	out, first := buffer[:0], true
+	line := func(id git.ID, name string) (err error) {
+		if len(out) >= listingBufferBytes {
+			_, err = w.Write(out)
+			out = out[:0]
+		}
+		start := len(out)
+		out = append(append(id.AppendHex(pktline.Begin(out)), ' '), name...)
+		if first {
+			out, first = append(append(out, 0), pushCapabilities...), false
+		}
+		out = pktline.End(append(out, '\n'), start)
+		return err
+	}
+	for ref, err := range refs {
+		if err == nil {
+			err = line(ref.ID, ref.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if first {
+		_ = line(git.ID{}, "capabilities^{}") // The buffer is empty, so nothing is written.
+	}
+	for _, id := range trunk {
+		if err := line(id, ".have"); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(append(out, pktline.Flush...))
+	return err
+}

@@ -1,0 +1,151 @@
+package smarthttp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+const (
+	// maxLightPushBytes is the largest push that is read whole before it is
+	// given a place, so that a client which stalls in it holds none.
+	maxLightPushBytes = 256 << 10
+	// maxDrainBytes is how much of a refused push is read, and thrown away. A
+	// client that is cut off while it sends never sees the reason.
+	maxDrainBytes = 1 << 30
+)
+
+// receive answers the second request of a push.
+func (x *exchange) receive() error {
+	// If a connection closes before a byte of the answer, Git's HTTP library
+	// silently sends the push again, and it could apply twice. So the headers
+	// leave as soon as the request has ended, which is before its entry can.
+	raw, report := x.rawBody(), &report{w: x.w}
+	raw.atEnd = report.begin
+	defer report.stop()
+	body, err := x.decode(raw)
+	if err != nil {
+		return x.refuseUnread(err, report)
+	}
+	lines := &lines{x: x, freeBytes: maxShortCommandsBytes}
+	defer lines.close()
+	c, err := x.push(body, lines, report)
+	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
+	switch {
+	case err == nil:
+		return report.accept(c)
+	case !x.mayRefuse(err):
+		if !cluster.Relayed(x.r) {
+			report.say("Storage did not confirm the push in time. It may or may not have been applied:\n" +
+				"fetch to find out, or push again.\n")
+		}
+		return err
+	case len(c.updates) == 0:
+		return x.refuseUnread(err, report)
+	}
+	return report.refuse(c, x.refusal(c, err, report))
+}
+
+// push reads and applies a push.
+func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands, error) {
+	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
+	if err != nil {
+		return new(commands), badRequest("cannot read the push: %v", err)
+	}
+	lane, light := x.Lanes.Light, len(start) <= maxLightPushBytes
+	if light {
+		body = bytes.NewReader(start)
+	} else {
+		lane, body = x.Lanes.Upload, io.MultiReader(bytes.NewReader(start), body)
+	}
+	leave, busy := lane.Enter(x.ctx, x.caller.Account())
+	if busy == nil {
+		defer leave()
+	} else {
+		body = bytes.NewReader(start)
+	}
+	lines.source = body
+	c, err := readCommands(lines)
+	report.sideband = c.wants("side-band-64k")
+	if busy != nil {
+		return c, busy
+	}
+	if err != nil || len(c.updates) == 0 {
+		return c, err
+	}
+	for i, u := range c.updates {
+		if !x.caller.Grant.MayWrite(u.Name) {
+			return c, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " +
+				strings.Join(x.caller.Grant.RefPrefixes, " or ")}
+		}
+	}
+	id, err := x.pushID(c.updates)
+	if err != nil {
+		return c, err
+	}
+	report.keepAlive()
+	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
+		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
+		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
+		Pack: body, Limits: x.Limits, Progress: report.progress(c),
+	})
+	return c, err
+}
+
+// refuseUnread answers a request of which not one command could be read.
+func (x *exchange) refuseUnread(err error, report *report) error {
+	if !x.w.begun {
+		return err
+	}
+	_, message := x.explain(err)
+	report.abort(message)
+	return nil
+}
+
+// refusal puts any error that means "not applied" into words.
+func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal {
+	refusal, ok := errors.AsType[*push.Refusal](err)
+	if !ok {
+		status, message := x.explain(err)
+		return &push.Refusal{Update: push.Whole, Reason: message, BadPack: status == http.StatusBadRequest}
+	}
+	switch code := refusal.Verdict.Code; {
+	case code == wal.Moved && c.updates[refusal.Update].Old.IsZero():
+		x.explainUnlisted(c.updates[refusal.Update:], report)
+	case code == wal.Moved:
+		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
+	case code == wal.Clash:
+		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
+	}
+	return refusal
+}
+
+// explainUnlisted helps a client that was refused for not knowing of a ref, if
+// that may be because it was not shown the ref.
+func (x *exchange) explainUnlisted(updates []wal.Update, report *report) {
+	s, err := x.caller.Recent(x.ctx)
+	if err != nil {
+		return
+	}
+	defer s.Release()
+	name := updates[0].Name
+	if _, shown, _ := x.show(s).Ref(name); !shown && x.view != "" {
+		report.say(fmt.Sprintf("%s exists, but is outside this view. Push through a view that shows it.\n", name))
+	}
+	if x.trims(s.State) {
+		names := make([]string, len(updates))
+		for i, u := range updates {
+			names[i] = u.Name
+		}
+		x.caller.Repair(x.notice(s.State, names))
+		report.say(fmt.Sprintf("%s already exists. This repository has too many refs to list them all\n"+
+			"for a push; that one is listed from now on, so push again.\n", name))
+	}
+}

@@ -1,0 +1,111 @@
+package smarthttp
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// A relayed push carries the id of its entry, so it applies at most once however
+// many servers are given it. A warm server that fails says nothing, and leaves the
+// push to the next. That one is told it is not the first, and then refuses only
+// with the log's verdict: its own reasons would not bind the others.
+const (
+	pushIDHeader = "Kedge-Push-Id"
+	repeatHeader = "Kedge-Push-Repeated"
+)
+
+// namePush gives the push its id, and sends our headers before it can leave.
+func (x *exchange) namePush() error {
+	head, err := x.caller.ConfirmHead(x.ctx)
+	if err != nil {
+		return err
+	}
+	x.r.Header.Set(pushIDHeader, fmt.Sprintf("%d %s", head.Index.Position, wal.NewNonce()))
+	return x.w.flush()
+}
+
+// mayRefuse reports whether err is a reason that the client can be given for a
+// push that others may have too.
+func (x *exchange) mayRefuse(err error) bool {
+	refusal, byClient := errors.AsType[*push.Refusal](err)
+	switch {
+	case x.r.Header.Get(repeatHeader) != "":
+		return byClient && refusal.Verdict.Position > 0
+	case cluster.Relayed(x.r):
+		_, malformed := errors.AsType[*access.Denial](err)
+		return byClient || malformed
+	}
+	return !errors.Is(err, replica.ErrUnknown)
+}
+
+// pushID returns the id that the request was given, if any. A client can set the
+// header too, so it names only this caller's push of these updates, and can
+// neither take nor be told the verdict of any other entry.
+func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
+	header := x.r.Header.Get(pushIDHeader)
+	if header == "" {
+		return id, nil
+	}
+	var nonce []byte
+	if _, err := fmt.Sscanf(header, "%d %x", &id.Stamp, &nonce); err != nil || len(nonce) != len(id.Nonce) {
+		return id, badRequest("malformed %s", pushIDHeader)
+	}
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%x %q", nonce, x.caller.Actor())
+	for _, u := range updates {
+		fmt.Fprintf(hash, " %s %s %q", u.Old, u.New, u.Name)
+	}
+	id.Nonce = wal.Nonce(hash.Sum(nil))
+	return id, nil
+}
+
+// relayPush passes on a warm server's progress as it comes, but its report only
+// when that is whole, so until then another server can take over.
+func (x *exchange) relayPush(peer cluster.Member, body []byte) error {
+	ctx, cancel := context.WithCancel(x.ctx)
+	defer cancel()
+	defer x.caller.Watch(peer, cancel)()
+	patience := relayPatience + time.Duration(len(body)/(relayBytesPerSecond/1000))*time.Millisecond
+	stuck := time.AfterFunc(patience, cancel)
+	defer stuck.Stop()
+	answer, err := x.ask(ctx, peer, body)
+	x.r.Header.Set(repeatHeader, "true")
+	if err != nil {
+		return errGone
+	}
+	defer answer.Close()
+	var report []byte
+	for packets := pktline.NewReader(bufio.NewReader(answer)); ; {
+		switch kind, data, err := packets.Next(); {
+		case errors.Is(err, io.EOF):
+			_, err = x.w.Write(report)
+			return err
+		case err != nil:
+			return errGone
+		case kind != pktline.KindData:
+			report = append(report, pktline.Flush...)
+		case len(data) == 1 || len(data) > 1 && pktline.Band(data[0]) == pktline.BandProgress:
+			if len(data) > 1 { // A keep-alive is no sign of progress.
+				stuck.Reset(patience)
+			}
+			if _, err := x.w.Write(pktline.Append(nil, data)); err != nil {
+				return err
+			}
+			x.w.Flush()
+		default:
+			report = pktline.Append(report, data)
+		}
+	}
+}

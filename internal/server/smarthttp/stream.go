@@ -1,0 +1,136 @@
+package smarthttp
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+// A client may be silent for stallTime, and gains a second for each
+// slowestBytesPerSecond that it moves. So neither stalling nor trickling holds a
+// place for long, and a slow link may take as long as it needs.
+const (
+	stallTime             = time.Minute
+	slowestBytesPerSecond = 1 << 10
+)
+
+// pace is the time that a client has left.
+type pace struct{ debt time.Duration }
+
+// within runs a read or write that setDeadline can cut short.
+func (p *pace) within(setDeadline func(time.Time) error, move func() (int, error)) (int, error) {
+	begun := time.Now()
+	_ = setDeadline(begun.Add(stallTime - p.debt)) // Only a test's fake connection has no deadlines.
+	n, err := move()
+	p.debt = max(0, p.debt+time.Since(begun)-time.Duration(n)*time.Second/slowestBytesPerSecond)
+	return n, err
+}
+
+// An answer is the response to one request. Its headers leave with its first
+// byte, so until then it can still become an error.
+type answer struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	route   Route
+	pace    pace
+	begun   bool
+	// preamble goes before the first byte.
+	preamble []byte
+}
+
+func newAnswer(w http.ResponseWriter, route Route) *answer {
+	return &answer{ResponseWriter: w, control: http.NewResponseController(w), route: route}
+}
+
+// nameService starts a listing with the line that protocol v0 requires.
+func (a *answer) nameService() {
+	a.preamble = append(pktline.Appendf(nil, "# service=%s\n", a.route.service), pktline.Flush...)
+}
+
+func (a *answer) begin() {
+	if a.begun {
+		return
+	}
+	a.begun = true
+	kind := "-result"
+	if a.route.listing {
+		kind = "-advertisement"
+	}
+	a.Header().Set("Content-Type", "application/x-"+a.route.service+kind)
+	a.Header().Set("Cache-Control", "no-store")
+	a.Header().Set("X-Accel-Buffering", "no")
+	_, _ = a.Write(a.preamble) // The next write will fail too.
+}
+
+func (a *answer) Write(p []byte) (int, error) {
+	a.begin()
+	return a.pace.within(a.control.SetWriteDeadline, func() (int, error) { return a.ResponseWriter.Write(p) })
+}
+
+// Flush sends what has been written, and the headers in any case.
+func (a *answer) Flush() { _ = a.flush() }
+
+func (a *answer) flush() error {
+	a.begin()
+	return a.control.Flush()
+}
+
+func (a *answer) sendError(message string) { _, _ = a.Write(pktline.AppendError(nil, message)) }
+
+// A requestBody is a request's bytes as they are on the wire.
+type requestBody struct {
+	source  io.Reader
+	control *http.ResponseController
+	pace    pace
+	// atEnd, if set, runs before the reader is told that the body has ended.
+	atEnd func() error
+	err   error
+}
+
+func (x *exchange) rawBody() *requestBody {
+	return &requestBody{source: x.r.Body, control: x.w.control}
+}
+
+func (b *requestBody) Read(p []byte) (n int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, b.err = b.pace.within(b.control.SetReadDeadline, func() (int, error) { return b.source.Read(p) })
+	if errors.Is(b.err, io.EOF) {
+		_ = b.control.SetReadDeadline(time.Time{})
+		if b.atEnd != nil {
+			if err := b.atEnd(); err != nil {
+				b.err = err
+				return 0, err
+			}
+		}
+	}
+	return n, b.err
+}
+
+// decode undoes the request's Content-Encoding.
+func (x *exchange) decode(body io.Reader) (io.Reader, error) {
+	switch encoding := x.r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+		return body, nil
+	case "gzip", "x-gzip":
+		decoded, err := gzip.NewReader(body)
+		if err != nil {
+			return nil, badRequest("the body is not gzip: %v", err)
+		}
+		return decoded, nil
+	default:
+		return nil, badRequest("unknown Content-Encoding %.40q", encoding)
+	}
+}
+
+func badRequest(format string, args ...any) error {
+	return &access.Denial{Status: http.StatusBadRequest, Reason: fmt.Sprintf(format, args...)}
+}

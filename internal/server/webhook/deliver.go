@@ -1,0 +1,145 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+const (
+	// SignatureHeader is "t=UNIX,v1=HEX", as made by [Sign].
+	SignatureHeader = "Kedge-Signature"
+
+	maxDeliveryEvents = 100
+	// maxAnswerBytes is how much of an answer is read, to keep its connection.
+	maxAnswerBytes = 16 << 10
+	actor          = "kedge"
+)
+
+// A Delivery is the body of a post: the hook's events between two positions.
+type Delivery struct {
+	Repo    wal.Repo       `json:"repo"`
+	Hook    string         `json:"hook"`
+	After   wal.Position   `json:"after"`
+	Through wal.Position   `json:"through"`
+	Events  []browse.Event `json:"events"`
+	// Missed says that the receiver was away for so long that events before
+	// these have expired.
+	Missed bool `json:"missed,omitempty"`
+}
+
+// Sign returns the signature of a body that is sent at a time.
+func Sign(secret string, unix int64, body []byte) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	fmt.Fprintf(mac, "%d.", unix)
+	mac.Write(body)
+	return fmt.Sprintf("t=%d,v1=%x", unix, mac.Sum(nil))
+}
+
+// sender returns a task that delivers until a hook has caught up. It hands over
+// only after an attempt of its own, so servers that disagree on rank still progress.
+func (s *Service) sender(repo wal.Repo, id string) func() error {
+	tried := false
+	return func() (err error) {
+		for more := true; more && err == nil; tried = true {
+			if tried && s.handOver(repo) {
+				return nil
+			}
+			more, err = s.deliverNext(repo, id)
+		}
+		return err
+	}
+}
+
+// deliverNext sends one delivery and logs that, and reports whether there was one.
+func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
+	owner, _, _ := strings.Cut(string(repo), "/")
+	leave, err := s.posts.Enter(s.ctx, owner)
+	if err != nil {
+		return false, err
+	}
+	defer leave()
+	err = s.confirmed(repo, func(c *replica.Copy, state *wal.State) error {
+		hook, ok := state.Hook(id)
+		if sent = ok && hook.Cursor < state.Changed; !sent {
+			return nil
+		}
+		d, err := collect(s.ctx, state, c.Fetch, hook)
+		if err == nil && (len(d.Events) > 0 || d.Missed) {
+			err = s.post(hook, d)
+		}
+		if err == nil {
+			_, err = c.Propose(s.ctx, state, wal.Entry{Actor: actor, Acknowledge: &wal.Acknowledge{ID: id, Through: d.Through}})
+		}
+		return err
+	})
+	return sent, err
+}
+
+func collect(ctx context.Context, state *wal.State, fetch wal.Fetch, hook wal.Hook) (Delivery, error) {
+	oldest := history.Oldest(state)
+	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: state.Position}
+	if hook.Done() < oldest {
+		d.After, d.Missed = oldest, true
+	}
+	page := browse.EventPage{Limit: maxDeliveryEvents, Events: []browse.Event{}, Wants: func(ref string) bool {
+		return hook.Pattern == "" || wal.Matches(hook.Pattern, ref)
+	}}
+	for event, err := range history.After(ctx, state, fetch, max(d.After, oldest)) {
+		if err != nil {
+			return d, err
+		}
+		if page.Offer(event); page.Full() {
+			d.Through = page.Through
+			break
+		}
+	}
+	d.Events = page.Events
+	return d, nil
+}
+
+func (s *Service) post(hook wal.Hook, d Delivery) (err error) {
+	defer func() {
+		result := "ok"
+		if err != nil {
+			result = "failed"
+		}
+		s.sent.WithLabelValues(result).Inc()
+	}()
+	body, err := json.Marshal(d)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, hook.URL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "Kedge")
+	request.Header.Set(SignatureHeader, Sign(hook.Secret, s.config.Now().Unix(), body))
+	response, err := s.client.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err // The URL may hold a secret, and errors are logged.
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes)
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered %d", response.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// membersGap is how often the members are compared, in memory. After a
+	// listing, the next waits for listRest times as long as that one took.
+	membersGap = time.Second
+	listRest   = 4
+	listKeys   = 1000
+	// markerChecks bounds the logs that a listing reads at once.
+	markerChecks = 4
+)
+
+// Mark returns the id for a new hook, which must be logged from the given state.
+// The marker comes first, so no hook is ever without one.
+func Mark(ctx context.Context, b bucket.Bucket, s *wal.State) (id string, err error) {
+	id = fmt.Sprintf("%d-%s", s.Generation, wal.NewNonce())
+	return id, b.Put(ctx, s.Repo.HookKey(id), bytes.NewReader(nil), 0)
+}
+
+// recoverWork looks for undelivered events whenever a sender may have been lost.
+func (s *Service) recoverWork() {
+	var searched []cluster.Member
+	for pause := time.Duration(0); clock.Sleep(s.ctx, pause); {
+		begun, members := time.Now(), s.config.Peers.Rank("")
+		if overflowed := s.overflowed.Swap(false); overflowed || !slices.Equal(members, searched) {
+			searched = members
+			if err := s.search(); err != nil && s.ctx.Err() == nil {
+				s.config.Log.Warn("cannot look for undelivered events yet", "error", err)
+				searched = nil
+			}
+		}
+		pause = max(membersGap, min(listRest*time.Since(begun), maxPause))
+	}
+}
+
+// search checks every marker of the repositories that rank this server first.
+func (s *Service) search() error {
+	var checks errgroup.Group
+	checks.SetLimit(markerChecks)
+	for after := ""; ; {
+		page, err := s.config.Bucket.List(s.ctx, wal.HookPrefix, after, listKeys)
+		for _, marker := range page {
+			name, id := path.Split(strings.TrimPrefix(marker.Key, wal.HookPrefix))
+			repo, err := wal.ParseRepo(strings.TrimSuffix(name, "/"))
+			if err == nil && s.config.Peers.Rank(string(repo))[0] == s.config.Peers.Self() {
+				checks.Go(func() error { return s.check(repo, id) })
+			}
+		}
+		if err != nil || len(page) < listKeys {
+			return errors.Join(err, checks.Wait())
+		}
+		after = page[len(page)-1].Key
+	}
+}
+
+// check starts a hook's sender if it is behind, or deletes the marker of a hook
+// that is not in the log and no longer can be.
+func (s *Service) check(repo wal.Repo, id string) error {
+	return s.confirmed(repo, func(_ *replica.Copy, state *wal.State) error {
+		hook, exists := state.Hook(id)
+		digits, _, _ := strings.Cut(id, "-")
+		generation, _ := strconv.ParseUint(digits, 10, 64)
+		switch {
+		case exists && hook.Cursor < state.Changed:
+			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
+		case !exists && wal.Generation(generation) < state.Generation:
+			return s.config.Bucket.Delete(s.ctx, repo.HookKey(id))
+		}
+		return nil
+	})
+}

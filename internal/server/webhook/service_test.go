@@ -1,0 +1,133 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	promptURL = "http://prompt.example"
+	slowURL   = "http://slow.example"
+)
+
+// A server is a Service, with its peers and its receivers.
+type server struct {
+	*Service
+	t         *testing.T
+	self      cluster.Member
+	first     *server
+	wake      func(context.Context, cluster.Member, []byte) ([]byte, error)
+	delivered atomic.Int64
+}
+
+func (s *server) Self() cluster.Member         { return s.self }
+func (s *server) Rank(string) []cluster.Member { return []cluster.Member{s.first.self} }
+
+func (s *server) Call(ctx context.Context, _ cluster.Member, _ string, body []byte) ([]byte, error) {
+	time.Sleep(time.Millisecond)
+	return s.first.wake(ctx, s.self, body)
+}
+
+func (s *server) Handle(_ string, handler func(context.Context, cluster.Member, []byte) ([]byte, error)) {
+	s.wake = handler
+}
+
+func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.String() == slowURL {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	s.delivered.Add(1)
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func (s *server) run(b *buckettest.Memory) {
+	disk, err := cache.Open(s.t.TempDir(), 0)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	copies := replica.New(replica.Config{Bucket: b, Cache: disk})
+	s.Service = New(Config{Bucket: b, Copies: copies, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
+	s.client.Transport = s
+	s.t.Cleanup(func() {
+		s.Close()
+		copies.Close()
+		disk.Close()
+		time.Sleep(time.Minute) // Lets the last timers fire.
+	})
+}
+
+// fallBehind gives a repository hooks, and an event for them to deliver.
+func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
+	c := s.config.Copies.Open(repo)
+	defer c.Close()
+	base, err := c.Confirm(s.t.Context())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer base.Release()
+	log := func(e wal.Entry) {
+		if v, err := c.Propose(s.t.Context(), base.State, e); err != nil || v.Code != wal.Accepted {
+			s.t.Fatal(v, err)
+		}
+	}
+	log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/a", New: git.ID{1}}}}})
+	for i := range hooks {
+		log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: fmt.Sprint(i), URL: url}}})
+	}
+	log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/b", New: git.ID{1}}}}})
+}
+
+func (s *server) committed(repo wal.Repo) {
+	s.OnCommit(repo, commit.Head{Index: &wal.Index{MaybeChores: true}})
+}
+
+func TestServersThatEachRankTheOtherFirstDeliver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		a := &server{t: t, self: cluster.Member{Name: "a"}}
+		b := &server{t: t, self: cluster.Member{Name: "b"}, first: a}
+		a.first = b
+		a.run(store)
+		b.run(store)
+		a.fallBehind("team/app", promptURL, 1)
+		a.committed("team/app")
+		b.committed("team/app")
+		if time.Sleep(time.Minute); a.delivered.Load()+b.delivered.Load() == 0 {
+			t.Error("nothing was delivered")
+		}
+	})
+}
+
+func TestSlowHooksDoNotHoldUpAnotherOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{t: t}
+		s.first = s
+		s.run(buckettest.NewMemory())
+		s.fallBehind("prompt/app", promptURL, 1)
+		for i := range maxPosts/wal.MaxHooks + 1 {
+			repo := wal.Repo(fmt.Sprint("slow/app", i))
+			s.fallBehind(repo, slowURL, wal.MaxHooks)
+			s.committed(repo)
+		}
+		time.Sleep(time.Second)
+		s.committed("prompt/app")
+		if time.Sleep(time.Second); s.delivered.Load() != 1 {
+			t.Error("the delivery waits behind another owner's")
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package bench
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/target"
+	"kedge.dev/kedge/lab/wire"
+)
+
+var testLoad = Load{
+	Duration: time.Second, Interval: time.Second, Timeout: time.Minute, FullCloneEvery: time.Minute,
+	Pushes: 40, Reads: 60, Branches: 200, LargeShare: 0.1, LargeBytes: 1 << 10, Shards: 1,
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A lie answers a request, given a function that has the honest server answer.
+type lie func(request string, honest func(request string) string) string
+
+// serve returns a repository on stock Git, which tells the lie once the load
+// is running.
+func serve(t *testing.T, tell lie) Subject {
+	model, root := gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 20, Refs: 40}), t.TempDir()
+	must(t, model.WriteBare(t.Context(), filepath.Join(root, "a/b.git")))
+	stock := target.NewStock(root, "secret")
+	var running atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tell == nil || !running.Load() || r.Method != http.MethodPost {
+			stock.ServeHTTP(w, r)
+			return
+		}
+		request, _ := io.ReadAll(r.Body)
+		_, _ = io.WriteString(w, tell(string(request), func(request string) string {
+			answer := httptest.NewRecorder()
+			r.Body = io.NopCloser(strings.NewReader(request))
+			stock.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			return answer.Body.String()
+		}))
+	}))
+	t.Cleanup(server.Close)
+	return Subject{
+		Label: "stock", Repository: "a/b", Model: model, Dir: t.TempDir(),
+		Cluster:  &target.Cluster{Token: "secret", Servers: []target.Process{{URL: server.URL}, {URL: server.URL}}},
+		Progress: func(text string) { running.Store(strings.HasPrefix(text, "running")) },
+	}
+}
+
+func TestStockGitPassesRunAfterRun(t *testing.T) {
+	subject := serve(t, nil)
+	for _, plain := range []bool{false, true} {
+		load := testLoad
+		load.Plain, load.GitLoops = plain, 1
+		result, err := Run(t.Context(), subject, load)
+		must(t, err)
+		if len(result.Failures) > 0 || result.Latency[report.Loop].Count() == 0 || result.Latency[report.FullClone].Count() != 1 {
+			var out strings.Builder
+			result.Print(&out)
+			t.Fatal(out.String())
+		}
+	}
+}
+
+var (
+	listedBranch = regexp.MustCompile(`[0-9a-f]{40}( refs/heads/agent/)`)
+	pushedRef    = regexp.MustCompile(`(refs/heads/\S+)\x00`)
+)
+
+// withArgument adds an argument to a fetch.
+func withArgument(request, argument string) string {
+	if !strings.Contains(request, "command=fetch") {
+		return request
+	}
+	return strings.Replace(request, "000dthin-pack", string(wire.AppendPacket(nil, argument)), 1)
+}
+
+func TestWrongAnswersAreCaught(t *testing.T) {
+	var oldCommit string
+	for name, test := range map[string]struct {
+		lie  lie
+		want string
+	}{
+		"a stale ref": {want: "was listed as", lie: func(request string, honest func(string) string) string {
+			return listedBranch.ReplaceAllString(honest(request), oldCommit+"$1")
+		}},
+		"missing objects": {want: "is missing", lie: func(request string, honest func(string) string) string {
+			if strings.Contains(request, "filter") {
+				return honest(request)
+			}
+			return honest(withArgument(request, "filter blob:none"))
+		}},
+		"a damaged pack": {want: "checksum", lie: func(request string, honest func(string) string) string {
+			answer := []byte(honest(request))
+			if bytes.Contains(answer, []byte("\x01PACK")) {
+				answer[len(answer)-len(wire.Flush)-1]++
+			}
+			return string(answer)
+		}},
+		"a lost push": {want: "was acknowledged", lie: func(request string, honest func(string) string) string {
+			ref := pushedRef.FindStringSubmatch(request)
+			if ref == nil {
+				return honest(request)
+			}
+			status := wire.AppendPacket(wire.AppendPacket(nil, "unpack ok\n"), "ok "+ref[1]+"\n")
+			return string(wire.AppendPacket(nil, "\x01"+string(status)+wire.Flush)) + wire.Flush
+		}},
+		"a refused push that lands": {want: "acknowledged", lie: func(request string, honest func(string) string) string {
+			return strings.Replace(honest(request), "ok refs/heads/", "ng refs/heads/", 1)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			subject := serve(t, test.lie)
+			oldCommit = subject.Model.Tip().ID.String()
+			result, err := Run(t.Context(), subject, testLoad)
+			must(t, err)
+			if err := result.Err(); err == nil || !strings.Contains(err.Error(), test.want) {
+				t.Fatalf("got %v, want %q; failures: %v", err, test.want, result.Failures)
+			}
+		})
+	}
+}
+
+// A push without an answer is a failure, but whether it landed or not is no
+// wrong answer.
+func TestUnansweredPushesOnlyFail(t *testing.T) {
+	var pushes atomic.Int64
+	subject := serve(t, func(request string, honest func(string) string) string {
+		if !pushedRef.MatchString(request) {
+			return honest(request)
+		}
+		if pushes.Add(1)%2 == 0 {
+			honest(request)
+		}
+		return ""
+	})
+	result, err := Run(t.Context(), subject, testLoad)
+	must(t, err)
+	must(t, result.Err())
+	if loops := result.Latency[report.Loop]; loops.Failed != loops.Count() || result.Failures["connection"].Count == 0 {
+		t.Fatalf("%d of %d loops failed: %v", loops.Failed, loops.Count(), result.Failures)
+	}
+}
+
+func TestCostCoversEveryKind(t *testing.T) {
+	load := testLoad
+	load.Branches, load.Duration, load.Interval = 4, time.Millisecond, time.Millisecond
+	costs, err := Cost(t.Context(), serve(t, nil), load, 2)
+	must(t, err)
+	for i, kind := range costKinds {
+		if c := costs[i]; c.Kind != kind || c.CPUMillis <= 0 || c.ReceivedBytes == 0 {
+			t.Errorf("%s: %+v", kind, c)
+		}
+	}
+}
+
+func TestCostWaitsUntilRepackingEnds(t *testing.T) {
+	load, subject := testLoad, serve(t, nil)
+	load.Branches, load.Duration, load.Interval = 4, time.Millisecond, time.Millisecond
+	// This server uses much CPU at first, and then a second for each HTTP request.
+	var scrapes, requests atomic.Int64
+	stock, err := url.Parse(subject.Cluster.Servers[0].URL)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(stock)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/metrics" {
+			fmt.Fprintln(w, "process_cpu_seconds_total", 100*min(scrapes.Add(1), 4)+requests.Load())
+			return
+		}
+		requests.Add(1)
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		proxy.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	subject.Cluster.Servers = []target.Process{{URL: server.URL}}
+	costs, err := Cost(t.Context(), subject, load, 2)
+	must(t, err)
+	for _, c := range costs {
+		if c.CPUMillis < 1000 || c.CPUMillis > 5000 {
+			t.Errorf("%s costs %.0f ms", c.Kind, c.CPUMillis)
+		}
+	}
+}
+
+func TestTailClonesWhatItCreated(t *testing.T) {
+	root := t.TempDir()
+	cluster, stop, err := target.StartStock(root)
+	must(t, err)
+	defer stop()
+	tail := Tail{Cluster: cluster, Progress: func(string) {}, Seed: 9, Count: 5, Files: 3, Commits: 2, Clients: 2, Timeout: time.Minute}
+	for i := range tail.Count { // stock Git creates nothing by a push
+		_, err := client.InitBare(t.Context(), filepath.Join(root, fmt.Sprintf("tail9-0/r%d.git", i)))
+		must(t, err)
+	}
+	early, err := tail.Clone(t.Context(), 1, 0)
+	if must(t, err); early.Err() == nil {
+		t.Error("an empty repository passed for a created one")
+	}
+	created, err := tail.Create(t.Context(), 1000)
+	must(t, err)
+	cloned, err := tail.Clone(t.Context(), 100, 0)
+	must(t, err)
+	if created.Finished[report.Create] != 5 || cloned.Finished[report.ColdClone] != 5 {
+		t.Errorf("creating: %v; cloning: %v", created.Failures, cloned.Failures)
+	}
+}

@@ -1,0 +1,65 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"kedge.dev/kedge/lab/client"
+)
+
+// maxClones of one kind are downloaded or checked at once. Each holds a whole
+// pack in memory. More wait, with the clock running.
+const maxClones = 32
+
+// buffers lends memory for packs. Each buffer is address space for the largest
+// answer, outside Go's heap: growing a slice of 100 MB cannot be interrupted,
+// and stalls the garbage collector and with it every timed request. The buffer
+// returned last is lent first, so that few pages are ever touched.
+type buffers struct {
+	slots chan struct{}
+
+	mu   sync.Mutex
+	free [][]byte
+}
+
+func newBuffers() *buffers { return &buffers{slots: make(chan struct{}, maxClones)} }
+
+// with calls use with an empty buffer.
+func (b *buffers) with(ctx context.Context, use func([]byte) outcome) outcome {
+	select {
+	case b.slots <- struct{}{}:
+		defer func() { <-b.slots }()
+	case <-ctx.Done():
+		return ended(fmt.Errorf("waiting behind %d other clones: %w", maxClones, ctx.Err()))
+	}
+	buffer, err := b.take()
+	if err != nil {
+		return ended(fmt.Errorf("reserve memory for a clone: %w", err))
+	}
+	defer b.put(buffer)
+	return use(buffer[:0])
+}
+
+func (b *buffers) take() (buffer []byte, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if last := len(b.free) - 1; last >= 0 {
+		buffer, b.free = b.free[last], b.free[:last]
+		return buffer, nil
+	}
+	buffer, err = syscall.Mmap(-1, 0, client.MaxAnswerBytes,
+		syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
+	if err == nil {
+		runtime.AddCleanup(b, func(buffer []byte) { _ = syscall.Munmap(buffer) }, buffer)
+	}
+	return buffer, err
+}
+
+func (b *buffers) put(buffer []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.free = append(b.free, buffer)
+}

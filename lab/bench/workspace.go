@@ -1,0 +1,193 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/target"
+	"kedge.dev/kedge/lab/wire"
+)
+
+const (
+	// createSliceRefs are created by one push. A server may take many more for
+	// an import, and leave them out of the listings that it trims.
+	createSliceRefs = 100
+	deleteSliceRefs = 1000
+	// maxParallelSetUp bounds the pushes, or the servers, handled at once.
+	maxParallelSetUp = 16
+)
+
+// A Subject is a generated repository that a cluster holds.
+type Subject struct {
+	Label      string
+	Cluster    *target.Cluster
+	Repository string // OWNER/NAME
+	Model      *gen.Repository
+	// Dir is for the repositories of real git.
+	Dir string
+	// Progress is told what is going on.
+	Progress func(string)
+	// Beside, unless nil, is called once the load is being measured, and is told
+	// when that will end. The run waits for it.
+	Beside func(end time.Time)
+}
+
+// A workspace is what a run knows about its subject: which branches it made,
+// and what they must be.
+type workspace struct {
+	Subject
+	load     Load
+	branches *branches
+	// main belongs to the goroutine that moves it. Others may read its last
+	// acknowledged commit, and the last that was sent.
+	main                    *branch
+	acknowledged, attempted atomic.Pointer[gen.Commit]
+
+	memo         wire.Memo
+	cloneBuffers map[report.Kind]*buffers
+	// Bytes on connections, and in the packs of acknowledged pushes.
+	sent, received, pushed atomic.Int64
+}
+
+// setUp puts the default branch back where it was loaded, creates the live
+// branches, and waits until every server can serve them.
+func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
+	defer cancel()
+	w := &workspace{Subject: subject, load: load, branches: newBranches(load.Branches / load.Shards)}
+	w.main = &branch{view: w.branches.all[0].view, ref: gen.Main, tip: w.Model.Tip()}
+	w.acknowledged.Store(w.main.tip)
+	w.attempted.Store(w.main.tip)
+	w.cloneBuffers = map[report.Kind]*buffers{
+		report.Shallow: newBuffers(), report.Blobless: newBuffers(), report.FullClone: newBuffers(),
+	}
+	if err := w.resetMain(ctx); err != nil {
+		return nil, fmt.Errorf("reset the default branch: %w", err)
+	}
+	w.Progress(fmt.Sprintf("creating %d live branches", len(w.branches.all)))
+	if err := w.createBranches(ctx); err != nil {
+		return nil, fmt.Errorf("create the live branches: %w", err)
+	}
+	w.Progress("warming the servers")
+	if err := w.warm(ctx); err != nil {
+		return nil, fmt.Errorf("warm up: %w", err)
+	}
+	return w, nil
+}
+
+func (w *workspace) leads() bool { return w.load.Shard == 0 }
+
+func (w *workspace) remote(server int, view string) client.Remote {
+	if w.load.Plain {
+		return w.Cluster.Remote(server, w.Repository)
+	}
+	return w.Cluster.Remote(server, w.Repository).View(view)
+}
+
+func (w *workspace) resetMain(ctx context.Context) error {
+	if !w.leads() {
+		return nil
+	}
+	remote := w.Cluster.Remote(0, w.Repository)
+	listed, err := remote.Refs(ctx, gen.Main)
+	if err != nil || listed[gen.Main] == w.main.tip.ID {
+		return err
+	}
+	update := client.Update{Ref: gen.Main, Old: listed[gen.Main], New: w.main.tip.ID}
+	return remote.PushUnlisted(ctx, []client.Update{update}, func(out io.Writer) error { return gen.WriteThinPack(out) })
+}
+
+func (w *workspace) createBranches(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelSetUp)
+	for slice := range slices.Chunk(w.branches.all, createSliceRefs) {
+		group.Go(func() error { return w.createSlice(ctx, len(slice)) })
+	}
+	return group.Wait()
+}
+
+func (w *workspace) createSlice(ctx context.Context, count int) error {
+	random := newRandom()
+	updates, commits := make([]client.Update, count), make([]*gen.Commit, count)
+	for i := range count {
+		b := w.branches.takeVacant()
+		b.base, b.tip = w.main.tip, w.Model.Edit(random, w.main.tip, 0)
+		updates[i], commits[i] = client.Update{Ref: b.ref, New: b.tip.ID}, b.tip
+		w.branches.release(b)
+	}
+	writePack := func(out io.Writer) error { return gen.WriteThinPack(out, commits...) }
+	return w.Cluster.Remote(0, w.Repository).PushUnlisted(ctx, updates, writePack)
+}
+
+// warm fetches through every server, so that each has a copy, and makes one
+// clone of each size, so that the memo knows the tree and the history.
+func (w *workspace) warm(ctx context.Context) error {
+	b := w.branches.all[0]
+	err := w.onEveryServer(func(server int) error { return w.fetch(ctx, server, b, b.base, nil).err })
+	if err == nil && w.load.Reads > 0 {
+		err = w.cloneShallow(ctx, 0, b, report.Shallow, func() {}).err
+	}
+	if err == nil && w.load.FullCloneEvery > 0 && w.leads() {
+		err = w.cloneFull(ctx, 0).err
+	}
+	return err
+}
+
+func (w *workspace) onEveryServer(do func(server int) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelSetUp)
+	for server := range w.Cluster.Servers {
+		group.Go(func() error {
+			if err := do(server); err != nil {
+				return fmt.Errorf("server %d: %w", server, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// checkRefs checks that a server has all that was acknowledged, and no more.
+func (w *workspace) checkRefs(ctx context.Context, server int) error {
+	remote := w.Cluster.Remote(server, w.Repository)
+	listed, err := remote.Refs(ctx, w.branches.prefix)
+	if err != nil {
+		return err
+	}
+	if err := w.branches.check(listed); err != nil || !w.leads() {
+		return err
+	}
+	if listed, err = remote.Refs(ctx, gen.Main); err == nil {
+		_, err = w.mainAt(listed[gen.Main], w.acknowledged.Load())
+	}
+	return err
+}
+
+// tearDown deletes the run's branches, so that the next run finds what this
+// one found.
+func (w *workspace) tearDown(ctx context.Context) error {
+	remote := w.Cluster.Remote(0, w.Repository)
+	listed, err := remote.Refs(ctx, w.branches.prefix)
+	if err != nil {
+		return err
+	}
+	var updates []client.Update
+	for ref, id := range listed {
+		updates = append(updates, client.Update{Ref: ref, Old: id})
+	}
+	for slice := range slices.Chunk(updates, deleteSliceRefs) {
+		if err := remote.PushUnlisted(ctx, slice, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+// Package client speaks Git's smart HTTP as the git program does, at a small
+// part of the cost, so that one machine can stand in for thousands of agents.
+//
+// A Session is one git command. Like git, it opens a connection of its own,
+// asks without credentials until it is challenged, fetches in protocol v2 and
+// pushes in v0. A test compares its requests with those of the real program.
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"kedge.dev/kedge/lab/wire"
+)
+
+const (
+	agent           = "git/2.39.5"
+	maxMessageBytes = 500
+)
+
+// A Remote is a repository's URL and the token for it, if it needs one.
+type Remote struct {
+	URL   string
+	Token string
+}
+
+// View returns the remote narrowed to the refs that start with prefix.
+func (r Remote) View(prefix string) Remote {
+	return Remote{URL: r.URL + "/only/" + prefix, Token: r.Token}
+}
+
+// A StatusError is an HTTP answer other than 200.
+type StatusError struct {
+	Code    int
+	Message string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Message) }
+
+// A RefusedError is a refusal in Git's own protocol.
+type RefusedError struct {
+	Message string
+	// Reported is set if it came in a push's report. Any other error that
+	// breaks off a push leaves its outcome unknown.
+	Reported bool
+}
+
+func (e *RefusedError) Error() string { return "refused: " + e.Message }
+
+// buffers are the costly parts of a Session, which outlive it in a pool.
+type buffers struct {
+	socket  *bufio.Reader
+	packets *bufio.Reader // the body of the current response
+	out     *bufio.Writer
+	gunzip  gzip.Reader
+}
+
+var bufferPool = sync.Pool{New: func() any {
+	return &buffers{
+		socket:  bufio.NewReaderSize(nil, 16<<10),
+		packets: bufio.NewReaderSize(nil, 2*wire.MaxPacketBytes),
+		out:     bufio.NewWriterSize(nil, 16<<10),
+	}
+}}
+
+// A Session is the requests of one git command. It is not concurrent.
+type Session struct {
+	// Sent and Received count bytes on the connection.
+	Sent, Received int64
+	// BeforePack, if set, is called when a fetch's pack is about to be read.
+	BeforePack func()
+
+	ctx        context.Context
+	remote     Remote
+	challenged bool
+	conn       net.Conn
+	unwatch    func() bool
+	response   *http.Response // the last, perhaps not read to its end
+	*buffers
+}
+
+// Open starts a command, which ctx bounds. The first request connects.
+func (r Remote) Open(ctx context.Context) *Session {
+	return &Session{ctx: ctx, remote: r, buffers: bufferPool.Get().(*buffers)}
+}
+
+// Close ends the command. Closing again does nothing.
+func (s *Session) Close() {
+	if s.buffers != nil {
+		s.hangUp()
+		bufferPool.Put(s.buffers)
+		s.buffers = nil
+	}
+}
+
+func (s *Session) hangUp() {
+	if s.conn != nil {
+		s.unwatch()
+		_ = s.conn.Close()
+		s.conn, s.response = nil, nil
+	}
+}
+
+// connect makes the connection ready for a request.
+func (s *Session) connect(u *url.URL) error {
+	if s.response != nil {
+		if _, err := io.Copy(io.Discard, s.response.Body); err == nil && !s.response.Close {
+			return nil
+		}
+	}
+	s.hangUp()
+	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
+	if err != nil {
+		return err
+	}
+	// One machine plays thousands, and would run out of ports if each closed
+	// connection lingered.
+	_ = conn.(*net.TCPConn).SetLinger(0)
+	s.unwatch = context.AfterFunc(s.ctx, func() { _ = conn.Close() })
+	s.conn = countedConn{conn, s}
+	if u.Scheme == "https" {
+		s.conn = tls.Client(s.conn, &tls.Config{ServerName: u.Hostname()})
+	}
+	s.socket.Reset(s.conn)
+	s.out.Reset(s.conn)
+	return nil
+}
+
+type countedConn struct {
+	net.Conn
+	session *Session
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.session.Received += int64(n)
+	return n, cmp.Or(context.Cause(c.session.ctx), err)
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.session.Sent += int64(n)
+	return n, err
+}
+
+// discover asks for a service's first answer, twice if it is challenged.
+func (s *Session) discover(service string, header http.Header) error {
+	header.Set("Accept", "*/*")
+	header.Set("Cache-Control", "no-cache")
+	header.Set("Pragma", "no-cache")
+	err := s.request(http.MethodGet, "/info/refs?service="+service, header, nil)
+	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusUnauthorized && !s.challenged {
+		s.challenged = true
+		return s.discover(service, header)
+	}
+	return err
+}
+
+func (s *Session) post(service string, header http.Header, body io.Reader) error {
+	header.Set("Content-Type", "application/x-"+service+"-request")
+	header.Set("Accept", "application/x-"+service+"-result")
+	return s.request(http.MethodPost, "/"+service, header, body)
+}
+
+// request sends a request, and leaves the answer's body in s.packets.
+func (s *Session) request(method, path string, header http.Header, body io.Reader) error {
+	req, err := http.NewRequestWithContext(s.ctx, method, s.remote.URL+path, body)
+	if err != nil {
+		return err
+	}
+	req.Header = header
+	header.Set("User-Agent", agent)
+	header.Set("Accept-Encoding", "deflate, gzip")
+	if s.challenged {
+		header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("lab:"+s.remote.Token)))
+	}
+	if err := s.connect(req.URL); err != nil {
+		return err
+	}
+	// A server may answer and hang up before the body is sent. Then its answer
+	// says more than the failed write.
+	sendErr := errors.Join(req.Write(s.out), s.out.Flush())
+	if s.response, err = http.ReadResponse(s.socket, req); err != nil {
+		return errors.Join(err, sendErr)
+	}
+	return s.openBody()
+}
+
+func (s *Session) openBody() error {
+	var body io.Reader = s.response.Body
+	if s.response.Header.Get("Content-Encoding") == "gzip" {
+		if err := s.gunzip.Reset(body); err != nil {
+			return err
+		}
+		body = &s.gunzip
+	}
+	if s.response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(body, maxMessageBytes))
+		return &StatusError{Code: s.response.StatusCode, Message: strings.TrimSpace(string(message))}
+	}
+	s.packets.Reset(body)
+	return nil
+}

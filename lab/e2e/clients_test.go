@@ -1,0 +1,124 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// requireClients, if set, makes a missing client a failure. CI sets it.
+const requireClients = "KEDGE_TEST_ALL_CLIENTS"
+
+// Debian's packages of Python modules are for Debian's Python.
+const python = "/usr/bin/python3"
+
+// An otherClient is a Git implementation that shares no code with stock Git.
+type otherClient struct {
+	// probe is a command that succeeds if the client is there, and install says
+	// how to get it if not.
+	probe   []string
+	install string
+	// command returns what runs "clone", "fetch" or "push" in the present folder.
+	command func(verb, url string) []string
+}
+
+func otherClients(t *testing.T) map[string]otherClient {
+	testdata, err := filepath.Abs("testdata")
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := func(interpreter, name string) func(verb, url string) []string {
+		return func(verb, url string) []string {
+			return []string{interpreter, filepath.Join(testdata, name), verb, url}
+		}
+	}
+	gogit := filepath.Join(t.TempDir(), "gogit")
+	var jars []string
+	for _, name := range []string{
+		"org.eclipse.jgit", "org.eclipse.jgit.pgm", "org.eclipse.jgit.ui", "org.eclipse.jgit.lfs", "org.eclipse.jgit.http.apache",
+		"args4j", "javaewah", "jsch", "slf4j-api", "slf4j-nop", "httpclient", "httpcore", "commons-logging",
+	} {
+		jars = append(jars, "/usr/share/java/"+name+".jar")
+	}
+	jgit := []string{"java", "-cp", strings.Join(jars, ":"), "org.eclipse.jgit.pgm.Main"}
+	return map[string]otherClient{
+		"go-git": {
+			[]string{"go", "-C", filepath.Join(testdata, "gogit"), "build", "-buildvcs=false", "-o", gogit}, "let Go download it",
+			func(verb, url string) []string { return []string{gogit, verb, url} },
+		},
+		"libgit2": {[]string{python, "-c", "import pygit2"}, "apt-get install python3-pygit2", script(python, "with_pygit2.py")},
+		"dulwich": {[]string{python, "-c", "import dulwich"}, "apt-get install python3-dulwich", script(python, "with_dulwich.py")},
+		"isomorphic-git": {
+			[]string{"node", "-e", "require(process.argv[1])", filepath.Join(testdata, "isomorphic/node_modules/isomorphic-git")},
+			"npm install --prefix lab/e2e/testdata/isomorphic", script("node", "isomorphic/main.js"),
+		},
+		"JGit": {
+			slices.Concat(jgit, []string{"--git-dir", t.TempDir(), "init", "--bare"}), "apt-get install jgit-cli",
+			func(verb, url string) []string {
+				return slices.Concat(jgit, map[string][]string{"clone": {verb, url, "."}, "fetch": {verb}, "push": {verb, "origin", "main"}}[verb])
+			},
+		},
+	}
+}
+
+func TestOtherClients(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	for name, client := range otherClients(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if out, err := exec.Command(client.probe[0], client.probe[1:]...).CombinedOutput(); err != nil {
+				report := t.Skipf
+				if os.Getenv(requireClients) != "" {
+					report = t.Fatalf
+				}
+				report("%s is not here (%s): %v: %.300s", name, client.install, err, out)
+			}
+			t.Run("plain", func(t *testing.T) { client.work(t, c, "acme/"+name, "") })
+			t.Run("view", func(t *testing.T) { client.work(t, c, "views/"+name, "/only/agent") })
+		})
+	}
+}
+
+// work clones, fetches and pushes. Stock Git makes the commits, and is the judge.
+func (client otherClient) work(t *testing.T, c *cluster, name, view string) {
+	ann, remote := c.Init(t), c.Servers[0].Remote(name)
+	ann.Grow(4, 100, 60)
+	ann.Git("reset", "--hard")
+	ann.Git("push", "--mirror", remote)
+
+	bob := c.Init(t)
+	bob.Dir = t.TempDir()
+	// JGit ignores a password in the URL.
+	home := t.TempDir()
+	if err := os.WriteFile(filepath.Join(home, ".netrc"), []byte("machine 127.0.0.1 login git password "+c.Token+"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run := func(verb string) {
+		t.Helper()
+		args := client.command(verb, c.Servers[1].Remote(name)+view)
+		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+		cmd.Dir, cmd.Env = bob.Dir, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "JAVA_TOOL_OPTIONS=-Duser.home=" + home}
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", verb, err, out)
+		}
+		bob.Git("fsck", "--strict")
+	}
+	if run("clone"); bob.ID("HEAD") != ann.ID("main") {
+		t.Fatal("the clone is at another commit")
+	}
+	// Main moves before each push, so the listings have .have lines.
+	for _, size := range []int{10, 2 << 20} {
+		ann.Commit(files{"from Ann": noise(size)})
+		ann.Git("push", remote, "main")
+		run("fetch")
+		bob.Git("reset", "--hard", ann.ID("main").String())
+		bob.Commit(files{"from Bob": noise(size)})
+		run("push")
+		checkRef(t, bob, remote, "refs/heads/main", "main")
+		ann.Git("pull", remote, "main")
+	}
+	checkSame(t, c, ann, remote)
+}

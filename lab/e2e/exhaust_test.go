@@ -1,0 +1,128 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/lab/wire"
+)
+
+// nestedTrees returns a commit of folders within folders, and its pack.
+func nestedTrees(depth, folderBytes int) (commit wire.ID, pack []byte) {
+	file := wire.Hash(wire.Blob, nil)
+	var siblings []byte
+	for i := 0; len(siblings) < folderBytes; i++ {
+		siblings = fmt.Appendf(siblings, "100644 %0200d\x00%s", i, file[:])
+	}
+	pack = packOf(depth+2, func(w *wire.PackWriter) {
+		w.Whole(wire.Blob, nil)
+		var root wire.ID
+		for tree := siblings; depth > 0; depth-- {
+			w.Whole(wire.Tree, tree)
+			root = wire.Hash(wire.Tree, tree)
+			tree = fmt.Appendf(siblings, "40000 z\x00%s", root[:])
+		}
+		body := fmt.Appendf(nil, "tree %s\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nnest\n", root)
+		w.Whole(wire.Commit, body)
+		commit = wire.Hash(wire.Commit, body)
+	})
+	return commit, pack
+}
+
+// Pushes can nest folders without end, one on another, and are checked each by
+// itself. So whatever they add up to must be served.
+func TestNestedTreesAreServed(t *testing.T) {
+	t.Parallel()
+	for name, nest := range map[string]struct{ depth, folderBytes int }{"large": {36, 8 << 20}, "deep": {4200, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, config{})
+			s := c.Servers[0]
+			seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+			commit, pack := nestedTrees(nest.depth, nest.folderBytes)
+			checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", commit, " refs/heads/nest"))), "ok refs/")
+			clone := func(how string) { // Git checks that the pack is complete.
+				c.Clone(t, "-c", "core.maxTreeDepth=9999", "--bare", "--branch=nest", how, s.Remote("acme/web"))
+			}
+			clone("--no-single-branch")
+			checkHeap(t, s, 256<<20)
+			clone("--depth=1")
+			for _, job := range []string{"gc", "verify"} {
+				_, lines := s.Do(http.MethodPost, "/api/v1/repos/acme/web/"+job, c.Token, nil)
+				checkSays(t, lines, `"report"`)
+			}
+		})
+	}
+}
+
+func TestColdServerKeepsLittleOfAReadersRequest(t *testing.T) {
+	c := start(t, config{})
+	makeBusy(t, c)
+	cold := startCold(t, c, c.Servers[0])
+	reader := c.Mint(auth.Grant{Access: auth.Read})
+	post := beginPost(t, cold, "/acme/web.git/git-upload-pack", reader, fetchType, 32<<30, make([]byte, 272<<20))
+	if status := post.headers().StatusCode; status != http.StatusRequestEntityTooLarge {
+		t.Errorf("status %d", status)
+	}
+}
+
+// Were a request with a body that never comes in no lane, a few thousand of them
+// would use up the server's room for everyone's.
+func TestStalledBodiesAreCountedOrRefused(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	const batch, batchType = "/acme/web.git/info/lfs/objects/batch", "application/vnd.git-lfs+json"
+	stranger := beginPost(t, s, batch, "nonsense", batchType, 1<<20, nil)
+	if status := stranger.headers().StatusCode; status != http.StatusUnauthorized {
+		t.Errorf("status %d", status)
+	}
+	beginPost(t, s, batch, c.Token, batchType, 100, nil)
+	beginPost(t, s, "/api/v1/tokens", c.Token, "application/json", 100, nil)
+	beginPost(t, s, "/-/sign-in", "", "application/x-www-form-urlencoded", 100, nil)
+	testcluster.Eventually(t, "all three have a place", func() bool { return inLane(s, "open", "running") == 3 })
+}
+
+func TestPushIDNamesOnlyTheSamePush(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	create := func(token string, branches ...string) string {
+		var commands []string
+		for _, branch := range branches {
+			commands = append(commands, fmt.Sprint(zero, " ", ann.ID("main"), " refs/heads/", branch))
+		}
+		return postPush(s, token, "acme/web", pushBody(nil, commands...), "Kedge-Push-Id", "1 "+strings.Repeat("ab", 12))
+	}
+	checkSays(t, create(c.Token, "x", "main"), "ng refs/heads/main")
+	checkSays(t, create(c.Token, "x"), "ok refs/heads/x")
+	checkSays(t, create(c.Token, "x"), "ok refs/heads/x")
+	checkSays(t, create(c.Mint(auth.Grant{}), "x"), "ng refs/heads/x")
+	checkSays(t, create(c.Token, "y"), "ok refs/heads/y")
+	checkRef(t, ann, s.Remote("acme/web"), "refs/heads/y", "main")
+}
+
+func TestChainOfTagsIsFollowedOnce(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	const length = 4000
+	var tags []string
+	pack := packOf(length, func(w *wire.PackWriter) {
+		for target, kind := ann.ID("main").String(), "commit"; len(tags) < length; kind = "tag" {
+			body := fmt.Appendf(nil, "object %s\ntype %s\ntag v\ntagger A <a@b> 1 +0000\n\n", target, kind)
+			w.Whole(wire.Tag, body)
+			target = wire.Hash(wire.Tag, body).String()
+			tags = append(tags, target)
+		}
+	})
+	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, zero+" "+tags[63]+" refs/tags/near")), "ok refs/")
+	before := s.Metric("go_memstats_alloc_bytes_total")
+	ann.Pipe([]byte(strings.Join(tags, "\n")+"\n"), "fetch", "--stdin", s.Remote("acme/web"))
+	if bytes := s.Metric("go_memstats_alloc_bytes_total") - before; bytes > length*length {
+		t.Errorf("fetching %d tags took %.0f bytes", length, bytes)
+	}
+	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, zero+" "+tags[64]+" refs/tags/far")), "nested more than 64")
+}

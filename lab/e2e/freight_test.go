@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
+	c := start(t, config{Servers: 3, Flags: []string{"--full-copies", "1"}})
+	ann := makeBusy(t, c)
+	hauled := func(s *server) bool { return s.Metric("kedge_copy_hauled_bytes_total") > 0 }
+	round := 0
+	testcluster.Eventually(t, "a copy hauls a large file", func() bool {
+		round++
+		ann.Commit(files{"a": fmt.Sprint(round), "large": noise(300<<10 + round)})
+		ann.Git("push", c.Servers[round%3].Remote("acme/web"), "main")
+		for _, s := range c.Servers {
+			checkRef(t, ann, s.Remote("acme/web"), "refs/heads/main", "main")
+			checkSame(t, c, ann, s.Remote("acme/web"))
+		}
+		return slices.ContainsFunc(c.Servers, hauled)
+	})
+	// The base of this delta is in the bucket, for some of the servers.
+	for i, s := range c.Servers {
+		ann.Commit(files{"large": ann.Git("show", "main:large") + fmt.Sprint(i)})
+		ann.Git("push", s.Remote("acme/web"), "main")
+	}
+	for _, s := range c.Servers {
+		checkSame(t, c, ann, s.Remote("acme/web"))
+	}
+}

@@ -1,0 +1,227 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// hugeRefs is enough refs for a push's listing to be trimmed.
+const hugeRefs = 10_500
+
+var sentData = regexp.MustCompile(`=> Send data, \d+ bytes \(0x([0-9a-f]+)\)`)
+
+// uploadBytes pushes, and returns the size of all the bodies that Git sent.
+func uploadBytes(t *testing.T, r *repo, args ...string) (total int64) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "trace")
+	defer func(env []string) { r.Env = env }(r.Env)
+	r.Env = append(slices.Clip(r.Env), "GIT_TRACE_CURL="+path)
+	r.Git(append([]string{"push"}, args...)...)
+	trace, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range sentData.FindAllSubmatch(trace, -1) {
+		size, _ := strconv.ParseInt(string(match[1]), 16, 64)
+		total += size
+	}
+	if total == 0 {
+		t.Fatal("Git's trace shows no upload")
+	}
+	return total
+}
+
+func TestViews(t *testing.T) {
+	c := start(t, config{})
+	s, remote := c.Servers[0], c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{"a": "1"})
+	ann.Git("push", remote, "main:refs/heads/agent/1/x", "main:refs/heads/agent/2/x", "main:refs/heads/zoo", "main:refs/tags/v1")
+	narrow := c.Mint(auth.Grant{View: "agent/1"})
+	for _, view := range []struct{ token, path, want string }{
+		{c.Token, "/only/agent/1", "heads/agent/1/x heads/main"},
+		{c.Token, "/only/agent/1/", "heads/agent/1/x heads/main"},
+		{c.Token, "/only/z", "heads/main heads/zoo"},
+		{c.Token, "/only/m", "heads/main"},
+		{c.Token, "/only/refs/tags", "heads/main tags/v1"},
+		{c.Token, "/only/refs", "heads/agent/1/x heads/agent/2/x heads/main heads/zoo tags/v1"},
+		{narrow, "", "heads/agent/1/x heads/main"},
+		{narrow, "/only/refs", "heads/agent/1/x heads/main"},
+		{narrow, "/only/agent/2", "heads/main"},
+	} {
+		check := func(how string, names []string) {
+			if got := strings.ReplaceAll(strings.Join(names, " "), "refs/", ""); got != view.want {
+				t.Errorf("%q shows %s %q, want %q", view.path, how, got, view.want)
+			}
+		}
+		for _, version := range []string{"0", "2"} {
+			ann.Git("config", "protocol.version", version)
+			listed := ann.Listed(testcluster.WithToken(remote+view.path, view.token))
+			check("protocol "+version, slices.Sorted(maps.Keys(listed))[1:]) // after HEAD
+		}
+		_, listing := s.Do(http.MethodGet, "/acme/web.git"+view.path+"/info/refs?service=git-receive-pack", view.token, nil)
+		check("a push", regexp.MustCompile(`refs/[\w/]+`).FindAllString(listing, -1))
+	}
+
+	agent := c.Clone(t, remote+"/only/agent/1")
+	agent.Commit(files{"a": "2"})
+	agent.Git("push", "origin", "HEAD:agent/1/x", "HEAD:refs/heads/agent/1/y")
+	agent.Git("push", "origin", "--delete", "agent/1/x")
+	agent.Fails("outside this view", "push", "origin", "HEAD:refs/heads/zoo")
+}
+
+// TestUploadsAfterMainMoved prints the sizes that journal/push-listing.md quotes.
+func TestUploadsAfterMainMoved(t *testing.T) {
+	const treeBytes, smallBytes = 2 << 20, 8 << 10
+	c := start(t, config{Servers: 2})
+	here, there := c.Servers[0].Remote("acme/mono"), c.Servers[1].Remote("acme/mono")
+	ann := seed(t, c, here, files{"large": noise(treeBytes)})
+	// No listed ref but main may lead to the large file.
+	other := c.Init(t)
+	unrelated := other.Commit(files{"other": "1"})
+	other.Git("push", here, "main:refs/pull/first")
+	createRefs(t, c, "acme/mono", "refs/pull/%d/head", hugeRefs, unrelated)
+
+	for _, moves := range []int{1, 100, 700} {
+		moveMain(t, c, ann, "acme/mono", 2)
+		clones := map[string]*repo{
+			"full":                    c.Clone(t, there),
+			"full, view":              c.Clone(t, there+"/only/agent"),
+			"depth 1":                 c.Clone(t, "--depth=1", there),
+			"depth 1, view":           c.Clone(t, "--depth=1", there+"/only/agent"),
+			"depth 1, push.negotiate": c.Clone(t, "--depth=1", "--config=push.negotiate=true", there),
+		}
+		moveMain(t, c, ann, "acme/mono", moves)
+		for kind, clone := range clones {
+			clone.Commit(files{"change": kind})
+			sent := uploadBytes(t, clone, "origin", "HEAD:refs/heads/agent/work")
+			clone.Git("push", "origin", "--delete", "agent/work")
+			t.Logf("main moved %3d times, %-24s %7d bytes", moves, kind+":", sent)
+			// Beyond 512 moves a shallow clone's exact base may have left the listing.
+			mustNegotiate := moves > 512 && (kind == "depth 1" || kind == "depth 1, view")
+			if sent > smallBytes && !mustNegotiate {
+				t.Errorf("that is more than %d", smallBytes)
+			}
+		}
+	}
+}
+
+// moveMain adds empty commits to main, in a push each.
+func moveMain(t *testing.T, c *cluster, r *repo, name string, times int) {
+	t.Helper()
+	old := r.ID("main").String()
+	r.Pipe([]byte("reset refs/heads/main\nfrom "+old+"\n"+
+		strings.Repeat("commit refs/heads/main\ncommitter A <a@b> 1700000000 +0000\ndata 0\n", times)), "fast-import")
+	pack := r.Pack("main", "^"+old)
+	for next := range strings.FieldsSeq(r.Git("rev-list", "--reverse", old+"..main")) {
+		checkSays(t, postPush(c.Servers[0], c.Token, name, pushBody(pack, old+" "+next+" refs/heads/main")), "ok refs/heads/main")
+		old, pack = next, nil
+	}
+}
+
+// startHuge makes a repository whose push listing is trimmed, and which has the
+// unlisted branches idle/0 and so on, each at a commit of its own.
+func startHuge(t *testing.T, idle int) (*cluster, *repo) {
+	t.Helper()
+	c := start(t, config{Servers: 3})
+	ann := seed(t, c, c.Servers[0].Remote("acme/mono"), files{"a": "1"})
+	var commands []string
+	base := ann.ID("main")
+	for i := range hugeRefs {
+		commands = append(commands, fmt.Sprintf("%s %s refs/pull/%d/head", zero, base, i))
+	}
+	for i := range idle {
+		id := ann.Git("commit-tree", "-p", "main", "-m", fmt.Sprint(i), "main^{tree}")
+		ann.Git("branch", fmt.Sprint("idle/", i), id)
+		commands = append(commands, fmt.Sprintf("%s %s refs/heads/idle/%d", zero, id, i))
+	}
+	pack := ann.Pipe(nil, "pack-objects", "--all", "--stdout")
+	checkSays(t, postPush(c.Servers[0], c.Token, "acme/mono", pushBody(pack, commands...)), "ok refs/")
+	if _, listing := c.Servers[1].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "idle") {
+		t.Fatalf("the listing is not trimmed: %.500s", listing)
+	}
+	return c, ann
+}
+
+func TestIdleBranchCanBeChangedAtTheFirstTry(t *testing.T) {
+	gets := map[string][]string{
+		"fetch":         nil,
+		"depth-1 clone": {"--depth=1"},
+		"branch clone":  {"--single-branch"},
+	}
+	changes := map[string][]string{
+		"push":   {"HEAD"},
+		"lease":  {"--force-with-lease", "HEAD"},
+		"delete": {"--delete"},
+	}
+	c, _ := startHuge(t, 2*len(gets)*len(changes))
+	here, there, n := c.Servers[1].Remote("acme/mono"), c.Servers[2].Remote("acme/mono"), -1
+	for _, version := range []string{"0", "2"} {
+		for get, getArgs := range gets {
+			for change, changeArgs := range changes {
+				n++
+				branch, protocol := fmt.Sprint("idle/", n), "--config=protocol.version="+version
+				t.Run(fmt.Sprintf("v%s %s then %s", version, get, change), func(t *testing.T) {
+					var bob *repo
+					if getArgs == nil {
+						bob = c.Clone(t, protocol, "--single-branch", here)
+						bob.Git("remote", "set-branches", "origin", branch)
+						bob.Git("fetch", "origin", branch)
+						bob.Git("switch", branch)
+					} else {
+						bob = c.Clone(t, slices.Concat(getArgs, []string{protocol, "--branch", branch, here})...)
+					}
+					bob.Git("remote", "set-url", "origin", there)
+					bob.Commit(files{"b": branch})
+					want := "HEAD"
+					if change == "delete" {
+						changeArgs, want = []string{"--delete", branch}, ""
+					}
+					bob.Git(append([]string{"push", "origin"}, changeArgs...)...)
+					checkRef(t, bob, here+"/only/"+branch, "refs/heads/"+branch, want)
+				})
+			}
+		}
+	}
+}
+
+func TestUnlistedBranchIsListedOnceRefused(t *testing.T) {
+	c, ann := startHuge(t, 2)
+	here, there := c.Servers[1].Remote("acme/mono"), c.Servers[2].Remote("acme/mono")
+	ann.Fails("listed from now on", "push", here, "+main:refs/heads/idle/0")
+	ann.Git("push", there, "+main:refs/heads/idle/0")
+	ann.Git("push", there+"/only/refs", "--delete", "idle/1")
+
+	// A few pushes of many refs take the branch out of the listing again.
+	for n := range 40 {
+		createRefs(t, c, "acme/mono", fmt.Sprint("refs/heads/flood/", n, "/%d"), 250, ann.ID("main"))
+	}
+	bob := testcluster.WithToken(here, c.Mint(auth.Grant{Subject: "bob"}))
+	ann.Git("fetch", bob, "idle/0")
+	ann.Git("push", bob, "--delete", "idle/0")
+}
+
+func TestOwnRefsOutlastOthersInTheListing(t *testing.T) {
+	c, ann := startHuge(t, 0)
+	bob := c.Mint(auth.Grant{Subject: "bob"})
+	ann.Git("push", testcluster.WithToken(c.Servers[1].Remote("acme/mono"), bob), "main:refs/heads/bobs")
+	for n := range 40 {
+		createRefs(t, c, "acme/mono", fmt.Sprint("refs/heads/flood/", n, "/%d"), 250, ann.ID("main"))
+	}
+	for token, want := range map[string]bool{bob: true, c.Token: false} {
+		_, listing := c.Servers[2].Do(http.MethodGet, "/acme/mono"+pushListing, token, nil)
+		if refs := strings.Count(listing, " refs/"); strings.Contains(listing, "bobs") != want || refs > 8500 {
+			t.Errorf("of %d refs, want Bob's to be listed: %v", refs, want)
+		}
+	}
+}

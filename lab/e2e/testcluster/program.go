@@ -1,0 +1,62 @@
+package testcluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/gotool"
+)
+
+// Program returns the path of the kedge program, as the source now is. With
+// -short it skips the test.
+func Program(t testing.TB) string {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("builds and runs kedge")
+	}
+	program, err := build()
+	must(t, err)
+	return program
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	root, err := gotool.Root()
+	if err != nil {
+		return "", err
+	}
+	// Go reuses a test's result until a file that the test looked at changes.
+	for _, folder := range []string{"cmd", "internal"} {
+		pass := func(_ string, _ fs.DirEntry, err error) error { return err }
+		if err := filepath.WalkDir(filepath.Join(root, folder), pass); err != nil {
+			return "", err
+		}
+	}
+	return gotool.Build(root, "kedge")
+})
+
+// Kedge runs the program to its end, with nothing in its environment that is not
+// the cluster's Env. It returns standard output, and standard error in the error.
+func (c *Cluster) Kedge(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, Program(c.t), args...)
+	cmd.Env, cmd.Stderr = c.environment(), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("kedge %s: %w: %s", strings.Join(args, " "), err, &stderr)
+	}
+	return string(out), err
+}
+
+func (c *Cluster) environment() []string {
+	return append([]string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}, c.Env...)
+}

@@ -1,0 +1,28 @@
+// Package sim runs Kedge's servers in a simulated world. It is all tests.
+//
+// A schedule is a few servers, made of the real commit, replica, push and
+// maintain packages, on a fake clock (testing/synctest), store (store_test.go)
+// and network (network_test.go). Clients push and read (client_test.go) and an
+// operator collects while faults come and go (faults_test.go). Then the faults
+// stop, and everything must work again and leave nothing behind
+// (schedule_test.go).
+//
+// A referee (referee_test.go) stands inside the store and sees every swap as it
+// lands. So it knows the one true order, and can hold each answer against it
+// with no search.
+//
+// A seed decides everything: the cluster, the work, the faults, each delay and
+// each nonce. Every schedule has a process to itself, with one thread.
+//
+//	go test ./lab/sim                                    a few seeds
+//	go test ./lab/sim -run Schedules -first 100000 -seeds 50000
+//	go test ./lab/sim -run Replay -seed 17 -v            one, with its story
+//	go test ./lab/sim -thorough -v                       what CI runs
+//
+// Go leaves a few orders to chance, such as that of two timers that are due in
+// the same instant. So most runs of a seed are the same to the nanosecond, but
+// not all; TestSeedsRepeat measures it. A failure always leaves its whole story.
+//
+// To show that the checks can fail, planted_test.go compiles known bugs into
+// the servers and requires each to be caught.
+package sim

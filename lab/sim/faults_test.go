@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A spell is a fault that lasts, on a machine or on its way to another.
+type spell struct {
+	kind        string
+	on, towards string
+}
+
+const (
+	paused     = "paused"
+	storeCut   = "cut off from the store"
+	storeFlaky = "on a flaky store"
+	linkCut    = "cut off from"
+	linkFlaky  = "on a flaky network"
+	confused   = "ranking backwards"
+	suspects   = "suspicious of"
+)
+
+func (w *world) cast(s spell, d time.Duration) {
+	w.logf("%s is %s %s for %v", s.on, s.kind, s.towards, d)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.spells[s] = max(w.spells[s], w.now()+d)
+}
+
+func (w *world) left(s spell) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.spells[s] - w.now()
+}
+
+func (w *world) under(s spell) bool { return w.left(s) > 0 }
+
+// lift ends every spell.
+func (w *world) lift() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.spells)
+}
+
+// A fault befalls a server, and lasts for d if it lasts at all.
+type fault func(s *server, roll dice, d time.Duration)
+
+func lasting(kind string) fault {
+	return func(s *server, _ dice, d time.Duration) { s.cast(spell{kind, s.Name, ""}, d) }
+}
+
+func everywhere(kind string) fault {
+	return func(s *server, _ dice, d time.Duration) {
+		for _, m := range s.machines {
+			s.cast(spell{kind, m.Name, ""}, d)
+		}
+	}
+}
+
+var faults = map[string]fault{
+	"pause":                 lasting(paused),
+	"flaky store":           lasting(storeFlaky),
+	"flaky store for all":   everywhere(storeFlaky),
+	"store cut off for all": everywhere(storeCut),
+	"flaky network":         everywhere(linkFlaky),
+	"confused ranking":      lasting(confused),
+	"store cut off": func(s *server, _ dice, d time.Duration) {
+		s.cast(spell{storeCut, s.Name, ""}, d)
+		s.cast(spell{suspects, s.Name, s.Name}, d)
+	},
+	"isolation": func(s *server, _ dice, d time.Duration) { s.isolate(d) },
+	"one-way cuts": func(s *server, roll dice, d time.Duration) {
+		for range s.servers {
+			s.cast(spell{linkCut, pick(roll, s.machines...).Name, pick(roll, s.machines...).Name}, d)
+		}
+	},
+	"crash": func(s *server, roll dice, d time.Duration) {
+		s.crash()
+		if roll.percent(50) {
+			os.RemoveAll(s.disk)
+		}
+		time.Sleep(d / 8)
+		s.boot(s.machine)
+	},
+	"wiped disk": func(s *server, _ dice, _ time.Duration) { os.RemoveAll(s.disk) },
+	"rot":        rot,
+	"flood":      flood,
+}
+
+// stir brings on faults until ctx ends.
+func (w *world) stir(ctx context.Context) {
+	d, names := w.dice("faults"), slices.Sorted(maps.Keys(faults))
+	for sleep(ctx, w.think(d, w.faultGap, w.faultGap/4)) == nil {
+		name, s := pick(d, names...), w.anyServer(d)
+		if w.largePercent > 0 && d.percent(30) {
+			name = "rot" // Only large packs reach the disk.
+		}
+		if d.percent(30) {
+			s = w.machines[0].server.Load() // The committer has most to lose.
+		}
+		w.logf("fault: %s on %s", name, s.Name)
+		w.count("fault", 1)
+		faults[name](s, d, d.upTo(20*time.Second))
+	}
+}
+
+func (s *server) isolate(d time.Duration) {
+	for _, m := range s.machines {
+		s.cast(spell{linkCut, s.Name, m.Name}, d)
+		s.cast(spell{linkCut, m.Name, s.Name}, d)
+	}
+}
+
+// rot damages every file on the disk, mapped or not.
+func rot(s *server, roll dice, _ time.Duration) {
+	where := roll.Float64()
+	for _, path := range must(filepath.Glob(filepath.Join(s.disk, "*", "*"))) {
+		if f, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			if size := must(f.Stat()).Size(); size > 0 {
+				f.WriteAt([]byte{0xa5}, int64(where*float64(size)))
+			}
+			f.Close()
+		}
+	}
+}
+
+// flood moves the log on by about a window at a stroke, as a busy repository
+// would in half a minute, so that entries in flight turn void or are forgotten.
+func flood(s *server, roll dice, _ time.Duration) {
+	if !s.floods {
+		return
+	}
+	ctx, store := context.Background(), s.bucket.Client()
+	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		return s.referee.watch(call, apply)
+	})
+	head := must(commit.ReadHead(ctx, store, repo, commit.Head{}))
+	noop := must(wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: head.Index.Position}, Revoke: &wal.Revoke{}}))
+	record, data := wal.NewRecord(head.Index.Generation, slices.Repeat([]wal.Proposal{noop}, pick(roll, 1, 1, 2)*int(wal.Window)-roll.IntN(4)))
+	must(bucket.Write(ctx, store, record.Link(repo).Key, data))
+	if next := head.Index.Next(); next.Append(record) {
+		store.Swap(ctx, repo.IndexKey(), head.Version, next.Encode())
+	}
+}

@@ -1,0 +1,270 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A referee follows the log from inside the store.
+//
+// It takes verdicts from [wal.State.Apply], but does not trust them: it keeps
+// the refs in a plain map, and holds each verdict against that.
+type referee struct {
+	w *world
+
+	mu    sync.Mutex
+	index *wal.Index
+	// now is the latest of moments, which has each position that an index has had.
+	now     *moment
+	moments map[wal.Position]*moment
+	// stored is the keys in the bucket, and named those that a cold start needs.
+	stored, named map[string]bool
+	manifest      *wal.Manifest
+	logged        map[wal.EntryID]bool
+	// attempts holds every push, by the name that it carries as its option.
+	attempts map[string]*attempt
+	// accepted and rejected hold the commits that pushes have brought.
+	accepted, rejected []*change
+	// heldUntil is the last position at which a ref pointed at a commit.
+	heldUntil map[git.ID]wal.Position
+}
+
+// A moment is the repository after a swap.
+type moment struct {
+	state *wal.State
+	refs  map[string]git.ID
+	// ended is when the next position replaced it, if one has.
+	ended time.Duration
+}
+
+func newReferee(w *world) *referee {
+	empty := &moment{state: wal.NewState(repo), refs: map[string]git.ID{}}
+	return &referee{
+		w: w, index: new(wal.Index), now: empty, moments: map[wal.Position]*moment{0: empty},
+		stored: map[string]bool{}, manifest: new(wal.Manifest), logged: map[wal.EntryID]bool{},
+		attempts: map[string]*attempt{}, heldUntil: map[git.ID]wal.Position{},
+	}
+}
+
+func (r *referee) present() *moment {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.now
+}
+
+func (r *referee) checkpoint() wal.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.index.Checkpoint.Position
+}
+
+// watch lets a call take effect, and checks what it did.
+func (r *referee) watch(call buckettest.Call, apply func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := apply(); err != nil {
+		return err
+	}
+	switch call.Op {
+	case buckettest.Put:
+		r.stored[call.Key] = true
+	case buckettest.Delete:
+		if r.named[call.Key] {
+			r.w.violation("%s was deleted while the log names it", call.Key)
+		}
+		delete(r.stored, call.Key)
+		r.w.count("deletion", 1)
+	case buckettest.Swap:
+		if call.Key == repo.IndexKey() {
+			r.swapped()
+		}
+	}
+	return nil
+}
+
+func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
+	data, err := bucket.Read(ctx, r.w.bucket, link)
+	if err != nil {
+		r.w.violation("the log names what the bucket lacks: %v", err)
+	}
+	return data, nil
+}
+
+func (r *referee) swapped() {
+	ctx := context.Background()
+	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
+	index := must(wal.DecodeIndex(data))
+	if len(data) >= wal.MaxIndexBytes || index.Swaps != r.index.Swaps+1 {
+		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
+	}
+	records, _, err := index.RecordsAfter(ctx, r.index.Position, r.fetch)
+	if err != nil {
+		r.w.violation("the index does not extend the last: %v", err)
+	}
+	if len(records) > 0 {
+		last := r.now
+		last.ended, r.now = r.w.now(), &moment{state: last.state.Clone(), refs: maps.Clone(last.refs)}
+		r.moments[index.Position] = r.now
+	}
+	for _, record := range records {
+		r.w.count("skipped push", len(record.Skipped))
+		for _, e := range must(record.Decode(repo, must(r.fetch(ctx, record.Link(repo))))) {
+			r.judge(e)
+		}
+	}
+	if at := r.now.state.Position; at != index.Position {
+		r.w.violation("the entries lead to position %d, and the index says %d", at, index.Position)
+	}
+	if index.Checkpoint.Position != r.index.Checkpoint.Position {
+		r.manifest = must(index.Checkpoint.Manifest(ctx, r.fetch))
+		r.w.count("checkpoint", 1)
+	}
+	if index.Older.Key != r.index.Older.Key {
+		r.w.count("spill", 1)
+	}
+	r.index = index
+	r.checkNames(ctx)
+}
+
+// checkNames works out what the index leads to, all of which must be stored.
+func (r *referee) checkNames(ctx context.Context) {
+	records, links, err := r.index.RecordsAfter(ctx, r.index.Checkpoint.Position, r.fetch)
+	if err != nil {
+		r.w.violation("the index does not lead back to its checkpoint: %v", err)
+	}
+	links = append(append(links, r.manifest.Tables...), r.index.Checkpoint.Link, r.manifest.Memory)
+	for _, record := range records {
+		links = append(links, record.Link(repo))
+	}
+	for _, segment := range r.manifest.History {
+		links = append(links, segment.Link)
+	}
+	for _, p := range r.now.state.Packs {
+		links = append(links, p.Link)
+	}
+	r.named = make(map[string]bool, len(links))
+	for _, link := range links {
+		if r.named[link.Key] = true; !link.IsZero() && !r.stored[link.Key] {
+			r.w.violation("the log names what the bucket lacks: %s", link.Key)
+		}
+	}
+}
+
+// judge applies one entry.
+func (r *referee) judge(e *wal.Entry) {
+	s := r.now.state
+	wasCondemned, to := s.Condemned()
+	verdict := must(s.Apply(e))
+	if verdict.Position != s.Position {
+		if e.Revoke == nil {
+			r.w.count("entry logged twice or void", 1)
+		}
+		return
+	}
+	r.w.logf("position %d by %s: %v %s", s.Position, e.Actor, verdict.Code, describe(e))
+	if e.Push != nil {
+		r.judgePush(e, verdict)
+	}
+	switch from, end := s.Condemned(); {
+	case verdict.Code != wal.Accepted:
+	case e.Delete != nil:
+		clear(r.now.refs)
+		r.w.count("deleted repository", 1)
+	case e.Purge != nil:
+		r.w.count("purge", 1)
+	case e.Condemn != nil:
+		r.checkRetention()
+	case wasCondemned < to && from == end && e.Repack != nil:
+		r.w.count("drop", 1)
+		r.w.count("rescue", len(e.Repack.Outputs))
+	}
+}
+
+func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
+	a, refs := r.attempts[e.Push.Options[0]], r.now.refs
+	r.w.count("verdict: "+verdict.Code.String(), 1)
+	switch verdict.Code {
+	case wal.Moved:
+		if u := a.updates[verdict.Update]; refs[u.Name] == u.Old {
+			r.w.violation("push %s was refused though %s had its old value", a.name, u.Name)
+		}
+		a.refusedAt = verdict.Position
+	case wal.Clash:
+		a.refusedAt = verdict.Position
+	case wal.Accepted:
+		if a.acceptedAt != 0 || a.refusedAt != 0 {
+			r.w.violation("push %s was applied at %d, after its verdict at %d", a.name, verdict.Position, a.acceptedAt+a.refusedAt)
+		}
+		if a.denied {
+			r.w.violation("push %s was applied after its client was told that it had failed", a.name)
+		}
+		a.acceptedAt = verdict.Position
+		r.update(a)
+	}
+}
+
+func (r *referee) update(a *attempt) {
+	refs := r.now.refs
+	for _, u := range a.updates {
+		if refs[u.Name] != u.Old {
+			r.w.violation("push %s was applied though %s did not have its old value", a.name, u.Name)
+		}
+		if refs[u.Name], r.heldUntil[u.Old] = u.New, a.acceptedAt-1; u.New.IsZero() {
+			delete(refs, u.Name)
+		}
+	}
+	if !refs[parentBranch].IsZero() && !refs[childBranch].IsZero() {
+		r.w.violation("push %s left both %s and %s", a.name, parentBranch, childBranch)
+	}
+	if a.brings != nil {
+		r.accepted = append(r.accepted, a.brings)
+	}
+}
+
+// checkRetention fails if a position has expired that was current too lately.
+func (r *referee) checkRetention() {
+	for position, m := range r.moments {
+		if r.now.state.Born <= position && position < r.now.state.Expired && r.w.now()-m.ended < r.w.retain {
+			r.w.violation("position %d has expired, only %v after it was current", position, r.w.now()-m.ended)
+		}
+	}
+}
+
+// retains reports whether a commit has been a ref's value at a retained position.
+// The lock is held.
+func (r *referee) retains(id git.ID) bool {
+	for _, value := range r.now.refs {
+		if value == id {
+			return true
+		}
+	}
+	return r.now.state.Life == wal.Alive && r.heldUntil[id] > history.Oldest(r.now.state)
+}
+
+func describe(e *wal.Entry) string {
+	switch {
+	case e.Push != nil:
+		return "push " + e.Push.Options[0]
+	case e.Repack != nil && e.Repack.Stage:
+		return "stage"
+	case e.Repack != nil:
+		return "repack"
+	case e.Condemn != nil && len(e.Condemn.Packs) > 0:
+		return "condemn"
+	case e.Condemn != nil:
+		return "close"
+	case e.Delete != nil:
+		return "delete"
+	case e.Purge != nil:
+		return "purge"
+	}
+	return ""
+}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+var (
+	seed     = flag.Int64("seed", -1, "the schedule for TestReplay")
+	first    = flag.Int("first", 0, "the first seed of TestSchedules")
+	seeds    = flag.Int("seeds", 0, "how many seeds to try (default: by the number of cores)")
+	thorough = flag.Bool("thorough", false, "try many more seeds, and the planted bugs")
+)
+
+const (
+	shortSeedsPerCore    = 1
+	seedsPerCore         = 8
+	thoroughSeedsPerCore = 100
+	// One schedule in repeatEvery is run twice.
+	repeatEvery = 8
+	// Schedules with freight are slow, so there is one for every freightEvery others.
+	freightEvery    = 8
+	minFreightSeeds = 4
+	// A run of thoroughSeeds must meet everything in mustHappen.
+	thoroughSeeds = 1000
+	// maxFailures is how many failing seeds are shown.
+	maxFailures = 5
+
+	violationPrefix = "violation: "
+	outcomePrefix   = "outcome: "
+)
+
+var mustHappen = []string{
+	"adoption", "checkpoint", "deleted repository", "drop", "entry logged twice or void", "failover", "fork",
+	"409", "late landing", "lost reply", "peerless race", "repair", "rescue", "restore", "revival", "skipped push",
+	"spill", "unknown outcome",
+	"verdict: " + wal.Stale.String(), "verdict: " + wal.Void.String(),
+}
+
+// An outcome is what a schedule that passed has to say.
+type outcome struct {
+	Trace uint64
+	Tally map[string]int
+}
+
+// TestReplay runs the schedule that -seed names.
+func TestReplay(t *testing.T) {
+	if *seed < 0 {
+		t.Skip("no -seed is given")
+	}
+	// A second thread, or the collector, would reorder goroutines.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(256 << 20)
+	cryptotest.SetGlobalRandom(t, uint64(*seed))
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, uint64(*seed))
+		if w.run(); testing.Verbose() {
+			fmt.Print(w.story.String())
+		}
+		fmt.Printf("%s%s\n", outcomePrefix, must(json.Marshal(outcome{w.trace, w.tally})))
+	})
+}
+
+// A failure is all that a schedule printed: its story and a violation, or a panic.
+type failure struct {
+	seed   int
+	output string
+}
+
+func (f *failure) String() string {
+	return fmt.Sprintf("seed %d: %.4000s", f.seed, f.output[max(0, strings.Index(f.output, violationPrefix)):])
+}
+
+// keep writes the output to a file that outlives the test.
+func (f *failure) keep() (path string) {
+	file := must(os.CreateTemp("", fmt.Sprintf("kedge-sim-%d-*.txt", f.seed)))
+	defer file.Close()
+	must(file.WriteString(f.output))
+	return file.Name()
+}
+
+// replay runs one schedule in a test binary.
+func replay(ctx context.Context, binary string, seed int) (o outcome, _ *failure) {
+	cmd := exec.CommandContext(ctx, binary, "-test.run=^TestReplay$", "-test.timeout=5m", fmt.Sprint("-seed=", seed))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
+	out, err := cmd.CombinedOutput()
+	_, text, found := strings.Cut(string(out), outcomePrefix)
+	if err != nil || !found {
+		return o, &failure{seed, string(out)}
+	}
+	if err := json.NewDecoder(strings.NewReader(text)).Decode(&o); err != nil {
+		return o, &failure{seed, err.Error()}
+	}
+	return o, nil
+}
+
+// forSeeds calls try for each seed, on all cores, until it returns false.
+func forSeeds(first, count int, try func(seed int) (more bool)) {
+	group, stopped := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := first; seed < first+count && stopped.Err() == nil; seed++ {
+		group.Go(func() error {
+			if !try(seed) {
+				return context.Canceled
+			}
+			return nil
+		})
+	}
+	group.Wait()
+}
+
+func seedCount() int {
+	perCore := seedsPerCore
+	switch {
+	case *seeds > 0:
+		return *seeds
+	case *thorough:
+		perCore = thoroughSeedsPerCore
+	case testing.Short():
+		perCore = shortSeedsPerCore
+	}
+	return perCore * runtime.GOMAXPROCS(0)
+}
+
+func TestSchedules(t *testing.T) {
+	count := seedCount()
+	tally := runSchedules(t, *first, count)
+	for _, event := range mustHappen {
+		if count >= thoroughSeeds && !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
+func TestSchedulesWithFreight(t *testing.T) {
+	tally := runSchedules(t, firstFreightSeed+*first, max(minFreightSeeds, seedCount()/freightEvery))
+	if !t.Failed() && tally["hauled byte"] == 0 {
+		t.Error("no copy has hauled anything")
+	}
+}
+
+// runSchedules returns how often each kind of event happened.
+func runSchedules(t *testing.T, first, count int) map[string]int {
+	var (
+		mu       sync.Mutex
+		tally    = map[string]int{}
+		failures int
+	)
+	forSeeds(first, count, func(seed int) bool {
+		o, err := replay(t.Context(), os.Args[0], seed)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			failures++
+			t.Errorf("%vits story: %s\nagain: go test ./lab/sim -run Replay -seed %d", err, err.keep(), seed)
+		}
+		for event, n := range o.Tally {
+			tally[event] += n
+		}
+		return failures < maxFailures
+	})
+	for _, event := range slices.Sorted(maps.Keys(tally)) {
+		t.Logf("%9d %s", tally[event], event)
+	}
+	return tally
+}
+
+// TestSeedsRepeat measures how many schedules are the same, to the nanosecond and
+// the nonce, when run again.
+func TestSeedsRepeat(t *testing.T) {
+	var same atomic.Int64
+	count := seedCount() / repeatEvery
+	forSeeds(*first, count, func(seed int) bool {
+		a, errA := replay(t.Context(), os.Args[0], seed)
+		b, errB := replay(t.Context(), os.Args[0], seed)
+		if err := cmp.Or(errA, errB); err != nil {
+			t.Error(err)
+		} else if a.Trace == b.Trace {
+			same.Add(1)
+		}
+		return !t.Failed()
+	})
+	t.Logf("%d of %d schedules replay exactly", same.Load(), count)
+}

@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/maintain"
+)
+
+const repo wal.Repo = "acme/app"
+
+// A plan is what a seed decides before its schedule begins.
+type plan struct {
+	servers, clients         int
+	readTime, writeTime      time.Duration
+	retain, idleAfter        time.Duration
+	storm, faultGap, gcGap   time.Duration
+	largePercent, cacheBytes int
+	// deletes and floods allow the faults that sweep much else aside.
+	deletes, floods bool
+	// peerless ends the schedule with a race against a busy committer.
+	peerless bool
+	forks    bool
+	// fullCopies is zero for the default.
+	fullCopies int
+}
+
+// From firstFreightSeed on, many pushes are large, and one copy downloads them.
+const firstFreightSeed = 1 << 30
+
+func newPlan(d dice) plan {
+	writeTime := time.Duration(pick(d, 5, 30, 30, 65)) * time.Millisecond
+	return plan{
+		servers: 2 + d.IntN(4), clients: 3 + d.IntN(4),
+		readTime: writeTime / 3, writeTime: writeTime,
+		retain:    time.Duration(pick(d, 1, 3, 10, 40)) * time.Second,
+		idleAfter: time.Duration(pick(d, 3, 60, 60)) * time.Second,
+		storm:     time.Duration(pick(d, 20, 40, 40, 100)) * time.Second,
+		faultGap:  time.Duration(pick(d, 1, 3, 6)) * time.Second,
+		gcGap:     time.Duration(pick(d, 2, 4, 10, 200)) * time.Second,
+
+		largePercent: pick(d, 0, 0, 0, 4), cacheBytes: pick(d, 0, 0, 1<<20),
+		deletes: d.percent(15), floods: d.percent(4), peerless: d.percent(15), forks: d.percent(25),
+	}
+}
+
+// A world is one schedule's store, machines and clock.
+type world struct {
+	plan
+	t       *testing.T
+	seed    uint64
+	begun   time.Time
+	dir     string
+	bucket  *buckettest.Memory
+	referee *referee
+	// machines is in order of rank.
+	machines []*machine
+	// stormy says that faults may be about, so that requests may fail.
+	stormy atomic.Bool
+	// stragglers is the messages and writes that outlive their senders.
+	stragglers sync.WaitGroup
+	messages   atomic.Int64
+
+	mu     sync.Mutex
+	spells map[spell]time.Duration
+	// story tells all that has happened, trace sums it up and tally counts it.
+	trace uint64
+	story strings.Builder
+	tally map[string]int
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{
+		t: t, seed: seed, begun: time.Now(), dir: t.TempDir(), bucket: buckettest.NewMemory(),
+		spells: map[spell]time.Duration{}, tally: map[string]int{},
+	}
+	w.plan = newPlan(w.dice("plan"))
+	if seed >= firstFreightSeed {
+		w.largePercent, w.fullCopies = 15, 1
+	}
+	w.referee = newReferee(w)
+	w.logf("%+v", w.plan)
+	for i := range w.servers {
+		w.machines = append(w.machines, &machine{Member: cluster.Member{Name: fmt.Sprint("s", i)}})
+	}
+	for _, m := range w.machines {
+		w.boot(m)
+	}
+	return w
+}
+
+func (w *world) now() time.Duration { return time.Since(w.begun) }
+
+// logf adds to the trace. Lines are summed, so their order in an instant is moot.
+func (w *world) logf(format string, args ...any) {
+	line := fmt.Sprintf("%13.9f %s\n", w.now().Seconds(), fmt.Sprintf(format, args...))
+	h := fnv.New64a()
+	h.Write([]byte(line))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.trace += h.Sum64()
+	w.story.WriteString(line)
+}
+
+func (w *world) count(event string, n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tally[event] += n
+}
+
+// violation ends the process, since what follows a broken promise is noise. The
+// story is told every time, because a seed does not always replay exactly.
+func (w *world) violation(format string, args ...any) {
+	w.mu.Lock()
+	fmt.Printf("%s%sat %v, %s\n", w.story.String(), violationPrefix, w.now(), fmt.Sprintf(format, args...))
+	os.RemoveAll(filepath.Dir(w.dir))
+	os.Exit(1)
+}
+
+// A machine is a name and a disk, on which one server runs after another.
+type machine struct {
+	cluster.Member
+	disk   string
+	server atomic.Pointer[server]
+}
+
+// A server is one run of Kedge, from its start to its crash.
+type server struct {
+	*world
+	*machine
+	// alive ends when the server crashes.
+	alive context.Context
+	kill  context.CancelFunc
+
+	peers   *peers
+	cache   *cache.Cache
+	copies  *replica.Copies
+	upkeep  *maintain.Service
+	metrics *prometheus.Registry
+
+	staggered atomic.Int64
+}
+
+func (w *world) boot(m *machine) {
+	s := &server{world: w, machine: m, metrics: prometheus.NewRegistry()}
+	s.alive, s.kill = context.WithCancel(context.Background())
+	s.peers, m.disk = newPeers(s), filepath.Join(w.dir, m.Name)
+	store := w.bucket.Client()
+	store.Intercept(s.callStore)
+	log := slog.New(slog.NewTextHandler(s, nil))
+	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
+	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
+	s.copies = replica.New(replica.Config{
+		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullCopies: w.fullCopies,
+		Log: log, Metrics: s.metrics,
+		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
+		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },
+	})
+	s.upkeep = maintain.New(maintain.Config{Bucket: store, Copies: s.copies, Retain: w.retain, Log: log})
+	m.server.Store(s)
+}
+
+// stagger takes a few nanoseconds. It parts goroutines that were woken together,
+// because timers that are due in the same instant fire in an order that no seed
+// controls.
+func (s *server) stagger() { time.Sleep(time.Duration(1 + s.staggered.Add(1)%1000)) }
+
+// crash cuts the server off from the world at once, and then frees what it held.
+func (s *server) crash() {
+	s.kill()
+	s.cache.Close()
+	s.upkeep.Close()
+	s.copies.Close()
+	for event, metric := range map[string]string{
+		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total",
+		"restore": "kedge_copy_restores_total", "repair": "kedge_copy_repairs_total",
+		"hauled byte": "kedge_copy_hauled_bytes_total",
+	} {
+		s.count(event, s.metric(metric))
+	}
+}
+
+// Write takes the server's own log into the story.
+func (s *server) Write(line []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, text, _ := strings.Cut(string(line), " ")
+	return fmt.Fprintf(&s.story, "%13.9f %s %s", s.now().Seconds(), s.Name, text)
+}
+
+func (s *server) metric(name string) int {
+	for _, family := range must(s.metrics.Gather()) {
+		if family.GetName() == name {
+			m := family.GetMetric()[0]
+			return int(m.GetCounter().GetValue() + m.GetGauge().GetValue())
+		}
+	}
+	panic("no metric " + name)
+}
+
+// anyServer prefers one that is running, as a load balancer does.
+func (w *world) anyServer(d dice) (s *server) {
+	for range 3 {
+		if s = pick(d, w.machines...).server.Load(); s.alive.Err() == nil {
+			break
+		}
+	}
+	return s
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return ctx.Err()
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,105 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/lab/torture/history"
+)
+
+const (
+	// Recovery is how soon after a fault its server must serve again.
+	Recovery = 5 * time.Second
+	// starvation is the default of Options.MaxWait.
+	starvation = 15 * time.Second
+	// refusalDeadline is the longest that a server without storage may take to say so.
+	refusalDeadline = 15 * time.Second
+)
+
+// checkConfirmed finds listings and acknowledgements given while no server
+// could reach storage. With only some cut off, a peer may rightly have helped.
+func checkConfirmed(operations, faults []*history.Event) []Violation {
+	var found []Violation
+	for _, cut := range faults {
+		if cut.Effect != history.CutOff || cut.Server != "" {
+			continue
+		}
+		for _, e := range operations {
+			decided := e.Outcome == history.OK || e.Outcome == history.Conflict
+			if needsStorage(e) && decided && cut.Active < e.Start && e.End < cut.Healing {
+				found = append(found, violation(Confirmed, "a server answered without storage", e, cut))
+			}
+		}
+	}
+	return found
+}
+
+// needsStorage reports whether an operation's answer claims to be current.
+func needsStorage(e *history.Event) bool {
+	return slices.Contains([]history.Kind{history.Push, history.List, history.Feed, history.Policy, history.Revoke}, e.Kind)
+}
+
+// checkLiveness holds each operation to what the state of its own server
+// allows. What happens to other servers, or between them, excuses nothing.
+func checkLiveness(operations, faults []*history.Event, maxWait time.Duration, report *Report) {
+	var begun []*history.Event
+	for _, e := range operations {
+		if e.Kind == history.Delivery {
+			continue
+		}
+		for len(faults) > 0 && faults[0].Start <= e.End {
+			begun, faults = append(begun, faults[0]), faults[1:]
+		}
+		begun = slices.DeleteFunc(begun, func(f *history.Event) bool {
+			return f.Effect == history.Harmless || f.End.Add(Recovery) < e.Start
+		})
+		var excuses []*history.Event
+		for _, f := range begun {
+			if f.Start <= e.End && (f.Server == "" || f.Server == e.Server) {
+				excuses = append(excuses, f)
+			}
+		}
+		if len(excuses) == 0 {
+			report.Healthy++
+			report.SlowestHealthy = max(report.SlowestHealthy, e.End.Sub(e.WaitingSince()))
+		}
+		report.add(judgeLiveness(e, excuses, maxWait)...)
+	}
+}
+
+func judgeLiveness(e *history.Event, excuses []*history.Event, maxWait time.Duration) []Violation {
+	if waited := longestHealthyWait(e, excuses); waited > maxWait {
+		return []Violation{violation(NoStarvation, fmt.Sprintf("a request waited %v on a healthy server", waited), e)}
+	}
+	if len(excuses) == 0 && (e.Outcome == history.Refused || e.Outcome == history.Unknown) {
+		return []Violation{violation(Available, "a request failed on a healthy server", e)}
+	}
+	if slices.ContainsFunc(excuses, func(f *history.Event) bool { return f.Effect == history.Impaired }) {
+		return nil
+	}
+	for _, cut := range excuses {
+		if e.WaitingSince() < cut.Active {
+			continue
+		}
+		if min(e.End, cut.Healing).Sub(e.WaitingSince()) > refusalDeadline {
+			return []Violation{violation(PromptRefusal, "a server without storage kept a request waiting", e, cut)}
+		}
+		if cut.Server == "" && needsStorage(e) && e.Outcome == history.Unknown && e.End < cut.Healing {
+			return []Violation{violation(PromptRefusal, "a server without storage gave no plain refusal", e, cut)}
+		}
+	}
+	return nil
+}
+
+// longestHealthyWait is the longest part of an operation that no excuse covers.
+// The excuses are in order of their starts.
+func longestHealthyWait(e *history.Event, excuses []*history.Event) time.Duration {
+	var longest time.Duration
+	healthySince := e.WaitingSince()
+	for _, f := range excuses {
+		longest = max(longest, f.Start.Sub(healthySince))
+		healthySince = max(healthySince, f.End.Add(Recovery))
+	}
+	return max(longest, e.End.Sub(healthySince))
+}

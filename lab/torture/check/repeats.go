@@ -1,0 +1,61 @@
+package check
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/lab/torture/history"
+)
+
+// mergeRepeats replaces the attempts that share an idempotency key by the one
+// push that they claim to be, which the other rules then let apply only once.
+// The events are in order of their starts.
+func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Violation) {
+	attempts := map[string][]*history.Event{}
+	for _, e := range repo {
+		if e.Kind == history.Push && e.Key != "" {
+			attempts[e.Key] = append(attempts[e.Key], e)
+		}
+	}
+	for _, e := range repo {
+		all := attempts[e.Key]
+		if e.Kind != history.Push || all == nil || e.Outcome == history.Wrong || e.Outcome == history.Missing {
+			merged = append(merged, e)
+		}
+		if e.Kind != history.Push || all == nil || e != all[0] {
+			continue
+		}
+		first := firstAnswer(all)
+		if first == nil {
+			continue
+		}
+		if i := slices.IndexFunc(all, func(other *history.Event) bool { return contradicts(first, other) }); i >= 0 {
+			found = append(found, violation(SameAnswer, "one key got two answers", first, all[i]))
+		}
+		push := *first
+		push.Start = e.Start
+		merged = append(merged, &push)
+	}
+	return merged, found
+}
+
+// isVerdict reports whether an attempt got an answer that every repeat must get.
+func isVerdict(e *history.Event) bool {
+	return e.Outcome == history.OK || e.Outcome == history.Conflict || e.Outcome == history.Denied
+}
+
+// firstAnswer returns the verdict that came first, or else an attempt that may have applied, or nil.
+func firstAnswer(attempts []*history.Event) (first *history.Event) {
+	for _, e := range attempts {
+		if isVerdict(e) && (first == nil || !isVerdict(first) || e.End < first.End) || first == nil && e.MayApply() {
+			first = e
+		}
+	}
+	return first
+}
+
+func contradicts(first, other *history.Event) bool {
+	if isVerdict(other) {
+		return other.Outcome != first.Outcome || other.Position != first.Position
+	}
+	return other.Outcome == history.Missing && isVerdict(first) && first.End < other.Start
+}
