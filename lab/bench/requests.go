@@ -102,7 +102,7 @@ func (w *workspace) fetch(ctx context.Context, server int, b *branch, since, ame
 	if err := confirm(s, client.FetchPrefixes(b.ref, !w.load.NoTags), b); err != nil || b.tip == nil {
 		return ended(err)
 	}
-	return fetchCommit(s, b.tip, since, amended)
+	return w.fetchCommit(s, b.tip, since, amended)
 }
 
 // fetchByID is git fetch of the commit at b's tip, by a client that has its parent.
@@ -116,10 +116,10 @@ func (w *workspace) fetchByID(ctx context.Context, server int, b *branch) outcom
 	if err != nil {
 		return ended(err)
 	}
-	return fetchCommit(s, b.tip, b.tip.Parent, nil)
+	return w.fetchCommit(s, b.tip, b.tip.Parent, nil)
 }
 
-func fetchCommit(s *client.Session, tip, since, amended *gen.Commit) outcome {
+func (w *workspace) fetchCommit(s *client.Session, tip, since, amended *gen.Commit) outcome {
 	want := client.Want{ID: tip.ID}
 	for c := cmp.Or(amended, since); c != nil && len(want.Haves) < client.FirstHaves; c = c.Parent {
 		want.Haves = append(want.Haves, c.ID)
@@ -130,7 +130,7 @@ func fetchCommit(s *client.Session, tip, since, amended *gen.Commit) outcome {
 	pack, err := s.Fetch(buffer.AvailableBuffer(), want)
 	*buffer = *bytes.NewBuffer(pack) // keep it, if it grew
 	return ended(err).checked(tip, func() error {
-		return gen.CheckPack(pack, gen.History(since, tip), gen.Held(cmp.Or(amended, since), since, tip), nil)
+		return w.Model.Check(gen.Fetch{Want: tip, Have: cmp.Or(amended, since)}, gen.Answer{Pack: pack})
 	})
 }
 
@@ -157,7 +157,11 @@ func (w *workspace) cloneShallow(ctx context.Context, server int, b *branch, kin
 	return w.cloneBuffers[kind].with(ctx, func(buffer []byte) outcome {
 		pack, err := s.Fetch(buffer, want)
 		return ended(err).checked(tip, func() error {
-			return gen.CheckPack(pack, gen.Snapshot(tip, !want.Blobless), nil, &w.memo)
+			fetch := gen.Fetch{Want: tip, Depth: 1}
+			if want.Blobless {
+				fetch.Filter = "blob:none"
+			}
+			return w.Model.Check(fetch, gen.Answer{Pack: pack, Shallow: []wire.ID{tip.ID}}) // Fetch has checked the boundary.
 		})
 	})
 }
@@ -178,7 +182,7 @@ func (w *workspace) cloneFull(ctx context.Context, server int) outcome {
 	}
 	return w.cloneBuffers[report.FullClone].with(ctx, func(buffer []byte) outcome {
 		pack, err := s.Fetch(buffer, client.Want{ID: tip.ID})
-		return ended(err).checked(tip, func() error { return gen.CheckPack(pack, gen.History(nil, tip), nil, &w.memo) })
+		return ended(err).checked(tip, func() error { return w.Model.Check(gen.Fetch{Want: tip}, gen.Answer{Pack: pack}) })
 	})
 }
 

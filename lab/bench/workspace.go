@@ -14,7 +14,6 @@ import (
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
 	"kedge.dev/kedge/lab/target"
-	"kedge.dev/kedge/lab/wire"
 )
 
 const (
@@ -52,7 +51,6 @@ type workspace struct {
 	main                    *branch
 	acknowledged, attempted atomic.Pointer[gen.Commit]
 
-	memo         wire.Memo
 	cloneBuffers map[report.Kind]*buffers
 	// Bytes on connections, and in the packs of acknowledged pushes.
 	sent, received, pushed atomic.Int64

@@ -43,12 +43,14 @@ type Repository struct {
 	paths   []path    // in tree order
 	ranking []int     // places in paths, the most often edited first
 	zipf    Zipf
+	memo    wire.Memo
 }
 
 // A Commit is a commit with at most one parent.
 type Commit struct {
 	ID     wire.ID
 	Parent *Commit
+	Time   time.Time
 	Root   *Node
 	// Number counts the commit's ancestors.
 	Number int
@@ -107,7 +109,7 @@ func (r *Repository) editFiles(random *rand.Rand, parent *Commit) *Node {
 
 func newCommit(random *rand.Rand, parent *Commit, root *Node, unix int64) *Commit {
 	root.seal(make([]byte, 0, 4<<10))
-	c := &Commit{Parent: parent, Root: root}
+	c := &Commit{Parent: parent, Root: root, Time: time.Unix(unix, 0)}
 	c.body = fmt.Appendf(nil, "tree %s\n", root.ID)
 	if parent != nil {
 		c.Number = parent.Number + 1
