@@ -38,8 +38,8 @@ type tap struct {
 
 // asked matches the words of a request that decide the server's work, and that
 // have not changed between versions of git.
-var asked = regexp.MustCompile(`command=[a-z-]+|ref-prefix refs/heads/\S*|ref-prefix refs/tags/\n|thin-pack|ofs-delta|deepen 1|filter blob:none|` +
-	`(want|have) [0-9a-f]{40}|done\n|[0-9a-f]{40} [0-9a-f]{40} refs/[a-z/]+|side-band-64k|report-status`)
+var asked = regexp.MustCompile(`command=[a-z-]+|ref-prefix refs/heads/\S*|ref-prefix refs/tags/\n|thin-pack|ofs-delta|deepen \d+|deepen-relative|deepen-since \d+|filter blob:none|` +
+	`(want|have|shallow) [0-9a-f]{40}|done\n|[0-9a-f]{40} [0-9a-f]{40} refs/[a-z/]+|side-band-64k|report-status`)
 
 func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
@@ -125,4 +125,33 @@ func TestSendsWhatGitSends(t *testing.T) {
 		fetch(client.ClonePrefixes("topic", true), client.Want{ID: next.ID, Shallow: true, Blobless: true}))
 	same(client.Git{Dir: t.TempDir()}, "clone -n --single-branch "+url,
 		fetch(client.ClonePrefixes("", true), client.Want{ID: model.Tip().ID}))
+
+	ask := func(prefixes []string, request client.Request) func(*client.Session) error {
+		return func(s *client.Session) error {
+			must(t, s.Handshake())
+			if prefixes != nil {
+				must(t, s.ListRefs(prefixes, none))
+			}
+			_, err := s.Ask(nil, request)
+			return err
+		}
+	}
+	cloned := func(options ...string) client.Git {
+		git := client.Git{Dir: t.TempDir()}
+		_, err := git.Run(ctx, append(append([]string{"clone", "--bare", "--depth=1"}, options...), url, ".")...)
+		must(t, err)
+		tap.take()
+		return git
+	}
+	tip := []wire.ID{model.Tip().ID}
+	for option, request := range map[string]client.Request{
+		"--deepen=5":  {Depth: 5, Relative: true},
+		"--unshallow": {Depth: gen.InfiniteDepth},
+	} {
+		request.Wants, request.Haves, request.Shallows = tip, tip, tip
+		same(cloned(), "fetch "+option+" "+url+" "+gen.Main, ask(client.FetchPrefixes(gen.Main, true), request))
+	}
+	blobs := model.Blobs(rand.New(rand.NewPCG(1, 1)), model.Tip(), 1)
+	same(cloned("--filter=blob:none"), "cat-file -s "+blobs[0].String(),
+		ask(nil, client.Request{Wants: blobs, Shallows: tip, Filter: "blob:none", NoTags: true}))
 }

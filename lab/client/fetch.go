@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -89,30 +91,57 @@ func (r Remote) Refs(ctx context.Context, prefix string) (map[string]wire.ID, er
 	return refs, err
 }
 
-// A Want describes a fetch of one commit.
-type Want struct {
-	ID wire.ID
+// A Request is the arguments of a fetch.
+type Request struct {
+	Wants []wire.ID
 	// Haves are the client's latest commits. A clone has none.
 	Haves []wire.ID
-	// Shallow asks for depth 1, and Blobless for no blobs.
-	Shallow, Blobless bool
+	// Shallows are the commits at which the client's history is cut.
+	Shallows []wire.ID
+	// Depth counts commits from the wants, or if Relative from the Shallows.
+	// Since is the time of the oldest commit wanted. Both are zero for no limit.
+	Depth    int
+	Relative bool
+	Since    time.Time
+	// Filter is as for git --filter.
+	Filter string
+	// NoTags leaves out the tags that a clone gets along with their commits.
+	NoTags bool
 }
 
-func (w Want) arguments(done bool) []string {
+// An Answer is what a fetch brought.
+type Answer struct {
+	Pack []byte
+	// The ids on its "shallow" and "unshallow" lines.
+	Shallow, Unshallow []wire.ID
+}
+
+func (r Request) arguments(done bool) []string {
 	arguments := []string{"thin-pack", "no-progress"}
-	if len(w.Haves) == 0 {
+	if len(r.Haves) == 0 && !r.NoTags {
 		arguments = append(arguments, "include-tag")
 	}
 	arguments = append(arguments, "ofs-delta")
-	if w.Shallow {
-		arguments = append(arguments, "deepen 1")
+	for _, id := range r.Shallows {
+		arguments = append(arguments, "shallow "+id.String())
 	}
-	if w.Blobless {
-		arguments = append(arguments, "filter blob:none")
+	if r.Depth > 0 {
+		arguments = append(arguments, fmt.Sprint("deepen ", r.Depth))
 	}
-	arguments = append(arguments, "want "+w.ID.String()+"\n")
-	for _, have := range w.Haves {
-		arguments = append(arguments, "have "+have.String()+"\n")
+	if !r.Since.IsZero() {
+		arguments = append(arguments, fmt.Sprint("deepen-since ", r.Since.Unix()))
+	}
+	if r.Relative {
+		arguments = append(arguments, "deepen-relative\n")
+	}
+	if r.Filter != "" {
+		arguments = append(arguments, "filter "+r.Filter)
+	}
+	for _, id := range r.Wants {
+		arguments = append(arguments, "want "+id.String()+"\n")
+	}
+	for _, id := range r.Haves {
+		arguments = append(arguments, "have "+id.String()+"\n")
 	}
 	if done {
 		arguments = append(arguments, "done\n")
@@ -120,45 +149,73 @@ func (w Want) arguments(done bool) []string {
 	return arguments
 }
 
-// Fetch appends the pack for want to dst. Like git, it first offers its haves
-// without "done", and so needs a second request unless the server is ready.
-func (s *Session) Fetch(dst []byte, want Want) ([]byte, error) {
-	for done := len(want.Haves) == 0; ; done = true {
-		if err := s.command("fetch", want.arguments(done)); err != nil {
-			return dst, err
+// Ask sends a fetch, and appends its pack to dst. Like git, it first offers its
+// haves without "done", and so needs a second request unless the server is ready.
+func (s *Session) Ask(dst []byte, request Request) (Answer, error) {
+	for done := len(request.Haves) == 0; ; done = true {
+		answer := Answer{Pack: dst}
+		if err := s.command("fetch", request.arguments(done)); err != nil {
+			return answer, err
 		}
-		err := skipToPack(s.packets, want)
+		err := answer.readBoundary(s.packets)
 		if err == nil {
 			if s.BeforePack != nil {
 				s.BeforePack()
 			}
-			return readBands(s.packets, dst)
+			answer.Pack, err = readBands(s.packets, dst)
+			return answer, err
 		}
 		if done || !errors.Is(err, wire.ErrFlush) {
-			return dst, err
+			return answer, err
 		}
 	}
 }
 
-// skipToPack reads the sections that come before the pack. It returns
+// readBoundary reads the sections that come before the pack. It returns
 // wire.ErrFlush if there is no pack.
-func skipToPack(r *bufio.Reader, want Want) error {
-	shallow := false
+func (a *Answer) readBoundary(r *bufio.Reader) error {
+	lists := map[string]*[]wire.ID{"shallow": &a.Shallow, "unshallow": &a.Unshallow}
 	for {
 		line, err := readLine(r)
-		switch {
-		case errors.Is(err, wire.ErrDelim):
-		case err != nil:
+		if errors.Is(err, wire.ErrDelim) {
+			continue
+		}
+		if err != nil || string(line) == "packfile" {
 			return err
-		case bytes.HasPrefix(line, []byte("shallow ")):
-			shallow = shallow || string(line) == "shallow "+want.ID.String()
-		case string(line) != "packfile":
-		case shallow != want.Shallow:
-			return fmt.Errorf("wrong shallow boundary for %s", want.ID)
-		default:
-			return nil
+		}
+		word, rest, _ := bytes.Cut(line, []byte(" "))
+		if list := lists[string(word)]; list != nil {
+			id, err := wire.ParseID(rest)
+			if err != nil {
+				return err
+			}
+			*list = append(*list, id)
 		}
 	}
+}
+
+// A Want is the commonest Request: one commit, whole or at depth 1.
+type Want struct {
+	ID    wire.ID
+	Haves []wire.ID
+	// Shallow asks for depth 1, and Blobless for no blobs.
+	Shallow, Blobless bool
+}
+
+// Fetch appends the pack for want to dst, and checks where history was cut.
+func (s *Session) Fetch(dst []byte, want Want) ([]byte, error) {
+	request := Request{Wants: []wire.ID{want.ID}, Haves: want.Haves}
+	if want.Shallow {
+		request.Depth = 1
+	}
+	if want.Blobless {
+		request.Filter = "blob:none"
+	}
+	answer, err := s.Ask(dst, request)
+	if err == nil && slices.Contains(answer.Shallow, want.ID) != want.Shallow {
+		err = fmt.Errorf("wrong shallow boundary for %s", want.ID)
+	}
+	return answer.Pack, err
 }
 
 func (s *Session) command(name string, arguments []string) error {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,11 +10,15 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"time"
 )
 
 // Git runs the real git program in a bare repository.
-type Git struct{ Dir string }
+type Git struct {
+	Dir   string
+	Trust Trust
+}
 
 // GitEnv returns an environment in which git ignores the user's settings,
 // never prompts, and never collects garbage. Settings are "key=value".
@@ -38,7 +43,7 @@ func InitBare(ctx context.Context, dir string) (Git, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return Git{}, err
 	}
-	git := Git{dir}
+	git := Git{Dir: dir}
 	_, err := git.Run(ctx, "init", "--quiet", "--bare", "--template=", "--initial-branch=main")
 	return git, err
 }
@@ -60,10 +65,17 @@ func (g Git) run(ctx context.Context, input io.Reader, args []string) (string, e
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", args...)
 	cmd.Dir, cmd.Env, cmd.Stdin, cmd.Stderr = g.Dir, GitEnv(), input, &stderr
-	cmd.WaitDelay = time.Second // a killed git's helpers may keep its output open
+	if g.Trust.file != "" {
+		// Without a folder of its own, curl also reads all the system's authorities.
+		cmd.Env = append(cmd.Env, "GIT_SSL_CAINFO="+g.Trust.file, "GIT_SSL_CAPATH="+os.DevNull)
+	}
+	// Git's helpers must end with it, or a command that timed out would go on.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = time.Second
 	output, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("git %s: %w: %s", args[0], err, bytes.TrimSpace(stderr.Bytes()))
+		return "", fmt.Errorf("git %s: %w: %s", args[0], cmp.Or(ctx.Err(), err), bytes.TrimSpace(stderr.Bytes()))
 	}
 	return strings.TrimSuffix(string(output), "\n"), nil
 }

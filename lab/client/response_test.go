@@ -43,7 +43,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, answer string) {
 		_ = readAdvertisement(reader(answer), func(line []byte) error { return visitRef(line, 0, Find("refs/heads/main", new(wire.ID))) })
 		_ = checkReport(reader(answer), nil)
-		if r := reader(answer); skipToPack(r, Want{}) == nil {
+		if r := reader(answer); new(Answer).readBoundary(r) == nil {
 			_, _ = readBands(r, nil)
 		}
 	})

@@ -10,7 +10,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -35,11 +34,13 @@ const (
 type Remote struct {
 	URL   string
 	Token string
+	Network
 }
 
 // View returns the remote narrowed to the refs that start with prefix.
 func (r Remote) View(prefix string) Remote {
-	return Remote{URL: r.URL + "/only/" + prefix, Token: r.Token}
+	r.URL += "/only/" + prefix
+	return r
 }
 
 // A StatusError is an HTTP answer other than 200.
@@ -130,30 +131,13 @@ func (s *Session) connect(u *url.URL) error {
 	// connection lingered.
 	_ = conn.(*net.TCPConn).SetLinger(0)
 	s.unwatch = context.AfterFunc(s.ctx, func() { _ = conn.Close() })
-	s.conn = countedConn{conn, s}
+	s.conn = newLink(conn, s)
 	if u.Scheme == "https" {
-		s.conn = tls.Client(s.conn, &tls.Config{ServerName: u.Hostname()})
+		s.conn = s.remote.Trust.secure(s.conn, u.Hostname())
 	}
 	s.socket.Reset(s.conn)
 	s.out.Reset(s.conn)
 	return nil
-}
-
-type countedConn struct {
-	net.Conn
-	session *Session
-}
-
-func (c countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.session.Received += int64(n)
-	return n, cmp.Or(context.Cause(c.session.ctx), err)
-}
-
-func (c countedConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.session.Sent += int64(n)
-	return n, err
 }
 
 // discover asks for a service's first answer, twice if it is challenged.
