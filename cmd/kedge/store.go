@@ -19,11 +19,15 @@ type storeCommand struct {
 	ReadLatency  *time.Duration `placeholder:"10ms" help:"Time a read takes, in place of the tier's."`
 	TailFraction *float64       `placeholder:"0.01" help:"Fraction of requests that are slower."`
 	TailFactor   *float64       `placeholder:"4" help:"How many times slower they are."`
+	S3Limits     bool           `name:"s3-limits" help:"Have S3's limits: 90 MB/s a connection, and 5,500 reads and 3,500 writes a second a prefix."`
 	Fault        []string       `sep:"none" placeholder:"KIND,..." help:"A fault to start with, such as late,ops=put+swap,probability=0.01,delay=2s. See docs/store.md."`
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {
 	config := standin.Config{Dir: c.Dir, Latency: c.latency()}
+	if c.S3Limits {
+		config.Limits = control.S3Limits
+	}
 	for _, text := range c.Fault {
 		fault, err := control.ParseFault(text)
 		if err != nil {

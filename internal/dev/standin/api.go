@@ -38,6 +38,8 @@ func (s *Store) controlAPI() http.Handler {
 	route("GET", "health", func(*http.Request) (any, error) { return done{}, nil })
 	route("GET", "latency", func(*http.Request) (any, error) { return s.latency.Load(), nil })
 	route("PUT", "latency", s.putLatency)
+	route("GET", "limits", func(*http.Request) (any, error) { return s.limits.get(), nil })
+	route("PUT", "limits", s.putLimits)
 	route("GET", "faults", func(*http.Request) (any, error) { return s.faults.list(), nil })
 	route("POST", "faults", s.postFault)
 	route("DELETE", "faults", s.deleteFaults)
@@ -64,6 +66,14 @@ func (s *Store) putLatency(r *http.Request) (any, error) {
 	}
 	s.latency.Store(&latency)
 	return latency, nil
+}
+
+func (s *Store) putLimits(r *http.Request) (any, error) {
+	limits, err := decodeJSON[control.Limits](r)
+	if err != nil {
+		return nil, err
+	}
+	return limits, s.limits.set(limits)
 }
 
 func (s *Store) postFault(r *http.Request) (any, error) {

@@ -12,17 +12,24 @@ import (
 // serveS3 carries one request from its arrival to its reply, or to whatever a
 // fault puts in the reply's place.
 func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
+	pace := s.limits.newPace(r.Context())
 	req, err := parseRequest(r)
 	if err == nil {
-		err = s.disk.receive(req, r.Body, r.ContentLength)
+		err = s.disk.receive(req, pace(r.Body), r.ContentLength)
 	}
 	if err != nil {
-		errorReply(err).send(w)
+		errorReply(err).send(w, pace)
 		return
 	}
 	defer s.disk.discard(req.content)
 	s.stats.add(req, control.Counts{Requests: 1, BytesIn: max(r.ContentLength, 0)})
 
+	if !s.limits.admit(req) {
+		s.stats.add(req, control.Counts{SlowDowns: 1})
+		sleep(r.Context(), s.drawLatency(control.Get))
+		errorReply(errSlowDown).send(w, pace)
+		return
+	}
 	answer, ok := s.suffer(s.faults.choose(req), req, w, r)
 	defer answer.spans.close()
 	if !ok {
@@ -31,7 +38,7 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	}
 	// Count first, so that whoever has the reply finds it in the statistics.
 	s.stats.add(req, control.Counts{BytesOut: answer.size()})
-	if unsent := answer.size() - answer.send(w); unsent > 0 {
+	if unsent := answer.size() - answer.send(w, pace); unsent > 0 {
 		s.stats.add(req, control.Counts{BytesOut: -unsent})
 	}
 }

@@ -137,14 +137,14 @@ func (s spans) close() {
 }
 
 // copyTo sends the span. net/http uses sendfile for a limited reader of a real
-// file, but not for a section reader.
-func (sp span) copyTo(w io.Writer) (int64, error) {
+// file, but not for a section reader, nor for one that is paced.
+func (sp span) copyTo(w io.Writer, pace pace) (int64, error) {
 	seeker, ok := sp.file.(io.Seeker)
 	if !ok {
-		return io.Copy(w, io.NewSectionReader(sp.file, sp.offset, sp.size))
+		return io.Copy(w, pace(io.NewSectionReader(sp.file, sp.offset, sp.size)))
 	}
 	if _, err := seeker.Seek(sp.offset, io.SeekStart); err != nil {
 		return 0, err
 	}
-	return io.CopyN(w, sp.file, sp.size)
+	return io.CopyN(w, pace(sp.file), sp.size)
 }

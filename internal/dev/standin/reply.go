@@ -76,7 +76,7 @@ func (r reply) size() int64 {
 
 // send returns how many bytes of the body it wrote. If that is not all of
 // them, net/http closes the connection.
-func (r reply) send(w http.ResponseWriter) int64 {
+func (r reply) send(w http.ResponseWriter, pace pace) int64 {
 	w.Header().Set("Content-Length", strconv.FormatInt(r.size(), 10))
 	for name, values := range r.header {
 		w.Header()[name] = values
@@ -86,7 +86,7 @@ func (r reply) send(w http.ResponseWriter) int64 {
 	sent := int64(n)
 	for i := 0; i < len(r.spans) && err == nil; i++ {
 		var copied int64
-		copied, err = r.spans[i].copyTo(w)
+		copied, err = r.spans[i].copyTo(w, pace)
 		sent += copied
 	}
 	return sent

@@ -5,10 +5,10 @@
 // cannot agree on a mistake.
 //
 // A request is received in full (request.go), delayed or spoiled (exchange.go,
-// faults.go), executed (read.go, write.go, list.go, multipart.go) and answered
-// (reply.go). Small objects live in a Pebble database (disk.go, update.go), so
-// that millions cost no inodes and concurrent writes share an fsync. Large ones
-// are files that the database names (files.go).
+// limits.go, faults.go), executed (read.go, write.go, list.go, multipart.go) and
+// answered (reply.go). Small objects live in a Pebble database (disk.go,
+// update.go), so that millions cost no inodes and concurrent writes share an
+// fsync. Large ones are files that the database names (files.go).
 package standin
 
 import (
@@ -37,6 +37,7 @@ const (
 type Config struct {
 	Dir     string
 	Latency control.Latency
+	Limits  control.Limits
 	Faults  []control.Fault
 }
 
@@ -44,6 +45,7 @@ type Config struct {
 type Store struct {
 	disk    *disk
 	latency atomic.Pointer[control.Latency]
+	limits  limits
 	faults  faults
 	stats   *stats
 	api     http.Handler
@@ -61,7 +63,7 @@ func Open(c Config) (*Store, error) { return open(vfs.Default, c) }
 func open(fs vfs.FS, c Config) (*Store, error) {
 	s := &Store{stats: newStats()}
 	s.latency.Store(&c.Latency)
-	err := c.Latency.Validate()
+	err := errors.Join(c.Latency.Validate(), s.limits.set(c.Limits))
 	for _, f := range c.Faults {
 		_, addErr := s.faults.add(f)
 		err = errors.Join(err, addErr)

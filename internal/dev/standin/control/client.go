@@ -37,6 +37,11 @@ func (c *Client) SetLatency(ctx context.Context, l Latency) error {
 	return c.call(ctx, http.MethodPut, "latency", l, nil)
 }
 
+// SetLimits changes the limits for all clients.
+func (c *Client) SetLimits(ctx context.Context, l Limits) error {
+	return c.call(ctx, http.MethodPut, "limits", l, nil)
+}
+
 // AddFault puts f in force until it is removed or the store restarts.
 func (c *Client) AddFault(ctx context.Context, f Fault) (FaultID, error) {
 	var status FaultStatus

@@ -5,16 +5,18 @@ type Counts struct {
 	Requests int64 `json:"requests"`
 	BytesIn  int64 `json:"bytes_in"`
 	BytesOut int64 `json:"bytes_out"`
+	// SlowDowns are the requests that were over a prefix's limit.
+	SlowDowns int64 `json:"slow_downs"`
 }
 
 // Add returns the sum of c and d.
 func (c Counts) Add(d Counts) Counts {
-	return Counts{c.Requests + d.Requests, c.BytesIn + d.BytesIn, c.BytesOut + d.BytesOut}
+	return Counts{c.Requests + d.Requests, c.BytesIn + d.BytesIn, c.BytesOut + d.BytesOut, c.SlowDowns + d.SlowDowns}
 }
 
 // Sub returns the traffic since the earlier counts d.
 func (c Counts) Sub(d Counts) Counts {
-	return Counts{c.Requests - d.Requests, c.BytesIn - d.BytesIn, c.BytesOut - d.BytesOut}
+	return Counts{c.Requests - d.Requests, c.BytesIn - d.BytesIn, c.BytesOut - d.BytesOut, c.SlowDowns - d.SlowDowns}
 }
 
 // Stats count the S3 requests since the store started, failed ones included.
