@@ -43,7 +43,7 @@ type Upload struct {
 
 // A Bucket is strongly consistent object storage. Every method but Swap may be
 // repeated without harm, and retries passing failures until its context ends
-// or a few attempts are spent.
+// or it has long made no progress. It then fails with [ErrUnavailable].
 type Bucket interface {
 	// Get reads a whole small object. If it still has the version known, Get
 	// returns ErrUnchanged. With known Absent the read is unconditional.

@@ -30,7 +30,7 @@ func TestConformance(t *testing.T) {
 	// Each store gives a way to make empty buckets.
 	stores := map[string]func(*testing.T) func(name string) bucket.Bucket{
 		"memory": func(*testing.T) func(string) bucket.Bucket {
-			return func(string) bucket.Bucket { return bucket.NewMetered(buckettest.NewMemory(), nil) }
+			return func(string) bucket.Bucket { return bucket.Monitored(bucket.NewMetered(buckettest.NewMemory(), nil)) }
 		},
 		"standin": func(t *testing.T) func(string) bucket.Bucket {
 			url, _ := buckettest.StartStandin(t)

@@ -4,28 +4,18 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-const (
-	// An answer vouches for the store for this long.
-	answerLifetime = 2 * time.Second
-	pingTimeout    = 2 * time.Second
-	pingKey        = probePrefix + "ping" // never written
-)
-
-// Metered is a Bucket that counts the calls made through it, and knows whether
-// storage has answered lately. A call counts once, however many attempts,
-// pages or parts it takes.
+// Metered is a Bucket that counts the calls made through it. A call counts once,
+// however many attempts, pages or parts it takes.
 type Metered struct {
 	inner                                    Bucket
 	get, read, put, swap, list, del, uploads meter
 	sent, received                           prometheus.Counter
-	answered                                 atomic.Pointer[time.Time] // nil if the latest call failed
 }
 
 var _ Bucket = (*Metered)(nil)
@@ -60,38 +50,11 @@ func NewMetered(inner Bucket, r prometheus.Registerer) *Metered {
 	}
 }
 
-// Ready returns nil if storage is answering. It sends a request of its own
-// only if other traffic has not just shown that.
-func (m *Metered) Ready(ctx context.Context) error {
-	if at := m.answered.Load(); at != nil && time.Since(*at) < answerLifetime {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	if _, _, err := m.Get(ctx, pingKey, Absent); !isAnswer(err) {
-		return err
-	}
-	return nil
-}
-
-// InDoubt reports whether the latest call failed. It sends no request.
-func (m *Metered) InDoubt() bool { return m.answered.Load() == nil }
-
-// isAnswer reports whether err is what a working store may say.
-func isAnswer(err error) bool {
-	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)
-}
-
 func (m *Metered) observe(op meter, start time.Time, err *error) {
-	now := time.Now()
 	op.calls.Inc()
-	op.seconds.Observe(now.Sub(start).Seconds())
-	switch {
-	case isAnswer(*err):
-		m.answered.Store(&now)
-	case !errors.Is(*err, context.Canceled): // a caller that leaves says nothing of the store
+	op.seconds.Observe(time.Since(start).Seconds())
+	if !isAnswer(*err) && !errors.Is(*err, context.Canceled) {
 		op.failures.Inc()
-		m.answered.Store(nil)
 	}
 }
 

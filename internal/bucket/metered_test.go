@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -40,16 +39,11 @@ func TestMetered(t *testing.T) {
 		wantCounter(t, registry, "kedge_storage_bytes_total", "sent", 3)
 		wantCounter(t, registry, "kedge_storage_bytes_total", "received", 5)
 
-		must(t, b.Ready(t.Context()))
-		wantCounter(t, registry, "kedge_storage_requests_total", "get", 1)
-
 		down := errors.New("down")
 		m.Intercept(func(context.Context, buckettest.Call, func() error) error { return down })
-		time.Sleep(time.Minute)
-		wantError(t, b.Ready(t.Context()), down)
-		m.Intercept(nil)
-		must(t, b.Ready(t.Context()))
-		wantCounter(t, registry, "kedge_storage_requests_total", "get", 3)
+		_, _, err := b.Get(t.Context(), "k", bucket.Absent)
+		wantError(t, err, down)
+		wantCounter(t, registry, "kedge_storage_requests_total", "get", 2)
 		wantCounter(t, registry, "kedge_storage_errors_total", "get", 1)
 	})
 }

@@ -12,38 +12,57 @@ import (
 )
 
 const (
-	maxAttempts  = 6
 	firstBackoff = 25 * time.Millisecond
+	maxBackoff   = time.Second
 
-	// How long a first attempt may be silent. Each stall doubles it, so a
-	// store that is merely slow is waited for in the end.
+	// How long a first attempt may be silent. A brief one is retried after 1, 3 and
+	// 7 s, and a bulk one after 6 s, so each has an attempt that begins after an
+	// outage of 5 s.
 	briefPatience = time.Second
-	bulkPatience  = 5 * time.Second
+	bulkPatience  = 6 * time.Second
+	// A call is given up once it has made no progress for this long. That bounds a
+	// fault of one key or one kind of request, which a [Monitor] does not see.
+	giveUpAfter = downTicks * tick
 )
 
 // A finalError is an answer that asking again would not change.
 type finalError struct{ error }
 
-// retry calls attempt until it succeeds or fails for good.
-func retry(ctx context.Context, patience time.Duration, attempt func(context.Context) error) error {
-	for n := 1; ; n++ {
-		err := attempt(withPatience(ctx, patience))
+type noRetriesKey struct{}
+
+// withoutRetries is for a caller that repeats a request at a pace of its own.
+func withoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noRetriesKey{}, true)
+}
+
+// retry calls attempt until it succeeds, fails for good, or has long made no
+// progress. Each stall doubles the patience, in case the store is merely slow.
+func retry(ctx context.Context, firstPatience time.Duration, attempt func(context.Context) error) error {
+	t := &transfer{progressed: time.Now()}
+	patience, limit := firstPatience, max(giveUpAfter, 2*firstPatience)
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		err := attempt(t.attempt(ctx, patience))
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
-		if err == nil || n == maxAttempts || !mayPass(err) {
+		if err == nil || !mayPass(err) || ctx.Value(noRetriesKey{}) != nil {
 			return err
+		}
+		left := limit - t.sinceProgress()
+		if left <= 0 {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		if errors.Is(err, errStalled) {
 			patience *= 2
 		}
-		if backOff(ctx, firstBackoff<<(n-1)) {
+		patience = max(firstPatience, min(patience, left))
+		if backOff(ctx, backoff) {
 			continue
 		}
-		if errors.Is(err, ctx.Err()) {
+		if errors.Is(err, context.Cause(ctx)) {
 			return err
 		}
-		return fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
 	}
 }
 

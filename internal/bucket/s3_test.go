@@ -84,15 +84,6 @@ func TestHungRequestIsAbandoned(t *testing.T) {
 	}
 }
 
-func TestRetriesEnd(t *testing.T) {
-	t.Parallel()
-	b, store := startFaulty(t, control.Fault{Kind: control.Error})
-	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); err == nil || errors.Is(err, bucket.ErrNotFound) {
-		t.Errorf("got error %v", err)
-	}
-	wantRequests(t, store, control.Get, 6)
-}
-
 func TestAbandonedUploads(t *testing.T) {
 	t.Parallel()
 	b, _ := startFaulty(t, control.Fault{Kind: control.LoseReply, Ops: []control.Op{control.Begin}, Count: 2})

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,6 +23,7 @@ const (
 	idleTimeout = 15 * time.Second
 	// A record or an index leaves in few system calls.
 	writeBufferBytes = 32 << 10
+	maxUnsentBytes   = 256 << 10
 )
 
 var errStalled = errors.New("storage went silent")
@@ -37,6 +41,9 @@ func newTransport(settings aws.Config) transport {
 		base = awshttp.NewBuildableClient()
 	}
 	t := base.GetTransport()
+	dialer := base.GetDialer()
+	dialer.Control = limitUnsent
+	t.DialContext = dialer.DialContext
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig.NextProtos = nil
@@ -47,50 +54,112 @@ func newTransport(settings aws.Config) transport {
 	return transport{t}
 }
 
-type patienceKey struct{}
+// limitUnsent keeps little of an upload in the socket, so that the pace at which a
+// body is read is that at which the store takes it. Otherwise a slow link would
+// look silent while megabytes drain.
+func limitUnsent(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // An old kernel does without.
+	})
+}
 
-// withPatience makes requests fail with errStalled when no byte moves for d.
+// A transfer is how far the attempts at one request have got.
+type transfer struct {
+	mu sync.Mutex
+	// furthestBytes is the most that an attempt has moved. Only going beyond it is
+	// progress, or a body that always breaks half way would be retried for ever.
+	furthestBytes int64
+	progressed    time.Time
+}
+
+func (t *transfer) sinceProgress() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.progressed)
+}
+
+// An attempt is one request of a transfer. The transfer's lock guards it.
+type attempt struct {
+	*transfer
+	patience   time.Duration
+	movedBytes int64
+	firstByte  time.Time
+}
+
+type attemptKey struct{}
+
+// attempt makes requests fail with errStalled when no byte moves for patience.
 // Unlike a deadline, that suits a body of any size on a link of any speed.
-func withPatience(ctx context.Context, d time.Duration) context.Context {
-	return context.WithValue(ctx, patienceKey{}, d)
+func (t *transfer) attempt(ctx context.Context, patience time.Duration) context.Context {
+	return context.WithValue(ctx, attemptKey{}, &attempt{transfer: t, patience: patience})
+}
+
+// count adds bytes that have moved, and reports whether they are progress. The
+// first moment's are not: buffers take them even if the store is gone.
+func (a *attempt) count(n int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := time.Now()
+	if a.movedBytes == 0 {
+		a.firstByte = now
+	}
+	a.movedBytes += int64(n)
+	progress := a.movedBytes > a.furthestBytes && now.Sub(a.firstByte) >= briefPatience/2
+	a.furthestBytes = max(a.furthestBytes, a.movedBytes)
+	if progress {
+		a.progressed = now
+	}
+	return progress
 }
 
 // Do implements the SDK's HTTP client.
 func (t transport) Do(req *http.Request) (*http.Response, error) {
-	patience, ok := req.Context().Value(patienceKey{}).(time.Duration)
+	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
 		return t.RoundTrip(req)
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
-	timer := time.AfterFunc(patience, func() { cancel(errStalled) })
+	timer := time.AfterFunc(a.patience, func() { cancel(errStalled) })
+	moved := func(n int) {
+		timer.Reset(a.patience)
+		if a.count(n) {
+			noteProgress(ctx)
+		}
+	}
 	finish := func() {
 		timer.Stop()
 		cancel(nil)
 	}
 	req = req.WithContext(ctx)
 	if req.Body != nil && req.Body != http.NoBody {
-		req.Body = &watchedBody{req.Body, timer, patience, func() {}}
+		req.Body = &watchedBody{req.Body, moved, func() {}}
 	}
 	resp, err := t.RoundTrip(req)
 	if err != nil {
 		finish()
 		return nil, err
 	}
-	resp.Body = &watchedBody{resp.Body, timer, patience, finish}
+	timer.Reset(a.patience)
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		moved = func(int) {} // The text of an error is no progress.
+	}
+	resp.Body = &watchedBody{resp.Body, moved, finish}
 	return resp, nil
 }
 
-// A watchedBody puts off a timer for as long as it is being read.
+// A watchedBody reports what is read from it.
 type watchedBody struct {
 	io.ReadCloser
-	timer    *time.Timer
-	patience time.Duration
-	closed   func()
+	moved  func(n int)
+	closed func()
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
-	b.timer.Reset(b.patience)
-	return b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.moved(n)
+	}
+	return n, err
 }
 
 func (b *watchedBody) Close() error {

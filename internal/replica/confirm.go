@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -20,17 +20,12 @@ const (
 	// its connections. The gap then doubles with every read, up to maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
-	// confirmTimeout bounds a read of the index, retries included. With what
-	// a request may spend before and after, a client hears within 15 seconds.
-	confirmTimeout = 8 * time.Second
-	// reachableGap is how often a long transfer asks whether the bucket is there.
-	reachableGap = 3 * time.Second
 	// Lately is how old a head [Copy.RecentHead] accepts.
 	Lately = time.Second
 )
 
 // ErrUnconfirmed means that the bucket did not say what the present state is.
-var ErrUnconfirmed = errors.New("storage is unreachable")
+var ErrUnconfirmed = bucket.ErrUnavailable
 
 // confirming is the reads of the index that requests are waiting for.
 //
@@ -139,20 +134,6 @@ func (c *Copy) awaitRead(ctx context.Context, read *indexRead) (commit.Head, err
 	}
 }
 
-// whileReachable returns a context for a transfer, which may take any time for
-// as long as the bucket answers. Its cause wraps [ErrUnconfirmed] once it does not.
-func (c *Copy) whileReachable(ctx context.Context) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for clock.Sleep(ctx, reachableGap) {
-			if _, err := c.ConfirmHead(ctx); errors.Is(err, ErrUnconfirmed) {
-				cancel(err)
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
-}
-
 // nextRead returns a read that has not yet been sent. The lock is held.
 func (c *Copy) nextRead() *indexRead {
 	if c.next != nil {
@@ -196,9 +177,7 @@ func (c *Copy) send(read *indexRead) {
 	}
 	c.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
-	defer cancel()
-	head, err := commit.ReadHead(ctx, c.copies.config.Bucket, c.repo, condition)
+	head, err := commit.ReadHead(c.ctx, c.copies.config.Bucket, c.repo, condition)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -206,7 +185,7 @@ func (c *Copy) send(read *indexRead) {
 	switch {
 	case i < 0: // A later read has answered for this one.
 	case err != nil:
-		if read.err = err; !errors.Is(err, wal.ErrFormat) {
+		if read.err = err; !errors.Is(err, wal.ErrFormat) && !errors.Is(err, ErrUnconfirmed) {
 			read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 		}
 		close(read.done)

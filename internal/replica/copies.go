@@ -76,7 +76,9 @@ type Config struct {
 
 // Copies is all the copies on one server.
 type Copies struct {
-	config  Config
+	config Config
+	// storage is config.Bucket.
+	storage *bucket.Monitor
 	commits *commit.Service
 	objects *pack.Cache
 	recent  recentFiles
@@ -116,7 +118,9 @@ func New(config Config) *Copies {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Copies{config: config, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
+	storage := bucket.Monitored(config.Bucket)
+	config.Bucket = storage
+	s := &Copies{config: config, storage: storage, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
 	s.hauling.turns = make(chan struct{}, maxHauls)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)

@@ -99,7 +99,8 @@ func (c *Copy) notify() {
 }
 
 // wait lets go of the lock until a change at which done is true, though it may no
-// longer be by the time wait returns. Done is called with the lock held.
+// longer be by the time wait returns. Done is called with the lock held. Every
+// change comes from storage in the end, so wait fails if that is down.
 func (c *Copy) wait(ctx context.Context, done func() bool) error {
 	w := &waiter{done: done, woken: make(chan struct{})}
 	c.waiters = append(c.waiters, w)
@@ -108,11 +109,13 @@ func (c *Copy) wait(ctx context.Context, done func() bool) error {
 		c.mu.Lock()
 		w.gone = true
 	}()
+	ctx, stop := c.copies.storage.Wait(ctx)
+	defer stop()
 	select {
 	case <-w.woken:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}

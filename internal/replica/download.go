@@ -130,7 +130,9 @@ func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link) (localFile, err
 // its answer. If that fails the request does too, and calls [Copy.Repair].
 func (c *Copy) mend(file *cache.File) bool {
 	c.copies.metrics.repairs.Inc()
-	err := file.Mend(c.ctx, c.fetchChunk)
+	ctx, done := c.copies.storage.Wait(c.ctx)
+	defer done()
+	err := file.Mend(ctx, c.fetchChunk)
 	c.copies.config.Log.Warn("local file is damaged", "repo", c.repo, "mended", err == nil, "error", err)
 	return err == nil
 }
@@ -160,7 +162,7 @@ func (c *Copy) failed(p *localPack, err error) {
 		p.failingSince = time.Now()
 		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
-	lasting := time.Since(p.failingSince) > downloadPatience || errors.Is(err, pack.ErrVersion)
+	lasting := time.Since(p.failingSince) > downloadPatience || errors.Is(err, pack.ErrVersion) || errors.Is(err, bucket.ErrUnavailable)
 	if lasting && !slices.Contains(c.leftovers, p) {
 		c.downloadFailure = fmt.Errorf("download a pack of %s: %w", c.repo, err)
 		c.downloadFailures++

@@ -104,12 +104,7 @@ func (c *Copy) Upload(ctx context.Context, link bucket.Link, data []byte) error 
 		}
 		file, _ = c.copies.config.Cache.Put(link, data) // Failing costs only a download.
 	})
-	ctx, stop := c.whileReachable(ctx)
-	defer stop()
 	err := c.copies.config.Bucket.Put(ctx, link.Key, bytes.NewReader(data), int64(len(data)))
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
 	local.Wait()
 	if file != nil {
 		defer file.Release()

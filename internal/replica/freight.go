@@ -176,7 +176,7 @@ func (c *Copy) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 // readFromBucket outlasts a brief failure, since half an answer may have been sent.
 func (c *Copy) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
 	s := c.copies
-	ctx, stop := c.whileReachable(c.ctx)
+	ctx, stop := s.storage.Wait(c.ctx)
 	defer stop()
 	select {
 	case s.hauling.turns <- struct{}{}:

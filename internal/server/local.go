@@ -36,7 +36,7 @@ type Local struct {
 // StartLocal starts a Local server, whose changes are logged as the actor's.
 func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (l *Local, err error) {
 	s := &server{Config: Config{Now: time.Now, Log: log}, metrics: prometheus.NewRegistry()}
-	s.bucket = bucket.NewMetered(b, s.metrics)
+	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
 	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/server/admit"
 )
 
@@ -27,14 +28,15 @@ var validRequestID = regexp.MustCompile(`^[\w.-]{1,64}$`)
 // An observer counts, times, names and logs the requests of clients.
 type observer struct {
 	log      *slog.Logger
+	storage  *bucket.Monitor
 	open     atomic.Int64
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 }
 
-func newObserver(r prometheus.Registerer, log *slog.Logger) *observer {
+func newObserver(r prometheus.Registerer, storage *bucket.Monitor, log *slog.Logger) *observer {
 	return &observer{
-		log: log,
+		log: log, storage: storage,
 		requests: promauto.With(r).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_requests_total", Help: `Requests, by kind and HTTP status, or "aborted".`,
 		}, []string{"kind", "status"}),
@@ -52,7 +54,8 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 		r.Header.Set(requestIDHeader, id)
 	}
 	w.Header().Set(requestIDHeader, id)
-	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+	ctx, done := o.storage.Watch(context.WithValue(r.Context(), requestIDKey{}, id))
+	defer done()
 
 	begun, recorder, status := time.Now(), &statusRecorder{ResponseWriter: w}, "aborted"
 	defer func() {

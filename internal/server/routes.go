@@ -28,7 +28,7 @@ func (s *server) routes() http.Handler {
 
 // clientRoutes serves what needs no cluster, and passes on the rest.
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
-	observer := newObserver(s.metrics, s.Log)
+	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength != 0 {
 			defer boundUnreadBody(w)

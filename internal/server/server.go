@@ -83,7 +83,7 @@ type Config struct {
 type server struct {
 	Config
 	metrics *prometheus.Registry
-	bucket  *bucket.Metered
+	bucket  *bucket.Monitor
 	cache   *cache.Cache
 	cluster *cluster.Cluster
 	copies  *replica.Copies
@@ -106,7 +106,7 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s.bucket = bucket.NewMetered(config.Bucket, s.metrics)
+	s.bucket = bucket.Monitored(bucket.NewMetered(config.Bucket, s.metrics))
 	stop, err := s.start(ctx)
 	if err != nil {
 		return errors.Join(err, config.Listener.Close())

@@ -20,8 +20,6 @@ const (
 	maxRecordBytes = 4 << 20
 	// maxRecordWrites bounds the records on their way to the bucket.
 	maxRecordWrites = 8
-	// storageTimeout bounds a read or write, retries included.
-	storageTimeout = 10 * time.Second
 	// linger is how long a committer outlives its last request. It remembers
 	// the head and how the races have been going.
 	linger = 5 * time.Second
@@ -194,9 +192,7 @@ func (c *committer) pump() {
 func (c *committer) start(operation func(ctx context.Context) (then func())) {
 	c.tasks++
 	c.work.Go(func() {
-		ctx, cancel := context.WithTimeout(c.ctx, storageTimeout)
-		defer cancel()
-		then := operation(ctx)
+		then := operation(c.ctx)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.tasks--

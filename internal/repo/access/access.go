@@ -8,16 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
-
-// publicTimeout bounds the look at whether a repository is public. Git tries
-// without its token first, and must have time left to try with it.
-const publicTimeout = 2 * time.Second
 
 // A Denial is a refusal of access, with its HTTP status.
 type Denial struct {
@@ -79,9 +74,9 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 		return nil, denial
 	}
 	caller := &Caller{Copy: g.Copies.Open(repo), denial: denial}
-	if !caller.isPublic(r.Context()) {
+	if err := caller.checkPublic(r.Context()); err != nil {
 		caller.Close()
-		return nil, denial
+		return nil, err
 	}
 	return caller, nil
 }
@@ -96,22 +91,27 @@ func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
 	return err
 }
 
-// isPublic may go on saying no for [replica.Lately] after a repository is opened
+// checkPublic may go on saying no for [replica.Lately] after a repository is opened
 // to all. Git's every fetch starts with a request that has no token, and reading
 // the index to refuse it would add a read to the main job. A yes only admits the
 // caller: [Caller.Read] checks it against the snapshot that is served.
-func (c *Caller) isPublic(ctx context.Context) bool {
-	brief, cancel := context.WithTimeout(ctx, publicTimeout)
-	defer cancel()
-	if head, err := c.RecentHead(brief); err != nil || !head.Index.MaybePublic {
-		return false
+//
+// An outage is reported as such. After a denial, Git would send its token and wait
+// as long again. No other failure is, since it would show that the repository exists.
+func (c *Caller) checkPublic(ctx context.Context) error {
+	head, err := c.RecentHead(ctx)
+	if errors.Is(err, replica.ErrUnconfirmed) {
+		return err
+	}
+	if err != nil || !head.Index.MaybePublic {
+		return c.denial
 	}
 	snapshot, err := c.Recent(ctx)
 	if err != nil {
-		return false
+		return c.denial
 	}
 	defer snapshot.Release()
-	return c.check(snapshot) == nil
+	return c.check(snapshot)
 }
 
 // Read returns a fresh snapshot of a repository that exists, and that the caller

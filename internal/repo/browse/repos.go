@@ -20,7 +20,6 @@ const (
 	listReads = 32
 	// maxLifeAttempts bounds the sweeps that may overtake the look at one log.
 	maxLifeAttempts = 3
-	listTimeout     = 12 * time.Second
 )
 
 // A Listed repository is what its index says of it.
@@ -35,8 +34,6 @@ type Listed struct {
 // with a prefix, and the name after which the next page starts, if there is one.
 // Deleted ones are left out, so a page may be short, or empty. It builds no copy.
 func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (page []Listed, next string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
 	names, err := coveredNames(ctx, b, grant, prefix, after, limit+1)
 	if err != nil {
 		return nil, "", err

@@ -87,6 +87,9 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 // passing reports whether a newer snapshot may fare better. A key is not found
 // when it has been superseded and swept since the snapshot was taken.
 func (j *job) passing(err error) bool {
+	if errors.Is(err, bucket.ErrUnavailable) {
+		return false // Someone may be waiting for the job.
+	}
 	return errors.Is(err, errOvertaken) || errors.Is(err, errRotted) || errors.Is(err, replica.ErrUnknown) ||
 		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrCollected) ||
 		errors.Is(err, replica.ErrSuperseded) || j.copy.Repair(err)

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // ErrBusy means that a request was turned away without being begun.
@@ -117,6 +119,9 @@ func (l *Lane) join(account string) *waiter {
 }
 
 func (l *Lane) await(ctx context.Context, w *waiter) error {
+	// In an outage the places may not come free, and would be of no use.
+	ctx, done := bucket.Wait(ctx)
+	defer done()
 	ctx, cancel := context.WithTimeoutCause(ctx, l.limits.Patience, ErrBusy)
 	defer cancel()
 	select {

@@ -1,0 +1,303 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+)
+
+// A Monitor counts time in ticks, so a pause of the process is not taken for
+// silence of the store.
+const (
+	tick = 500 * time.Millisecond
+	// After pingTicks without an answer, the Monitor asks for one at every tick.
+	pingTicks = 3
+	// After downTicks, storage is down. That is 9 s: an outage of 5 s passes
+	// unnoticed even if the last answer came 2 s before it.
+	downTicks = 18
+	// While storage is down, each wait has graceTicks for it to come back. So the
+	// first request after an outage succeeds, and one that waits twice more after
+	// the 9 s still ends within 15 s.
+	graceTicks = 4
+
+	pingTimeout = graceTicks * tick
+	pingKey     = probePrefix + "ping" // never written
+)
+
+// ErrUnavailable means that storage has not answered for longer than anyone
+// should wait. A write that fails with it may still land.
+var ErrUnavailable = errors.New("storage is unreachable")
+
+// A Monitor is a Bucket that knows for how long storage has not answered, and is
+// the one place where a server gives up on it. Once storage is down, every call
+// and every other wait that depends on storage ends with [ErrUnavailable], and
+// only pings are sent until one is answered. An idle Monitor has no timer and
+// sends nothing.
+type Monitor struct {
+	inner Bucket
+
+	mu    sync.Mutex
+	waits map[*wait]struct{}
+	// silentTicks have passed since the last answer, and idleTicks since there
+	// was anyone waiting.
+	silentTicks, idleTicks int
+	ticking                bool
+	// answered is when storage last answered, or zero if a call has failed since.
+	answered time.Time
+	// recovered is nil unless storage is down. The next answer closes it.
+	recovered chan struct{}
+	// pings is nil unless a ping has been sent for the present waits.
+	pings     context.Context
+	stopPings context.CancelFunc
+}
+
+var _ Bucket = (*Monitor)(nil)
+
+type wait struct {
+	ticks int
+	// cancel is nil for a request that only wants storage watched.
+	cancel context.CancelCauseFunc
+}
+
+// Monitored returns b if it is a Monitor, and otherwise wraps it in one.
+func Monitored(b Bucket) *Monitor {
+	if m, ok := b.(*Monitor); ok {
+		return m
+	}
+	return &Monitor{inner: b, waits: map[*wait]struct{}{}}
+}
+
+type monitorKey struct{}
+
+// Watch keeps track of storage for the length of a request, so that an outage is
+// counted from its start and not from the request's next call. It never ends the
+// request, which may need nothing more from storage. Its context suits [Wait].
+func (m *Monitor) Watch(ctx context.Context) (_ context.Context, done func()) {
+	return context.WithValue(ctx, monitorKey{}, m), m.add(new(wait))
+}
+
+// Wait returns a context for a wait that depends on storage. It ends, with the
+// cause [ErrUnavailable], if storage is down.
+func (m *Monitor) Wait(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	remove := m.add(&wait{cancel: cancel})
+	return ctx, func() {
+		remove()
+		cancel(nil)
+	}
+}
+
+// Wait is [Monitor.Wait] for the Monitor that is watching the request, if any.
+func Wait(ctx context.Context) (_ context.Context, done func()) {
+	if m, ok := ctx.Value(monitorKey{}).(*Monitor); ok {
+		return m.Wait(ctx)
+	}
+	return ctx, func() {}
+}
+
+func (m *Monitor) add(w *wait) (remove func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waits[w], m.idleTicks = struct{}{}, 0
+	if !m.ticking {
+		m.ticking = true
+		time.AfterFunc(tick, m.tick)
+	}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.waits, w)
+		if len(m.waits) == 0 && m.pings != nil {
+			m.stopPings()
+			m.pings = nil
+		}
+	}
+}
+
+func (m *Monitor) tick() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.silentTicks++
+	if len(m.waits) == 0 {
+		m.idleTicks++
+	}
+	if m.idleTicks > graceTicks {
+		// Nobody is asking, so further silence would say nothing of the store.
+		m.ticking = false
+		m.forgetSilenceLocked()
+		return
+	}
+	time.AfterFunc(tick, m.tick)
+	if m.silentTicks > pingTicks && len(m.waits) > 0 {
+		m.pingLocked()
+	}
+	down := m.silentTicks > downTicks
+	if down && m.recovered == nil {
+		m.recovered = make(chan struct{})
+	}
+	for w := range m.waits {
+		w.ticks++
+		if down && w.ticks >= graceTicks && w.cancel != nil {
+			w.cancel(ErrUnavailable)
+		}
+	}
+}
+
+func (m *Monitor) pingLocked() {
+	if m.pings == nil {
+		m.pings, m.stopPings = context.WithCancel(withoutRetries(context.Background()))
+	}
+	go func(ctx context.Context) { _ = m.ping(ctx) }(m.pings) // The next tick looks at the outcome.
+}
+
+func (m *Monitor) ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, _, err := m.inner.Get(ctx, pingKey, Absent)
+	if m.note(err); !isAnswer(err) {
+		return err
+	}
+	return nil
+}
+
+func (m *Monitor) forgetSilenceLocked() {
+	m.silentTicks = 0
+	if m.recovered != nil {
+		close(m.recovered)
+		m.recovered = nil
+	}
+}
+
+// note takes in how a call has ended.
+func (m *Monitor) note(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case isAnswer(err):
+		m.answered = time.Now()
+		m.forgetSilenceLocked()
+	case !errors.Is(err, context.Canceled): // A caller that leaves says nothing of the store.
+		m.answered = time.Time{}
+	}
+}
+
+// isAnswer reports whether err is what a working store may say.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)
+}
+
+// Ready returns nil if storage is answering. It sends a request of its own
+// only if other traffic has not just shown that.
+func (m *Monitor) Ready(ctx context.Context) error {
+	m.mu.Lock()
+	answered := m.answered
+	m.mu.Unlock()
+	if time.Since(answered) < pingTicks*tick {
+		return nil
+	}
+	return m.ping(ctx)
+}
+
+// InDoubt reports whether the latest call failed. It sends no request.
+func (m *Monitor) InDoubt() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.answered.IsZero()
+}
+
+// call makes one call of the inner Bucket, unless storage is down and stays so.
+func (m *Monitor) call(ctx context.Context, send func(context.Context) error) error {
+	ctx, done := m.Wait(ctx)
+	defer done()
+	m.mu.Lock()
+	recovered := m.recovered
+	m.mu.Unlock()
+	if recovered != nil {
+		select {
+		case <-recovered:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	err := send(context.WithValue(ctx, progressKey{}, m))
+	cutOff := errors.Is(context.Cause(ctx), ErrUnavailable) && !isAnswer(err)
+	if cutOff && !errors.Is(err, ErrUnavailable) {
+		err = ErrUnavailable
+	}
+	m.note(err)
+	return err
+}
+
+type progressKey struct{}
+
+// noteProgress counts a long transfer that is moving as an answer. On a full link
+// it may be the only one.
+func noteProgress(ctx context.Context) {
+	if m, ok := ctx.Value(progressKey{}).(*Monitor); ok {
+		m.note(nil)
+	}
+}
+
+// Get implements Bucket.
+func (m *Monitor) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+	err = m.call(ctx, func(ctx context.Context) (err error) {
+		data, info, err = m.inner.Get(ctx, key, known)
+		return err
+	})
+	return data, info, err
+}
+
+// ReadAt implements Bucket.
+func (m *Monitor) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	if len(dst) == 0 {
+		return nil
+	}
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.ReadAt(ctx, key, dst, offset) })
+}
+
+// Put implements Bucket.
+func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size) })
+}
+
+// Swap implements Bucket.
+func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
+	err = m.call(ctx, func(ctx context.Context) (err error) {
+		version, err = m.inner.Swap(ctx, key, old, body)
+		return err
+	})
+	return version, err
+}
+
+// List implements Bucket.
+func (m *Monitor) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
+	err = m.call(ctx, func(ctx context.Context) (err error) {
+		found, err = m.inner.List(ctx, prefix, after, limit)
+		return err
+	})
+	return found, err
+}
+
+// Delete implements Bucket.
+func (m *Monitor) Delete(ctx context.Context, keys ...string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.Delete(ctx, keys...) })
+}
+
+// Uploads implements Bucket.
+func (m *Monitor) Uploads(ctx context.Context, prefix string) (found []Upload, err error) {
+	err = m.call(ctx, func(ctx context.Context) (err error) {
+		found, err = m.inner.Uploads(ctx, prefix)
+		return err
+	})
+	return found, err
+}
+
+// Abort implements Bucket.
+func (m *Monitor) Abort(ctx context.Context, upload Upload) error {
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.Abort(ctx, upload) })
+}

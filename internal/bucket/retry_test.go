@@ -1,0 +1,241 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	objectBytes = 2 * briefPutBytes
+	// These two are promised.
+	briefOutage = 5 * time.Second
+	refusalTime = 15 * time.Second
+)
+
+// pipeListener joins a client to a store with no sockets, so both run on a fake clock.
+type pipeListener chan net.Conn
+
+func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+func (l pipeListener) Close() error   { close(l); return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if conn, ok := <-l; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// piped returns the real client of a store that is the handler.
+func piped(t *testing.T, handler http.HandlerFunc) *S3 {
+	b, err := Open(t.Context(), Config{URL: "http://store/name"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, store := make(pipeListener, 1024), &http.Server{Handler: handler}
+	go store.Serve(listener)
+	b.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		listener <- far
+		return near, nil
+	}
+	t.Cleanup(func() {
+		synctest.Wait()
+		store.Close()
+		time.Sleep(time.Hour) // Handlers that hang come to an end.
+	})
+	return b
+}
+
+func writeHeader(w http.ResponseWriter) {
+	w.Header().Set("ETag", `"v"`)
+	w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+	w.Header().Set("Content-Length", fmt.Sprint(objectBytes))
+}
+
+func healthy(w http.ResponseWriter, r *http.Request) {
+	io.Copy(io.Discard, r.Body)
+	if r.Method == http.MethodGet {
+		writeHeader(w)
+		w.Write(make([]byte, objectBytes))
+	}
+}
+
+func halfWay(w http.ResponseWriter, r *http.Request) {
+	io.CopyN(io.Discard, r.Body, objectBytes/2)
+	if r.Method == http.MethodGet {
+		writeHeader(w)
+		w.Write(make([]byte, objectBytes/2))
+	}
+}
+
+func hang(http.ResponseWriter, *http.Request) {
+	time.Sleep(10 * time.Minute)
+	panic(http.ErrAbortHandler)
+}
+
+var outages = map[string]http.HandlerFunc{
+	"errors": func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	},
+	"resets":              func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	"silence":             hang,
+	"resets in mid-body":  func(w http.ResponseWriter, r *http.Request) { halfWay(w, r); panic(http.ErrAbortHandler) },
+	"silence in mid-body": func(w http.ResponseWriter, r *http.Request) { halfWay(w, r); hang(w, r) },
+}
+
+var calls = map[string]func(context.Context, Bucket) error{
+	"get": func(ctx context.Context, b Bucket) error {
+		_, _, err := b.Get(ctx, "k", Absent)
+		return err
+	},
+	"put": func(ctx context.Context, b Bucket) error {
+		return b.Put(ctx, "k", bytes.NewReader(make([]byte, objectBytes)), objectBytes)
+	},
+}
+
+// inOutages runs a story for each call and each form of outage. Requests that
+// arrive while broken says so never recover.
+func inOutages(t *testing.T, story func(t *testing.T, call func(Bucket) error, open func(broken func(*http.Request) bool) Bucket)) {
+	for form, outage := range outages {
+		for name, call := range calls {
+			t.Run(name+" meets "+form, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					story(t, func(b Bucket) error { return call(t.Context(), b) }, func(broken func(*http.Request) bool) Bucket {
+						return Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+							if broken(r) {
+								outage(w, r)
+							} else {
+								healthy(w, r)
+							}
+						}))
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestBriefOutageIsWaitedOut(t *testing.T) {
+	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+		begun := time.Now()
+		b := open(func(*http.Request) bool { return time.Since(begun) <= briefOutage })
+		var callers sync.WaitGroup
+		for range 5 {
+			callers.Go(func() {
+				if err := call(b); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(briefOutage / 5)
+		}
+		callers.Wait()
+	})
+}
+
+func TestCallEndsThoughOnlyItsKeyIsOut(t *testing.T) {
+	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+		var attempts atomic.Int64
+		b := open(func(r *http.Request) bool {
+			if r.URL.Path != "/name/k" {
+				return false
+			}
+			attempts.Add(1)
+			return true
+		})
+		begun := time.Now()
+		if err := call(b); !errors.Is(err, ErrUnavailable) || time.Since(begun) > refusalTime || attempts.Load() > 25 {
+			t.Errorf("after %v and %d attempts: %v", time.Since(begun), attempts.Load(), err)
+		}
+	})
+}
+
+func TestWaitsDoNotAddUpInALongOutage(t *testing.T) {
+	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+		var healed atomic.Bool
+		b := open(func(*http.Request) bool { return !healed.Load() })
+		begun := time.Now()
+		ctx, done := b.(*Monitor).Watch(t.Context())
+		defer done()
+		queued, leave := Wait(ctx)
+		defer leave()
+		<-queued.Done()
+		for _, err := range []error{context.Cause(queued), call(b), call(b)} {
+			if !errors.Is(err, ErrUnavailable) {
+				t.Errorf("got %v", err)
+			}
+		}
+		if took := time.Since(begun); took > refusalTime || ctx.Err() != nil {
+			t.Errorf("three waits took %v, and the request's own context has %v", took, ctx.Err())
+		}
+		healed.Store(true)
+		if err := call(b); err != nil {
+			t.Errorf("the first call after the outage: %v", err)
+		}
+	})
+}
+
+func TestStoreThatIsDownGetsOnlyPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int64
+		m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			outages["errors"](w, r)
+		}))
+		_, done := m.Watch(t.Context())
+		time.Sleep(refusalTime)
+		requests.Store(0)
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() { calls["get"](t.Context(), m) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
+		if done(); requests.Load() > 30 || !m.InDoubt() || m.Ready(t.Context()) == nil {
+			t.Errorf("%d requests; in doubt: %v", requests.Load(), m.InDoubt())
+		}
+		requests.Store(0)
+		if time.Sleep(time.Hour); requests.Load() > 0 {
+			t.Errorf("an idle monitor sent %d requests", requests.Load())
+		}
+	})
+}
+
+// The transfer fills the link, so that not even a ping is answered.
+func TestSlowTransferIsNotCutOff(t *testing.T) {
+	const pieceBytes = 16 << 10
+	for name, call := range calls {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path != "/name/k" {
+						hang(w, r)
+					}
+					for i := range objectBytes / pieceBytes {
+						time.Sleep(400 * time.Millisecond)
+						if io.CopyN(io.Discard, r.Body, pieceBytes); r.Method == http.MethodPut {
+							continue
+						}
+						if i == 0 {
+							writeHeader(w)
+						}
+						w.Write(make([]byte, pieceBytes))
+					}
+				}))
+				if err := call(t.Context(), m); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
