@@ -29,6 +29,15 @@ type Update struct {
 	Peeled git.ID `cbor:"4,keyasint,omitzero"`
 	// Forced says that New replaces Old without descending from it.
 	Forced bool `cbor:"5,keyasint,omitempty"`
+	// ForwardOnly refuses the update if Git would need --force for it. Git's own
+	// pushes never set it, since the client makes that check.
+	ForwardOnly bool `cbor:"6,keyasint,omitempty"`
+}
+
+// needsForce reports whether the update is forced, or moves a tag.
+func (u Update) needsForce() bool {
+	moves := !u.Old.IsZero() && !u.New.IsZero() && u.Old != u.New
+	return u.Forced || (moves && strings.HasPrefix(u.Name, "refs/tags/"))
 }
 
 // attempt is apply, but for the idempotency key.
@@ -81,6 +90,9 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		}
 		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
+		}
+		if u.ForwardOnly && u.needsForce() {
+			return refuse(i, NotForward)
 		}
 	}
 	// Names are checked against the refs as the push would leave them, so one

@@ -29,6 +29,8 @@ const (
 	Full
 	// Repeated: the idempotency key of the push already has a [Receipt].
 	Repeated
+	// NotForward: an update that is [Update.ForwardOnly] needs force.
+	NotForward
 )
 
 var codeText = map[Code]string{
@@ -45,6 +47,7 @@ var codeText = map[Code]string{
 	Outdated:            "overtaken by another change",
 	Full:                "the repository is at a limit",
 	Repeated:            "already answered",
+	NotForward:          "the update is not a fast-forward, or moves a tag: it needs force",
 }
 
 func (c Code) String() string { return codeText[c] }

@@ -30,6 +30,8 @@ type RefUpdate struct {
 	New git.ID `json:"new,omitzero"`
 	// Delete must stand in for New, so that a slip cannot delete a ref.
 	Delete bool `json:"delete,omitempty"`
+	// Force allows a New that does not descend from Old, and moving a tag.
+	Force bool `json:"force,omitempty"`
 }
 
 // RefUpdates asks for all of its updates, or none.
@@ -50,7 +52,7 @@ func (x *exchange) updateRefs() error {
 		if u.Delete != u.New.IsZero() {
 			return invalid("the update of %.200q needs either new or delete", u.Ref)
 		}
-		updates[i] = wal.Update{Name: git.FullRefName(u.Ref), Old: u.Old, New: u.New}
+		updates[i] = wal.Update{Name: git.FullRefName(u.Ref), Old: u.Old, New: u.New, ForwardOnly: !u.Force}
 		c.refs = append(c.refs, updates[i].Name)
 	}
 	request.IdempotencyKey = ""

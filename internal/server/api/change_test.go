@@ -66,7 +66,7 @@ func TestRefsChangeTogetherOrNotAtAll(t *testing.T) {
 	a := admins[0]
 	first, second := a.create().ID, a.commit("main", "a", "1").ID
 	update := func(old any) string {
-		return fmt.Sprintf(`{"updates": [{"ref": "new", "new": "%s"}, {"ref": "main", "old": "%s", "new": "%[1]s"}]}`, first, old)
+		return fmt.Sprintf(`{"updates": [{"ref": "new", "new": "%s"}, {"ref": "main", "old": "%s", "new": "%[1]s", "force": true}]}`, first, old)
 	}
 	equal(t, "the ref at fault", a.fails("moved", "POST "+web+"/refs", update(first)).Ref, "refs/heads/main")
 	admins[1].fails("not_found", "GET "+web+"/refs/new", "")
@@ -75,6 +75,85 @@ func TestRefsChangeTogetherOrNotAtAll(t *testing.T) {
 	equal(t, "main", admins[1].value("main"), first)
 	a.fails("invalid", "POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "new", "old": "%s"}]}`, first))
 	a.fails("conflict", "POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "new/under", "new": "%s"}]}`, first))
+}
+
+func TestCommitFromAStaleBaseOverwritesNothing(t *testing.T) {
+	_, admins := start(t, 1)
+	a, commits := admins[0], "POST "+web+"/commits"
+	a.create()
+	body := func(base any, files ...string) string {
+		return fmt.Sprintf(`{"branch": "main", "base": "%s", "message": "m", "files": [%s]}`, base, strings.Join(files, ","))
+	}
+	write := func(path string) string { return fmt.Sprintf(`{"path": %q, "content": "1"}`, path) }
+	remove := func(path string) string { return fmt.Sprintf(`{"path": %q, "delete": true}`, path) }
+	base := call[Committed](a, commits, body("main",
+		write("dir/edited"), write("dir/kept"), write("mode"), write("gone"), write("was-file"), write("was-folder/a"))).ID
+	tip := call[Committed](a, commits, body(base,
+		`{"path": "dir/edited", "content": "2"}`, `{"path": "mode", "content": "1", "mode": "100755"}`, remove("gone"),
+		write("added"), remove("was-file"), write("was-file/a"), remove("was-folder"), write("was-folder"))).ID
+
+	for _, path := range []string{"dir/edited", "dir", "mode", "gone", "added", "added/a", "was-file", "was-file/b", "was-folder/a", "was-folder/b"} {
+		for _, edit := range []string{write(path), remove(path)} {
+			e := a.fails("conflict", commits, body(base, write("README"), edit))
+			equal(t, edit, strings.Join(e.Paths, " "), path)
+		}
+	}
+	a.fails("conflict", commits, fmt.Sprintf(`{"branch": "main", "old": "%s", "base": "%s", "message": "m", "files": [%s]}`, tip, base, write("gone")))
+	a.fails("not_found", commits, body(strings.Repeat("1", 40), write("new")))
+	equal(t, "main", a.value("main"), tip)
+
+	a.ok(commits, body(base, remove("dir/kept"), write("dir/new"), write("README")))
+	equal(t, "the parent", get[CommitAt](a, web+"/commits/main").Parents[0], tip)
+	equal(t, "the other's edit", a.ok("GET "+web+"/files/dir/edited", ""), "2")
+}
+
+func TestRefMovesOnlyForwardUnlessForced(t *testing.T) {
+	_, admins := start(t, 1)
+	a, refs := admins[0], "POST "+web+"/refs"
+	first, second := a.create().ID, a.commit("main", "a", "1").ID
+	move := func(ref string, from, to any, force bool) string {
+		return fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "new": "%s", "force": %t}]}`, ref, from, to, force)
+	}
+	equal(t, "the ref at fault", a.fails("needs_force", refs, move("main", second, first, false)).Ref, "refs/heads/main")
+	a.ok(refs, move("main", second, first, true))
+	a.fails("moved", refs, move("main", second, first, true))
+	a.ok(refs, move("main", first, second, false))
+
+	a.ok(refs, fmt.Sprintf(`{"updates": [{"ref": "refs/tags/v1", "new": "%s"}]}`, first))
+	a.fails("needs_force", refs, move("refs/tags/v1", first, second, false))
+	a.fails("needs_force", "POST "+web+"/commits", commitBody("refs/tags/v1", "a", "2"))
+	a.ok(refs, move("refs/tags/v1", first, second, true))
+	a.ok(refs, fmt.Sprintf(`{"updates": [{"ref": "refs/tags/v1", "old": "%s", "delete": true}]}`, second))
+}
+
+func TestNoParameterIsIgnored(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	created := a.create()
+	refused := func(why, request string, headers ...string) {
+		t.Helper()
+		if e := a.fails("invalid", request, "", headers...); !strings.Contains(e.Message, why) {
+			t.Errorf("%s: %s", request, e.Message)
+		}
+	}
+	for _, r := range routes {
+		request := r.request("acme/web")
+		refused("unknown query parameter", request+"?branch=main")
+		refused("unknown query parameter", request+"?"+keyHeader+"=k")
+		refused("malformed query", request+"?at=1;x")
+		for name := range strings.FieldsSeq(r.parameters) {
+			if name != keyHeader {
+				refused("more than once", request+"?"+name+"=1&"+name+"=1")
+			}
+		}
+		if r.method != "GET" && r.parameters != keyHeader {
+			refused(keyHeader, request, keyHeader, "k")
+		}
+	}
+	refused("dry_run", "POST "+web+"/gc?dry_run=yes")
+	refused("order", "GET "+web+"/events?order=newest")
+	refused("limit", "GET "+web+"/refs?limit=all")
+	equal(t, "position", get[Repo](a, web).Position, created.Position)
 }
 
 func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
@@ -104,8 +183,8 @@ func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
 	a.ok(commits, commitBody("later", "a", "1"))
 	a.collect(web)
 	loseEverything(c)
-	equal(t, "the refusal of a value that is not stored", *b.fails("moved", commits, unstored), refusedUnstored)
-	equal(t, "the repeated refusal", *b.fails("moved", refs, recreate), refused)
+	equal(t, "the refusal of a value that is not stored", b.fails("moved", commits, unstored).Position, refusedUnstored.Position)
+	equal(t, "the repeated refusal", b.fails("moved", refs, recreate).Position, refused.Position)
 	equal(t, "the repeat", b.ok(commits, body, "Idempotency-Key", "k"), answers[0])
 	b.fails("not_found", "GET "+web+"/refs/topic", "")
 

@@ -13,8 +13,12 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// maxFileEdits bounds the files of one commit.
-const maxFileEdits = 10_000
+const (
+	// maxFileEdits bounds the files of one commit.
+	maxFileEdits = 10_000
+	// maxConflictBytes bounds the paths that a refusal lists, since it may be logged.
+	maxConflictBytes = 8 << 10
+)
 
 // A NewCommit asks for a commit on a branch.
 type NewCommit struct {
@@ -22,8 +26,9 @@ type NewCommit struct {
 	// Old is the value that the branch must have, and so the commit's parent. The
 	// zero ID means that it must not exist, and nil that any value will do.
 	Old *git.ID `json:"old,omitempty"`
-	// Base is the parent if the branch is new. The default is the default branch,
-	// if that exists.
+	// Base is the commit that the edits were made against. It is the parent if the
+	// branch is new, and then defaults to the default branch. Otherwise the edits
+	// may touch nothing that differs between it and the branch.
 	Base    string `json:"base,omitempty"`
 	Message string `json:"message"`
 	// Author defaults to the token's subject, and Committer to the author.
@@ -105,6 +110,11 @@ func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []comp
 	if err != nil {
 		return p, err
 	}
+	if request.Base != "" && !old.IsZero() {
+		if err := request.checkBase(r, parent, edits); err != nil {
+			return p, err
+		}
+	}
 	c := git.Commit{Message: []byte(request.Message)}
 	if !parent.ID.IsZero() {
 		c.Parents = []git.ID{parent.ID}
@@ -121,9 +131,33 @@ func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []comp
 	}
 	id, err := objects.Commit(c)
 	return push.Request{
-		Updates: []wal.Update{{Name: request.Branch, Old: old, New: id}},
+		Updates: []wal.Update{{Name: request.Branch, Old: old, New: id, ForwardOnly: true}},
 		Options: request.Options, Pack: bytes.NewReader(objects.Bytes()),
 	}, err
+}
+
+// checkBase refuses edits that would overwrite what their author has not seen.
+func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits []compose.Edit) error {
+	base, err := r.Resolve(n.Base)
+	if err != nil {
+		return err
+	}
+	paths, err := compose.Conflicts(r.Objects(), base.Tree, parent.Tree, edits)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	e := problem(http.StatusConflict, "%d of the edited paths changed between the base %s and the branch's %s, first %.200q",
+		len(paths), base.ID, parent.ID, paths[0])
+	e.Ref = n.Branch
+	room := maxConflictBytes
+	for _, path := range paths {
+		room -= len(path)
+		if room < 0 {
+			break
+		}
+		e.Paths = append(e.Paths, path)
+	}
+	return e
 }
 
 var errOldIsGone = errors.New("the expected value is not stored")

@@ -26,6 +26,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Ref is the ref at fault, if there is one.
 	Ref string `json:"ref,omitempty"`
+	// Paths are those in conflict, or the first of them if they are many.
+	Paths []string `json:"paths,omitempty"`
 	// Position is where the log refused the change, if it did.
 	Position wal.Position `json:"position,omitempty"`
 }
@@ -68,6 +70,8 @@ func refusal(v wal.Verdict) *Error {
 		code = "exists"
 	case wal.Moved:
 		code = "moved"
+	case wal.NotForward:
+		code = "needs_force"
 	case wal.Full:
 		code = "full"
 	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete:

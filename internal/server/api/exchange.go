@@ -42,7 +42,7 @@ func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange 
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return &exchange{Handler: h, ctx: r.Context(), r: r, query: r.URL.Query(), w: reply.NewWriter(w, writeTimeout)}
+	return &exchange{Handler: h, ctx: r.Context(), r: r, w: reply.NewWriter(w, writeTimeout)}
 }
 
 func (x *exchange) close() {
@@ -90,11 +90,6 @@ func (x *exchange) position(name string) (wal.Position, error) {
 		return 0, invalid("%s must be a position in the log", name)
 	}
 	return wal.Position(n), nil
-}
-
-func (x *exchange) flag(name string) bool {
-	on, _ := strconv.ParseBool(x.query.Get(name))
-	return on || x.query.Has(name) && x.query.Get(name) == ""
 }
 
 func (x *exchange) reply(status int, v any) error {

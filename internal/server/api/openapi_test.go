@@ -24,9 +24,19 @@ type schema struct {
 
 type document struct {
 	Paths map[string]map[string]struct {
-		Access string `json:"x-access"`
+		Access     string `json:"x-access"`
+		Parameters []parameter
 	}
-	Components struct{ Schemas map[string]schema }
+	Components struct {
+		Schemas    map[string]schema
+		Parameters map[string]parameter
+	}
+}
+
+type parameter struct {
+	Ref      string `json:"$ref"`
+	Name, In string
+	Schema   schema
 }
 
 func readDocument(t *testing.T) (d document) {
@@ -55,6 +65,30 @@ func TestOpenAPIHasEveryRouteAndNoOther(t *testing.T) {
 	}
 	for name := range described {
 		t.Errorf("%s is described, and not served", name)
+	}
+}
+
+func TestOpenAPIHasEveryParameterAndNoOther(t *testing.T) {
+	d := readDocument(t)
+	for _, r := range routes {
+		var described []string
+		for _, p := range d.Paths["/"+strings.ReplaceAll(r.path, "...}", "}")][strings.ToLower(r.method)].Parameters {
+			if p.Ref != "" {
+				p = d.Components.Parameters[strings.TrimPrefix(p.Ref, "#/components/parameters/")]
+			}
+			if p.In == "query" || p.Name == keyHeader {
+				described = append(described, p.Name)
+			}
+			if p.Schema.Type == "boolean" && valueChecks[p.Name] == nil {
+				t.Errorf("a misspelled value of %s would be taken for false", p.Name)
+			}
+		}
+		taken := strings.Fields(r.parameters)
+		slices.Sort(taken)
+		slices.Sort(described)
+		if !slices.Equal(taken, described) {
+			t.Errorf("%s %s takes %q, and openapi.json says %q", r.method, r.path, taken, described)
+		}
 	}
 }
 

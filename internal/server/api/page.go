@@ -44,7 +44,7 @@ func (x *exchange) after() string {
 	return cursor
 }
 
-// limit returns the size of a page. One that makes no sense is the default.
+// limit returns the size of a page. Zero asks for the default.
 func (x *exchange) limit() int {
 	n, err := strconv.Atoi(x.query.Get("limit"))
 	if err != nil || n <= 0 {

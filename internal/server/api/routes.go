@@ -3,6 +3,7 @@ package api
 import (
 	_ "embed"
 	"net/http"
+	"strings"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -24,53 +25,59 @@ type route struct {
 	method, path string
 	need         need
 	serve        func(*exchange) error
+	// parameters names the query parameters that the route takes, and [keyHeader]
+	// if it takes that, with spaces between them.
+	parameters string
 }
 
 const repoPath = "repos/{owner}/{name}"
 
 var routes = []route{
-	{"GET", "openapi.json", anyone, (*exchange).describeAPI},
+	{"GET", "openapi.json", anyone, (*exchange).describeAPI, ""},
 
-	{"GET", "repos", anyToken, (*exchange).listRepos},
-	{"POST", "repos", anyToken, (*exchange).createNamedRepo},
-	{"PUT", repoPath, write, (*exchange).createRepo},
-	{"GET", repoPath, read, (*exchange).describeRepo},
-	{"DELETE", repoPath, admin, (*exchange).deleteRepo},
-	{"GET", repoPath + "/settings", read, (*exchange).getSettings},
-	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings},
-	{"POST", repoPath + "/gc", admin, (*exchange).collect},
-	{"POST", repoPath + "/verify", admin, (*exchange).verify},
-	{"POST", "sweep", anyToken, (*exchange).sweep},
+	{"GET", "repos", anyToken, (*exchange).listRepos, "owner prefix after limit"},
+	{"POST", "repos", anyToken, (*exchange).createNamedRepo, ""},
+	{"PUT", repoPath, write, (*exchange).createRepo, ""},
+	{"GET", repoPath, read, (*exchange).describeRepo, ""},
+	{"DELETE", repoPath, admin, (*exchange).deleteRepo, ""},
+	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
+	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, ""},
+	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run"},
+	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
+	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
 
-	{"GET", repoPath + "/refs", read, (*exchange).listRefs},
-	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef},
-	{"GET", repoPath + "/commits", read, (*exchange).listCommits},
-	{"GET", repoPath + "/commits/{ref...}", read, (*exchange).getCommit},
-	{"GET", repoPath + "/tree", read, (*exchange).listTree},
-	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree},
-	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile},
-	{"GET", repoPath + "/diff", read, (*exchange).diff},
-	{"GET", repoPath + "/archive", read, (*exchange).archive},
-	{"GET", repoPath + "/bundle", read, (*exchange).bundle},
-	{"GET", repoPath + "/events", read, (*exchange).events},
+	{"GET", repoPath + "/refs", read, (*exchange).listRefs, "prefix search at after limit"},
+	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef, "at"},
+	{"GET", repoPath + "/commits", read, (*exchange).listCommits, "ref path at after limit"},
+	{"GET", repoPath + "/commits/{ref...}", read, (*exchange).getCommit, "at"},
+	{"GET", repoPath + "/tree", read, (*exchange).listTree, "ref path at after limit"},
+	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree, "ref at after limit"},
+	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile, "ref at"},
+	{"GET", repoPath + "/diff", read, (*exchange).diff, "to ref from merge_base at after limit"},
+	{"GET", repoPath + "/archive", read, (*exchange).archive, "ref format at"},
+	{"GET", repoPath + "/bundle", read, (*exchange).bundle, "at"},
+	{"GET", repoPath + "/events", read, (*exchange).events, "after wait stream ref order before limit"},
 
-	{"POST", repoPath + "/refs", write, (*exchange).updateRefs},
-	{"POST", repoPath + "/commits", write, (*exchange).createCommit},
-	{"POST", repoPath + "/forks", read, (*exchange).fork},
+	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, keyHeader},
+	{"POST", repoPath + "/commits", write, (*exchange).createCommit, keyHeader},
+	{"POST", repoPath + "/forks", read, (*exchange).fork, ""},
 
-	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks},
-	{"POST", repoPath + "/hooks", admin, (*exchange).createHook},
-	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook},
+	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
+	{"POST", repoPath + "/hooks", admin, (*exchange).createHook, ""},
+	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook, ""},
 
-	{"POST", "tokens", anyToken, (*exchange).mintToken},
-	{"GET", "tokens/self", anyToken, (*exchange).describeToken},
-	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken},
+	{"POST", "tokens", anyToken, (*exchange).mintToken, ""},
+	{"GET", "tokens/self", anyToken, (*exchange).describeToken, ""},
+	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken, ""},
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 	x := h.newExchange(w, r)
 	defer x.close()
 	err := x.admit(route.need)
+	if err == nil {
+		err = x.readParameters(strings.Fields(route.parameters))
+	}
 	if err == nil {
 		err = route.serve(x)
 	}

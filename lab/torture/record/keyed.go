@@ -62,7 +62,7 @@ func (t *team) proposeRefs(a *actor, p *proposal) fields {
 		}
 		switch {
 		case to != nil && to.id != b.value:
-			update["new"] = to.id.String()
+			update["new"], update["force"] = to.id.String(), true
 			p.setStored("api-refs", refs[i], to)
 		case b.value != wire.ID{}:
 			update["delete"] = true
