@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,12 +45,18 @@ func (m *importer) sendLargeFiles(ctx context.Context) error {
 		return err
 	}
 	for i, path := range paths {
-		url := largeFileURL(m.Repo, filepath.Base(path))
-		if err := m.remote.call(ctx, http.MethodHead, url, nil); err == nil {
-			continue
-		} else if !isNotFound(err) {
+		info, err := fs.Stat(store, path)
+		if err != nil {
 			return err
 		}
+		wanted, err := m.remote.wantsLargeFile(ctx, m.Repo, info.Name(), info.Size())
+		if err != nil {
+			return err
+		}
+		if !wanted {
+			continue
+		}
+		url := largeFileURL(m.Repo, info.Name())
 		file, err := store.Open(path)
 		if err != nil {
 			return err
@@ -61,6 +68,22 @@ func (m *importer) sendLargeFiles(ctx context.Context) error {
 		m.Progress(fmt.Sprintf("%d of %d LFS objects", i+1, len(paths)))
 	}
 	return nil
+}
+
+// wantsLargeFile reports whether the server lacks an object, or has a damaged one.
+// One that it would refuse counts as wanted, so that the upload says why.
+func (r *Remote) wantsLargeFile(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
+	question := fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":%d}]}`, oid, size)
+	answer, err := r.send(ctx, http.MethodPost, largeFileURL(repo, "batch"), "application/vnd.git-lfs+json", strings.NewReader(question))
+	if err != nil {
+		return false, err
+	}
+	defer answer.Body.Close()
+	var batch struct {
+		Objects [1]struct{ Actions, Error map[string]any }
+	}
+	err = json.NewDecoder(answer.Body).Decode(&batch)
+	return len(batch.Objects[0].Actions)+len(batch.Objects[0].Error) > 0, err
 }
 
 // pointers returns the oids of the LFS objects that a repository's blobs name.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 )
@@ -36,6 +37,19 @@ func NewLink(key string, data []byte) Link {
 		link.Sums = append(link.Sums, sha256.Sum256(chunk))
 	}
 	return link
+}
+
+// LinkOf is NewLink for bytes that have to be read.
+func LinkOf(key string, body io.ReaderAt, size int64) (Link, error) {
+	link := Link{Key: key, Size: size}
+	for start := int64(0); start < size; start += ChunkBytes {
+		hash := sha256.New()
+		if _, err := io.Copy(hash, io.NewSectionReader(body, start, min(ChunkBytes, size-start))); err != nil {
+			return Link{}, err
+		}
+		link.Sums = append(link.Sums, Sum(hash.Sum(nil)))
+	}
+	return link, nil
 }
 
 // IsZero reports whether l names nothing.

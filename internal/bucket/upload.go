@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -38,6 +39,7 @@ func IsAtLeisure(ctx context.Context) bool { return ctx.Value(leisureKey{}) != n
 
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
+	body = localBody{body}
 	if size <= PartBytes {
 		return describe("put", key, b.putWhole(ctx, key, body, size))
 	}
@@ -49,6 +51,17 @@ func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) 
 		}
 	}
 	return describe("put", key, err)
+}
+
+// A localBody's failures are not the store's, and asking again does not help.
+type localBody struct{ io.ReaderAt }
+
+func (b localBody) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := b.ReaderAt.ReadAt(p, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = finalError{err}
+	}
+	return n, err
 }
 
 func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64) error {

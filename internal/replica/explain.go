@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -16,6 +17,8 @@ func Explain(err error) string {
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
 	case errors.Is(err, wal.ErrFormat):
 		return "the repository's stored data is damaged; the server's log says where"
+	case errors.Is(err, scratch.ErrDamaged):
+		return scratch.ErrDamaged.Error() + ", so nothing was stored; try again"
 	case errors.Is(err, ErrUnconfirmed):
 		return "storage is unreachable, so the server cannot tell what is current; try again shortly"
 	}

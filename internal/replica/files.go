@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 const (
@@ -90,10 +91,11 @@ func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
 	return s.inHeap(link.Name(), data), nil
 }
 
-// Upload stores the data of a link in the bucket, and keeps it here for long enough
+// Upload stores a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be downloaded again.
-func (c *Copy) Upload(ctx context.Context, link bucket.Link, data []byte) error {
+func (c *Copy) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	var (
+		data  = content.Bytes()
 		file  *cache.File
 		local sync.WaitGroup
 	)
@@ -104,8 +106,12 @@ func (c *Copy) Upload(ctx context.Context, link bucket.Link, data []byte) error 
 		}
 		file, _ = c.copies.config.Cache.Put(link, data) // Failing costs only a download.
 	})
-	err := c.copies.config.Bucket.Put(ctx, link.Key, bytes.NewReader(data), int64(len(data)))
+	err := c.copies.config.Bucket.Put(ctx, link.Key, content, link.Size)
 	local.Wait()
+	if err == nil {
+		// The bucket was sent checked bytes, but the caller may have used the mapping too.
+		err = content.Check()
+	}
 	if file != nil {
 		defer file.Release()
 		c.mu.Lock()

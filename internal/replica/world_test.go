@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -214,7 +215,7 @@ func (s *server) push(b blob) blob {
 		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
 		e.Carry(e.Push.Pack, must(must(pack.Open(e.Inline)).Skeleton(wal.MaxInlinePackBytes)))
-		must(0, s.Upload(s.t.Context(), e.Push.Pack.Link, e.Inline))
+		must(0, s.Upload(s.t.Context(), e.Push.Pack.Link, scratch.SpoolOf(e.Inline)))
 		e.Inline = nil
 	}
 	s.log(e)

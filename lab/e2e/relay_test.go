@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -140,4 +143,35 @@ func TestRelayedPushDoesNotWaitForAWarmServerThatIsStuck(t *testing.T) {
 		}
 	}
 	checkRef(t, ann, cold.Remote("acme/web"), "refs/heads/main", "main")
+}
+
+func TestRelayedPushThatTheDiskDamagesIsNotApplied(t *testing.T) {
+	c := start(t, config{})
+	ann := makeBusy(t, c)
+	cold := startCold(t, c, c.Servers[0])
+	// Only the checksum of a pack could tell, so the damage goes into a command.
+	push := nextPush(ann, 2<<20)
+	push = bytes.Replace(push, []byte(ann.ID("main~").String()), []byte(strings.Repeat("0", 40)), 1)
+	at := bytes.Index(push, []byte("refs/heads/main")) + len("refs/heads/")
+
+	body, sender := io.Pipe()
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, cold.Remote("acme/web")+"/git-receive-pack", body)
+		request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+		if answer, err := http.DefaultClient.Do(request); err == nil {
+			_, _ = io.Copy(io.Discard, answer.Body)
+			answer.Body.Close()
+		}
+	}()
+	_, _ = sender.Write(push)
+	testcluster.Eventually(t, "the push is on the disk", func() bool { return scratchtest.Flip(t, cold.Cache, int64(at)) })
+	_ = sender.Close()
+	<-answered
+	for name := range ann.Listed(c.Servers[0].Remote("acme/web")) {
+		if strings.HasSuffix(name, "ain") && name != "refs/heads/main" {
+			t.Errorf("the push made a ref that it never named: %q", name)
+		}
+	}
 }

@@ -22,10 +22,10 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
 	"kedge.dev/kedge/internal/git"
@@ -52,9 +52,6 @@ type Options struct {
 	Mend func(error) (live, condemned *pack.Set, ok bool)
 }
 
-// ErrRotted means that the local disk changed a push while it was being handled.
-var ErrRotted = errors.New("a scratch file was damaged")
-
 // An Error is a fault in what the client sent. Its text is for a person.
 type Error struct{ err error }
 
@@ -73,10 +70,10 @@ type Result struct {
 
 	options Options
 	needs   *needs
+	stored  *scratch.Spool
 	output  *scratch.Space
-	crc     uint32
 	// The client's pack is kept so that Check can start over.
-	input      []byte
+	input      *scratch.Spool
 	inputSpace *scratch.Space
 }
 
@@ -110,10 +107,9 @@ func (r *Result) Bytes() []byte {
 	return r.File.Bytes()
 }
 
-// Intact reports whether the stored pack is still as it was made. A large one
-// waits on a disk that is not trusted, and is about to become the only copy, so
-// ask once it has been sent.
-func (r *Result) Intact() bool { return crc32.ChecksumIEEE(r.Bytes()) == r.crc }
+// Stored returns the same as Bytes, to be read with checks. A large pack waits on
+// a disk that is not trusted, and is about to become the only copy.
+func (r *Result) Stored() *scratch.Spool { return r.stored }
 
 // Check verifies the push again, against a later state of the repository. If
 // all that it depends on is still live this costs a lookup for each such
@@ -137,11 +133,24 @@ func (r *Result) Close() {
 
 // build makes the stored pack. If it fails, r is as it was.
 func (r *Result) build(ctx context.Context, o Options) (changed bool, err error) {
-	j := newJob(ctx, r.input, o)
-	j.written = crc32.NewIEEE()
-	defer j.space.Close()
+	var j *job
 	output := scratch.NewSpace(o.TempDir, o.Limits.scratchBytes())
-	file, err := j.run(output)
+	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) error {
+		j = newJob(ctx, r.input.Bytes(), o, work)
+		return j.run(out)
+	})
+	var file *pack.File
+	if err == nil && stored.Len() > 0 {
+		file, err = pack.Open(stored.Bytes())
+	}
+	if err == nil {
+		// A verdict on the special files rests on the stored pack.
+		err = j.checkSpecials(file)
+		if len(j.specials) > 0 {
+			err = cmp.Or(stored.Check(), err)
+		}
+	}
+	err = cmp.Or(r.input.Check(), err)
 	if err != nil {
 		output.Close()
 		if errors.Is(err, scratch.ErrLimit) {
@@ -157,6 +166,6 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 	if r.output != nil {
 		r.output.Close()
 	}
-	r.File, r.output, r.crc = file, output, j.written.Sum32()
+	r.File, r.stored, r.output = file, stored, output
 	return true, nil
 }

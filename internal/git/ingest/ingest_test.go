@@ -3,7 +3,9 @@ package ingest_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -11,6 +13,8 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 )
 
 // checkAgainstGit compares every object and level of set with what repo has,
@@ -109,11 +113,30 @@ func TestRotInTheScratchFileIsSeen(t *testing.T) {
 	repo := gittest.New(t)
 	repo.Commit(map[string]string{"large": string(noise)})
 	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{TempDir: t.TempDir()})
-	if err != nil || !result.Intact() {
+	if err != nil || result.Stored().Check() != nil {
 		t.Fatal("a sound pack is not intact:", err)
 	}
 	defer result.Close()
-	if result.Bytes()[1<<20] ^= 1; result.Intact() {
+	if result.Bytes()[1<<20] ^= 1; result.Stored().Check() == nil {
 		t.Error("a flipped bit went unseen")
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestDamagedSpoolIsNotBlamedOnTheClient(t *testing.T) {
+	noise := make([]byte, 2<<20)
+	rand.Read(noise)
+	repo, dir := gittest.New(t), t.TempDir()
+	repo.Commit(map[string]string{"large": string(noise)})
+	damage := readerFunc(func([]byte) (int, error) {
+		scratchtest.Flip(t, dir, 1000)
+		return 0, io.EOF
+	})
+	_, err := ingest.Receive(t.Context(), io.MultiReader(bytes.NewReader(repo.Pack("HEAD")), damage), ingest.Options{TempDir: dir})
+	if _, blamed := errors.AsType[*ingest.Error](err); blamed || !errors.Is(err, scratch.ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }

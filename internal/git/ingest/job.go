@@ -3,7 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"hash"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +28,6 @@ type job struct {
 	ctx   context.Context
 	input []byte
 	space *scratch.Space
-	// written sums the stored pack as it is made.
-	written hash.Hash32
 	// stored is Live and Condemned together, for reading bodies.
 	stored *pack.Set
 	needs  *needs
@@ -92,7 +90,7 @@ type entry struct {
 
 type span struct{ start, end int64 }
 
-func newJob(ctx context.Context, input []byte, o Options) *job {
+func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) *job {
 	if o.Live == nil {
 		o.Live = pack.NewSet(nil)
 	}
@@ -100,7 +98,7 @@ func newJob(ctx context.Context, input []byte, o Options) *job {
 		Options:  o,
 		ctx:      ctx,
 		input:    input,
-		space:    scratch.NewSpace(o.TempDir, o.Limits.scratchBytes()),
+		space:    space,
 		stored:   o.Live.Or(o.Condemned),
 		needs:    newNeeds(),
 		reported: time.Now(),
@@ -109,17 +107,13 @@ func newJob(ctx context.Context, input []byte, o Options) *job {
 	return j
 }
 
-func (j *job) run(output *scratch.Space) (*pack.File, error) {
+func (j *job) run(out io.Writer) error {
 	for _, step := range []func() error{j.scan, j.resolve, j.connect, j.setLevels} {
 		if err := step(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	file, err := j.write(output)
-	if err != nil {
-		return nil, err
-	}
-	return file, j.checkSpecials(file)
+	return j.write(out)
 }
 
 func (j *job) entry(ref entryRef) *entry { return &j.entries[ref-1] }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"encoding/binary"
@@ -27,7 +28,7 @@ const (
 var readBuffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
 
 // spool reads the whole pack and verifies its signature and trailer.
-func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits) ([]byte, error) {
+func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits) (*scratch.Spool, error) {
 	buffer := readBuffers.Get().(*[readBytes]byte)
 	defer readBuffers.Put(buffer)
 	s := space.Spool()
@@ -47,15 +48,15 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	}
 	data, err := s.Finish()
 	if err != nil || len(data) == 0 {
-		return nil, err
+		return s, err
 	}
 	if len(data) < pack.HeaderBytes+pack.TrailerBytes || !bytes.HasPrefix(data, []byte(pack.Signature)) {
 		return nil, refuse("the data is not a version 2 pack, or is truncated")
 	}
 	if !matchesTrailer(data) {
-		return nil, refuse("the pack is truncated or corrupt: its checksum does not match")
+		return nil, cmp.Or(s.Check(), refuse("the pack is truncated or corrupt: its checksum does not match"))
 	}
-	return data, nil
+	return s, nil
 }
 
 func matchesTrailer(data []byte) bool {

@@ -7,52 +7,34 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/scratch"
 )
-
-// indexBytesPerObject is a generous guess, to size a small pack's buffer.
-const indexBytesPerObject = 80
 
 // write stores the freight, then the other new objects in the client's order, and
 // then the rescued ones.
-func (j *job) write(output *scratch.Space) (*pack.File, error) {
+func (j *job) write(out io.Writer) error {
 	count := j.ids.Len() + len(j.rescued)
 	if count == 0 {
-		return nil, nil
+		return nil
 	}
-	out := output.Spool()
-	if j.ids.Len() == len(j.entries) {
-		out.Grow(len(j.input) + count*indexBytesPerObject)
-	}
-	w, err := pack.NewWriter(io.MultiWriter(out, j.written), count, j.space)
+	w, err := pack.NewWriter(out, count, j.space)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := j.writeFreight(w); err != nil {
-		return nil, err
+		return err
 	}
 	for n, ref := range j.chosen[:j.ids.Len()] {
 		if err := j.step("Storing objects", n, count); err != nil {
-			return nil, err
+			return err
 		}
 		if err := j.writeEntry(w, j.entry(ref)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := j.writeRescued(w, count); err != nil {
-		return nil, err
+		return err
 	}
-	if err := w.Close(); err != nil {
-		return nil, err
-	}
-	if len(j.input) > scratch.HeapBytes && !matchesTrailer(j.input) {
-		return nil, ErrRotted
-	}
-	data, err := out.Finish()
-	if err != nil {
-		return nil, err
-	}
-	return pack.Open(data)
+	return w.Close()
 }
 
 func (j *job) writeFreight(w *pack.Writer) error {

@@ -3,14 +3,11 @@ package pack
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"iter"
 
 	"kedge.dev/kedge/internal/git/scratch"
 )
-
-var errScratch = errors.New("the disk damaged the table of a merge")
 
 // A Merger holds the objects of some packs, in their order and in their shallowest
 // forms. Its cost follows the number of objects, however many packs they are in.
@@ -63,7 +60,7 @@ func (m *Merger) at(n int) (Object, error) {
 			return o, err
 		}
 	}
-	return Object{}, errScratch
+	return Object{}, scratch.ErrDamaged
 }
 
 // All yields each object once, and stops after an error.
@@ -130,7 +127,7 @@ func (w mergeWriter) copy(n, maxDepth int) error {
 		return err
 	}
 	if !e.IsDelta() {
-		return w.out.AddCompressed(o, e.Size, e.Data)
+		return w.out.copyWhole(o, e)
 	}
 	base := Object{ID: e.BaseID, Depth: o.Depth - 1}
 	if n, ok := w.ids.Find(base.ID); ok {
@@ -138,5 +135,5 @@ func (w mergeWriter) copy(n, maxDepth int) error {
 			return err
 		}
 	}
-	return w.out.AddDelta(o, base, e.Size, e.Data)
+	return w.out.CopyDelta(o, base, e)
 }

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -63,5 +64,27 @@ func TestMergingAdjacentPacksKeepsEveryPrefixReadable(t *testing.T) {
 		}
 		checkAllReadable(t, before.With(merged))
 		checkAllReadable(t, before.With(merged).With(files[to:]...))
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestDamageDuringACopyGetsNoNewChecksum(t *testing.T) {
+	var stored bytes.Buffer
+	body := make([]byte, 16*chunkBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	w := must(NewWriter(&stored, 1, nil))
+	must(0, w.Add(Object{ID: git.Hash(git.TypeBlob, body), Type: git.TypeBlob}, body))
+	must(0, w.Close())
+	input := must(Open(stored.Bytes()))
+	damaging := writerFunc(func(p []byte) (int, error) {
+		clear(input.Bytes()[len(body)-100 : len(body)])
+		return len(p), nil
+	})
+	err := must(NewMerger(t.Context(), []*File{input}, nil)).Write(t.Context(), damaging, nil)
+	if !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the merge gave %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha1"
 	"errors"
 	"fmt"
@@ -125,23 +126,41 @@ func (w *Writer) Copy(o Object, source, before *Set) error {
 		return err
 	}
 	if !e.IsDelta() {
-		return w.AddCompressed(o, e.Size, e.Data)
+		return w.copyWhole(o, e)
 	}
 	if depth, ok := w.Depth(e.BaseID); ok && depth < o.Depth {
-		return w.AddDelta(o, Object{ID: e.BaseID, Depth: depth}, e.Size, e.Data)
+		return w.CopyDelta(o, Object{ID: e.BaseID, Depth: depth}, e)
 	}
 	base, ok, err := before.FindBelow(e.BaseID, o.Depth)
 	if err != nil {
 		return err
 	}
 	if ok {
-		return w.AddDelta(o, base, e.Size, e.Data)
+		return w.CopyDelta(o, base, e)
 	}
 	body, err := source.Body(o)
 	if err != nil {
 		return err
 	}
 	return w.Add(o, body)
+}
+
+// CopyDelta is AddDelta for e, the entry of the stored form o.
+func (w *Writer) CopyDelta(o, base Object, e Entry) error {
+	return cmp.Or(w.AddDelta(o, base, e.Size, e.Data), o.recheck(e))
+}
+
+func (w *Writer) copyWhole(o Object, e Entry) error {
+	return cmp.Or(w.AddCompressed(o, e.Size, e.Data), o.recheck(e))
+}
+
+// recheck follows each copy of an entry. The copy gets a new checksum, which would
+// hide damage that came after the entry was first checked.
+func (o Object) recheck(e Entry) error {
+	if checksum(0, e.Raw) != o.crc {
+		return o.corrupt()
+	}
+	return nil
 }
 
 func (w *Writer) addStream(o Object, depth int, h Header, stream []byte) error {

@@ -71,7 +71,7 @@ func (w *writer) write(id git.ID, below int) error {
 		return err
 	}
 	if ok {
-		return w.out.AddDelta(o, base, e.Size, e.Data)
+		return w.out.CopyDelta(o, base, e)
 	}
 	return w.rebase(o)
 }

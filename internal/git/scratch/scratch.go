@@ -1,33 +1,58 @@
 // Package scratch is working memory for jobs whose size someone else chooses.
 //
-// What is small lives on the heap. What is large lives in temporary files that
-// are mapped into memory, so the kernel can page it out and the garbage
-// collector never sees it. The files have no names, so a crash leaves nothing.
+// What is small lives on the heap. What is large lives in temporary files, which
+// have no names, so a crash leaves nothing. The disk is not trusted:
+//
+//   - A [Spool] is written once, in order. It keeps a checksum of each block in
+//     memory, and checks whatever it reads back.
+//   - Tables and buffers, from [Make] and [Space.Map], are changed in place, so no
+//     checksum can follow them. They stay in memory while a budget for the process
+//     lasts. [Space.Produce] does a job twice if any of them went to the disk.
 package scratch
 
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"os"
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// HeapBytes is the size up to which a slice or a Spool stays on the heap.
-const HeapBytes = 1 << 20
+const (
+	// HeapBytes is the size up to which a slice or a Spool stays on the heap.
+	HeapBytes = 1 << 20
+	// memoryBytes is the budget for larger tables and buffers. It is enough for a
+	// push of a million objects.
+	memoryBytes = 256 << 20
+)
 
-// ErrLimit means that a Space would have grown past its limit.
-var ErrLimit = errors.New("scratch space limit reached")
+var memory = semaphore.NewWeighted(memoryBytes)
 
-// A Space owns the temporary files of one job. It is safe for concurrent use.
+var (
+	// ErrLimit means that a Space would have grown past its limit.
+	ErrLimit = errors.New("scratch space limit reached")
+	// ErrDamaged means that the disk did not give back what it was given.
+	ErrDamaged = errors.New("this server's disk damaged a temporary file")
+)
+
+// A Space owns the temporary files and memory of one job. It is safe for
+// concurrent use.
 type Space struct {
 	dir        string
 	limitBytes int64
 
 	mu        sync.Mutex
 	usedBytes int64
-	files     map[*file]struct{}
+	// spools are those that have a file.
+	spools  []*Spool
+	regions map[*region]struct{}
+	// spilled says that a region has been on the disk.
+	spilled bool
 }
 
 // NewSpace returns a Space that keeps at most limitBytes at a time in dir, or
@@ -39,12 +64,55 @@ func NewSpace(dir string, limitBytes int64) *Space {
 // Close frees everything in the Space. No slice from it may be used afterwards.
 func (s *Space) Close() {
 	s.mu.Lock()
-	files := s.files
-	s.files = nil
+	spools, regions := s.spools, s.regions
+	s.spools, s.regions = nil, nil
 	s.mu.Unlock()
-	for f := range files {
-		f.close()
+	for _, spool := range spools {
+		spool.close()
 	}
+	for r := range regions {
+		r.free()
+	}
+}
+
+// Produce returns a finished Spool of s with what job wrote. The job does its work
+// in a Space of its own, and must write the same bytes if it is run again. If the
+// disk changed anything in that Space, the error is [ErrDamaged], whatever the job
+// made of it.
+func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, error) {
+	out := s.Spool()
+	spilled, err := s.run(job, out)
+	if spilled && !errors.Is(err, ErrDamaged) {
+		first, second := err, crc32.New(castagnoli)
+		_, err = s.run(job, second)
+		switch {
+		case first != nil && err == nil:
+			err = fmt.Errorf("%w: a job failed only once: %s", ErrDamaged, first.Error())
+		case first == nil && err != nil:
+			err = fmt.Errorf("%w: a job could not be repeated: %s", ErrDamaged, err.Error())
+		case err == nil:
+			err = out.matches(second.Sum32())
+		}
+	}
+	if err == nil {
+		_, err = out.Finish()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled bool, err error) {
+	work := NewSpace(s.dir, s.limitBytes)
+	defer work.Close()
+	err = job(out, work)
+	for _, spool := range work.spools {
+		if damage := spool.Check(); damage != nil {
+			return false, damage
+		}
+	}
+	return work.spilled, err
 }
 
 // Make returns n zero values that last until s is closed. T must hold no
@@ -61,87 +129,101 @@ func Make[T any](s *Space, n int) ([]T, error) {
 	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), n), nil
 }
 
-var zeros [1 << 16]byte
+// A region is a writable mapping, of memory or of a file.
+type region struct {
+	space    *Space
+	data     []byte
+	inMemory bool
+}
 
 // Map returns size zero bytes off the heap, and a function to free them early.
+// Nothing checks them, so whatever depends on them must be made by [Space.Produce].
 func (s *Space) Map(size int) (data []byte, free func(), err error) {
-	f, err := s.create()
-	if err != nil {
+	length := max(size, 1)
+	if err := s.charge(int64(length)); err != nil {
 		return nil, nil, err
 	}
-	// Writing the zeros makes a full disk an error here. In a sparse file it
-	// would be a fatal signal at some later store.
-	for left := max(size, 1); left > 0 && err == nil; left -= len(zeros) {
-		_, err = f.Write(zeros[:min(left, len(zeros))])
-	}
-	if err == nil {
-		err = f.mmap()
+	r := &region{space: s, inMemory: memory.TryAcquire(int64(length))}
+	if r.inMemory {
+		r.data, err = syscall.Mmap(-1, 0, length, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	} else {
+		r.data, err = s.mapZeros(length)
 	}
 	if err != nil {
-		f.close()
+		r.refund(int64(length))
 		return nil, nil, err
 	}
-	return f.data[:size], f.close, nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.regions == nil {
+		s.regions = map[*region]struct{}{}
+	}
+	s.regions[r], s.spilled = struct{}{}, s.spilled || !r.inMemory
+	return r.data[:size], r.free, nil
 }
 
-// A file is written once, then mapped.
-type file struct {
-	space *Space
-	os    *os.File
-	size  int64
-	data  []byte
-}
+var zeros [1 << 16]byte
 
-func (s *Space) create() (*file, error) {
-	osFile, err := os.CreateTemp(s.dir, "scratch-")
+func (s *Space) mapZeros(size int) ([]byte, error) {
+	file, err := s.create()
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(osFile.Name()); err != nil {
-		return nil, errors.Join(err, osFile.Close())
+	defer file.Close() // The mapping alone keeps it.
+	// Writing the zeros makes a full disk an error here. In a sparse file it
+	// would be a fatal signal at some later store.
+	for left := size; left > 0; left -= len(zeros) {
+		if _, err := file.Write(zeros[:min(left, len(zeros))]); err != nil {
+			return nil, err
+		}
 	}
-	f := &file{space: s, os: osFile}
+	return mmap(file, int64(size))
+}
+
+func (r *region) free() {
+	if r.data == nil {
+		return
+	}
+	_ = syscall.Munmap(r.data) // Only a range that is not mapped can fail.
+	r.refund(int64(len(r.data)))
+	r.data = nil
+}
+
+func (r *region) refund(size int64) {
+	if r.inMemory {
+		memory.Release(size)
+	}
+	r.space.mu.Lock()
+	defer r.space.mu.Unlock()
+	r.space.usedBytes -= size
+	delete(r.space.regions, r)
+}
+
+func (s *Space) charge(size int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.files == nil {
-		s.files = map[*file]struct{}{}
+	if size > s.limitBytes-s.usedBytes {
+		return ErrLimit
 	}
-	s.files[f] = struct{}{}
-	return f, nil
+	s.usedBytes += size
+	return nil
 }
 
-func (f *file) Write(p []byte) (int, error) {
-	s := f.space
-	s.mu.Lock()
-	f.size += int64(len(p))
-	s.usedBytes += int64(len(p))
-	over := s.usedBytes > s.limitBytes
-	s.mu.Unlock()
-	if over {
-		return 0, ErrLimit
-	}
-	return f.os.Write(p)
-}
-
-// mmap also closes the descriptor, as the mapping alone keeps the file.
-func (f *file) mmap() (err error) {
-	f.data, err = syscall.Mmap(int(f.os.Fd()), 0, int(f.size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+func (s *Space) create() (*os.File, error) {
+	file, err := os.CreateTemp(s.dir, "scratch-")
 	if err != nil {
-		return fmt.Errorf("map scratch file: %w", err)
+		return nil, err
 	}
-	return f.os.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
-// close ignores errors, since the content is no longer wanted.
-func (f *file) close() {
-	if f.data != nil {
-		_ = syscall.Munmap(f.data)
+func mmap(file *os.File, size int64) ([]byte, error) {
+	data, err := syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map scratch file: %w", err)
 	}
-	_ = f.os.Close()
-	s := f.space
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.usedBytes -= f.size
-	f.size, f.data = 0, nil
-	delete(s.files, f)
+	return data, nil
 }

@@ -3,8 +3,12 @@ package scratch
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"testing"
+	"testing/iotest"
+
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 )
 
 func TestSpoolSpills(t *testing.T) {
@@ -19,7 +23,7 @@ func TestSpoolSpills(t *testing.T) {
 			t.Fatal(err)
 		}
 		want = append(want, piece...)
-		if spilled := len(space.files) > 0; spilled != (len(want) > HeapBytes) {
+		if spilled := len(space.spools) > 0; spilled != (len(want) > HeapBytes) {
 			t.Errorf("at %d bytes, spilled = %v", len(want), spilled)
 		}
 	}
@@ -44,5 +48,99 @@ func TestLimitCountsWhatIsInUse(t *testing.T) {
 	free()
 	if got, err := Make[uint16](space, HeapBytes); err != nil || got[HeapBytes-1] != 0 {
 		t.Errorf("after freeing: %v", err)
+	}
+}
+
+// spilled returns a Spool that has a file, and its content.
+func spilled(t *testing.T, space *Space) (*Spool, []byte) {
+	content := bytes.Repeat([]byte("0123456"), HeapBytes/4+100)
+	spool := space.Spool()
+	if _, err := spool.Write(content); err != nil {
+		t.Fatal(err)
+	}
+	return spool, content
+}
+
+func TestSpoolGivesBackItsBytesOrNone(t *testing.T) {
+	dir := t.TempDir()
+	space := NewSpace(dir, 8*HeapBytes)
+	defer space.Close()
+	spool, content := spilled(t, space)
+	if err := iotest.TestReader(io.NewSectionReader(spool, spool.fileBytes()-100, 200), content[spool.fileBytes()-100:][:200]); err != nil {
+		t.Fatal(err)
+	}
+	scratchtest.Flip(t, dir, HeapBytes)
+	if got, err := io.ReadAll(spool.Reader()); !errors.Is(err, ErrDamaged) || !bytes.HasPrefix(content, got) {
+		t.Errorf("a read gave %d bytes and %v", len(got), err)
+	}
+	if _, err := spool.Finish(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Finish gave %v", err)
+	}
+	scratchtest.Flip(t, dir, HeapBytes)
+	if err := spool.Check(); err != nil {
+		t.Fatal(err)
+	}
+	if spool.Bytes()[len(content)-1]++; !errors.Is(spool.Check(), ErrDamaged) {
+		t.Error("damage to the last byte went unseen")
+	}
+	if err := spool.file.Truncate(10); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadAll(spool.Reader()); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a file that was cut short gave %v", err)
+	}
+}
+
+func TestProduceChecksTheJobsSpools(t *testing.T) {
+	space := NewSpace(t.TempDir(), 8*HeapBytes)
+	defer space.Close()
+	_, err := space.Produce(func(_ io.Writer, work *Space) error {
+		notes, _ := spilled(t, work)
+		data, err := notes.Finish()
+		data[0]++
+		return errors.Join(err, errors.New("the input is at fault"))
+	})
+	if !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestProduceRepeatsAJobWhoseTablesWereOnTheDisk(t *testing.T) {
+	errInput := errors.New("the input is at fault")
+	for name, c := range map[string]struct {
+		memoryLeft bool
+		// first is what the first run makes of its table.
+		first    func(table []byte) error
+		wantRuns int
+		want     error
+	}{
+		"in memory":     {true, func([]byte) error { return nil }, 1, nil},
+		"sound":         {false, func([]byte) error { return nil }, 2, nil},
+		"wrong output":  {false, func(table []byte) error { table[7]++; return nil }, 2, ErrDamaged},
+		"wrong refusal": {false, func([]byte) error { return errInput }, 2, ErrDamaged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !c.memoryLeft {
+				if !memory.TryAcquire(memoryBytes) {
+					t.Fatal("some of the budget was never given back")
+				}
+				defer memory.Release(memoryBytes)
+			}
+			space, runs := NewSpace(t.TempDir(), 8*HeapBytes), 0
+			defer space.Close()
+			_, err := space.Produce(func(out io.Writer, work *Space) error {
+				table, err := Make[byte](work, 2*HeapBytes)
+				if runs++; err == nil && runs == 1 {
+					err = c.first(table)
+				}
+				if err == nil {
+					_, err = out.Write(table)
+				}
+				return err
+			})
+			if !errors.Is(err, c.want) || errors.Is(err, errInput) || runs != c.wantRuns {
+				t.Errorf("got %v after %d runs", err, runs)
+			}
+		})
 	}
 }

@@ -1,67 +1,200 @@
 package scratch
 
-// fileBufferBytes is all that a Spool holds once it has a file.
-const fileBufferBytes = 128 << 10
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+)
 
-// A Spool collects bytes whose total is not known beforehand.
+// blockBytes is the unit in which a Spool writes, checks and reads its file.
+const blockBytes = 32 << 10
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	blocks     = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+)
+
+// A Spool collects bytes whose total is not known beforehand, and gives back only
+// those bytes or [ErrDamaged]. Once the last Write has returned, its reads may be
+// concurrent, and may even outlast the Space: they then fail.
 type Spool struct {
 	space *Space
-	// buffer holds everything until there is a file, then what is not yet in it.
-	buffer []byte
-	file   *file
-	size   int64
+	// file, if there is one, holds a whole block for each of sums. The bytes that
+	// follow those are in tail.
+	file *os.File
+	sums []uint32
+	tail []byte
+	// mapped is set by Finish, if there is a file.
+	mapped []byte
 }
 
 // Spool returns an empty Spool that spills into s.
 func (s *Space) Spool() *Spool { return &Spool{space: s} }
 
+// SpoolOf returns a finished Spool of bytes that are in memory.
+func SpoolOf(data []byte) *Spool { return &Spool{tail: data} }
+
 // Len returns the number of bytes written.
-func (s *Spool) Len() int64 { return s.size }
+func (s *Spool) Len() int64 { return s.fileBytes() + int64(len(s.tail)) }
+
+func (s *Spool) fileBytes() int64 { return int64(len(s.sums)) * blockBytes }
 
 // Grow prepares for about n more bytes.
 func (s *Spool) Grow(n int) {
-	if n = min(len(s.buffer)+n, HeapBytes); n > cap(s.buffer) {
-		s.buffer = append(make([]byte, 0, n), s.buffer...)
+	if n = min(len(s.tail)+n, HeapBytes); n > cap(s.tail) {
+		s.tail = append(make([]byte, 0, n), s.tail...)
 	}
 }
 
+// Write appends p. After an error the Spool is useless.
 func (s *Spool) Write(p []byte) (int, error) {
-	s.size += int64(len(p))
-	if held := len(s.buffer) + len(p); held > HeapBytes || s.file != nil && held > fileBufferBytes {
-		if err := s.flush(); err != nil {
+	if s.file == nil && len(s.tail)+len(p) <= HeapBytes {
+		s.tail = append(s.tail, p...)
+		return len(p), nil
+	}
+	if s.file == nil {
+		if err := s.spill(); err != nil {
 			return 0, err
 		}
-		if len(p) > fileBufferBytes {
-			return s.file.Write(p)
-		}
 	}
-	s.buffer = append(s.buffer, p...)
+	for rest := p; len(rest) > 0; {
+		n := min(len(rest), cap(s.tail)-len(s.tail))
+		s.tail, rest = append(s.tail, rest[:n]...), rest[n:]
+		if len(s.tail) < cap(s.tail) {
+			break
+		}
+		if err := s.store(s.tail); err != nil {
+			return 0, err
+		}
+		s.tail = s.tail[:0]
+	}
 	return len(p), nil
 }
 
-func (s *Spool) flush() (err error) {
-	if s.file == nil {
-		if s.file, err = s.space.create(); err != nil {
-			return err
-		}
+// spill moves the Spool from the heap to a file, but for a buffer of a few blocks.
+func (s *Spool) spill() (err error) {
+	if s.file, err = s.space.create(); err != nil {
+		return err
 	}
-	_, err = s.file.Write(s.buffer)
-	if s.buffer = s.buffer[:0]; cap(s.buffer) > fileBufferBytes {
-		s.buffer = make([]byte, 0, fileBufferBytes)
-	}
+	s.space.mu.Lock()
+	s.space.spools = append(s.space.spools, s)
+	s.space.mu.Unlock()
+	held := s.tail
+	s.tail = make([]byte, 0, 4*blockBytes)
+	_, err = s.Write(held)
 	return err
 }
 
-// Finish ends the Spool and returns its bytes, which last until the Space is
-// closed. Up to HeapBytes of them are ordinary memory, and outlast it.
-func (s *Spool) Finish() ([]byte, error) {
-	if s.file == nil {
-		return s.buffer, nil
+// store appends whole blocks to the file.
+func (s *Spool) store(data []byte) error {
+	if err := s.space.charge(int64(len(data))); err != nil {
+		return err
 	}
-	if err := s.flush(); err != nil {
+	if _, err := s.file.Write(data); err != nil {
+		return err
+	}
+	for block := range slices.Chunk(data, blockBytes) {
+		s.sums = append(s.sums, crc32.Checksum(block, castagnoli))
+	}
+	return nil
+}
+
+// ReadAt copies bytes that it has checked. So a damaged byte never leaves the
+// server, and a write to the bucket that would have carried one is not completed.
+func (s *Spool) ReadAt(p []byte, offset int64) (n int, err error) {
+	block := blocks.Get().(*[blockBytes]byte)
+	defer blocks.Put(block)
+	for n < len(p) && offset < s.fileBytes() {
+		i := offset / blockBytes
+		if _, err := s.file.ReadAt(block[:], i*blockBytes); err != nil {
+			// The cause is not wrapped, or a file that was cut short would just end.
+			return n, fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+		}
+		if crc32.Checksum(block[:], castagnoli) != s.sums[i] {
+			return n, ErrDamaged
+		}
+		copied := copy(p[n:], block[offset%blockBytes:])
+		n, offset = n+copied, offset+int64(copied)
+	}
+	if n == len(p) {
+		return n, nil
+	}
+	copied, err := bytes.NewReader(s.tail).ReadAt(p[n:], offset-s.fileBytes())
+	return n + copied, err
+}
+
+// Reader reads the Spool from its start, through ReadAt.
+func (s *Spool) Reader() *io.SectionReader { return io.NewSectionReader(s, 0, s.Len()) }
+
+// Finish ends the Spool, checks it and returns its Bytes.
+func (s *Spool) Finish() (_ []byte, err error) {
+	if s.file == nil {
+		return s.tail, nil
+	}
+	if err := s.space.charge(int64(len(s.tail))); err != nil {
 		return nil, err
 	}
-	s.buffer = nil
-	err := s.file.mmap()
-	return s.file.data, err
+	if _, err := s.file.Write(s.tail); err != nil {
+		return nil, err
+	}
+	if s.mapped, err = mmap(s.file, s.Len()); err != nil {
+		return nil, err
+	}
+	return s.mapped, s.Check()
+}
+
+// Bytes returns the content of a finished Spool, which lasts until the Space is
+// closed. Up to HeapBytes are ordinary memory, and outlast it. More are mapped from
+// the disk, so call Check before trusting what was worked out from them.
+func (s *Spool) Bytes() []byte {
+	if s.file == nil {
+		return s.tail
+	}
+	return s.mapped
+}
+
+// Check returns [ErrDamaged] unless the file still holds what was written.
+func (s *Spool) Check() error {
+	if s.file == nil {
+		return nil
+	}
+	block := make([]byte, blockBytes)
+	for offset := int64(0); offset < s.fileBytes(); offset += blockBytes {
+		if _, err := s.ReadAt(block, offset); err != nil {
+			return err
+		}
+	}
+	if s.mapped == nil {
+		return nil
+	}
+	tail := make([]byte, len(s.tail))
+	if _, err := s.file.ReadAt(tail, s.fileBytes()); err != nil || !bytes.Equal(tail, s.tail) {
+		return ErrDamaged
+	}
+	return nil
+}
+
+// matches returns [ErrDamaged] unless the whole content has the given checksum.
+func (s *Spool) matches(sum uint32) error {
+	hash := crc32.New(castagnoli)
+	if _, err := io.Copy(hash, s.Reader()); err != nil {
+		return err
+	}
+	if hash.Sum32() != sum {
+		return fmt.Errorf("%w: a job gave two different results", ErrDamaged)
+	}
+	return nil
+}
+
+// close ignores errors, since the content is no longer wanted.
+func (s *Spool) close() {
+	if s.mapped != nil {
+		_ = syscall.Munmap(s.mapped)
+	}
+	_ = s.file.Close()
 }

@@ -22,7 +22,7 @@ const (
 // Applying it leaves the refs empty, since their tables have to be read. Whoever
 // finds that Forked is the state's position must call [State.OpenTables].
 type Fork struct {
-	Ancestors []Incarnation `cbor:"1,keyasint"`
+	Ancestors []Ancestor    `cbor:"1,keyasint"`
 	Packs     []*Pack       `cbor:"2,keyasint,omitempty"`
 	Tables    []bucket.Link `cbor:"3,keyasint,omitempty"`
 	RefCount  int64         `cbor:"4,keyasint,omitempty"`
@@ -67,6 +67,9 @@ type Holder struct {
 type Share struct {
 	Keys    []string `cbor:"1,keyasint"`
 	Holders []Holder `cbor:"2,keyasint"`
+	// Latest is the position of the last hold among them. No holder sees an LFS
+	// object with a later stamp.
+	Latest Position `cbor:"3,keyasint"`
 }
 
 // Held reports whether some fork holds a key.
@@ -86,7 +89,7 @@ type Hold struct {
 }
 
 func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
-	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))))
+	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), s.Position)
 	holders, keys := 0, 0
 	for _, share := range holds {
 		holders, keys = holders+len(share.Holders), keys+len(share.Keys)
@@ -116,21 +119,22 @@ func (r *Release) apply(s *State, _ *Entry) (Verdict, error) {
 			holds = slices.Delete(holds, i, i+1)
 		}
 		kept := slices.DeleteFunc(slices.Clone(share.Keys), func(key string) bool { return !slices.Contains(r.Keep, key) })
-		s.Holds = withHolder(holds, r.Holder, kept)
+		s.Holds = withHolder(holds, r.Holder, kept, share.Latest)
 		break
 	}
 	return verdict(Accepted)
 }
 
-func withHolder(holds []Share, holder Holder, keys []string) []Share {
+func withHolder(holds []Share, holder Holder, keys []string, at Position) []Share {
 	if len(keys) == 0 {
 		return holds
 	}
 	holds = slices.Clone(holds)
 	i := slices.IndexFunc(holds, func(share Share) bool { return slices.Equal(share.Keys, keys) })
 	if i < 0 {
-		return append(holds, Share{Keys: keys, Holders: []Holder{holder}})
+		return append(holds, Share{Keys: keys, Holders: []Holder{holder}, Latest: at})
 	}
 	holds[i].Holders = append(slices.Clip(holds[i].Holders), holder)
+	holds[i].Latest = max(holds[i].Latest, at)
 	return holds
 }

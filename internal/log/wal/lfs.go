@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -14,22 +16,61 @@ type Incarnation struct {
 // Incarnation returns the repository that the state is of.
 func (s *State) Incarnation() Incarnation { return Incarnation{Repo: s.Repo, Born: s.Born} }
 
+// An Ancestor is a repository as it was when it was forked.
+type Ancestor struct {
+	Incarnation `cbor:"1,keyasint"`
+	// Through is a position of its log that was confirmed after the fork was asked
+	// for, and that the fork's hold then moved past. So an LFS object that was stored
+	// before the request has a stamp of at most Through, and one whose upload began
+	// after the answer has a greater one.
+	Through Position `cbor:"2,keyasint"`
+}
+
+// Lineage returns where the repository's LFS objects are, in the order in which to
+// look: first itself, without a limit, and then its ancestors.
+func (s *State) Lineage() []Ancestor {
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: math.MaxUint64}}, s.Ancestors...)
+}
+
+// An LFSKey says where a Git LFS object is. The log does not name such objects:
+// they last as long as the incarnation that they belong to.
+type LFSKey struct {
+	Incarnation
+	// OID is the object's SHA-256, in hexadecimal.
+	OID string
+	// Stamp is a position that was confirmed just before the object was stored.
+	Stamp Position
+	// Mark is set for the empty key that says that the object was found damaged.
+	Mark bool
+}
+
+const lfsMarkSuffix = ".damaged"
+
+// String returns the key. Those of one object sort by stamp, each before its mark.
+func (k LFSKey) String() string {
+	key := fmt.Sprintf("%s%s.%020d", k.LFSPrefix(), k.OID, k.Stamp)
+	if k.Mark {
+		key += lfsMarkSuffix
+	}
+	return key
+}
+
 func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
 
-// LFSKey is where the Git LFS object with the given SHA-256 is. The log does not
-// name such objects: they last as long as the incarnation that they belong to.
-func (i Incarnation) LFSKey(oid string) string { return i.LFSPrefix() + oid }
-
-// LFSPrefix is what a fork holds to keep all the LFS objects of an ancestor.
+// LFSPrefix is what a fork holds to keep the LFS objects of an ancestor.
 func (i Incarnation) LFSPrefix() string {
 	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
 }
 
-// BornOf returns the birth in a key made by [Incarnation.LFSKey]. It reports
-// false for any other key, another repository's included.
-func (r Repo) BornOf(key string) (Position, bool) {
+// ParseLFSKey undoes [LFSKey.String]. It reports false for any other key, another
+// repository's included.
+func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
 	rest, ours := strings.CutPrefix(key, r.lfsPrefix())
-	digits, _, found := strings.Cut(rest, "/")
-	born, err := strconv.ParseUint(digits, 10, 64)
-	return Position(born), ours && found && err == nil
+	rest, mark := strings.CutSuffix(rest, lfsMarkSuffix)
+	bornDigits, rest, _ := strings.Cut(rest, "/")
+	oid, stampDigits, _ := strings.Cut(rest, ".")
+	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
+	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
+	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Mark: mark}
+	return parsed, ours && errBorn == nil && errStamp == nil
 }

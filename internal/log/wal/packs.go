@@ -6,7 +6,8 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// maxIntents bounds the long uploads that one repository can have under way.
+// maxIntents bounds the intents of a repository's pushes, and apart from them
+// those of its repacks.
 const maxIntents = 256
 
 // A Pack is a stored pack. Its link's name is its name.
@@ -150,25 +151,43 @@ func (s *State) findRun(names []string) (start, end int, ok bool) {
 
 // An Intent shields a key from the sweep while a long upload writes to it.
 type Intent struct {
-	Key        string `cbor:"1,keyasint"`
-	UnixMillis int64  `cbor:"2,keyasint"`
+	Key string `cbor:"1,keyasint"`
+	// Position is where it was logged, from which the [Timeline] tells its age.
+	Position Position `cbor:"2,keyasint"`
+	Actor    string   `cbor:"3,keyasint,omitempty"`
+	Repack   bool     `cbor:"4,keyasint,omitempty"`
 }
 
 // Intend logs an [Intent]. The key must be of the current generation: an older
 // one may already be on a sweeper's list.
+//
+// It is never refused for want of room, but takes the place of another intent.
+// That upload has to start again only if a generation closes before it ends.
 type Intend struct {
 	Key string `cbor:"1,keyasint"`
+	// Repack says that the upload is not a client's, so no client can displace it.
+	Repack bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (i *Intend) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.isCurrent(i.Key) {
 		return verdict(Stale)
 	}
-	if len(s.Intents) >= maxIntents {
-		return verdict(Full)
+	s.Intents = append(slices.Clip(s.Intents), Intent{Key: i.Key, Position: s.Position, Actor: e.Actor, Repack: i.Repack})
+	rivals := slices.DeleteFunc(slices.Clone(s.Intents), func(other Intent) bool { return other.Repack != i.Repack })
+	if len(rivals) > maxIntents {
+		s.dropIntent(oldestOfBusiest(rivals).Key)
 	}
-	s.Intents = append(slices.Clip(s.Intents), Intent{Key: i.Key, UnixMillis: e.UnixMillis})
 	return verdict(Accepted)
+}
+
+// oldestOfBusiest returns the first intent of an actor who has the most.
+func oldestOfBusiest(intents []Intent) Intent {
+	counts := make(map[string]int)
+	for _, i := range intents {
+		counts[i.Actor]++
+	}
+	return slices.MaxFunc(intents, func(a, b Intent) int { return counts[a.Actor] - counts[b.Actor] })
 }
 
 // Revoke withdraws intents. An upload that was only slow must start again.

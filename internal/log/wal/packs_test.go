@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"strconv"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -78,10 +79,29 @@ func TestOnlyAnIntentCarriesAKeyIntoTheNextGeneration(t *testing.T) {
 	}
 }
 
-func TestIntentsAreBounded(t *testing.T) {
+func TestIntentsAreBoundedAtTheCostOfWhoeverHasMost(t *testing.T) {
 	s := newStory(t)
-	for range maxIntents {
-		s.log(Entry{Intend: &Intend{Key: s.newPack().Link.Key}}, Accepted)
+	intend := func(actor string, repack bool) string {
+		key := s.newPack().Link.Key
+		s.log(Entry{Actor: actor, Intend: &Intend{Key: key, Repack: repack}}, Accepted)
+		return key
 	}
-	s.log(Entry{Intend: &Intend{Key: s.newPack().Link.Key}}, Full)
+	repacks := []string{intend("kedge", true), intend("kedge", true)}
+	early := intend("ann", false)
+	for range 2 * maxIntents {
+		intend("mallory", false)
+	}
+	if late := intend("bob", false); !s.Intends(early) || !s.Intends(late) {
+		t.Error("one actor's uploads displaced another's")
+	}
+	for i := range 2 * maxIntents {
+		intend(strconv.Itoa(i), false)
+		intend("kedge", false)
+	}
+	if !s.Intends(repacks[0]) || !s.Intends(repacks[1]) {
+		t.Error("pushes displaced a repack")
+	}
+	if len(s.Intents) != maxIntents+len(repacks) {
+		t.Errorf("there are %d intents", len(s.Intents))
+	}
 }

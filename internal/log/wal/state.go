@@ -66,7 +66,7 @@ type Facts struct {
 	Closed Position `cbor:"13,keyasint,omitempty"`
 
 	// Ancestors is what the repository was forked from, its parent first.
-	Ancestors []Incarnation `cbor:"20,keyasint,omitempty"`
+	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
 	// Forked is the position of the last accepted [Fork], in this life or another.
 	Forked Position `cbor:"21,keyasint,omitempty"`
 	// Holds is what forks use of this log's files, from this life or another.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -45,7 +46,7 @@ func (j *job) checkpoint(ctx context.Context) error {
 func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
 	write := func(kind wal.Kind, data []byte) (bucket.Link, error) {
-		return j.upload(ctx, j.repo.NewKey(s.Generation, kind), draftOf(data))
+		return j.upload(ctx, j.repo.NewKey(s.Generation, kind), scratch.SpoolOf(data))
 	}
 	if m.Tables, err = j.flushRefs(ctx, s); err != nil {
 		return err
@@ -77,7 +78,7 @@ func (j *job) flushRefs(ctx context.Context, s *wal.State) ([]bucket.Link, error
 	space := j.newSpace()
 	defer space.Close()
 	var keep int
-	table, err := newDraft(space, func(w io.Writer) (err error) {
+	table, err := space.Produce(func(w io.Writer, _ *scratch.Space) (err error) {
 		keep, err = s.Refs.Flush(w)
 		return err
 	})

@@ -197,7 +197,9 @@ func (r *repack) keep(ctx context.Context, space *scratch.Space, before, source 
 		return nil, err
 	}
 	for _, part := range parts {
-		file, err := r.add(space, func(w io.Writer) error { return part.Write(ctx, w, before, source, space) })
+		file, err := r.add(space, func(w io.Writer, work *scratch.Space) error {
+			return part.Write(ctx, w, before, source, work)
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -135,7 +135,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		}
 		// Between the goal and where the fork began, every position has the same refs.
 		from, fork = max(m.Position, f.began), &wal.Fork{
-			Ancestors: slices.Concat([]wal.Incarnation{snap.Incarnation()}, snap.Ancestors),
+			Ancestors: slices.Concat([]wal.Ancestor{{Incarnation: snap.Incarnation(), Through: snap.Position}}, snap.Ancestors),
 			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head,
 		}
 		for _, p := range snap.Packs {

@@ -110,7 +110,7 @@ func TestForksOutliveTheirAncestors(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		l := parent.litter()
-		large := parent.state().Incarnation().LFSKey(fmt.Sprintf("%x", sha256.Sum256([]byte("large"))))
+		large := parent.lfsKey(fmt.Sprintf("%x", sha256.Sum256([]byte("large"))))
 		must(bucket.Write(w.Context(), w.bucket, large, []byte("large")))
 		fork := parent.fork(child)
 		own := fork.push("main", l.main, adding(blob(4, litterBytes), l.main))

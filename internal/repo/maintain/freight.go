@@ -1,9 +1,11 @@
 package maintain
 
 import (
+	"context"
 	"slices"
 
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -23,7 +25,13 @@ func withoutFreight(packs []*wal.Pack) []*wal.Pack {
 }
 
 // divide returns, for each pack that a merge is to write, what that pack leaves out.
-func (r *repack) divide(m *pack.Merger) (omissions []func(pack.Object) bool, err error) {
+// It only counts, so damage to its scratch space, which it closes, can lose no object.
+func (r *repack) divide(ctx context.Context, files []*pack.File, space *scratch.Space) (omissions []func(pack.Object) bool, err error) {
+	defer space.Close()
+	m, err := pack.NewMerger(ctx, files, space)
+	if err != nil {
+		return nil, err
+	}
 	var freightBytes, others int64
 	for o, err := range m.All() {
 		switch {

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -82,7 +83,9 @@ func (s *server) foldApart() {
 		defer space.Close()
 		files := must(snap.Files(ctx, r.inputs))
 		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsFreight} {
-			must(r.add(space, func(w io.Writer) error { return must(pack.NewMerger(ctx, files, space)).Write(ctx, w, omit) }))
+			must(r.add(space, func(w io.Writer, work *scratch.Space) error {
+				return must(pack.NewMerger(ctx, files, work)).Write(ctx, w, omit)
+			}))
 		}
 		return j.publish(ctx, snap.State, r)
 	}))

@@ -82,6 +82,12 @@ func (j *job) gc(ctx context.Context) error {
 	if err := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, math.MaxInt)); err != nil {
 		return err
 	}
+	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		return j.revokeAbandoned(ctx, snap.State, now)
+	})
+	if err != nil {
+		return err
+	}
 	purged, err := j.purge(ctx, now)
 	if err == nil && !purged {
 		err = j.collectAll(ctx, now)
@@ -114,7 +120,7 @@ func (j *job) readClock(ctx context.Context) (now time.Time, err error) {
 			return err
 		}
 		now = head.Modified
-		return j.revokeAbandoned(ctx, snap.State, now)
+		return nil
 	})
 	return now, err
 }

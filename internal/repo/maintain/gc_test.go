@@ -16,6 +16,8 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -180,9 +182,14 @@ func TestRottedDraftIsNotPublished(t *testing.T) {
 	inWorld(t, func(w *world) {
 		j := w.start().newJob(testRepo, 1, func(string) {})
 		defer j.close()
-		d := draftOf([]byte("the only copy"))
-		d.data[3] ^= 1
-		if _, err := j.upload(w.Context(), testRepo.NewKey(0, wal.KindPack), d); !errors.Is(err, errRotted) {
+		dir := t.TempDir()
+		space := scratch.NewSpace(dir, maxScratchBytes)
+		defer space.Close()
+		draft := space.Spool()
+		must(draft.Write(make([]byte, 2*scratch.HeapBytes)))
+		must(draft.Finish())
+		scratchtest.Flip(t, dir, 3)
+		if _, err := j.upload(w.Context(), testRepo.NewKey(0, wal.KindPack), draft); !errors.Is(err, scratch.ErrDamaged) {
 			w.Errorf("upload gave %v", err)
 		}
 	})
@@ -198,7 +205,7 @@ func TestVerifyFindsDamage(t *testing.T) {
 			must(bucket.Write(s.Context(), s.bucket, link.Key, bytes.Repeat([]byte{1}, int(link.Size))))
 		},
 		"changed LFS object": func(s *server) {
-			key, content := s.state().Incarnation().LFSKey, bytes.Repeat([]byte{1}, bucket.ChunkBytes+1)
+			key, content := s.lfsKey, bytes.Repeat([]byte{1}, bucket.ChunkBytes+1)
 			oid := fmt.Sprintf("%x", sha256.Sum256(content))
 			must(bucket.Write(s.Context(), s.bucket, key(oid), content))
 			if v := must(s.Verify(s.Context(), testRepo, func(string) {})); v.LFSObjects != 1 {

@@ -20,7 +20,7 @@ const (
 )
 
 // sharedKeys returns, sorted, what a fork with these parts needs to hold.
-func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Incarnation) (keys []string) {
+func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Ancestor) (keys []string) {
 	for _, p := range packs {
 		keys = append(keys, p.Link.Key)
 	}

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -90,7 +91,7 @@ func (j *job) passing(err error) bool {
 	if errors.Is(err, bucket.ErrUnavailable) {
 		return false // Someone may be waiting for the job.
 	}
-	return errors.Is(err, errOvertaken) || errors.Is(err, errRotted) || errors.Is(err, replica.ErrUnknown) ||
+	return errors.Is(err, errOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) ||
 		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrCollected) ||
 		errors.Is(err, replica.ErrSuperseded) || j.copy.Repair(err)
 }

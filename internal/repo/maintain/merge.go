@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -105,16 +106,19 @@ func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) erro
 	}
 	space := j.newSpace()
 	defer space.Close()
-	merger, err := pack.NewMerger(ctx, files, space)
-	if err != nil {
-		return err
-	}
-	omissions, err := r.divide(merger)
+	omissions, err := r.divide(ctx, files, j.newSpace())
 	if err != nil {
 		return err
 	}
 	for _, omit := range omissions {
-		if _, err := r.add(space, func(w io.Writer) error { return merger.Write(ctx, w, omit) }); err != nil {
+		_, err := r.add(space, func(w io.Writer, work *scratch.Space) error {
+			merger, err := pack.NewMerger(ctx, files, work)
+			if err != nil {
+				return err
+			}
+			return merger.Write(ctx, w, omit)
+		})
+		if err != nil {
 			return err
 		}
 	}

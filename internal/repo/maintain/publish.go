@@ -2,8 +2,6 @@ package maintain
 
 import (
 	"context"
-	"errors"
-	"hash/crc32"
 	"io"
 	"slices"
 	"time"
@@ -27,42 +25,25 @@ const (
 	publishAttempts = 16
 )
 
-// errRotted means that a scratch file changed before it reached the bucket.
-var errRotted = errors.New("the disk damaged a scratch file")
-
 func (j *job) newSpace() *scratch.Space { return scratch.NewSpace(j.copy.TempDir(), maxScratchBytes) }
 
-// A draft is bytes on their way to the bucket, valid while their Space is. They
-// will be the only copy, and they wait on a disk that is not trusted, so they
-// are summed as they are made and checked once they have been sent.
+// A draft is a pack on its way to the bucket, valid while its Space is.
 type draft struct {
-	data []byte
-	crc  uint32
-	// skeleton is that of a pack, if it has one. It is on the heap.
+	*scratch.Spool
+	// skeleton is the pack's, if it has one. It is on the heap.
 	skeleton []byte
 }
 
-func draftOf(data []byte) draft { return draft{data: data, crc: crc32.ChecksumIEEE(data)} }
-
-func newDraft(space *scratch.Space, write func(io.Writer) error) (draft, error) {
-	spool, crc := space.Spool(), crc32.NewIEEE()
-	if err := write(io.MultiWriter(spool, crc)); err != nil {
-		return draft{}, err
+func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (bucket.Link, error) {
+	link, err := bucket.LinkOf(key, content, content.Len())
+	if err != nil {
+		return bucket.Link{}, err
 	}
-	data, err := spool.Finish()
-	return draft{data: data, crc: crc.Sum32()}, err
-}
-
-func (j *job) upload(ctx context.Context, key string, d draft) (bucket.Link, error) {
-	link := bucket.NewLink(key, d.data)
-	if err := j.copy.Upload(ctx, link, d.data); err != nil {
+	if err := j.copy.Upload(ctx, link, content); err != nil {
 		return bucket.Link{}, err
 	}
 	j.report.WrittenBytes += link.Size
 	j.metrics.writtenBytes.WithLabelValues(string(j.task)).Add(float64(link.Size))
-	if crc32.ChecksumIEEE(d.data) != d.crc {
-		return bucket.Link{}, errRotted
-	}
 	return link, nil
 }
 
@@ -82,26 +63,28 @@ type repack struct {
 	beneath []*wal.Pack
 	// forked is that of the state from which it was prepared.
 	forked wal.Position
+	// intended is the keys for which an intent may have been logged.
+	intended []string
 }
 
 // add writes one more draft, and returns it opened.
-func (r *repack) add(space *scratch.Space, write func(io.Writer) error) (*pack.File, error) {
-	d, err := newDraft(space, write)
+func (r *repack) add(space *scratch.Space, write func(io.Writer, *scratch.Space) error) (*pack.File, error) {
+	content, err := space.Produce(write)
 	if err != nil {
 		return nil, err
 	}
-	file, err := pack.Open(d.data)
+	file, err := pack.Open(content.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	d.skeleton, err = file.Skeleton(wal.MaxInlinePackBytes)
-	r.drafts = append(r.drafts, d)
+	skeleton, err := file.Skeleton(wal.MaxInlinePackBytes)
+	r.drafts = append(r.drafts, draft{content, skeleton})
 	return file, err
 }
 
 func (r *repack) bytes() (total int64) {
 	for _, d := range r.drafts {
-		total += int64(len(d.data))
+		total += d.Len()
 	}
 	return total
 }
@@ -128,11 +111,7 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 	for i := range outputs {
 		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), Freight: i < r.freight}
 	}
-	defer func() {
-		if err != nil && r.bytes() >= shieldedBytes {
-			err = errors.Join(err, j.withdraw(ctx, base, outputs))
-		}
-	}()
+	defer func() { j.copy.Withdraw(r.intended) }()
 	code := wal.Stale
 	for attempt := 0; code == wal.Stale && attempt < publishAttempts && err == nil; attempt++ {
 		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
@@ -156,13 +135,13 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 			continue
 		}
 		key := j.repo.NewKey(s.Generation, wal.KindPack)
-		out.Link = bucket.Link{Key: key}
 		if r.bytes() >= shieldedBytes {
-			if code, err := j.ask(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key}}); err != nil || code != wal.Accepted {
+			r.intended = append(r.intended, key)
+			if code, err := j.ask(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key, Repack: true}}); err != nil || code != wal.Accepted {
 				return code, err
 			}
 		}
-		link, err := j.upload(ctx, key, r.drafts[i])
+		link, err := j.upload(ctx, key, r.drafts[i].Spool)
 		if err != nil {
 			return 0, err
 		}
@@ -177,35 +156,19 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 	return j.ask(ctx, s, e)
 }
 
-// withdraw revokes the intents of a repack that has failed. If it is only slow
-// and lands later, it will be refused.
-func (j *job) withdraw(ctx context.Context, base *wal.State, outputs []*wal.Pack) error {
-	var keys []string
-	for _, out := range outputs {
-		if !out.Link.IsZero() {
-			keys = append(keys, out.Link.Key)
-		}
-	}
-	return j.revoke(ctx, base, keys)
-}
-
-// revokeAbandoned goes by the proposers' clocks. If they are wrong, an upload
-// has to start again.
+// revokeAbandoned revokes the intents that their servers never withdrew, given a
+// time that the bucket's clock has reached. An upload that is only slow starts again.
 func (j *job) revokeAbandoned(ctx context.Context, s *wal.State, now time.Time) error {
 	var keys []string
 	for _, intent := range s.Intents {
-		if now.Sub(time.UnixMilli(intent.UnixMillis)) > abandonedAfter {
+		if intent.Position <= s.Timeline.Reached(now.Add(-abandonedAfter)) {
 			keys = append(keys, intent.Key)
 		}
 	}
-	return j.revoke(ctx, s, keys)
-}
-
-func (j *job) revoke(ctx context.Context, base *wal.State, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return j.propose(ctx, base, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
+	return j.propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
 }
 
 // newest returns a position by which all the packs' objects had been pushed.

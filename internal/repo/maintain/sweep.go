@@ -28,15 +28,17 @@ type sweepPlan struct {
 	open  wal.Generation
 	named map[string]bool
 	// born is where the latest repository of the name began. LFS objects of an
-	// earlier one are never looked for again.
+	// earlier one are looked for only by forks, which see no stamp beyond their hold.
 	born wal.Position
+	// heldAt has the position of the last hold of each key.
+	heldAt map[string]wal.Position
 	// now is a time that the bucket's clock had reached, and made is ours.
 	now, made time.Time
 }
 
 func (p *sweepPlan) dooms(key string) bool {
-	if born, isLFS := p.repo.BornOf(key); isLFS {
-		return born < p.born && !p.named[wal.Incarnation{Repo: p.repo, Born: born}.LFSPrefix()]
+	if k, isLFS := p.repo.ParseLFSKey(key); isLFS {
+		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
 	g, ours := p.repo.GenerationOf(key)
 	return ours && g < p.open && !p.named[key]
@@ -55,9 +57,11 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 		for _, link := range links {
 			plan.named[link.Key] = true
 		}
+		plan.heldAt = make(map[string]wal.Position)
 		for _, share := range snap.Holds {
 			for _, key := range share.Keys {
 				plan.named[key] = true
+				plan.heldAt[key] = max(plan.heldAt[key], share.Latest)
 			}
 		}
 		for _, intent := range snap.Intents {

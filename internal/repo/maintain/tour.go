@@ -41,10 +41,10 @@ type holding struct {
 }
 
 func (h *holding) add(o bucket.Info) {
-	if born, isLFS := h.repo.BornOf(o.Key); !isLFS {
+	if k, isLFS := h.repo.ParseLFSKey(o.Key); !isLFS {
 		h.keys++
-	} else if h.lfsBorn == 0 || born < h.lfsBorn {
-		h.lfsBorn = born
+	} else if h.lfsBorn == 0 || k.Born < h.lfsBorn {
+		h.lfsBorn = k.Born
 	}
 	if o.Modified.After(h.newest) {
 		h.newest = o.Modified
@@ -177,7 +177,7 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 	if h.lfsBorn != 0 && h.lfsBorn < m.Facts.Born {
 		return false, nil
 	}
-	if len(m.Facts.Holds) > 0 || len(m.Facts.Settings.Expiries) > 0 {
+	if len(m.Facts.Holds) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
 	named := 0

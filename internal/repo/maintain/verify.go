@@ -36,7 +36,7 @@ type Verification struct {
 	Objects  int          `json:"objects"`
 	Refs     int64        `json:"refs"`
 	Events   int          `json:"events"`
-	// LFSObjects includes those of the ancestors, which a fork serves too.
+	// LFSObjects includes those that a fork has from its ancestors.
 	LFSObjects int `json:"lfs_objects"`
 }
 

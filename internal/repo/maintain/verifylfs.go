@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"path"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,23 +17,30 @@ import (
 // hash in its key. The log names none of them, so it cannot tell that one is lost.
 func (j *job) verifyLFS(ctx context.Context, s *wal.State, v *Verification) error {
 	j.say("Checking LFS objects")
-	for _, owner := range append([]wal.Incarnation{s.Incarnation()}, s.Ancestors...) {
-		for page, err := range pages(ctx, j.config.Bucket, owner.LFSPrefix(), "") {
+	// Of several keys with one oid, only the first is ever served.
+	seen := make(map[string]bool)
+	for _, a := range s.Lineage() {
+		for page, err := range pages(ctx, j.config.Bucket, a.LFSPrefix(), "") {
 			group, reading := errgroup.WithContext(ctx)
 			group.SetLimit(verifyReads)
 			for _, object := range page {
-				group.Go(func() error { return j.verifyLFSObject(reading, object) })
+				key, ok := a.Repo.ParseLFSKey(object.Key)
+				if !ok || key.Mark || key.Stamp > a.Through || seen[key.OID] {
+					continue
+				}
+				seen[key.OID] = true
+				group.Go(func() error { return j.verifyLFSObject(reading, object, key.OID) })
 			}
 			if err := cmp.Or(err, group.Wait()); err != nil {
 				return err
 			}
-			v.LFSObjects += len(page)
+			v.LFSObjects = len(seen)
 		}
 	}
 	return nil
 }
 
-func (j *job) verifyLFSObject(ctx context.Context, object bucket.Info) error {
+func (j *job) verifyLFSObject(ctx context.Context, object bucket.Info, oid string) error {
 	hash, buffer := sha256.New(), make([]byte, min(bucket.ChunkBytes, object.Size))
 	for at := int64(0); at < object.Size; at += bucket.ChunkBytes {
 		chunk := buffer[:min(bucket.ChunkBytes, object.Size-at)]
@@ -43,8 +49,9 @@ func (j *job) verifyLFSObject(ctx context.Context, object bucket.Info) error {
 		}
 		hash.Write(chunk)
 	}
-	if sum := hex.EncodeToString(hash.Sum(nil)); sum != path.Base(object.Key) {
-		return fmt.Errorf("%w: %s has the SHA-256 %s", ErrDamaged, object.Key, sum)
+	if sum := hex.EncodeToString(hash.Sum(nil)); sum != oid {
+		return fmt.Errorf("%w: %s has the SHA-256 %s; to repair it, run: git lfs push --object-id origin %s",
+			ErrDamaged, object.Key, sum, oid)
 	}
 	return nil
 }

@@ -116,6 +116,11 @@ func (s *server) state() (state *wal.State) {
 	return state
 }
 
+func (s *server) lfsKey(oid string) string {
+	state := s.state()
+	return wal.LFSKey{Incarnation: state.Incarnation(), OID: oid, Stamp: state.Born}.String()
+}
+
 func (s *server) log(e wal.Entry) (code wal.Code) {
 	s.with(func(c *replica.Copy, snap *replica.Snapshot) { code = must(c.Propose(s.Context(), snap.State, e)).Code })
 	return code

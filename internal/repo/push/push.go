@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -124,10 +125,13 @@ type pusher struct {
 	confirm func() (*replica.Snapshot, error)
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
+	// intended is the keys for which an intent may have been logged.
+	intended []string
 	repairs  int
 }
 
 func (p *pusher) close() {
+	p.copy.Withdraw(p.intended)
 	if p.result != nil {
 		p.result.Close()
 		p.result = nil
@@ -155,20 +159,22 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 			return wal.Verdict{Code: wal.Stale}, err
 		}
 	}
-	e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, data)}
+	stored := p.result.Stored()
+	link, err := bucket.LinkOf(key, stored, stored.Len())
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	e.Push.Pack = &wal.Pack{Link: link}
 	if len(data) < bulkBytes {
 		skeleton, err := p.result.File.Skeleton(wal.MaxInlinePackBytes)
 		if err != nil {
-			return wal.Verdict{}, ingest.ErrRotted
+			return wal.Verdict{}, scratch.ErrDamaged
 		}
 		e.Carry(e.Push.Pack, skeleton)
 	}
 	return p.decide(ctx, e, func() error {
-		if err := p.copy.Upload(ctx, e.Push.Pack.Link, data); err != nil {
+		if err := p.copy.Upload(ctx, link, stored); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
-		}
-		if !p.result.Intact() {
-			return ingest.ErrRotted
 		}
 		p.uploaded = e.Push.Pack
 		return nil
@@ -180,6 +186,7 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 	if err := p.awaitConfirmation(); err != nil {
 		return false, err
 	}
+	p.intended = append(p.intended, key)
 	verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
 	if err != nil {
 		// Only the intent's outcome is unknown, so this must not wrap.

@@ -1,8 +1,8 @@
 package lfs
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -22,6 +22,8 @@ const (
 	maxBatchBytes   = 256 << 10
 	// batchLookups bounds the storage requests that one batch makes at once.
 	batchLookups = 16
+	// batchChecks bounds the objects that one batch reads at once.
+	batchChecks = 4
 )
 
 type batchRequest struct {
@@ -105,57 +107,102 @@ func (x *exchange) batch() error {
 	if err != nil {
 		return err
 	}
-	take := x.shelfToRead
-	if request.Operation == "upload" {
-		take = x.shelfToWrite
+	objects, maxBytes, err := x.lookUp(request)
+	if err == nil && request.Operation == "upload" {
+		err = x.check(objects)
 	}
-	leave, err := x.Lanes.Light.Enter(x.r.Context(), x.caller.Account())
 	if err != nil {
 		return err
 	}
-	defer leave()
-	shelf, err := take(x.r.Context())
-	if err != nil {
-		return err
-	}
-
-	answer := batchAnswer{Transfer: "basic", Objects: make([]advice, len(request.Objects))}
-	group, ctx := errgroup.WithContext(x.r.Context())
-	group.SetLimit(batchLookups)
+	answer := batchAnswer{Transfer: "basic", Objects: make([]advice, len(objects))}
 	for i, p := range request.Objects {
-		group.Go(func() (err error) {
-			answer.Objects[i], err = x.advise(ctx, shelf, request.Operation, p)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
+		answer.Objects[i] = x.advise(request.Operation, p, objects[i], maxBytes)
 	}
 	x.reply(http.StatusOK, answer)
 	return nil
 }
 
-func (x *exchange) advise(ctx context.Context, s shelf, operation string, p pointer) (advice, error) {
-	refused := func(code int, format string, args ...any) (advice, error) {
-		return advice{pointer: p, Error: &objectError{code, fmt.Sprintf(format, args...)}}, nil
+// lookUp returns the stored object for each pointer, or nil, and the largest size
+// that may be uploaded.
+func (x *exchange) lookUp(request *batchRequest) (objects []*object, maxBytes int64, err error) {
+	take := x.storeToRead
+	if request.Operation == "upload" {
+		take = x.storeToWrite
 	}
-	if !validOID(p.OID) || p.Size < 0 {
-		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
+	leave, err := x.Lanes.Light.Enter(x.r.Context(), x.caller.Account())
+	if err != nil {
+		return nil, 0, err
 	}
-	stored, found, err := s.find(ctx, p.OID)
+	defer leave()
+	store, err := take(x.r.Context())
+	if err != nil {
+		return nil, 0, err
+	}
+	objects = make([]*object, len(request.Objects))
+	group, ctx := errgroup.WithContext(x.r.Context())
+	group.SetLimit(batchLookups)
+	for i, p := range request.Objects {
+		if validOID(p.OID) {
+			group.Go(func() (err error) {
+				objects[i], err = store.find(ctx, p.OID)
+				return err
+			})
+		}
+	}
+	return objects, store.maxBytes, group.Wait()
+}
+
+// check reads as many of the objects as it can afford, and marks those that are
+// damaged, before a client is told that it need not send them. The rest are marked
+// when a download finds the damage.
+func (x *exchange) check(objects []*object) error {
+	var chosen []*object
+	left := int64(maxCheckBytes)
+	for _, o := range objects {
+		if o != nil && o.size <= left {
+			chosen, left = append(chosen, o), left-o.size
+		}
+	}
+	if len(chosen) == 0 {
+		return nil
+	}
+	leave, err := x.Lanes.Upload.Enter(x.r.Context(), x.caller.Account())
+	if err != nil {
+		return err
+	}
+	defer leave()
+	group, ctx := errgroup.WithContext(x.r.Context())
+	group.SetLimit(batchChecks)
+	for _, o := range chosen {
+		group.Go(func() error {
+			if err := o.copyTo(ctx, io.Discard, 0); !errors.Is(err, errDamaged) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (x *exchange) advise(operation string, p pointer, stored *object, maxBytes int64) advice {
+	refused := func(code int, format string, args ...any) advice {
+		return advice{pointer: p, Error: &objectError{code, fmt.Sprintf(format, args...)}}
+	}
+	upload := operation == "upload"
 	switch {
-	case err != nil:
-		return advice{}, err
-	case found && stored.Size != p.Size:
-		return refused(http.StatusUnprocessableEntity, "the object has %d bytes, not %d", stored.Size, p.Size)
-	case found && operation == "upload":
-		return advice{pointer: p}, nil
-	case !found && operation == "download":
+	case !validOID(p.OID) || p.Size < 0:
+		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
+	case upload && stored != nil && stored.size == p.Size && !stored.marked:
+		return advice{pointer: p}
+	case upload && p.Size > maxBytes:
+		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", maxBytes)
+	case !upload && stored == nil:
 		return refused(http.StatusNotFound, "the object was never uploaded; its owner can run: git lfs push --all")
-	case !found && p.Size > s.maxBytes:
-		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", s.maxBytes)
+	case !upload && stored.size != p.Size:
+		return refused(http.StatusUnprocessableEntity,
+			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all", stored.size, p.Size)
 	}
-	return advice{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}, nil
+	return advice{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}
 }
 
 // actionFor sends the client back the way it came, with the token that it brought.

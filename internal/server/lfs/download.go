@@ -1,41 +1,35 @@
 package lfs
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/bucket"
 )
 
-const (
-	// readBytes is the size of one read of the bucket, and so of a download's memory.
-	readBytes = 8 << 20
-	// maxLightBytes is the largest download that counts as light work.
-	maxLightBytes = 256 << 10
-)
+// maxLightBytes is the largest download that counts as light work.
+const maxLightBytes = 256 << 10
 
 func (x *exchange) download(oid string) error {
 	if err := x.admit(auth.Read); err != nil {
 		return err
 	}
 	ctx := x.r.Context()
-	shelf, err := x.shelfToRead(ctx)
+	store, err := x.storeToRead(ctx)
 	if err != nil {
 		return err
 	}
-	object, found, err := shelf.find(ctx, oid)
+	object, err := store.find(ctx, oid)
 	if err != nil {
 		return err
 	}
-	if !found {
+	if object == nil {
 		return refuse(http.StatusNotFound, "no such object")
 	}
 	lane := x.Lanes.Light
-	if object.Size > maxLightBytes && x.r.Method == http.MethodGet {
+	if object.size > maxLightBytes && x.r.Method == http.MethodGet {
 		lane = x.Lanes.Bulk
 	}
 	leave, err := lane.Enter(ctx, x.caller.Account())
@@ -44,16 +38,33 @@ func (x *exchange) download(oid string) error {
 	}
 	defer leave()
 
-	from := resumesAt(x.r.Header.Get("Range"), object.Size)
-	x.writeHeader(from, object.Size)
+	body := &answerBody{x: x, from: resumesAt(x.r.Header.Get("Range"), object.size), size: object.size}
 	if x.r.Method == http.MethodHead {
+		x.writeHeader(body.from, body.size)
 		return nil
 	}
-	if err := x.send(ctx, object, from); err != nil {
+	if err = object.copyTo(ctx, body, body.from); err != nil && body.begun {
+		// The client will ask for the rest, and is then told why it cannot have it.
 		x.warn(err)
 		panic(http.ErrAbortHandler)
 	}
-	return nil
+	return err
+}
+
+// An answerBody sends the header only with its first bytes, so that a failure
+// before then can be explained.
+type answerBody struct {
+	x          *exchange
+	from, size int64
+	begun      bool
+}
+
+func (b *answerBody) Write(p []byte) (int, error) {
+	if !b.begun {
+		b.begun = true
+		b.x.writeHeader(b.from, b.size)
+	}
+	return b.x.w.Write(p)
 }
 
 // resumesAt understands the one kind of range that an interrupted client asks
@@ -79,19 +90,4 @@ func (x *exchange) writeHeader(from, size int64) {
 		status = http.StatusPartialContent
 	}
 	x.w.WriteHeader(status)
-}
-
-func (x *exchange) send(ctx context.Context, object bucket.Info, from int64) error {
-	buffer := make([]byte, min(readBytes, object.Size-from))
-	for from < object.Size {
-		piece := buffer[:min(readBytes, object.Size-from)]
-		if err := x.Bucket.ReadAt(ctx, object.Key, piece, from); err != nil {
-			return fmt.Errorf("read %s: %w", object.Key, err)
-		}
-		if _, err := x.w.Write(piece); err != nil {
-			return err
-		}
-		from += int64(len(piece))
-	}
-	return nil
 }

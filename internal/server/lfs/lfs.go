@@ -1,11 +1,14 @@
 // Package lfs serves Git LFS: the batch API and the basic transfer.
 //
-// An object is one key in the bucket, named by its SHA-256 and by the
-// incarnation of the repository that it was uploaded to. It is written only
-// once its hash has been checked, so to exist is to be whole, and neither the
-// log nor any copy has to know of it. Every request first confirms which
-// incarnation has the name now. That is what keeps a deleted repository's
-// objects from whoever takes the name next.
+// An object is one key in the bucket, named by its SHA-256, by the incarnation of
+// the repository that it was uploaded to, and by the position of that repository's
+// log at the time. Neither the log nor any copy has to know of it. Every request
+// first confirms which incarnation has the name now, which keeps a deleted
+// repository's objects from whoever takes the name next. The position keeps a
+// parent's later objects from its forks.
+//
+// Only bytes whose hash has been checked are written. They are checked again when
+// they are read, and an object that the bucket has damaged can be pushed again.
 package lfs
 
 import (
@@ -119,6 +122,10 @@ func (x *exchange) fail(err error) {
 	denial, theirs := errors.AsType[*access.Denial](err)
 	switch {
 	case theirs:
+	case errors.Is(err, errDamaged):
+		x.warn(err)
+		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() +
+			"; anyone who has it can repair it with: git lfs push --all"}
 	case errors.Is(err, admit.ErrBusy):
 		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: admit.ErrBusy.Error()}
 	default:

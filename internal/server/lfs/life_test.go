@@ -1,6 +1,7 @@
 package lfs_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -100,4 +101,49 @@ func TestForksKeepTheirAncestorsObjects(t *testing.T) {
 	admin(t, c, "repo", "delete", "bob/web")
 	collectUntil(t, c, "bob/web", 0)
 	collectUntil(t, c, "acme/web", 0)
+}
+
+func TestForkHasOnlyTheObjectsThatItWasForkedWith(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2, Flags: []string{"--retain", "1s"}})
+	s, other := c.Servers[0], c.Servers[1]
+	admin(t, c, "repo", "create", "acme/web")
+	put(t, other, c.Token, "acme/web", "before", http.StatusOK)
+	admin(t, c, "repo", "fork", "acme/web", "ann/web")
+	put(t, other, c.Token, "acme/web", "parent's secret", http.StatusOK)
+	put(t, other, c.Token, "acme/web", "before", http.StatusOK)
+	put(t, other, c.Token, "ann/web", "between", http.StatusOK)
+	admin(t, c, "repo", "fork", "ann/web", "bob/web")
+	put(t, other, c.Token, "ann/web", "fork's secret", http.StatusOK)
+
+	check := func() {
+		t.Helper()
+		for _, repo := range []string{"ann/web", "bob/web"} {
+			get(t, s, c.Token, repo, "before", http.StatusOK)
+			get(t, s, c.Token, repo, "between", http.StatusOK)
+			get(t, s, c.Token, repo, "parent's secret", http.StatusNotFound)
+			if !wanted(t, s, c.Token, repo, "parent's secret") {
+				t.Errorf("a push to %s can tell what the parent has", repo)
+			}
+		}
+		get(t, s, c.Token, "bob/web", "fork's secret", http.StatusNotFound)
+		out, err := c.Kedge("verify", "bob/web", "--json", "--server", s.URL, "--token", c.Token)
+		var verified struct {
+			Objects int `json:"lfs_objects"`
+		}
+		if err != nil || json.Unmarshal([]byte(out), &verified) != nil || verified.Objects != 2 {
+			t.Errorf("verify says %s: %v", out, err)
+		}
+	}
+	check()
+
+	// What no fork can see goes with the repository that it was uploaded to.
+	put(t, other, c.Token, "acme/web", "last", http.StatusOK)
+	admin(t, c, "repo", "delete", "acme/web")
+	testcluster.Eventually(t, "the parent's last object is swept", func() bool {
+		admin(t, c, "repo", "gc", "acme/web")
+		usage, err := c.Store.Usage(t.Context(), "kedge/data/acme/web/lfs/")
+		return err == nil && usage.Objects < 3
+	})
+	check()
 }

@@ -1,13 +1,11 @@
 package smarthttp
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/cluster"
@@ -77,12 +75,12 @@ func (x *exchange) relayOr(answerHere func() error) error {
 		tried = append(tried, peer)
 		peer, ok = x.caller.Relay(tried...)
 	}
-	x.r.Body = io.NopCloser(bytes.NewReader(body))
+	x.r.Body = io.NopCloser(body.Reader())
 	return answerHere()
 }
 
 // keepBody reads the whole request. A long one takes its turn with other uploads.
-func (x *exchange) keepBody(space *scratch.Space) ([]byte, error) {
+func (x *exchange) keepBody(space *scratch.Space) (*scratch.Spool, error) {
 	raw, kept := x.rawBody(), space.Spool()
 	_, err := io.CopyN(kept, raw, maxLightPushBytes)
 	if err == nil {
@@ -96,11 +94,11 @@ func (x *exchange) keepBody(space *scratch.Space) ([]byte, error) {
 	} else if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("keep the request: %w", err)
 	}
-	return kept.Finish()
+	return kept, nil
 }
 
 // relayRead passes on a successful answer. This server gives its own refusals.
-func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
+func (x *exchange) relayRead(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
 	stopWatching, patience := x.caller.Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
@@ -137,16 +135,15 @@ func (x *exchange) relayRead(peer cluster.Member, body []byte) error {
 }
 
 // ask sends the request to a peer, and returns the body of a successful answer.
-func (x *exchange) ask(ctx context.Context, peer cluster.Member, body []byte) (io.ReadCloser, error) {
+func (x *exchange) ask(ctx context.Context, peer cluster.Member, body *scratch.Spool) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	lent := &lentBytes{rest: body}
-	answer := &relayedAnswer{cancel: cancel, request: lent, stall: time.AfterFunc(stallTime+relayStallTime, cancel)}
+	answer := &relayedAnswer{cancel: cancel, stall: time.AfterFunc(stallTime+relayStallTime, cancel)}
 	request, err := http.NewRequestWithContext(ctx, x.r.Method, peer.URL+x.r.URL.RequestURI(), http.NoBody)
 	if err != nil {
 		return nil, errors.Join(err, answer.Close())
 	}
-	if len(body) > 0 {
-		request.Body, request.ContentLength = io.NopCloser(lent), int64(len(body))
+	if body.Len() > 0 {
+		request.Body, request.ContentLength = io.NopCloser(body.Reader()), body.Len()
 	}
 	for _, name := range relayedHeaders {
 		if value := x.r.Header.Get(name); value != "" {
@@ -165,10 +162,9 @@ func (x *exchange) ask(ctx context.Context, peer cluster.Member, body []byte) (i
 
 // A relayedAnswer is a warm server's answer, which is cut off if it stalls.
 type relayedAnswer struct {
-	body    io.ReadCloser
-	request *lentBytes
-	stall   *time.Timer
-	cancel  context.CancelFunc
+	body   io.ReadCloser
+	stall  *time.Timer
+	cancel context.CancelFunc
 }
 
 func (a *relayedAnswer) Read(p []byte) (int, error) {
@@ -183,29 +179,5 @@ func (a *relayedAnswer) Close() (err error) {
 	}
 	a.stall.Stop()
 	a.cancel()
-	a.request.takeBack()
 	return err
-}
-
-// lentBytes are in the hands of a transport, which may still be reading them when
-// it returns. They must be taken back before they are unmapped.
-type lentBytes struct {
-	mu   sync.Mutex
-	rest []byte
-}
-
-func (b *lentBytes) Read(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	n := copy(p, b.rest)
-	if b.rest = b.rest[n:]; len(b.rest) == 0 {
-		return n, io.EOF
-	}
-	return n, nil
-}
-
-func (b *lentBytes) takeBack() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.rest = nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -73,11 +74,11 @@ func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
 
 // relayPush passes on a warm server's progress as it comes, but its report only
 // when that is whole, so until then another server can take over.
-func (x *exchange) relayPush(peer cluster.Member, body []byte) error {
+func (x *exchange) relayPush(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
 	defer x.caller.Watch(peer, cancel)()
-	patience := relayPatience + time.Duration(len(body)/(relayBytesPerSecond/1000))*time.Millisecond
+	patience := relayPatience + time.Duration(body.Len()/(relayBytesPerSecond/1000))*time.Millisecond
 	stuck := time.AfterFunc(patience, cancel)
 	defer stuck.Stop()
 	answer, err := x.ask(ctx, peer, body)

@@ -1,0 +1,45 @@
+// Package scratchtest plays a disk that damages scratch files.
+package scratchtest
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// Flip inverts one byte of each scratch file under dir that any process has open,
+// and reports whether one was long enough. The files have no names, so it skips the
+// test on a system without /proc.
+func Flip(t testing.TB, dir string, offset int64) (flipped bool) {
+	t.Helper()
+	paths, _ := filepath.Glob("/proc/[0-9]*/fd/*")
+	if len(paths) == 0 {
+		t.Skip("this system has no /proc")
+	}
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range paths {
+		target, _ := os.Readlink(path)
+		if strings.HasPrefix(target, dir) && strings.HasPrefix(filepath.Base(target), "scratch-") {
+			flipped = flip(path, offset) || flipped
+		}
+	}
+	return flipped
+}
+
+func flip(path string, offset int64) bool {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var b [1]byte
+	if _, err := file.ReadAt(b[:], offset); err != nil {
+		return false
+	}
+	_, err = file.WriteAt([]byte{^b[0]}, offset)
+	return err == nil
+}

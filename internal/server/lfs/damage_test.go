@@ -1,0 +1,132 @@
+package lfs_test
+
+import (
+	"io"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// wanted reports whether a client that pushes content is told to send it.
+func wanted(t *testing.T, s *testcluster.Server, token, repo, content string) bool {
+	t.Helper()
+	status, body := s.Do("POST", "/"+repo+".git/info/lfs/objects/batch", token, batchOf("upload", content), "Content-Type", mediaType)
+	if status != http.StatusOK || strings.Contains(body, "error") {
+		t.Fatalf("batch: %d %s", status, body)
+	}
+	return strings.Contains(body, "actions")
+}
+
+// damage replaces the bucket's bytes of an object.
+func damage(t *testing.T, c *testcluster.Cluster, content, with string) {
+	t.Helper()
+	b := buckettest.Open(t, c.Bucket, "rot")
+	keys, err := b.List(t.Context(), wal.DataPrefix, "", 1000)
+	for _, o := range keys {
+		if strings.Contains(o.Key, oidOf(content)) && o.Size > 0 {
+			if _, err = bucket.Write(t.Context(), b, o.Key, []byte(with)); err == nil {
+				return
+			}
+		}
+	}
+	t.Fatal("the object was not damaged:", err)
+}
+
+func TestUploadThatTheDiskDamagesStoresNothing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	for _, content := range []string{noise(1, 2<<20), noise(2, bucket.PartBytes+1<<20)} {
+		putDamaged := func() {
+			body, sender := io.Pipe()
+			answered := make(chan string)
+			go func() {
+				_, answer := s.Do("PUT", pathOf("acme/web", content), c.Token, body)
+				answered <- answer
+			}()
+			_, _ = io.WriteString(sender, content)
+			testcluster.Eventually(t, "the upload is on the disk", func() bool { return scratchtest.Flip(t, s.Cache, 1<<20) })
+			_ = sender.Close()
+			if answer := <-answered; !strings.Contains(answer, "disk damaged") {
+				t.Errorf("the answer is %q", answer)
+			}
+		}
+		putDamaged()
+		get(t, s, c.Token, "acme/web", content, http.StatusNotFound)
+		put(t, s, c.Token, "acme/web", content, http.StatusOK)
+		putDamaged()
+		s.Do("PUT", pathOf("acme/web", content), c.Token, strings.NewReader("x"+content[1:]))
+		get(t, s, c.Token, "acme/web", content, http.StatusOK)
+	}
+}
+
+func TestDamagedObjectIsNeverServedWhole(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, small, large := c.Servers[0], noise(1, 100), noise(2, 9<<20)
+	for _, content := range []string{small, large} {
+		put(t, s, c.Token, "acme/web", content, http.StatusOK)
+		damage(t, c, content, "rot"+content[3:])
+	}
+	get(t, s, c.Token, "acme/web", small, http.StatusInternalServerError)
+
+	request, _ := http.NewRequestWithContext(t.Context(), "GET", s.URL+pathOf("acme/web", large), nil)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if n, err := io.Copy(io.Discard, answer.Body); err == nil {
+		t.Errorf("all %d bytes came", n)
+	}
+	if status, body := s.Do("GET", pathOf("acme/web", large), c.Token, nil, "Range", "bytes=8388608-"); !strings.Contains(body, "git lfs push") {
+		t.Errorf("a client that resumes gets %d %.80q", status, body)
+	}
+
+	// The marks are what tell of objects that are too large for a push to check.
+	collectUntil(t, c, "acme/web", 4)
+	put(t, s, c.Token, "acme/web", large, http.StatusOK)
+	collectUntil(t, c, "acme/web", 3)
+	if wanted(t, s, c.Token, "acme/web", large) {
+		t.Error("a repaired object is wanted again")
+	}
+}
+
+func TestStockClientRepairsDamagedObjects(t *testing.T) {
+	if _, err := exec.LookPath("git-lfs"); err != nil {
+		t.Skip("git-lfs is not installed")
+	}
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, changed, cut := c.Servers[0], noise(1, 1000), noise(2, 1000)
+	work := c.Init(t)
+	work.Git("lfs", "install", "--local")
+	work.Git("lfs", "track", "*.bin")
+	work.Commit(map[string]string{"changed.bin": changed, "cut.bin": cut})
+	work.Git("push", s.Remote("acme/web"), "main")
+	for _, fork := range []string{"ann/web", "bob/web"} {
+		admin(t, c, "repo", "fork", "acme/web", fork)
+	}
+	damage(t, c, changed, noise(3, 1000))
+	damage(t, c, cut, cut[:500])
+
+	// A push to a fork repairs that fork, and one to the parent repairs them all.
+	for _, step := range [][2]string{{"ann/web", "ann/web"}, {"acme/web", "bob/web"}} {
+		pushed, repaired := step[0], step[1]
+		if _, err := c.Kedge("verify", repaired, "--server", s.URL, "--token", c.Token); err == nil {
+			t.Errorf("verify finds no damage in %s", repaired)
+		}
+		work.Git("lfs", "push", "--all", s.Remote(pushed))
+		get(t, s, c.Token, repaired, changed, http.StatusOK)
+		get(t, s, c.Token, repaired, cut, http.StatusOK)
+		admin(t, c, "verify", repaired)
+	}
+}
