@@ -221,6 +221,9 @@ func (c *Copy) heard(known, head commit.Head) {
 
 // learn takes in a head from any source. The lock is held.
 func (c *Copy) learn(head commit.Head) {
+	// A head that is no news starts an advance too: the last one may have failed, or
+	// no state was wanted when the head first came.
+	defer c.startAdvance()
 	if !head.After(c.head) {
 		return
 	}
@@ -228,7 +231,6 @@ func (c *Copy) learn(head commit.Head) {
 		c.noteActivity()
 	}
 	c.head = head
-	c.startAdvance()
 }
 
 // Hinted hears gossip that a repository has reached a position. It can cause a

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"context"
+	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 func TestSeedTakesAFewAtATimeAndForgetsThoseThatStopAsking(t *testing.T) {
@@ -27,4 +32,39 @@ func TestSeedTakesAFewAtATimeAndForgetsThoseThatStopAsking(t *testing.T) {
 			t.Fatal("only the place of the one that fell silent should be free")
 		}
 	})
+}
+
+// The cold copy knows the index already, so no read of it brings news.
+func TestDemandWarmsACopyThoughNobodyPushes(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"at once": 0, "after a failure": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := buckettest.NewMemory()
+				writer := newCopies(t, store.Client(), nil).Open(peerRepo)
+				empty, err := writer.Confirm(t.Context())
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer empty.Release()
+				noPeer := onePeer{answer: func(context.Context, []byte, io.Writer) error { return errNotHere }}
+				cold := newCopies(t, store, noPeer).Open(peerRepo)
+				_, errCreate := writer.Propose(t.Context(), empty.State, wal.Entry{Create: &wal.Create{}})
+				if _, err := cold.ConfirmHead(t.Context()); errors.Join(errCreate, err) != nil {
+					t.Fatal(errCreate, err)
+				}
+				begun := time.Now()
+				store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.ReadAt && time.Since(begun) < outage {
+						return errNotHere
+					}
+					return apply()
+				})
+				for _, relays := cold.Relay(); relays; _, relays = cold.Relay() {
+					if time.Sleep(time.Second); time.Since(begun) > outage+time.Minute {
+						t.Fatal("the copy is still cold")
+					}
+				}
+			})
+		})
+	}
 }
