@@ -150,7 +150,7 @@ func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(other *localPack) bool { return other == p })
 	c.arrivals++
 	c.filesChanged = c.filesChanged || local.mapped != nil
-	c.setsChanged = c.setsChanged || p.mayReplace() && !p.pushed || p.condemned || p.liveIn != c.of.Generation
+	c.setsChanged = c.setsChanged || p.mayReplace() && !p.pushed || p.condemned
 	c.added = append(c.added, file)
 	c.republish()
 }
@@ -169,7 +169,9 @@ func (c *Copy) failed(p *localPack, err error) {
 	}
 	switch {
 	case errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.leftovers, p):
-		c.abandonLeftover(p)
+		// It was swept before it arrived. Its objects will come with what replaced it.
+		c.dropLeftoversIf(func(other *localPack) bool { return other == p })
+		c.republish()
 	case errors.Is(err, bucket.ErrNotFound):
 		c.nextRead() // A newer index names what replaced it.
 	case errors.Is(err, cache.ErrFull):
@@ -178,16 +180,6 @@ func (c *Copy) failed(p *localPack, err error) {
 		c.republish()
 	}
 	c.notify()
-}
-
-// abandonLeftover stops waiting for a replaced pack that was swept before it
-// arrived. Its objects will come with what replaced it.
-func (c *Copy) abandonLeftover(p *localPack) {
-	is := func(other *localPack) bool { return other == p }
-	c.dropPack(p)
-	c.leftovers = slices.DeleteFunc(slices.Clone(c.leftovers), is)
-	c.pending = slices.DeleteFunc(slices.Clone(c.pending), is)
-	c.republish()
 }
 
 // Anticipate hears of refs that a client is about to fetch. If their objects are not

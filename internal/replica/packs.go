@@ -59,7 +59,7 @@ type objects struct {
 	// pending. Unlike the others it is closed in every prefix.
 	whole      *pack.Set
 	wholePacks int
-	// allLive says that there is no condemned pack, and no doubtful leftover.
+	// allLive says that there is no condemned pack.
 	allLive bool
 	// arrivals counts the downloads that have finished.
 	arrivals int
@@ -80,10 +80,10 @@ func (o *objects) missingBytes() (total int) {
 // holdings is the files that a copy holds.
 //
 // A repack must never make a request wait, so the packs that it replaces stay on
-// as leftovers until its outputs have arrived. Within a generation objects only
-// move between live packs, so a leftover stands in for them for pushes too. Once
-// the generation closes its objects may be condemned, and it is only served, unless
-// all of its heirs are still live.
+// as leftovers until its outputs have arrived. But only the listed packs say that an
+// object exists, so a leftover stays only while all of its objects are sure to be in
+// live ones. Within a generation they are, unless it was condemned. Once the
+// generation closes, they are only if all of its heirs are still live.
 type holdings struct {
 	objects
 	// of is the state for which objects was computed.
@@ -188,6 +188,7 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 			p.staged = !p.pushed
 		}
 	}
+	c.dropLeftoversIf(func(p *localPack) bool { return p.condemned || p.liveIn != c.of.Generation })
 	c.setsChanged = true
 }
 
@@ -272,12 +273,12 @@ func extend(set *pack.Set, files []*pack.File) *pack.Set {
 func (c *Copy) sortFiles() (all, live []*pack.File) {
 	c.allLive = true
 	for _, p := range slices.Concat(c.listed, c.leftovers) {
-		isLive := !p.condemned && p.liveIn == c.of.Generation
-		c.allLive = c.allLive && isLive
+		c.allLive = c.allLive && !p.condemned
 		if p.file == nil {
 			continue
 		}
-		if all = append(all, p.file); isLive {
+		all = append(all, p.file)
+		if !p.condemned {
 			live = append(live, p.file)
 		}
 	}
@@ -317,12 +318,17 @@ func (c *Copy) dropPack(p *localPack) {
 	c.filesChanged, c.setsChanged = true, true
 }
 
-func (c *Copy) dropLeftovers() {
+func (c *Copy) dropLeftovers() { c.dropLeftoversIf(func(*localPack) bool { return true }) }
+
+func (c *Copy) dropLeftoversIf(should func(*localPack) bool) {
 	for _, p := range c.leftovers {
-		c.dropPack(p)
+		if should(p) {
+			c.dropPack(p)
+		}
 	}
-	c.leftovers = nil
-	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(p *localPack) bool { return p.dropped })
+	dropped := func(p *localPack) bool { return p.dropped }
+	c.leftovers = slices.DeleteFunc(slices.Clone(c.leftovers), dropped)
+	c.pending = slices.DeleteFunc(slices.Clone(c.pending), dropped)
 }
 
 func (c *Copy) dropPacks() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -95,25 +96,69 @@ func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 	})
 }
 
+// rewrite replaces the repository's only pack, which holds the blob, with another.
+func (s *server) rewrite(b blob) {
+	snap := s.confirm()
+	defer snap.Release()
+	link := must(bucket.Write(s.t.Context(), s.store, testRepo.NewKey(snap.Generation, wal.KindPack), b.pack()))
+	s.log(wal.Entry{Repack: &wal.Repack{Inputs: []string{snap.Packs[0].Link.Name()}, Outputs: []*wal.Pack{{Link: link, Repacked: true}}}})
+}
+
 func TestReplacedPacksAreServedUntilTheirSuccessorArrives(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		reader.serves(b)
 		letGo := reader.holdBack(packReads)
-		writer.gc()
+		writer.rewrite(b)
 		reader.serves(b)
-
-		// In a later generation, what they hold may have been condemned.
-		snap := reader.confirm()
-		if _, live, _ := snap.Live(t.Context()).Find(b.id()); live || read(snap.Spare(t.Context()), b) != nil {
-			t.Error("a push may depend on a leftover, or may not copy from it")
-		}
-		snap.Release()
+		writer.log(wal.Entry{Condemn: &wal.Condemn{}}) // The successor outlives the generation.
+		reader.serves(b)
 		letGo()
 		if synctest.Wait(); len(reader.files()) != 1 {
 			t.Fatalf("the disk holds %v", reader.files())
 		}
 	})
+}
+
+// The reader has the object's pack, and lacks the pack of what the collection kept.
+func TestCollectedObjectIsNotServedFromAReplacedPack(t *testing.T) {
+	for name, meanwhile := range map[string]func(writer, reader *server, secret blob){
+		"idle throughout": func(*server, *server, blob) {},
+		"saw it repacked": func(writer, reader *server, secret blob) {
+			writer.rewrite(secret)
+			reader.confirm().Release()
+		},
+		"saw it condemned": func(writer, reader *server, _ blob) {
+			snap := writer.confirm()
+			defer snap.Release()
+			writer.log(wal.Entry{Condemn: &wal.Condemn{Packs: []string{snap.Packs[0].Link.Name()}}})
+			reader.confirm().Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, writer, reader *server) {
+				secret := writer.push(newBlob(1, largeBytes))
+				reader.serves(secret)
+				letGo := reader.holdBack(packReads)
+				writer.expire(secret)
+				meanwhile(writer, reader, secret)
+				kept := writer.push(newBlob(2, largeBytes))
+				writer.gc()
+				writer.gc()
+
+				snap := reader.confirm()
+				defer snap.Release()
+				time.AfterFunc(time.Second, letGo)
+				ctx := t.Context()
+				for _, set := range []*pack.Set{snap.Live(ctx).Or(snap.Spare(ctx)), snap.Objects(ctx)} {
+					if err := read(set, secret); !errors.Is(err, pack.ErrMissing) {
+						t.Errorf("got %v", err)
+					}
+				}
+				reader.serves(kept)
+			})
+		})
+	}
 }
 
 func TestSnapshotKeepsItsFilesThroughACollection(t *testing.T) {

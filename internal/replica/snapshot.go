@@ -142,7 +142,7 @@ func (s *Snapshot) Live(ctx context.Context) *pack.Set {
 }
 
 // Spare returns objects that a push may copy, if it needs them and they are not
-// live. It is nil unless a collection is under way or has just been, or may
+// live. It is nil unless a collection is under way, or may
 // begin while the push waits for a pack.
 func (s *Snapshot) Spare(ctx context.Context) *pack.Set {
 	if s.view.allLive && s.Complete() {
