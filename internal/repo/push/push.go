@@ -63,15 +63,18 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 	}
 	p := &pusher{Request: r, copy: c}
 	defer p.close()
+	if r.ID != (wal.EntryID{}) {
+		p.shared = &sharedID{r.ID}
+	}
 	position, err := p.do(ctx)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && r.Repeated && r.ID != (wal.EntryID{}) {
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && r.Repeated && p.shared != nil {
 		return p.settle(ctx, refusal)
 	}
 	return position, err
 }
 
 func (p *pusher) do(ctx context.Context) (wal.Position, error) {
-	if err := p.receive(ctx); err != nil {
+	if err := p.shared.keepUp(ctx, p.copy, func() error { return p.receive(ctx) }); err != nil {
 		return 0, explain(err)
 	}
 	for attempt := range maxAttempts {
@@ -116,6 +119,8 @@ func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, 
 type pusher struct {
 	Request
 	copy *replica.Copy
+	// shared is nil unless the request has an id.
+	shared *sharedID
 	// result has been checked against snapshot.
 	snapshot *replica.Snapshot
 	result   *ingest.Result
@@ -196,12 +201,9 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 }
 
 // decide has the log judge an entry, once upload, if it is not nil, has succeeded.
-//
-// It moves on from a shared id only when the log has called that id stale, so no
-// two servers ever have different ids of one push open.
 func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
-	if e.ID = p.ID; e.ID.Stamp > p.snapshot.Position {
-		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
+	if p.shared != nil {
+		return p.decideShared(ctx, e, upload)
 	}
 	prepare := upload
 	if p.confirm != nil {
@@ -212,9 +214,5 @@ func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (
 			return cmp.Or(p.awaitConfirmation(), err)
 		}
 	}
-	verdict, err := p.copy.ProposeAfter(ctx, p.snapshot.State, e, prepare)
-	if verdict.Code == wal.Stale && p.ID != (wal.EntryID{}) {
-		p.ID = p.ID.Successor()
-	}
-	return verdict, err
+	return p.copy.ProposeAfter(ctx, p.snapshot.State, e, prepare)
 }

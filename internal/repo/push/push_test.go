@@ -15,12 +15,14 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-func openCopy(t *testing.T) *replica.Copy {
+func openCopy(t *testing.T) *replica.Copy { return openCopyOf(t, buckettest.NewMemory()) }
+
+func openCopyOf(t *testing.T, store *buckettest.Memory) *replica.Copy {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+	copies := replica.New(replica.Config{Bucket: store, Cache: disk})
 	c := copies.Open("team/app")
 	t.Cleanup(func() {
 		c.Close()
