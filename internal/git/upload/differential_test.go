@@ -42,15 +42,16 @@ func newPair(t *testing.T, h *host, version string) *pair {
 	return &pair{t, h, version, &gittest.Repo{}, &gittest.Repo{}}
 }
 
-// do runs a command in both clients, and compares them.
+// do runs a command in both clients, and compares them. What follows a bar is run
+// against stock Git instead, since older servers get --deepen wrong.
 func (p *pair) do(command string) {
 	p.t.Helper()
-	args := append([]string{
-		"-c", "protocol.version=" + p.version, "-c", "transfer.fsckObjects=true", "-c", "transfer.unpackLimit=1",
-	}, strings.Fields(command)...)
+	commands := strings.Split(command, "|")
 	var errs [2]error
 	for i, url := range []string{p.host.url, p.host.stockURL} {
-		client, args := []*gittest.Repo{p.kedge, p.stock}[i], slices.Clip(args)
+		client, args := []*gittest.Repo{p.kedge, p.stock}[i], append([]string{
+			"-c", "protocol.version=" + p.version, "-c", "transfer.fsckObjects=true", "-c", "transfer.unpackLimit=1",
+		}, strings.Fields(commands[i%len(commands)])...)
 		if strings.HasPrefix(command, "clone") {
 			*client = *gittest.New(p.t)
 			if err := os.RemoveAll(filepath.Join(client.Dir, ".git")); err != nil {
@@ -133,14 +134,14 @@ func TestAgainstStockGit(t *testing.T) {
 		"ahead":           {"clone --single-branch --no-tags", "fetch" + all},
 		"by tag":          {"clone --depth 1 -b outer", "fetch --depth 1" + main},
 		"depth":           {"clone --depth 1", "fetch --depth 4", "fetch --deepen 7", "fetch --depth 2", "fetch --unshallow"},
-		"depth of all":    {"clone --depth 3 --no-single-branch", "fetch --deepen 2", "fetch --depth 1000"},
+		"depth of all":    {"clone --depth 3 --no-single-branch --no-tags", "fetch --deepen 2|fetch --depth 5", "fetch --depth 1000"},
 		"shallow behind":  {"clone --depth 1 -b old", "fetch --depth 1" + byID, "fetch" + main},
 		"shallow ahead":   {"clone --depth 1", "fetch origin old:old"},
 		"full to shallow": {"clone --single-branch -b old", "fetch --depth 2" + main},
 		"since":           {"clone " + since("main~8"), "fetch " + since("main~30")},
 		"exclude":         {"clone --shallow-exclude light", "fetch --shallow-exclude v150"},
 		"blobless":        {"clone --filter blob:none --single-branch -b old", "fetch" + main, "checkout -q origin/main"},
-		"blobless depth":  {"clone --filter blob:none --depth 1", "checkout -q main", "fetch --deepen 3"},
+		"blobless depth":  {"clone --filter blob:none --depth 1", "checkout -q main", "fetch --deepen 3|fetch --depth 4"},
 		"blob limit":      {"clone --filter blob:limit=950"},
 		"blob limit near": {"clone --filter blob:limit=950 --depth 3 -b old"},
 		"treeless":        {"clone --filter tree:0 --single-branch -b old", "fetch" + main, "checkout -q origin/main"},

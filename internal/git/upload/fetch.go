@@ -110,14 +110,16 @@ func (f *fetch) findCommons() error {
 }
 
 func (f *fetch) ready() (bool, error) {
-	if err := f.resolveWants(); err != nil {
+	// To keep a client's history whole, all of its tips must be heard.
+	if err := f.resolveWants(); err != nil || f.deepen.Relative {
 		return false, err
 	}
 	return f.graph.Ready(f.span)
 }
 
-// findBoundary works out where the client's history ends, now and afterwards.
-func (f *fetch) findBoundary() (err error) {
+// findBoundary works out where the client's history ends, now and afterwards. It
+// is told whether the haves are known, which in protocol v0 they are not yet.
+func (f *fetch) findBoundary(knowsHaves bool) (err error) {
 	f.span.Shallow = setOf(f.shallows)
 	if !f.deepens() {
 		return nil
@@ -129,7 +131,10 @@ func (f *fetch) findBoundary() (err error) {
 	if deepen.Not, err = f.excludedCommits(); err != nil {
 		return err
 	}
-	if deepen.Relative || deepen.Depth == history.AllHistory {
+	if deepen.Held = f.span.Haves; !knowsHaves {
+		deepen.Held = f.span.Wants
+	}
+	if deepen.Depth == history.AllHistory {
 		if shallows, err = f.storedCommits(shallows); err != nil {
 			return err
 		}
@@ -199,8 +204,8 @@ func (f *fetch) writeBoundary() {
 			f.out.idLine("shallow ", id)
 		}
 	}
-	for _, commit := range f.boundary.Unshallow {
-		f.out.idLine("unshallow ", commit.ID)
+	for _, id := range f.boundary.Unshallow {
+		f.out.idLine("unshallow ", id)
 	}
 }
 
@@ -217,10 +222,8 @@ func (f *fetch) sendPack() (err error) {
 	if f.objects.Len() >= minMemoObjects {
 		order.Owner = f.cache.owner()
 	}
-	for _, commit := range f.boundary.Unshallow {
-		order.Span.Haves = append(order.Span.Haves, commit.ID)
-		order.Span.Wants = append(order.Span.Wants, commit.Parents...)
-	}
+	order.Span.Haves = append(order.Span.Haves, f.boundary.Unshallow...)
+	order.Span.Wants = append(order.Span.Wants, f.boundary.Resumed...)
 	if f.includeTags {
 		if order.Tags, err = f.cache.tags.of(f.repo); err != nil {
 			return err

@@ -121,7 +121,7 @@ func (r *Request) readHaves(lines *pktline.Reader) error {
 
 // answerV0 answers one round of a fetch in protocol v0.
 func (f *fetch) answerV0() error {
-	if err := f.findBoundary(); err != nil {
+	if err := f.findBoundary(false); err != nil {
 		return err
 	}
 	if f.deepens() {

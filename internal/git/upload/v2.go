@@ -102,7 +102,7 @@ func (f *fetch) answerV2() error {
 	if err := f.findCommons(); err != nil {
 		return err
 	}
-	if err := f.findBoundary(); err != nil {
+	if err := f.findBoundary(true); err != nil {
 		return err
 	}
 	if !f.done && (len(f.haves) > 0 || f.waitForDone) {

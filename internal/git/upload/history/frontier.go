@@ -7,7 +7,8 @@ import (
 )
 
 // A frontier holds the commits that a walk has reached and not yet taken, each
-// with what the walk has learnt of it, and gives them out highest first.
+// with what the walk has learnt of it, and gives them out highest first. Its
+// size depends on their number alone, however many parents each has.
 type frontier[State any] struct {
 	graph *Graph
 	byID  map[git.ID]*node[State]
@@ -15,8 +16,11 @@ type frontier[State any] struct {
 }
 
 type node[State any] struct {
-	*Commit
-	state State
+	id    git.ID
+	level uint32
+	// commit is nil for an octopus merge, which is read again when it is taken.
+	commit *Commit
+	state  State
 }
 
 func newFrontier[State any](g *Graph) *frontier[State] {
@@ -31,7 +35,9 @@ func (f *frontier[State]) reach(id git.ID) (*State, error) {
 		if err != nil {
 			return nil, err
 		}
-		n = &node[State]{Commit: commit}
+		if n = (&node[State]{id: id, level: commit.Level}); len(commit.Parents) <= 2 {
+			n.commit = commit
+		}
 		f.byID[id] = n
 		heap.Push(&f.order, n)
 	}
@@ -52,16 +58,19 @@ func (f *frontier[State]) update(ids []git.ID, change func(*State)) error {
 
 func (f *frontier[State]) empty() bool { return len(f.order) == 0 }
 
-func (f *frontier[State]) take() (*Commit, State) {
+func (f *frontier[State]) take() (commit *Commit, state State, err error) {
 	n := heap.Pop(&f.order).(*node[State])
-	delete(f.byID, n.ID)
-	return n.Commit, n.state
+	delete(f.byID, n.id)
+	if commit = n.commit; commit == nil {
+		commit, err = f.graph.Commit(n.id)
+	}
+	return commit, n.state, err
 }
 
 type byLevel[State any] []*node[State]
 
 func (h byLevel[State]) Len() int           { return len(h) }
-func (h byLevel[State]) Less(i, j int) bool { return h[i].Level > h[j].Level }
+func (h byLevel[State]) Less(i, j int) bool { return h[i].level > h[j].level }
 func (h byLevel[State]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *byLevel[State]) Push(n any)        { *h = append(*h, n.(*node[State])) }
 

@@ -19,9 +19,10 @@ import (
 // A Commit is what walks need to know of a commit.
 type Commit struct {
 	ID, Tree git.ID
-	Parents  []git.ID
-	Time     int64
-	Level    uint32
+	// Parents are distinct, and in the commit's order.
+	Parents []git.ID
+	Time    int64
+	Level   uint32
 }
 
 // A Memo remembers parsed commits, for all repositories.
@@ -65,7 +66,21 @@ func (g *Graph) Commit(id git.ID) (*Commit, error) {
 	if err != nil {
 		return nil, fmt.Errorf("commit %s: %w", id, err)
 	}
-	commit := &Commit{id, parsed.Tree, parsed.Parents, parsed.Time, object.Level}
+	commit := &Commit{id, parsed.Tree, distinct(parsed.Parents), parsed.Time, object.Level}
 	g.memo.Put(id, commit)
 	return commit, nil
+}
+
+func distinct(ids []git.ID) []git.ID {
+	if len(ids) < 2 {
+		return ids
+	}
+	var kept []git.ID
+	seen := map[git.ID]bool{}
+	for _, id := range ids {
+		if !seen[id] {
+			seen[id], kept = true, append(kept, id)
+		}
+	}
+	return kept
 }

@@ -10,7 +10,7 @@ const (
 	// maxHastyCommits is the size of a pack that is cheaper to send than to
 	// try to shrink with another round of negotiation.
 	maxHastyCommits = 32
-	// maxSearchCommits bounds the search for a common commit behind each want.
+	// maxSearchCommits bounds the parents followed to a common commit behind each want.
 	// When it gives up, the client ends the negotiation in its own time.
 	maxSearchCommits = 20_000
 )
@@ -67,14 +67,14 @@ type search struct {
 }
 
 func (s *search) from(id git.ID) (bool, error) {
-	if found, settled := s.reaches[id]; settled || s.steps == maxSearchCommits {
+	if found, settled := s.reaches[id]; settled || s.steps >= maxSearchCommits {
 		return found, nil
 	}
-	s.steps++
 	commit, err := s.graph.Commit(id)
 	if err != nil || commit.Level <= s.floor {
 		return false, err
 	}
+	s.steps += len(commit.Parents)
 	for _, parent := range commit.Parents {
 		if found, err := s.from(parent); err != nil || found {
 			s.reaches[id] = found

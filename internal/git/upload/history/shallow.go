@@ -1,8 +1,8 @@
 package history
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -17,24 +17,27 @@ var ErrNoCommits = errors.New("no commits selected for shallow requests")
 
 // Deepen says how much history a client wants: by Depth, or else by Since and Not.
 type Deepen struct {
-	Depth    int      // commits along the shortest path from a want
-	Relative bool     // count Depth from the client's shallow commits
-	Since    int64    // no commit older than this, in Unix seconds
-	Not      []git.ID // no commit behind one of these
+	Depth    int  // commits along the shortest path from a want
+	Relative bool // count Depth from the client's shallow commits
+	// Held are commits that the client has. A relative Depth cuts nothing off them.
+	Held  []git.ID
+	Since int64    // no commit older than this, in Unix seconds
+	Not   []git.ID // no commit behind one of these
 }
 
 // A Boundary is where a client's history ends after a fetch.
 type Boundary struct {
 	// Shallow lists the commits whose parents are left out.
 	Shallow []git.ID
-	// Unshallow lists the client's shallow commits whose parents are now sent.
-	Unshallow []*Commit
+	// Unshallow lists the client's shallow commits whose parents are now sent, and
+	// Resumed lists those parents.
+	Unshallow, Resumed []git.ID
 }
 
 // Boundary works out the effect of deepen on a client. wants and shallows must
 // be commits of the repository.
 func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, error) {
-	b := &survey{graph: g, wasShallow: make(map[git.ID]bool, len(shallows))}
+	b := &survey{graph: g, wasShallow: make(map[git.ID]bool, len(shallows)), resumed: map[git.ID]bool{}}
 	for _, id := range shallows {
 		b.wasShallow[id] = true
 	}
@@ -43,9 +46,9 @@ func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, err
 	case deepen.Depth == AllHistory:
 		err = b.openAll(shallows)
 	case deepen.Depth > 0 && deepen.Relative:
-		err = b.byDepth(shallows, deepen.Depth+1)
+		err = b.byRelativeDepth(wants, deepen)
 	case deepen.Depth > 0:
-		err = b.byDepth(wants, deepen.Depth)
+		err = b.byDepth(wants, nil, deepen.Depth)
 	default:
 		err = b.byExclusion(wants, deepen)
 	}
@@ -54,15 +57,21 @@ func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, err
 
 type survey struct {
 	Boundary
-	graph      *Graph
-	wasShallow map[git.ID]bool
+	graph               *Graph
+	wasShallow, resumed map[git.ID]bool
 }
 
 // open notes that the parents of commit are inside the boundary.
 func (b *survey) open(commit *Commit) {
-	if b.wasShallow[commit.ID] {
-		b.Unshallow = append(b.Unshallow, commit)
-		delete(b.wasShallow, commit.ID)
+	if !b.wasShallow[commit.ID] {
+		return
+	}
+	b.Unshallow = append(b.Unshallow, commit.ID)
+	delete(b.wasShallow, commit.ID)
+	for _, parent := range commit.Parents {
+		if !b.resumed[parent] {
+			b.resumed[parent], b.Resumed = true, append(b.Resumed, parent)
+		}
 	}
 }
 
@@ -77,54 +86,88 @@ func (b *survey) openAll(shallows []git.ID) error {
 	return nil
 }
 
-func (b *survey) byDepth(tips []git.ID, depth int) error {
-	// A commit's state is how many commits may still be taken from it on.
-	f := newFrontier[int](b.graph)
-	err := f.update(tips, func(left *int) { *left = depth })
+// byRelativeDepth counts as Git does: from the wants, to beyond the nearest of the
+// client's shallow commits. If the wants reach none, there is nothing to deepen.
+func (b *survey) byRelativeDepth(wants []git.ID, deepen Deepen) error {
+	// A commit's state is the number of commits on the shortest path to it.
+	f, nearest := newFrontier[int](b.graph), math.MaxInt
+	err := f.update(wants, func(depth *int) { *depth = 1 })
 	for err == nil && !f.empty() {
-		commit, left := f.take()
-		if left == 1 {
-			b.Shallow = append(b.Shallow, commit.ID)
-			continue
+		var commit *Commit
+		var depth int
+		switch commit, depth, err = f.take(); {
+		case err != nil:
+		case b.wasShallow[commit.ID]:
+			nearest = min(nearest, depth)
+		case depth+1 < nearest:
+			err = f.update(commit.Parents, func(d *int) { *d = min(cmp.Or(*d, math.MaxInt), depth+1) })
 		}
-		b.open(commit)
-		err = f.update(commit.Parents, func(l *int) { *l = max(*l, left-1) })
+	}
+	if err != nil || nearest == math.MaxInt {
+		return err
+	}
+	return b.byDepth(wants, deepen.Held, nearest+deepen.Depth)
+}
+
+// A reach is what byDepth knows of a commit.
+type reach struct {
+	left int  // how many commits may still be taken from it on
+	held bool // the client has it, and must keep it
+}
+
+// byDepth cuts at a distance from the tips, except within the client's history of
+// the held commits.
+func (b *survey) byDepth(tips, held []git.ID, depth int) error {
+	f := newFrontier[reach](b.graph)
+	err := errors.Join(f.update(tips, func(r *reach) { r.left = depth }), f.update(held, func(r *reach) { r.held = true }))
+	for err == nil && !f.empty() {
+		commit, at, errTake := f.take()
+		if errTake != nil {
+			return errTake
+		}
+		hasParents := at.held && !b.wasShallow[commit.ID] && len(commit.Parents) > 0
+		if at.left == 1 && !hasParents {
+			b.Shallow = append(b.Shallow, commit.ID)
+		}
+		if at.left > 1 {
+			b.open(commit)
+		}
+		if at.left > 1 || hasParents {
+			err = f.update(commit.Parents, func(r *reach) { *r = reach{max(r.left, at.left-1), r.held || hasParents} })
+		}
 	}
 	return err
 }
 
 // byExclusion makes shallow each selected commit that has a parent which is not.
+// It walks twice, so as to remember only the commits just beyond the boundary.
 func (b *survey) byExclusion(wants []git.ID, deepen Deepen) error {
-	var (
-		children = map[git.ID][]git.ID{} // the selected children of commits not yet visited
-		cut      = map[git.ID]bool{}
-		shallows []*Commit // the client's, that are selected
-		selected bool
-	)
-	err := b.graph.Walk(Span{Wants: wants, Haves: deepen.Not}, func(s Step) error {
-		defer delete(children, s.ID)
+	span, excluded, selected := Span{Wants: wants, Haves: deepen.Not}, map[git.ID]bool{}, false
+	err := b.graph.Walk(span, func(s Step) error {
 		if s.Held || s.Time < deepen.Since {
-			for _, child := range children[s.ID] {
-				cut[child] = true
-			}
+			excluded[s.ID] = true
 			return ErrSkipParents
 		}
-		for _, parent := range s.Parents {
-			children[parent] = append(children[parent], s.ID)
-		}
-		if selected = true; b.wasShallow[s.ID] {
-			shallows = append(shallows, s.Commit)
+		selected = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if !selected {
+		return ErrNoCommits
+	}
+	err = b.graph.Walk(Span{Wants: wants}, func(s Step) error {
+		switch {
+		case excluded[s.ID]:
+			return ErrSkipParents
+		case slices.ContainsFunc(s.Parents, func(parent git.ID) bool { return excluded[parent] }):
+			b.Shallow = append(b.Shallow, s.ID)
+		default:
+			b.open(s.Commit)
 		}
 		return nil
 	})
-	if err == nil && !selected {
-		return ErrNoCommits
-	}
-	for _, commit := range shallows {
-		if !cut[commit.ID] {
-			b.open(commit)
-		}
-	}
-	b.Shallow = slices.SortedFunc(maps.Keys(cut), git.ID.Compare)
+	slices.SortFunc(b.Shallow, git.ID.Compare)
 	return err
 }

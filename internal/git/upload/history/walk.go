@@ -24,8 +24,8 @@ func (s Span) IsRoot(commit *Commit) bool {
 // A Step is one commit of a walk.
 type Step struct {
 	*Commit
-	// Child is a child of the commit that was visited earlier; nil for a want.
-	Child *Commit
+	// ChildTree is the tree of a child that was visited earlier; zero for a want.
+	ChildTree git.ID
 	// Held means that the client has the commit: it is an edge of the span.
 	Held bool
 }
@@ -39,13 +39,13 @@ var (
 
 type paint struct {
 	wanted, held bool
-	child        *Commit
+	childTree    git.ID
 }
 
 // Walk visits each commit of span, and each edge, once, children first.
 func (g *Graph) Walk(span Span, visit func(Step) error) error {
 	w := walk{frontier: newFrontier[paint](g), span: span}
-	err := errors.Join(w.want(span.Wants, nil), w.hold(span.Haves))
+	err := errors.Join(w.want(span.Wants, git.ID{}), w.hold(span.Haves))
 	for err == nil && !w.empty() {
 		err = w.step(visit)
 	}
@@ -61,10 +61,13 @@ type walk struct {
 	missing int // commits in the frontier that are wanted and not held
 }
 
-func (w *walk) step(visit func(Step) error) (err error) {
-	commit, p := w.take()
+func (w *walk) step(visit func(Step) error) error {
+	commit, p, err := w.take()
+	if err != nil {
+		return err
+	}
 	if p.wanted {
-		err = visit(Step{commit, p.child, p.held})
+		err = visit(Step{commit, p.childTree, p.held})
 	}
 	skip := errors.Is(err, ErrSkipParents)
 	switch {
@@ -72,7 +75,7 @@ func (w *walk) step(visit func(Step) error) (err error) {
 		return err
 	case !p.held:
 		if w.missing--; !skip && !w.span.IsRoot(commit) {
-			return w.want(commit.Parents, commit)
+			return w.want(commit.Parents, commit.Tree)
 		}
 	case w.missing > 0 && !w.span.Shallow[commit.ID]:
 		return w.hold(commit.Parents)
@@ -80,12 +83,12 @@ func (w *walk) step(visit func(Step) error) (err error) {
 	return nil
 }
 
-func (w *walk) want(ids []git.ID, child *Commit) error {
+func (w *walk) want(ids []git.ID, childTree git.ID) error {
 	return w.update(ids, func(p *paint) {
 		if !p.wanted && !p.held {
 			w.missing++
 		}
-		p.wanted, p.child = true, child
+		p.wanted, p.childTree = true, childTree
 	})
 }
 

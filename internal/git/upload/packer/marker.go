@@ -36,14 +36,14 @@ func (m *marker) mark(id git.ID) (bool, error) {
 	return true, nil
 }
 
-// markSpan marks the commits of span, and returns its edges. Each tree is
-// compared with that of a child, which is marked in full, so that only what
+// markSpan marks the commits of span, and returns the trees of its edges. Each
+// tree is compared with that of a child, which is marked in full, so that only what
 // differs has to be looked up.
-func (m *marker) markSpan(span history.Span) (edges []*history.Commit, err error) {
+func (m *marker) markSpan(span history.Span) (edges []git.ID, err error) {
 	var last git.ID
 	err = m.Graph.Walk(span, func(s history.Step) error {
 		if s.Held {
-			edges = append(edges, s.Commit)
+			edges = append(edges, s.Tree)
 			return nil
 		}
 		news, err := m.mark(s.ID)
@@ -53,8 +53,8 @@ func (m *marker) markSpan(span history.Span) (edges []*history.Commit, err error
 		if !news {
 			return history.ErrSkipParents
 		}
-		if s.Child != nil {
-			last = s.Child.Tree
+		if !s.ChildTree.IsZero() {
+			last = s.ChildTree
 		}
 		err = m.markTree(s.Tree, last)
 		last = s.Tree

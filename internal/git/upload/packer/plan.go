@@ -61,8 +61,9 @@ func (j *job) plan() (*plan, error) {
 
 // spanCommits returns the commits to send, parents first.
 func (j *job) spanCommits() (commits []*history.Commit, err error) {
+	parents := 0
 	err = j.Graph.Walk(j.Span, func(s history.Step) error {
-		if len(commits) == maxPlanCommits {
+		if parents += len(s.Parents); len(commits) == maxPlanCommits || parents > maxPlanChanges {
 			return errTooLarge
 		}
 		if !s.Held {

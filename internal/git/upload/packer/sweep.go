@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/upload/history"
 )
 
 // A sweep is the objects of a pack, as marks on the stored packs.
@@ -40,7 +39,7 @@ func (s *sweep) marker(into marks) *marker {
 	return &marker{job: s.job, shelf: s.shelf, marks: into, skipTrees: !s.Filter.needsTrees()}
 }
 
-func (s *sweep) markWanted() (edges []*history.Commit, err error) {
+func (s *sweep) markWanted() (edges []git.ID, err error) {
 	m := s.marker(s.send)
 	if s.Filter.depth > 0 {
 		m.depthLimit, m.depths = int(min(s.Filter.depth, math.MaxInt32)), map[git.ID]int{}
@@ -67,23 +66,23 @@ func (s *sweep) markWanted() (edges []*history.Commit, err error) {
 
 // markHeld marks the trees of the client's commits that are next to the span.
 // Where the span is cut off from them, the haves stand in.
-func (s *sweep) markHeld(edges []*history.Commit) error {
+func (s *sweep) markHeld(edges []git.ID) error {
 	if len(s.Span.Shallow)+len(s.Span.Cut) > 0 {
 		for _, id := range s.Span.Haves {
 			commit, err := s.Graph.Commit(id)
 			if err != nil {
 				return err
 			}
-			edges = append(edges, commit)
+			edges = append(edges, commit.Tree)
 		}
 	}
 	m := s.marker(s.held)
 	var last git.ID
-	for _, commit := range edges {
-		if err := m.markTree(commit.Tree, last); err != nil {
+	for _, tree := range edges {
+		if err := m.markTree(tree, last); err != nil {
 			return err
 		}
-		last = commit.Tree
+		last = tree
 	}
 	return nil
 }
