@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -14,6 +15,7 @@ type importCommand struct {
 	From       string   `arg:"" help:"The path or URL of a Git repository."`
 	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
 	Force      bool     `help:"Replace refs that exist with other values."`
+	Admit      []string `placeholder:"ID|CHECK" help:"Let in this object, or all that fail this check, although they may hurt clients. A refusal names both. Needs an administrator's token."`
 	remoteFlags
 }
 
@@ -30,13 +32,18 @@ func (c *importCommand) Validate() error {
 	if c.SliceBytes <= 0 {
 		return errors.New("--slice-bytes must be positive")
 	}
+	for _, name := range c.Admit {
+		if err := new(git.Admission).Add(name); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
 		done, err := r.Import(ctx, admin.ImportOptions{
-			Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force,
+			Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
 			Progress: progress, GitOutput: os.Stderr,
 		})
 		if err != nil {

@@ -8,11 +8,13 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // ImportRef holds the part of a long history that has arrived. That keeps it
@@ -26,6 +28,8 @@ const (
 	// A slice starts at firstSliceCommits, and grows by up to sliceGrowth a step.
 	firstSliceCommits = 256
 	sliceGrowth       = 4
+	// namesPerOption is how many ids fit in a push option.
+	namesPerOption = 24
 )
 
 // ImportOptions describe an import.
@@ -38,7 +42,9 @@ type ImportOptions struct {
 	// SliceBytes is the size to aim for in one push.
 	SliceBytes int64
 	// Force lets the source replace refs that have other values.
-	Force    bool
+	Force bool
+	// Admit lists the object ids and the checks to waive.
+	Admit    []string
 	Progress func(string)
 	// GitOutput is where git may show the progress of fetching a URL.
 	GitOutput io.Writer
@@ -220,6 +226,13 @@ func (m *importer) pushWanted(ctx context.Context, tips []git.ID, refs ...git.Re
 	return nil
 }
 
+func (m *importer) pushOptions() (options []string) {
+	for names := range slices.Chunk(m.Admit, namesPerOption) {
+		options = append(options, push.AdmitOption+strings.Join(names, ","))
+	}
+	return options
+}
+
 // push sets refs, and brings what the tips reach. The pack is written out first,
 // since Git can think for longer than a server waits for a silent client.
 func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
@@ -245,7 +258,7 @@ func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) err
 	for i, ref := range refs {
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
-	if err := m.remote.push(ctx, m.Repo, updates, io.NewSectionReader(pack, 0, size)); err != nil {
+	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size)); err != nil {
 		return err
 	}
 	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size

@@ -57,11 +57,15 @@ func readListing(body io.Reader) (map[string]git.ID, error) {
 	return refs, nil
 }
 
-func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, objects io.Reader) error {
+func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, options []string, objects io.Reader) error {
 	var commands []byte
-	capabilities := "\x00report-status side-band-64k quiet"
+	capabilities := "\x00report-status side-band-64k quiet push-options"
 	for _, u := range updates {
 		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", u.Old, u.New, u.Name, capabilities), ""
+	}
+	commands = append(commands, pktline.Flush...)
+	for _, option := range options {
+		commands = pktline.Appendf(commands, "%s", option)
 	}
 	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
 	answer, err := r.send(ctx, http.MethodPost, "/"+string(repo)+".git/git-receive-pack", "application/x-git-receive-pack-request", body)

@@ -37,7 +37,7 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
-	return done, r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, emptyPack())
+	return done, r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack())
 }
 
 // valueAt returns the zero ID if the repository has no such ref.

@@ -2,159 +2,168 @@ package git
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
 )
 
-// minTagBytes is the size below which Git does not try to parse a tag.
-const minTagBytes = 64
+const (
+	// MaxParents bounds the parents of a commit. Linux's widest merge has 66.
+	MaxParents = 256
+	// maxMessageBytes bounds a commit or a tag, which every walk over it must read.
+	maxMessageBytes = 4 << 20
+	// minTagBytes is the size below which Git does not try to parse a tag.
+	minTagBytes = 64
+)
 
-// Check returns an error for an object that git fsck --strict rejects, and
-// accepts what it only warns of: odd file permissions, odd tag names, tags with
-// no tagger. The rules that span two objects are in SpecialFile.
-func Check(t Type, body []byte) error {
+// Check returns a *Fault for an object that can hurt a client, unless that check
+// is waived, and another error for one that Git cannot read. What is merely odd
+// passes: padded modes, odd permissions, and any identity, date or extra header.
+//
+// For a tree it also returns the entries whose content needs [SpecialFile.Check].
+func Check(t Type, body []byte, waived Rules) (specials []TreeEntry, err error) {
 	switch t {
 	case TypeCommit:
-		return checkCommit(body)
+		return nil, checkCommit(body, waived)
 	case TypeTree:
-		return checkTree(body)
+		return checkTree(body, waived)
 	case TypeTag:
-		return checkTag(body)
+		return nil, checkTag(body, waived)
 	case TypeBlob:
-		return nil
+		return nil, nil
 	}
-	return fmt.Errorf("unknown %v", t)
+	return nil, fmt.Errorf("unknown %v", t)
 }
 
-func checkCommit(body []byte) error {
-	if bytes.IndexByte(body, 0) >= 0 {
-		return errors.New("contains a NUL byte")
-	}
-	if err := checkHeaders(body); err != nil {
+func checkCommit(body []byte, waived Rules) error {
+	if err := checkHeaders(body, waived); err != nil {
 		return err
 	}
 	c, err := ParseCommit(body)
 	if err != nil {
 		return err
 	}
-	if err := checkIdent("author", c.Author); err != nil {
-		return err
+	if bytes.Count(body, []byte("\n")) == 1+len(c.Parents) {
+		return errors.New("nothing follows the tree and the parents")
 	}
-	return checkIdent("committer", c.Committer)
+	if c.Author == nil {
+		err = waived.Enforce(RuleAuthor, "missing or misplaced author line")
+	}
+	if c.Committer == nil {
+		err = cmp.Or(err, waived.Enforce(RuleCommitter, "missing or misplaced committer line"))
+	}
+	if len(c.Parents) > MaxParents {
+		err = cmp.Or(err, waived.Enforce(RuleParents, "it has %d parents, over the limit of %d", len(c.Parents), MaxParents))
+	}
+	if bytes.IndexByte(body, 0) >= 0 {
+		err = cmp.Or(err, waived.Enforce(RuleNUL, "a NUL byte hides the rest of its message"))
+	}
+	return err
 }
 
-func checkTag(body []byte) error {
-	if err := checkHeaders(body); err != nil {
+func checkTag(body []byte, waived Rules) error {
+	if err := checkHeaders(body, waived); err != nil {
 		return err
 	}
-	t, err := ParseTag(body)
-	switch {
-	case err != nil:
-		return err
-	case len(body) < minTagBytes:
+	if len(body) < minTagBytes {
 		return errors.New("too short")
-	case t.Tagger != nil:
-		return checkIdent("tagger", t.Tagger)
 	}
-	return nil
+	_, err := ParseTag(body)
+	return err
 }
 
-func checkHeaders(body []byte) error {
+func checkHeaders(body []byte, waived Rules) error {
 	head, _, hasMessage := bytes.Cut(body, []byte("\n\n"))
 	switch {
 	case bytes.IndexByte(head, 0) >= 0:
 		return errors.New("NUL byte in a header")
 	case !hasMessage && !bytes.HasSuffix(body, []byte("\n")):
 		return errors.New("unterminated header")
+	case len(body) > maxMessageBytes:
+		return waived.Enforce(RuleMessageBytes, "it is over %d MiB", maxMessageBytes>>20)
 	}
 	return nil
 }
 
-func checkIdent(role string, ident Ident) error {
-	name, rest, opened := bytes.Cut(ident, []byte("<"))
-	email, date, closed := bytes.Cut(rest, []byte("> "))
-	seconds, zone, _ := bytes.Cut(date, []byte(" "))
-	switch {
-	case ident == nil:
-		return fmt.Errorf("missing or misplaced %s line", role)
-	case !opened || !closed || bytes.ContainsAny(email, "<>"):
-		return fmt.Errorf("bad %s email", role)
-	case !bytes.HasSuffix(name, []byte(" ")) || bytes.IndexByte(name, '>') >= 0:
-		return fmt.Errorf("bad %s name", role)
-	case !isTimestamp(seconds):
-		return fmt.Errorf("bad %s date", role)
-	case len(zone) != 5 || (zone[0] != '+' && zone[0] != '-') || !isDigits(zone[1:]):
-		return fmt.Errorf("bad %s time zone", role)
-	}
-	return nil
-}
-
-func isTimestamp(text []byte) bool {
-	_, err := strconv.ParseInt(string(text), 10, 64)
-	return err == nil && isDigits(text) && (text[0] != '0' || len(text) == 1)
-}
-
-func isDigits(text []byte) bool {
-	for _, c := range text {
-		if c-'0' > 9 {
-			return false
-		}
-	}
-	return true
-}
-
-func checkTree(body []byte) error {
+func checkTree(body []byte, waived Rules) (specials []TreeEntry, err error) {
 	var previous TreeEntry
 	// A subtree sorts as "name/", so it need not be next to a file of the same
 	// name. prefixes holds the earlier names that the current one starts with.
 	prefixes := make([][]byte, 0, 8)
+	sorted := true
 	it := IterTree(body)
-	for rest := body; it.Next(); rest = it.rest {
+	for err == nil && it.Next() {
 		e := &it.Entry
-		if rest[0] == '0' {
-			return fmt.Errorf("entry %.80q has a zero-padded mode", e.Name)
-		}
-		if fault := entryFault(e); fault != "" {
-			return fmt.Errorf("entry %.80q %s", e.Name, fault)
+		err = checkMode(e, waived)
+		if !isPlainName(e.Name) {
+			err = cmp.Or(err, checkName(e, waived))
+			if e.Special() != 0 {
+				specials = append(specials, *e)
+			}
 		}
 		if previous.Name != nil && previous.Compare(*e) > 0 {
-			return fmt.Errorf("entry %.80q is out of order", e.Name)
+			sorted, err = false, cmp.Or(err, e.enforce(waived, RuleOrder, "is out of order"))
 		}
 		for len(prefixes) > 0 && !bytes.HasPrefix(e.Name, prefixes[len(prefixes)-1]) {
 			prefixes = prefixes[:len(prefixes)-1]
 		}
 		if len(prefixes) > 0 && len(prefixes[len(prefixes)-1]) == len(e.Name) {
-			return fmt.Errorf("entry %.80q appears twice", e.Name)
+			err = cmp.Or(err, e.enforce(waived, RuleDuplicate, "appears twice"))
 		}
 		prefixes, previous = append(prefixes, e.Name), *e
 	}
-	return it.Err()
+	if err == nil && !sorted {
+		err = checkUnsortedNames(body, waived)
+	}
+	return specials, cmp.Or(it.Err(), err)
 }
 
-// maxNameBytes is the longest name of a tree entry that Git's fsck accepts.
-const maxNameBytes = 4096
-
-func entryFault(e *TreeEntry) string {
-	switch {
-	case e.Mode > modeKind|0o7777 || e.Mode.Type() == TypeCommit && e.Mode&modeKind != ModeGitlink:
-		return "has an unknown mode"
-	case e.ID.IsZero():
-		return "has the null id"
-	case len(e.Name) > maxNameBytes:
-		return "has too long a name"
-	case isPlainName(e.Name):
-		return ""
-	case bytes.IndexByte(e.Name, '/') >= 0:
-		return "contains a slash"
-	case string(e.Name) == "." || string(e.Name) == "..":
-		return "is not a file name"
-	case isDotGit(e.Name):
-		return "would be checked out as .git"
-	case e.Mode&modeKind != ModeFile&modeKind && Gitmodules.matches(e.Name):
-		return "would be checked out as .gitmodules but is not a regular file"
-	case e.Mode.Type() != TypeBlob && Gitattributes.matches(e.Name):
-		return "would be checked out as .gitattributes but is not a file"
+// checkUnsortedNames finds the duplicates that disorder would hide.
+func checkUnsortedNames(body []byte, waived Rules) error {
+	seen := map[string]bool{}
+	for it := IterTree(body); it.Next(); seen[string(it.Entry.Name)] = true {
+		if seen[string(it.Entry.Name)] {
+			return it.Entry.enforce(waived, RuleDuplicate, "appears twice")
+		}
 	}
-	return ""
+	return nil
+}
+
+func (e TreeEntry) enforce(waived, rule Rules, fault string) error {
+	return waived.Enforce(rule, "entry %.80q %s", e.Name, fault)
+}
+
+func checkMode(e *TreeEntry, waived Rules) (err error) {
+	isSubmodule := e.Mode.Type() == TypeCommit
+	if e.Mode > maxMode || (isSubmodule && e.Mode&modeKind != ModeGitlink) {
+		err = e.enforce(waived, RuleMode, "has an unknown mode")
+	}
+	// Any other entry with the null id names an object that is missing.
+	if isSubmodule && e.ID.IsZero() {
+		err = cmp.Or(err, e.enforce(waived, RuleNullID, "has the null id"))
+	}
+	return err
+}
+
+// checkName goes on after a waived check, so that one cannot hide another.
+func checkName(e *TreeEntry, waived Rules) error {
+	isModules, mode := Gitmodules.matches(e.Name), e.Mode.Canonical()
+	for _, c := range [...]struct {
+		fails bool
+		rule  Rules
+		fault string
+	}{
+		{bytes.IndexByte(e.Name, '/') >= 0, RuleSlash, "contains a slash"},
+		{string(e.Name) == ".", RuleDot, "is not a file name"},
+		{string(e.Name) == "..", RuleDotDot, "is not a file name"},
+		{isDotGit(e.Name), RuleDotGit, "would be checked out as .git"},
+		{isModules && mode == ModeSymlink, RuleModulesLink, "would be checked out as .gitmodules but is a symbolic link"},
+		{isModules && mode.Type() != TypeBlob, RuleModulesKind, "would be checked out as .gitmodules but is not a file"},
+		{mode.Type() != TypeBlob && Gitattributes.matches(e.Name), RuleAttributesKind, "would be checked out as .gitattributes but is not a file"},
+	} {
+		if c.fails && waived&c.rule == 0 {
+			return e.enforce(waived, c.rule, c.fault)
+		}
+	}
+	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -57,13 +56,22 @@ func (j *jury) store(t git.Type, body string) git.ID {
 }
 
 func (j *jury) add(t git.Type, body string) {
-	j.verdicts[j.store(t, body)] = git.Check(t, []byte(body))
+	_, j.verdicts[j.store(t, body)] = git.Check(t, []byte(body), 0)
 }
 
-// compare fails if Kedge accepts what Git rejects, or rejects what Git accepts
-// for a reason other than those given, on which versions of Git differ.
-func (j *jury) compare(stricter ...string) {
-	_, err := j.repo.Try(nil, "fsck", "--strict", "--no-dangling")
+// harmless is the checks of git fsck that Kedge does not make.
+var harmless = []string{
+	"zeroPaddedFilemode", "badDate", "badDateOverflow", "zeroPaddedDate", "badTimezone", "badName", "badEmail", "missingEmail",
+	"missingNameBeforeEmail", "missingSpaceBeforeDate", "missingSpaceBeforeEmail", "multipleAuthors",
+}
+
+// compare fails if Kedge and Git, told to ignore what is harmless, disagree.
+func (j *jury) compare() {
+	var args []string
+	for _, check := range harmless {
+		args = append(args, "-c", "fsck."+check+"=ignore")
+	}
+	_, err := j.repo.Try(nil, append(args, "fsck", "--strict", "--no-dangling")...)
 	if err == nil {
 		j.Fatal("Git rejects nothing")
 	}
@@ -72,8 +80,7 @@ func (j *jury) compare(stricter ...string) {
 		rejected[m[1]] = true
 	}
 	for id, verdict := range j.verdicts {
-		excused := slices.ContainsFunc(stricter, func(s string) bool { return strings.Contains(fmt.Sprint(verdict), s) })
-		if rejected[id.String()] != (verdict != nil) && !excused {
+		if rejected[id.String()] != (verdict != nil) {
 			j.Errorf("%q: Git rejects: %v, Kedge says: %v", j.bodies[id], rejected[id.String()], verdict)
 		}
 	}
@@ -101,8 +108,7 @@ func TestCommitsAndTagsAgainstFsck(t *testing.T) {
 		j.add(git.TypeCommit, commitText[:n])
 		j.add(git.TypeTag, tagText[:min(n, len(tagText))])
 	}
-	// Older Gits let a sign or spaces precede a date.
-	j.compare(" date")
+	j.compare()
 }
 
 func TestTreesAgainstFsck(t *testing.T) {
@@ -138,7 +144,7 @@ func TestSpecialFilesAgainstFsck(t *testing.T) {
 		id := j.store(git.TypeBlob, content)
 		j.store(git.TypeTree, entry("100644", name, id))
 		e := git.TreeEntry{Mode: git.ModeFile, Name: []byte(name)}
-		j.verdicts[id] = e.Special().Check([]byte(content))
+		j.verdicts[id] = e.Special().Check([]byte(content), 0)
 	}
 	pieces := []string{"", " ", "\n", "\r\n", `"`, `\`, "\\\n", `\n`, "#", "-", "..", "/", "[", "]", "=", "!"}
 	for _, setting := range []string{
@@ -166,9 +172,40 @@ func TestRefNamesAgainstGit(t *testing.T) {
 			t.Errorf("CheckRefName(%q) = %v, Git says %v", name, got, want)
 		}
 	}
-	for _, name := range []string{"HEAD", "heads/main", "refs/" + strings.Repeat("x", git.MaxRefNameBytes)} {
+	for _, name := range []string{
+		"HEAD", "heads/main", "refs/tags", "refs/heads/HEAD", "refs/heads/HEAD/x",
+		"refs/" + strings.Repeat("x/", 300) + "x", "refs/heads/" + strings.Repeat("x", 251),
+	} {
 		if git.CheckRefName(name) == nil {
 			t.Errorf("CheckRefName(%.20q) = nil", name)
+		}
+	}
+}
+
+func TestLongestRefNameCanBeFetched(t *testing.T) {
+	origin, client := gittest.New(t), gittest.New(t)
+	name := "refs/heads/" + strings.Repeat("x", 250) + "/" + strings.Repeat("y", 250)
+	if err := git.CheckRefName(name); err != nil || len(name) != git.MaxRefNameBytes {
+		t.Fatal(len(name), err)
+	}
+	origin.Git("update-ref", name, origin.Commit(nil).String())
+	client.Git("fetch", origin.Dir, "refs/heads/*:refs/remotes/origin/*")
+}
+
+func TestDatesAreReadAsGitReadsThem(t *testing.T) {
+	j := newJury(t)
+	for _, lines := range []string{
+		"committer C <c> 20 +051800", "committer C <c>20+0100", "committer C <c> 0020 +0000", "committer C <<c>> 20 +0000",
+		"committer C <c>", "committer C <c> x +0000", "committer nobody", "author B <b> 5 +0000\ncommitter C <c> 20 +0000",
+	} {
+		body := "tree " + emptyTree.String() + "\nauthor A <a> 1 +0000\n" + lines + "\n\nhi\n"
+		c, err := git.ParseCommit([]byte(body))
+		id := j.store(git.TypeCommit, body).String()
+		if want := j.repo.Git("rev-list", "--timestamp", id); err != nil || fmt.Sprint(c.Time, " ", id) != want {
+			// Before 2.41, Git looked for the date after the first bracket.
+			if !strings.Contains(lines, ">>") || c.Time != 20 {
+				t.Errorf("%q: got %d, %v; Git says %s", lines, c.Time, err, want)
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 type Commit struct {
 	Tree    ID
 	Parents []ID
-	// Time is the committer's date in Unix seconds, or 0 if it is unreadable.
+	// Time is the committer's date in Unix seconds, or 0 if Git cannot read it.
 	Time              int64
 	Author, Committer Ident
 	Message           []byte
@@ -35,8 +35,13 @@ func ParseCommit(body []byte) (Commit, error) {
 		c.Parents = append(c.Parents, parent)
 	}
 	c.Author, _ = h.take("author")
-	c.Committer, _ = h.take("committer")
-	c.Time = c.Committer.Time()
+	dated := c.Author != nil && h.at("committer")
+	for more := true; more; {
+		_, more = h.take("author")
+	}
+	if c.Committer, _ = h.take("committer"); dated {
+		c.Time = c.Committer.Time()
+	}
 	c.Message = h.message()
 	return c, nil
 }
@@ -75,22 +80,28 @@ func ParseTag(body []byte) (Tag, error) {
 // An Ident says who and when: "Name <email> seconds zone".
 type Ident []byte
 
-// Split returns the name, the email address, and the date as "seconds zone".
+// Split returns the name, the email address, and the date as "seconds zone". Old
+// histories have stray brackets, so like Git it looks for the date after the last.
 func (i Ident) Split() (name, email, date []byte) {
 	name, rest, _ := bytes.Cut(i, []byte("<"))
-	email, date, _ = bytes.Cut(rest, []byte(">"))
-	return bytes.TrimSpace(name), email, bytes.TrimSpace(date)
+	email, _, _ = bytes.Cut(rest, []byte(">"))
+	if end := bytes.LastIndexByte(i, '>'); end >= 0 {
+		date = bytes.TrimSpace(i[end+1:])
+	}
+	return bytes.TrimSpace(name), email, date
 }
 
-// Time returns the date in Unix seconds, or 0 if it is unreadable.
+// Time returns the date in Unix seconds, or 0 if it is unreadable. As in Git's
+// walks, one that is negative or overflows is later than any other.
 func (i Ident) Time() int64 {
 	_, _, date := i.Split()
-	digits, _, _ := bytes.Cut(date, []byte(" "))
-	seconds, err := strconv.ParseUint(string(digits), 10, 64)
-	if err != nil || seconds > math.MaxInt64 {
-		return 0
+	digits, negative := bytes.CutPrefix(date, []byte("-"))
+	digits = digits[:len(digits)-len(bytes.TrimLeft(digits, "0123456789"))]
+	seconds, _ := strconv.ParseInt(string(digits), 10, 64) // It saturates.
+	if negative && seconds != 0 {
+		return math.MaxInt64
 	}
-	return int64(seconds)
+	return seconds
 }
 
 // headers is the unread part of a commit or tag, from the start of a line.

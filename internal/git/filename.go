@@ -97,3 +97,5 @@ func lower(c byte) byte {
 	}
 	return c
 }
+
+func isDigits(text []byte) bool { return len(bytes.TrimLeft(text, "0123456789")) == 0 }

@@ -27,16 +27,16 @@ func FuzzObject(f *testing.F) {
 	f.Add([]byte(entry("100644", "gi7eba~1", emptyBlob) + entry("40000", "z", emptyTree)))
 	f.Add([]byte("[submodule \"a\"]\n\turl = \"https://a:1/b\" # c\n"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _, _, _ = git.Check(git.TypeCommit, body), git.Check(git.TypeTag, body), git.Gitmodules.Check(body), git.CheckRefName(string(body))
-		if git.Check(git.TypeTree, body) != nil {
+		_, _ = git.Check(git.TypeCommit, body, 0)
+		_, _ = git.Check(git.TypeTag, body, 0)
+		_, _ = git.Gitmodules.Check(body, 0), git.CheckRefName(string(body))
+		if _, err := git.Check(git.TypeTree, body, 0); err != nil {
 			return
 		}
-		var again []byte
-		for it := git.IterTree(body); it.Next(); it.Entry.Special() {
-			again = it.Entry.Append(again)
-		}
-		if !bytes.Equal(again, body) {
-			t.Errorf("tree is written back as %q", again)
+		for it, rest := git.IterTree(body), body; it.Next(); rest = it.Rest() {
+			if again := it.Entry.Append(nil); !bytes.HasPrefix(bytes.TrimLeft(rest, "0"), again) {
+				t.Errorf("an entry is written back as %q", again)
+			}
 		}
 	})
 }

@@ -5,8 +5,15 @@ import (
 	"strings"
 )
 
-// MaxRefNameBytes bounds the full name of a ref.
-const MaxRefNameBytes = 1024
+// A client keeps a ref in a file, and fails its whole fetch if it cannot.
+const (
+	// MaxRefNameBytes bounds the full name of a ref. It is half of macOS's limit on
+	// a path, which leaves the rest for the clone's folder, ".git/logs/",
+	// "refs/remotes/origin/" and ".lock".
+	MaxRefNameBytes = 512
+	// maxRefPartBytes bounds what lies between two slashes.
+	maxRefPartBytes = 255 - len(".lock")
+)
 
 // DefaultBranch is what HEAD names in a repository that has no branch.
 const DefaultBranch = "refs/heads/main"
@@ -20,7 +27,7 @@ func FullRefName(name string) string {
 }
 
 // CheckRefName applies the rules of git check-ref-format to a full name, which
-// must also start with "refs/".
+// must also start with "refs/", and be one that clients can store.
 func CheckRefName(name string) error {
 	if fault := refNameFault(name); fault != "" {
 		return fmt.Errorf("ref name %.80q %s", name, fault)
@@ -34,6 +41,10 @@ func refNameFault(name string) string {
 		return fmt.Sprintf("is longer than %d bytes", MaxRefNameBytes)
 	case !strings.HasPrefix(name, "refs/"):
 		return `does not start with "refs/"`
+	case name == "refs/heads", name == "refs/tags", name == "refs/remotes":
+		return "is that of one of Git's own folders"
+	case name == "refs/heads/HEAD", strings.HasPrefix(name, "refs/heads/HEAD/"):
+		return "would clash with origin/HEAD in every clone"
 	case strings.HasSuffix(name, "."):
 		return "ends with a dot"
 	case strings.Contains(name, ".."):
@@ -50,6 +61,8 @@ func refNameFault(name string) string {
 		switch {
 		case part == "":
 			return "has an empty part"
+		case len(part) > maxRefPartBytes:
+			return fmt.Sprintf("has a part that is longer than %d bytes", maxRefPartBytes)
 		case part[0] == '.':
 			return "has a part that starts with a dot"
 		case strings.HasSuffix(part, ".lock"):

@@ -2,7 +2,7 @@ package git
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -57,15 +57,16 @@ func (f SpecialFile) matches(name []byte) bool {
 	return false
 }
 
-// Check returns an error for content that git fsck --strict rejects.
-func (f SpecialFile) Check(content []byte) error {
+// Check returns an error for content that git fsck rejects. It is a *Fault if the
+// check can be waived.
+func (f SpecialFile) Check(content []byte, waived Rules) error {
 	if f == Gitmodules {
-		return scanConfig(content, checkSubmoduleSetting)
+		return scanConfig(content, func(variable, value string) error { return checkSubmoduleSetting(variable, value, waived) })
 	}
 	content, _, _ = bytes.Cut(content, []byte{0})
 	for line := range bytes.SplitSeq(content, []byte("\n")) {
 		if len(line) > maxAttributeLineBytes {
-			return fmt.Errorf("a line is longer than %d bytes", maxAttributeLineBytes)
+			return waived.Enforce(RuleAttributesLine, "a line of .gitattributes is longer than %d bytes", maxAttributeLineBytes)
 		}
 	}
 	return nil
@@ -73,22 +74,29 @@ func (f SpecialFile) Check(content []byte) error {
 
 // checkSubmoduleSetting refuses the settings that have been used to run
 // commands or to write files on the machine of whoever clones.
-func checkSubmoduleSetting(variable, value string) error {
+func checkSubmoduleSetting(variable, value string, waived Rules) error {
 	rest, ok := strings.CutPrefix(variable, "submodule.")
 	dot := strings.LastIndexByte(rest, '.')
 	if !ok || dot < 0 {
 		return nil
 	}
 	name, key := rest[:dot], rest[dot+1:]
+	var err error
 	if name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..") {
-		return fmt.Errorf("unsafe submodule name %.80q", name)
+		err = waived.Enforce(RuleModuleName, "unsafe submodule name %.80q", name)
 	}
-	if key == "url" && !isSafeURL(value) ||
-		key == "path" && strings.HasPrefix(value, "-") ||
-		key == "update" && strings.HasPrefix(value, "!") {
-		return fmt.Errorf("unsafe submodule %s %.80q", key, value)
+	var rule Rules
+	switch {
+	case key == "url" && !isSafeURL(value):
+		rule = RuleModuleURL
+	case key == "path" && strings.HasPrefix(value, "-"):
+		rule = RuleModulePath
+	case key == "update" && strings.HasPrefix(value, "!"):
+		rule = RuleModuleUpdate
+	default:
+		return err
 	}
-	return nil
+	return cmp.Or(err, waived.Enforce(rule, "unsafe submodule %s %.80q", key, value))
 }
 
 func isSeparator(r rune) bool { return r == '/' || r == '\\' }

@@ -19,9 +19,21 @@ const (
 	ModeGitlink    Mode = 0o160000
 
 	modeKind Mode = 0o170000
+	maxMode  Mode = 0o177777
 )
 
-const maxModeDigits = 6
+// Canonical returns the mode that Git takes m for, which is one of the five above.
+func (m Mode) Canonical() Mode {
+	switch kind := m & modeKind; {
+	case kind == ModeTree, kind == ModeSymlink:
+		return kind
+	case kind != ModeFile&modeKind:
+		return ModeGitlink
+	case m&0o100 != 0:
+		return ModeExecutable
+	}
+	return ModeFile
+}
 
 // Type returns the type of object that an entry names. For a submodule that is
 // TypeCommit, and the commit belongs to another repository.
@@ -95,7 +107,7 @@ func (it *TreeIter) Next() bool {
 	}
 	var mode Mode
 	i := 0
-	for ; i < len(b) && i < maxModeDigits && b[i]-'0' < 8; i++ {
+	for ; i < len(b) && mode <= maxMode && b[i]-'0' < 8; i++ {
 		mode = mode<<3 | Mode(b[i]-'0')
 	}
 	end := i + bytes.IndexByte(b[i:], 0)

@@ -100,7 +100,7 @@ func TestBadObjectsAreExplained(t *testing.T) {
 		withFolder(".git"):  ".git",
 		withFolder("GIT~1"): "checked out as .git",
 		withFolder(".."):    "not a file name",
-		write("commit", "tree "+folder.String()+"\nauthor nobody\ncommitter A <a@b> 1 +0000\n\nx\n"): "author",
+		write("commit", "tree "+folder.String()+"\ncommitter A <a@b> 1 +0000\n\nx\n"): "missingAuthor",
 		ann.ID("main:a").String(): "a branch must point at a commit",
 		ann.Commit(files{".gitmodules": "[submodule \"a\"]\n\turl = -oProxyCommand=x\n"}).String(): "unsafe submodule url",
 		ann.Commit(files{"large": noise(20 << 20)}).String():                                       "over the limit of 2 MiB",
@@ -113,10 +113,10 @@ func TestBadNamesAreExplained(t *testing.T) {
 	c := start(t, config{})
 	s, ann := c.Servers[0], c.Init(t)
 	ann.Commit(files{"a": "1"})
-	for _, name := range []string{"web", "acme/team/web", "acme/.web", "acme/a..b", "-acme/web", "acme/w%C3%A9b", "acme/" + strings.Repeat("x", 101)} {
+	for _, name := range []string{"web", "acme/team/web", ".acme/web", "acme/.GIT", "acme/.-", "acme/a..b", "-acme/web", "acme/w%C3%A9b", "acme/" + strings.Repeat("x", 101)} {
 		ann.Fails("use OWNER/NAME", "push", s.Remote(name), "main")
 	}
-	ann.Fails("1024 bytes", "push", s.Remote("acme/web"), "main:refs/heads/"+strings.Repeat("x", 1100))
+	ann.Fails("512 bytes", "push", s.Remote("acme/web"), "main:refs/heads/"+strings.Repeat("x", 1100))
 	ann.Fails("as x would be of x/y", "push", s.Remote("acme/web"), "main:refs/heads/x", "main:refs/heads/x/y")
 	ann.Fails("not found", "ls-remote", s.Remote("acme/web"))
 

@@ -33,8 +33,7 @@ func nestedTrees(depth, folderBytes int) (commit wire.ID, pack []byte) {
 	return commit, pack
 }
 
-// Pushes can nest folders without end, one on another, and are checked each by
-// itself. So whatever they add up to must be served.
+// An administrator can admit folders of any depth, so any must be served.
 func TestNestedTreesAreServed(t *testing.T) {
 	t.Parallel()
 	for name, nest := range map[string]struct{ depth, folderBytes int }{"large": {36, 8 << 20}, "deep": {4200, 1}} {
@@ -43,7 +42,9 @@ func TestNestedTreesAreServed(t *testing.T) {
 			s := c.Servers[0]
 			seed(t, c, s.Remote("acme/web"), files{"a": "1"})
 			commit, pack := nestedTrees(nest.depth, nest.folderBytes)
-			checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", commit, " refs/heads/nest"))), "ok refs/")
+			body := wire.AppendPacket(nil, fmt.Sprint(zero, " ", commit, " refs/heads/nest\x00report-status push-options"))
+			body = wire.AppendPacket(append(body, wire.Flush...), "admit=deepTree,largePathname")
+			checkSays(t, postPush(s, c.Token, "acme/web", append(append(body, wire.Flush...), pack...)), "ok refs/")
 			clone := func(how string) { // Git checks that the pack is complete.
 				c.Clone(t, "-c", "core.maxTreeDepth=9999", "--bare", "--branch=nest", how, s.Remote("acme/web"))
 			}

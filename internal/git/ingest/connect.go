@@ -70,6 +70,9 @@ func (j *job) pushed(id git.ID) *entry {
 
 // follow checks one link of the object from, which is zero for a ref.
 func (j *job) follow(to, from link) error {
+	if from.typ == git.TypeTree && to.typ == git.TypeCommit {
+		return nil // A submodule's commit is in another repository.
+	}
 	t, err := j.secure(to.id)
 	switch {
 	case err != nil:
@@ -142,13 +145,8 @@ func (j *job) followRescued() error {
 	return nil
 }
 
-// checkSpecials comes last, because the stored pack is the one place from which
-// a pushed blob can be read by its id.
-func (j *job) checkSpecials(file *pack.File) error {
-	set := j.stored
-	if file != nil && len(j.specials) > 0 {
-		set = set.With(file)
-	}
+// checkSpecials reads the .gitmodules and .gitattributes of the new trees.
+func (j *job) checkSpecials(set *pack.Set) error {
 	for l := range j.specials {
 		o, err := set.Get(l.id)
 		if err != nil {
@@ -157,15 +155,15 @@ func (j *job) checkSpecials(file *pack.File) error {
 		if o.Size > j.Limits.MetadataBytes {
 			return refuse("%v (blob %v) is over the limit of %s", l.special, l.id, inUnits(j.Limits.MetadataBytes))
 		}
-		if err := j.admit(o.Type, o.Size); err != nil {
+		if err := j.spend(o.Type, o.Size); err != nil {
 			return err
 		}
 		content, err := set.Body(o)
 		if err != nil {
 			return err
 		}
-		if err := l.special.Check(content); err != nil {
-			return refuse("%v (blob %v): %w", l.special, l.id, err)
+		if err := l.special.Check(content, j.Admitted.For(l.id)); err != nil {
+			return refuseObject(o.Type, l.id, err)
 		}
 	}
 	return nil

@@ -1,6 +1,9 @@
 package ingest
 
 import (
+	"encoding/binary"
+	"math"
+
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -13,18 +16,25 @@ func (w *worker) examine(e *entry, body buffer, closed []byte) error {
 	if err := w.identify(e); err != nil || e.live || e.typ == git.TypeBlob {
 		return err
 	}
-	if err := git.Check(e.typ, body.data); err != nil {
-		return refuse("%v %v is malformed: %w", e.typ, e.id, err)
+	specials, err := git.Check(e.typ, body.data, w.Admitted.For(e.id))
+	if err != nil {
+		return refuseObject(e.typ, e.id, err)
 	}
 	if w.isSmall() && body.unmap == nil {
 		w.stored.Cache().Put(e.id, body.data)
 	}
 	e.links.start = w.spool.Len()
-	err := eachLink(e.typ, body.data, closed, func(l link) error {
-		_, err := w.spool.Write(l.append(w.word[:0]))
-		return err
-	})
+	err = eachLink(e.typ, body.data, closed, w.note)
+	// These are noted even if closed has them, since it may have been admitted.
+	for i := 0; err == nil && i < len(specials); i++ {
+		err = w.note(link{id: specials[i].ID, typ: git.TypeBlob, special: specials[i].Special()})
+	}
 	e.links.end = w.spool.Len()
+	return err
+}
+
+func (w *worker) note(l link) error {
+	_, err := w.spool.Write(l.append(w.word[:0]))
 	return err
 }
 
@@ -67,33 +77,33 @@ type link struct {
 	// typ is zero if any type will do.
 	typ     git.Type
 	special git.SpecialFile
+	// nameBytes is the length of a tree entry's name.
+	nameBytes uint16
 }
 
-const linkBytes = git.IDBytes + 2
+const linkBytes = git.IDBytes + 4
 
 func (l link) append(dst []byte) []byte {
-	return append(append(dst, l.id[:]...), byte(l.typ), byte(l.special))
+	dst = append(append(dst, l.id[:]...), byte(l.typ), byte(l.special))
+	return binary.LittleEndian.AppendUint16(dst, l.nameBytes)
 }
 
 // linkAt decodes link number n of an entry. A commit's first is its tree.
 func (j *job) linkAt(e *entry, n int) link {
 	b := j.workers[e.worker].notes[e.links.start+int64(n)*linkBytes:]
-	return link{git.ID(b), git.Type(b[git.IDBytes]), git.SpecialFile(b[git.IDBytes+1])}
+	return link{git.ID(b), git.Type(b[git.IDBytes]), git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:])}
 }
 
 func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / linkBytes) }
 
-// eachLink calls fn for what an object names, submodules aside. For a tree it
+// eachLink calls fn for what an object names. For a tree it
 // skips the entries shared with closed, so that a change to one file of a
 // thousand costs one lookup.
 func eachLink(t git.Type, body, closed []byte, fn func(link) error) error {
 	switch t {
 	case git.TypeTree:
 		return git.ChangedEntries(closed, body, func(e git.TreeEntry) error {
-			if e.Mode.Type() == git.TypeCommit {
-				return nil
-			}
-			return fn(link{e.ID, e.Mode.Type(), e.Special()})
+			return fn(link{id: e.ID, typ: e.Mode.Type(), nameBytes: uint16(min(len(e.Name), math.MaxUint16))})
 		})
 	case git.TypeCommit:
 		commit, err := git.ParseCommit(body)

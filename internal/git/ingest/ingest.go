@@ -12,7 +12,7 @@
 //	resolve  expand each tree of deltas once, trees in parallel
 //	examine  hash and check each object, and note what it names
 //	connect  find all that is named; rescue what is only in condemned packs
-//	levels   number the commits
+//	measure  number the commits, and bound the paths under the trees
 //	write    copy the client's compressed bytes into a stored pack
 //
 // A thin pack stays thin, and objects that are already live are left out.
@@ -43,6 +43,8 @@ type Options struct {
 	// TempDir is where a large push is spooled.
 	TempDir string
 	Limits  Limits
+	// Admitted waives checks. It covers the objects of this push alone.
+	Admitted git.Admission
 	// Progress, if set, is called about once a second with a line for the
 	// client, ending in a carriage return. Calls do not overlap, and are made
 	// only after the whole pack has been read.
@@ -59,6 +61,20 @@ func (e *Error) Error() string { return e.err.Error() }
 func (e *Error) Unwrap() error { return e.err }
 
 func refuse(format string, args ...any) error { return &Error{fmt.Errorf(format, args...)} }
+
+// refuseObject names an object that git.Check or the like has turned down.
+func refuseObject(t git.Type, id git.ID, err error) error {
+	fault, ok := errors.AsType[*git.Fault](err)
+	if !ok {
+		return refuse("%v %v is malformed, and cannot be admitted: %w", t, id, err)
+	}
+	return refuse("%v %v fails the check %v: %w. %s; or give %[3]v in place of the id, to admit all that fail this check",
+		t, id, fault.Rule, fault, howToAdmit(id))
+}
+
+func howToAdmit(name fmt.Stringer) string {
+	return fmt.Sprintf("An administrator can admit it with git push -o admit=%v or kedge import --admit %[1]v", name)
+}
 
 // A Result is an accepted push. It refers to neither Set that it was checked
 // against.
@@ -143,12 +159,10 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 	if err == nil && stored.Len() > 0 {
 		file, err = pack.Open(stored.Bytes())
 	}
-	if err == nil {
-		// A verdict on the special files rests on the stored pack.
-		err = j.checkSpecials(file)
-		if len(j.specials) > 0 {
-			err = cmp.Or(stored.Check(), err)
-		}
+	if err == nil && len(j.specials)+len(j.suspects) > 0 {
+		// This verdict rests on the stored pack.
+		err = j.checkStored(file)
+		err = cmp.Or(stored.Check(), err)
 	}
 	err = cmp.Or(r.input.Check(), err)
 	if err != nil {

@@ -33,6 +33,9 @@ type job struct {
 	needs  *needs
 	// expansion is the number of bytes that the pack may still expand by.
 	expansion atomic.Int64
+	// rewritten counts the bytes of the deltas' results that are stored whole, and
+	// baseBytes those of the stored objects that the deltas rest on.
+	rewritten, baseBytes atomic.Int64
 
 	// Set by scan.
 	entries []entry
@@ -54,6 +57,11 @@ type job struct {
 	rescued  []pack.Object
 	rescuing map[git.ID]struct{}
 	specials map[link]struct{}
+
+	// Set by measure: the new trees whose bounds are beyond the limits.
+	suspects []git.ID
+	// unchecked counts the subtrees that checkExtents has yet to look at.
+	unchecked int
 
 	progressMu sync.Mutex
 	reported   time.Time
@@ -85,7 +93,10 @@ type entry struct {
 	// and its zlib stream if it came as a delta but is to be stored whole.
 	links, whole span
 
-	level uint32
+	// Set by measure.
+	level              uint32
+	extent             git.Extent
+	visited, measuring bool
 }
 
 type span struct{ start, end int64 }
@@ -108,12 +119,25 @@ func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) 
 }
 
 func (j *job) run(out io.Writer) error {
-	for _, step := range []func() error{j.scan, j.resolve, j.connect, j.setLevels} {
+	for _, step := range []func() error{j.scan, j.resolve, j.connect, j.measure} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	return j.write(out)
+}
+
+// checkStored makes the checks that read pushed objects by id, which only the
+// stored pack allows. It needs nothing that is in the job's space.
+func (j *job) checkStored(file *pack.File) error {
+	set := j.stored
+	if file != nil {
+		set = pack.NewSet(set.Cache(), file).Or(set)
+	}
+	if err := j.checkSpecials(set); err != nil {
+		return err
+	}
+	return j.checkExtents(set)
 }
 
 func (j *job) entry(ref entryRef) *entry { return &j.entries[ref-1] }
@@ -127,20 +151,38 @@ func (j *job) parse(e *entry) (pack.Header, []byte) {
 }
 
 func (j *job) maxExpansionBytes() int64 {
-	return j.Limits.ExpansionBytes + j.Limits.ExpansionRatio*int64(len(j.input))
+	return j.Limits.ExpansionBytes + expansionRatio*int64(len(j.input))
 }
 
-// admit is called before size bytes of type t, or of a delta, are produced.
-func (j *job) admit(t git.Type, size int64) error {
+// spend is called before size bytes of type t, or of a delta, are produced.
+func (j *job) spend(t git.Type, size int64) error {
 	switch {
 	case size > j.Limits.ObjectBytes:
 		return refuse("an object of %s is over the limit of %s", inUnits(size), inUnits(j.Limits.ObjectBytes))
 	case size > j.Limits.MetadataBytes && t != git.TypeBlob:
 		return refuse("a %v of %s is over the limit of %s", t, inUnits(size), inUnits(j.Limits.MetadataBytes))
-	case j.expansion.Add(-size) < 0:
-		return refuse("the pack expands to over %s; push it in parts", inUnits(j.maxExpansionBytes()))
+	case j.expansion.Add(-size) < 0 && j.Admitted.Rules&git.RuleExpansion == 0:
+		return refuse("the pack fails the check %v: it expands to over %s; push it in parts. %s",
+			git.RuleExpansion, inUnits(j.maxExpansionBytes()), howToAdmit(git.RuleExpansion))
 	}
 	return j.ctx.Err()
+}
+
+// A rewriter is where the result of a delta is compressed to be stored whole. It
+// counts those bytes as they are made, since the client never sent them.
+type rewriter struct{ *worker }
+
+func (w rewriter) Write(p []byte) (int, error) {
+	sent, made := int64(len(w.input)), w.rewritten.Add(int64(len(p)))
+	allowed := w.Limits.RewriteBytes + rewriteRatio*sent + w.baseBytes.Load()
+	switch {
+	case sent+made > w.Limits.PackBytes:
+		return 0, refuse("as it would be stored, the pack is over the limit of %s; push it in parts", inUnits(w.Limits.PackBytes))
+	case made > allowed && w.Admitted.Rules&git.RuleExpansion == 0:
+		return 0, refuse("the pack fails the check %v: its %s would take over %s to store; push it in parts, or with --no-thin. %s",
+			git.RuleExpansion, inUnits(sent), inUnits(allowed), howToAdmit(git.RuleExpansion))
+	}
+	return w.spool.Write(p)
 }
 
 // step is called for each of total steps, to report progress and to give up if

@@ -157,9 +157,10 @@ func (w *worker) fromStored(n int, wait bool) error {
 	if !condemned {
 		w.needs.add(id, o.Depth)
 	}
-	if err := w.admit(git.TypeBlob, min(o.Size, w.Limits.ObjectBytes)); err != nil {
+	if err := w.spend(git.TypeBlob, min(o.Size, w.Limits.ObjectBytes)); err != nil {
 		return err
 	}
+	w.baseBytes.Add(o.Length)
 	if root.body, err = w.readStored(o); err != nil {
 		return err
 	}
@@ -223,7 +224,7 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	}
 	if whole && !e.live {
 		e.whole.start = w.spool.Len()
-		err = pack.Deflate(w.spool, body.data)
+		err = pack.Deflate(rewriter{w}, body.data)
 		e.whole.end = w.spool.Len()
 	}
 	return body, err
@@ -239,7 +240,7 @@ func (w *worker) patch(ref entryRef, b *base) (buffer, error) {
 	if err != nil {
 		return buffer{}, corruptAt(w.entry(ref).start, err)
 	}
-	if err := w.admit(b.typ, size); err != nil {
+	if err := w.spend(b.typ, size); err != nil {
 		return buffer{}, err
 	}
 	body, err := w.alloc(int(size))

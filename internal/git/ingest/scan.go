@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha1"
@@ -9,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,13 +25,15 @@ const (
 	readBytes    = 64 << 10
 )
 
+var errNotAPack = refuse("the data is not a version 2 pack, or is truncated")
+
 var readBuffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
 
 // spool reads the whole pack and verifies its signature and trailer.
 func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits) (*scratch.Spool, error) {
 	buffer := readBuffers.Get().(*[readBytes]byte)
 	defer readBuffers.Put(buffer)
-	s := space.Spool()
+	s, start := space.Spool(), make([]byte, 0, len(pack.Signature))
 	for done := r == nil; !done; {
 		n, err := r.Read(buffer[:])
 		switch done = errors.Is(err, io.EOF); {
@@ -45,13 +47,17 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 		if _, err := s.Write(buffer[:n]); err != nil {
 			return nil, err
 		}
+		start = append(start, buffer[:min(n, len(pack.Signature)-len(start))]...)
+		if !strings.HasPrefix(pack.Signature, string(start)) {
+			return nil, errNotAPack
+		}
 	}
 	data, err := s.Finish()
 	if err != nil || len(data) == 0 {
 		return s, err
 	}
-	if len(data) < pack.HeaderBytes+pack.TrailerBytes || !bytes.HasPrefix(data, []byte(pack.Signature)) {
-		return nil, refuse("the data is not a version 2 pack, or is truncated")
+	if len(data) < pack.HeaderBytes+pack.TrailerBytes {
+		return nil, errNotAPack
 	}
 	if !matchesTrailer(data) {
 		return nil, cmp.Or(s.Check(), refuse("the pack is truncated or corrupt: its checksum does not match"))
@@ -119,7 +125,7 @@ func (j *job) scanEntry(i int, offset int64) error {
 	if h.IsDelta() {
 		t = git.TypeBlob
 	}
-	if err := j.admit(t, h.Size); err != nil {
+	if err := j.spend(t, h.Size); err != nil {
 		return err
 	}
 	var streamBytes int

@@ -55,7 +55,7 @@ func (j *job) writeEntry(w *pack.Writer, e *entry) error {
 	if _, done := w.Depth(e.id); done {
 		return nil
 	}
-	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Size: int64(e.size)}
+	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Extent: e.extent, Size: int64(e.size)}
 	h, stream := j.parse(e)
 	if e.depth == 0 {
 		if e.isDelta {

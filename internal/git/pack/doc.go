@@ -5,7 +5,7 @@
 // then an index that is searched where it lies.
 //
 //	pack     header, entries, SHA-1 trailer
-//	rows     38 bytes for each object, in pack order, then the trailer's offset
+//	rows     42 bytes for each object, in pack order, then the trailer's offset
 //	buckets  a hash table from id to row, 64-byte aligned; absent in tiny packs
 //	footer   the pack's length, the object count, the table's salt, a version
 //

@@ -78,7 +78,9 @@ type Object struct {
 	// Level is 1 for a root commit, one more than the highest parent's for
 	// other commits, and 0 for other types.
 	Level uint32
-	Type  git.Type
+	// Extent is, for a tree, no less than that of the paths under it.
+	Extent git.Extent
+	Type   git.Type
 	// Depth is 0 if this form is whole. See the depth rule.
 	Depth int
 	// Size is the length of the body. It is 0 for a commit, whose row holds
@@ -119,6 +121,7 @@ func (f *File) loadOnce(n int, o *Object) (err error) {
 	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
 	o.Type, o.Depth = git.Type(row[rowForm]&3+1), int(row[rowForm]>>2)
 	o.Offset, o.Length, o.crc = start, end-start, le.Uint32(row[rowEntryCRC:])
+	o.Extent = git.Extent{Depth: le.Uint16(row[rowExtent:]), PathBytes: le.Uint16(row[rowExtent+2:])}
 	if measure := le.Uint32(row[rowMeasure:]); o.Type == git.TypeCommit {
 		o.Level, o.Size = measure, 0
 	} else {

@@ -75,7 +75,7 @@ func TestFindInFilesOfManySizes(t *testing.T) {
 				t.Fatalf("among %d: Find(blob %d) = %+v, %v, %v", count, n, o, ok, err)
 			}
 		}
-		if index := len(f.Bytes()) - len(f.GitPack()); index > 44*count+160 {
+		if index := len(f.Bytes()) - len(f.GitPack()); index > 48*count+160 {
 			t.Errorf("the index of %d objects takes %d bytes", count, index)
 		}
 	}
@@ -145,7 +145,7 @@ func readDamaged(t *testing.T, s *Set, good *File, at int) (noticed int) {
 func TestUnknownVersion(t *testing.T) {
 	data := store(t).Bytes()
 	footer := data[len(data)-footerBytes:]
-	copy(footer[footerVersion:], "KIX2")
+	copy(footer[footerVersion:], "KIX9")
 	le.PutUint32(footer[footerCRC:], checksum(0, footer[:footerCRC]))
 	if _, err := Open(data); err == nil || errors.Is(err, ErrCorrupt) {
 		t.Errorf("Open = %v", err)

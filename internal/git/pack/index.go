@@ -26,8 +26,9 @@ const (
 	rowID       = 9  // the object's id
 	rowForm     = 29 // depth<<2 | type-1
 	rowMeasure  = 30 // the level of a commit, the size of anything else
-	rowEntryCRC = 34 // of the entry, header included
-	rowBytes    = 38
+	rowExtent   = 34 // of a tree: its depth, then its path bytes
+	rowEntryCRC = 38 // of the entry, header included
+	rowBytes    = 42
 
 	offsetBytes = 5
 )
@@ -53,7 +54,7 @@ const (
 	footerCRC       = 24
 	footerBytes     = 28
 
-	version = "KIX1"
+	version = "KIX2"
 )
 
 var (

@@ -18,15 +18,16 @@ type Generation uint64
 // A Repo is the name of a repository, OWNER/NAME.
 type Repo string
 
-var repoPart = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,99}$`)
+// A name may start with a dot, as ".github" does. An owner may not, since paths
+// such as /.well-known/ belong to the web.
+var repoName = regexp.MustCompile(`^\w[\w.-]{0,99}/(\w[\w.-]{0,99}|\.\w[\w.-]{0,98})$`)
 
-// ParseRepo checks that name is safe in a URL and in a key.
+// ParseRepo checks that name is safe in a URL, in a key and as a path.
 func ParseRepo(name string) (Repo, error) {
-	owner, rest, _ := strings.Cut(name, "/")
-	if !repoPart.MatchString(owner) || !repoPart.MatchString(rest) ||
-		strings.Contains(name, "..") || strings.HasSuffix(name, ".git") {
-		return "", fmt.Errorf("%.220q is not a repository name: use OWNER/NAME, each of up to 100 "+
-			"letters, digits, '_', '-' and single dots, and starting with neither '-' nor '.'", name)
+	if !repoName.MatchString(name) || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), "/.git") ||
+		strings.HasSuffix(name, ".git") {
+		return "", fmt.Errorf("%.220q is not a repository name: use OWNER/NAME, each of up to 100 letters, digits, "+
+			"'_', '-' and single dots; neither may start with '-', nor OWNER with '.', nor NAME end in '.git'", name)
 	}
 	return Repo(name), nil
 }

@@ -44,7 +44,7 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 			len(path) > maxPathBytes || e.Mode == git.ModeSymlink && e.Size > maxPathBytes {
 			return fmt.Errorf("the tree is %w: clone it", ErrTooLarge)
 		}
-		return nil
+		return r.checkUnpackable(e)
 	})
 	if err != nil {
 		return err
@@ -58,6 +58,23 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 		return err
 	}
 	return out.Flush()
+}
+
+// checkUnpackable turns down a folder that an administrator has admitted, and that
+// would make an archive write outside itself, or into .git.
+func (r *Repository) checkUnpackable(e Entry) error {
+	if e.Mode != git.ModeTree {
+		return nil
+	}
+	body, err := r.metadata(e.ID)
+	if err != nil {
+		return err
+	}
+	const unsafe = git.RuleDot | git.RuleDotDot | git.RuleDotGit | git.RuleSlash | git.RuleDuplicate
+	if _, err := git.Check(git.TypeTree, body, git.AllRules&^unsafe); err != nil {
+		return fmt.Errorf("archive %w: tree %v is unsafe to unpack: %w", ErrNotFound, e.ID, err)
+	}
+	return nil
 }
 
 // walk visits an entry and all beneath it. A folder's path ends in a slash, and

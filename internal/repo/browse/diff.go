@@ -97,7 +97,7 @@ func (d *differ) trees(prefix string, from, to git.ID) error {
 			after = b.Entry
 			moreB = b.Next()
 		}
-		if before.ID == after.ID && before.Mode == after.Mode {
+		if before.ID == after.ID && before.Mode.Canonical() == after.Mode.Canonical() {
 			continue
 		}
 		if err := d.entries(prefix, before, after); err != nil {

@@ -55,7 +55,7 @@ func (r *Repository) iterate(tree git.ID) (git.TreeIter, error) {
 }
 
 func (r *Repository) entryOf(stored git.TreeEntry) (Entry, error) {
-	e := Entry{Name: string(stored.Name), Mode: stored.Mode, ID: stored.ID}
+	e := Entry{Name: string(stored.Name), Mode: stored.Mode.Canonical(), ID: stored.ID}
 	if e.Mode.Type() != git.TypeBlob {
 		return e, nil
 	}

@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
@@ -14,6 +15,10 @@ import (
 // receive checks the push while the copy is being confirmed. An older snapshot
 // will do for a push that passes, since the log judges it, but not for a refusal.
 func (p *pusher) receive(ctx context.Context) (err error) {
+	admitted, err := p.admission()
+	if err != nil {
+		return err
+	}
 	if p.ID == (wal.EntryID{}) {
 		p.snapshot, p.confirm, err = p.copy.Presume(ctx)
 	} else {
@@ -29,7 +34,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
-		TempDir: p.copy.TempDir(), Limits: p.limits, Progress: p.Progress,
+		TempDir: p.copy.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Mend: func(err error) (live, condemned *pack.Set, ok bool) {
 			if again := p.mend(ctx, err) || p.stopPresuming(); !again {
 				return nil, nil, false
@@ -45,6 +50,28 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+// AdmitOption starts a push option that lists, with commas, the object ids and the
+// checks to waive. Like any option it is logged, with the actor.
+const AdmitOption = "admit="
+
+func (r Request) admission() (admitted git.Admission, err error) {
+	for _, option := range r.Options {
+		names, ok := strings.CutPrefix(option, AdmitOption)
+		if !ok {
+			continue
+		}
+		if !r.MayAdmit {
+			return admitted, refuse(Whole, "only an administrator of the whole repository may admit objects, by git push or kedge import")
+		}
+		for name := range strings.SplitSeq(names, ",") {
+			if err := admitted.Add(name); err != nil {
+				return admitted, refuse(Whole, "%v", err)
+			}
+		}
+	}
+	return admitted, nil
 }
 
 // confirmed returns the snapshot for which confirm waits, if the push was read

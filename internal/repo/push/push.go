@@ -42,6 +42,8 @@ type Request struct {
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
+	// MayAdmit lets Options waive checks on the objects. See [AdmitOption].
+	MayAdmit bool
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position

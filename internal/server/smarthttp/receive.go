@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
@@ -30,7 +31,7 @@ func (x *exchange) receive() error {
 	raw, report := x.rawBody(), &report{w: x.w}
 	raw.atEnd = report.begin
 	defer report.stop()
-	body, err := x.decode(raw)
+	body, err := x.decodePush(raw)
 	if err != nil {
 		return x.refuseUnread(err, report)
 	}
@@ -91,10 +92,12 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 		return c, err
 	}
 	report.keepAlive()
+	grant := x.caller.Grant
 	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
 		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
-		Pack: body, Limits: x.Limits, Progress: report.progress(c),
+		MayAdmit: grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
+		Pack:     body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
 }

@@ -1,0 +1,47 @@
+package git
+
+import "math"
+
+// The limits on the paths under a tree.
+const (
+	// MaxTreeDepth is the lowest default of core.maxTreeDepth in any build of Git.
+	// Beyond its own, a client cannot even fetch a branch that it never checks out.
+	MaxTreeDepth = 512
+	// MaxPathBytes is the longest path that any common system can create.
+	MaxPathBytes = 4096
+)
+
+// An Extent measures the paths under a tree: the most names in one, and the most
+// bytes. It is zero for anything else. Both numbers saturate.
+type Extent struct{ Depth, PathBytes uint16 }
+
+// Under returns the extent of a tree whose only entry has extent e, and a name of
+// the given length.
+func (e Extent) Under(nameBytes int) Extent { return e.Plus(Extent{1, saturate(nameBytes)}) }
+
+// Plus returns the extent of two paths that are joined.
+func (e Extent) Plus(other Extent) Extent {
+	bytes := int(e.PathBytes) + int(other.PathBytes)
+	if e.Depth > 0 && other.Depth > 0 {
+		bytes++ // The slash.
+	}
+	return Extent{saturate(int(e.Depth) + int(other.Depth)), saturate(bytes)}
+}
+
+func saturate(n int) uint16 { return uint16(min(n, math.MaxUint16)) }
+
+// Max returns the least extent that covers both.
+func (e Extent) Max(other Extent) Extent {
+	return Extent{max(e.Depth, other.Depth), max(e.PathBytes, other.PathBytes)}
+}
+
+// Check returns a *Fault if e is beyond a limit that is not waived.
+func (e Extent) Check(waived Rules) error {
+	if e.Depth > MaxTreeDepth && waived&RuleTreeDepth == 0 {
+		return waived.Enforce(RuleTreeDepth, "its folders are nested more than %d deep", MaxTreeDepth)
+	}
+	if e.PathBytes > MaxPathBytes {
+		return waived.Enforce(RulePathBytes, "a path in it is longer than %d bytes", MaxPathBytes)
+	}
+	return nil
+}
