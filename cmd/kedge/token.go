@@ -26,6 +26,7 @@ func (*tokenCommand) Help() string {
 type mintCommand struct {
 	Secret    string        `help:"The cluster's secret. Of a comma-separated list, the first signs."`
 	Subject   string        `help:"Who holds the token, as the log will show it. Default: operator."`
+	Agent     string        `placeholder:"NAME" help:"Which of the subject's agents holds it. Each has its own idempotency keys."`
 	Repo      []string      `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
 	Access    auth.Access   `default:"write" help:"One of read, write and admin."`
 	RefPrefix []string      `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
@@ -45,7 +46,7 @@ func (c *mintCommand) Run(ctx context.Context) error {
 	if c.TTL <= 0 {
 		return errors.New("--ttl must be positive")
 	}
-	scope := api.Scope{Subject: c.Subject, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
+	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
 	if c.Secret != "" && !typed(c.Server, "KEDGE_SERVER") && !typed(c.Cluster, "KEDGE_CLUSTER") {
 		return c.mintOffline(scope)
 	}
@@ -72,7 +73,7 @@ func (c *mintCommand) mintOffline(s api.Scope) error {
 	}
 	token := api.Token{Scope: s}
 	token.Token, err = keys.Mint(auth.Grant{
-		Subject: s.Subject, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
+		Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
 	})
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ const (
 	// MaxParents bounds how many times a grant can be narrowed in a row.
 	MaxParents = 8
 
-	// maxNameBytes bounds a grant's id and subject, which are written to logs.
+	// maxNameBytes bounds a grant's id, subject and agent.
 	maxNameBytes = 256
 )
 
@@ -28,6 +28,9 @@ type Grant struct {
 	ID string
 	// Subject is who holds the token.
 	Subject string
+	// Agent, unless empty, tells apart those who act as one subject. It has a name
+	// for each narrowing that gave one, with slashes between them.
+	Agent string
 	// Repos lists patterns: a name such as "acme/web", or a prefix of names
 	// followed by a star, such as "acme/*" or "*".
 	Repos  []string
@@ -42,6 +45,15 @@ type Grant struct {
 	// Parents lists the ids of the tokens that this one was narrowed from,
 	// oldest first, so that revoking one revokes its descendants.
 	Parents []string
+}
+
+// Line returns the ids of the grant's ancestors, oldest first, and then its own.
+func (g *Grant) Line() []string { return slices.Concat(g.Parents, []string{g.ID}) }
+
+// Holder identifies who uses the token. It is the same for a token that is minted
+// again with the same subject, agent and ref prefixes, and differs otherwise.
+func (g *Grant) Holder() string {
+	return fmt.Sprintf("%q%q%q", g.Subject, g.Agent, slices.Compact(slices.Sorted(slices.Values(g.RefPrefixes))))
 }
 
 // Allows reports whether the grant gives that access to the repository.
@@ -85,16 +97,24 @@ func ViewPrefix(view string) string {
 // Narrow returns a new grant with the limits in want, taking from g those that
 // want leaves empty. It fails with ErrWider if that would allow anything that g
 // does not. The subject stays g's, or a holder could act in another's name.
+// For the same reason, an agent's name is added to g's.
 func (g *Grant) Narrow(want Grant) (Grant, error) {
 	child := Grant{
 		ID:          rand.Text(),
 		Subject:     cmp.Or(want.Subject, g.Subject),
+		Agent:       g.Agent,
 		Repos:       orList(want.Repos, g.Repos),
 		Access:      cmp.Or(want.Access, g.Access),
 		RefPrefixes: orList(want.RefPrefixes, g.RefPrefixes),
 		View:        cmp.Or(want.View, g.View),
 		Expires:     want.Expires,
 		Parents:     append(slices.Clone(g.Parents), g.ID),
+	}
+	if want.Agent != "" {
+		child.Agent = want.Agent
+		if g.Agent != "" {
+			child.Agent = g.Agent + "/" + want.Agent
+		}
 	}
 	if child.Expires.IsZero() {
 		child.Expires = g.Expires
@@ -150,8 +170,8 @@ func (g *Grant) check() error {
 		return errors.New("no access level")
 	case g.Expires.IsZero():
 		return errors.New("no expiry")
-	case len(g.ID) > maxNameBytes || len(g.Subject) > maxNameBytes:
-		return fmt.Errorf("id or subject longer than %d bytes", maxNameBytes)
+	case max(len(g.ID), len(g.Subject), len(g.Agent)) > maxNameBytes:
+		return fmt.Errorf("id, subject or agent longer than %d bytes", maxNameBytes)
 	case len(g.Parents) > MaxParents:
 		return fmt.Errorf("narrowed more than %d times", MaxParents)
 	}

@@ -28,6 +28,7 @@ var (
 // claims is a Grant as a token spells it.
 type claims struct {
 	jwt.RegisteredClaims
+	Agent       string   `json:"agent,omitempty"`
 	Repos       []string `json:"repos"`
 	Access      Access   `json:"access"`
 	RefPrefixes []string `json:"ref_prefixes,omitempty"`
@@ -67,6 +68,7 @@ func (k *Keys) Mint(g Grant) (string, error) {
 			Subject:   g.Subject,
 			ExpiresAt: jwt.NewNumericDate(g.Expires),
 		},
+		Agent:       g.Agent,
 		Repos:       g.Repos,
 		Access:      g.Access,
 		RefPrefixes: g.RefPrefixes,
@@ -122,6 +124,7 @@ func (k *Keys) parse(token string) (*Grant, error) {
 	grant := &Grant{
 		ID:          cmp.Or(c.ID, impliedID(token)),
 		Subject:     c.Subject,
+		Agent:       c.Agent,
 		Repos:       c.Repos,
 		Access:      c.Access,
 		RefPrefixes: c.RefPrefixes,

@@ -185,7 +185,10 @@ func (c *Copy) restore(ctx context.Context, next *step) error {
 		return err
 	}
 	next.state, err = wal.Restore(c.repo, manifest, opened(next.tables), memory)
-	return err
+	if err != nil {
+		return err
+	}
+	return next.state.LoadReceipts(ctx, c.Fetch)
 }
 
 // replay applies the records after a position to next.state. Prepare, if given,

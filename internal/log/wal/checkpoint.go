@@ -35,6 +35,8 @@ type Manifest struct {
 	History  []Segment     `cbor:"4,keyasint,omitempty"`
 	// Memory links to the result of [State.EncodeMemory]. A tombstone has none.
 	Memory bucket.Link `cbor:"5,keyasint,omitzero"`
+	// Receipts are apart from it, so that a checkpoint need write only the new ones.
+	Receipts []Segment `cbor:"6,keyasint,omitempty"`
 }
 
 // memory is the part of a state that is bounded but not small.
@@ -44,10 +46,9 @@ type memory struct {
 	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
 	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
 	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
-	Receipts   []*Receipt   `cbor:"8,keyasint,omitempty"`
 }
 
-// EncodeMemory returns the state's remembered verdicts, receipts, recent refs and
+// EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
 	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 && s.Timeline.Latest.Position == 0 {
@@ -59,7 +60,6 @@ func (s *State) EncodeMemory() []byte {
 		Trunk:      s.Recent.Trunk,
 		Timeline:   s.Timeline,
 		TrunkMoves: s.Recent.trunkMoves,
-		Receipts:   s.receipts.all(),
 	})
 }
 
@@ -98,7 +98,7 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch Fetch) (*Manifest, error
 }
 
 // Restore returns the state that a manifest stores, given its tables, opened,
-// and the bytes of its memory, if it has one.
+// and the bytes of its memory, if it has one. [State.LoadReceipts] adds the rest.
 func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*State, error) {
 	var mem memory
 	if !m.Memory.IsZero() {
@@ -106,7 +106,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 			return nil, err
 		}
 	}
-	if slices.Contains(mem.Recent, nil) || slices.Contains(mem.Receipts, nil) {
+	if slices.Contains(mem.Recent, nil) {
 		return nil, fmt.Errorf("%w: malformed memory", ErrFormat)
 	}
 	s := NewState(repo)
@@ -116,9 +116,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
 	}
-	for _, receipt := range mem.Receipts {
-		s.receipts.add(receipt)
-	}
+	s.receiptSegments = m.Receipts
 	for _, ref := range mem.Recent {
 		s.Recent.note(ref)
 	}
@@ -129,7 +127,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 // so frees the memory of the changes that the checkpoint holds. What the state
 // means stays the same.
 func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
-	s.Base = m.Position
+	s.Base, s.receiptSegments = m.Position, m.Receipts
 	if m.Position < s.Born {
 		return // The checkpoint is of an earlier repository of this name.
 	}

@@ -60,6 +60,7 @@ type Entry struct {
 	Subscribe   *Subscribe   `cbor:"33,keyasint,omitempty"`
 	Unsubscribe *Unsubscribe `cbor:"34,keyasint,omitempty"`
 	Acknowledge *Acknowledge `cbor:"35,keyasint,omitempty"`
+	Refuse      *Refuse      `cbor:"39,keyasint,omitempty"`
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
@@ -74,7 +75,7 @@ type operation interface {
 // operations returns those that are set.
 func (e *Entry) operations() []operation {
 	return slices.Concat(
-		ifSet(e.Push), ifSet(e.Notice),
+		ifSet(e.Push), ifSet(e.Notice), ifSet(e.Refuse),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),

@@ -21,6 +21,7 @@ const (
 	magicManifest = "KMAN"
 	magicMemory   = "KMEM"
 	magicHistory  = "KHIS"
+	magicReceipts = "KRCT"
 )
 
 var (

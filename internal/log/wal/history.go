@@ -42,7 +42,7 @@ func (s *State) record(e *Entry, event Event) {
 	s.Changed = s.Position
 }
 
-// A Segment is a stored run of events, the first at First and the last at Last.
+// A Segment is a stored run of events or receipts, the first at First and the last at Last.
 type Segment struct {
 	Link  bucket.Link `cbor:"1,keyasint"`
 	First Position    `cbor:"2,keyasint"`

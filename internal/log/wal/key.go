@@ -67,6 +67,7 @@ const (
 	KindMemory   Kind = "memory"
 	KindTable    Kind = "refs"
 	KindHistory  Kind = "history"
+	KindReceipts Kind = "receipts"
 )
 
 // NewKey returns a key that has never been used.

@@ -60,7 +60,7 @@ func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.erase()
-	s.Purged = s.Position
+	s.Purged, s.receipts = s.Position, receipts{}
 	return verdict(Accepted)
 }
 
@@ -74,5 +74,5 @@ func (s *State) erase() {
 	}
 	s.Refs, s.Tables = refs.NewMap(), nil
 	s.History, s.Events, s.eventsEnd = nil, nil, nil
-	s.Recent, s.Timeline, s.receipts = newRecent(), Timeline{}, receipts{}
+	s.Recent, s.Timeline = newRecent(), Timeline{}
 }

@@ -2,29 +2,44 @@ package wal
 
 import (
 	"bytes"
-	"cmp"
+	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git"
 )
 
-// MaxReceipts bounds the idempotency keys that a repository remembers.
-const MaxReceipts = 16384
+const (
+	// KeyLifetime is the least time, by the bucket's clock, for which an
+	// idempotency key is remembered.
+	KeyLifetime = time.Hour
+	// maxReceiptBytes bounds a log's receipts. Each counts for receiptBytes and the
+	// length of its refusal.
+	maxReceiptBytes = 64 << 20
+	receiptBytes    = 128
+)
 
 // A Digest is the start of a SHA-256.
 type Digest [16]byte
 
-// Once makes a push apply at most once for a key that its client chose. An
-// [EntryID] cannot do that, since each request for the push makes a new entry.
+// An Account is a hash that names someone to whom receipts are charged.
+type Account uint64
+
+// Once gives a request one answer, under a key that its client chose. An [EntryID]
+// cannot do that, since each repeat of the request makes a new entry.
 type Once struct {
-	// Key is of the actor and the client's key, and Request of what was asked.
+	// Key is of the client's identity and its key, and Request of what was asked.
 	Key     Digest `cbor:"1,keyasint"`
 	Request Digest `cbor:"2,keyasint"`
 	// AnyOld says that the old values are the server's guess, so that [Moved]
 	// calls for another try and is no answer to the client.
 	AnyOld bool `cbor:"3,keyasint,omitempty"`
+	// Accounts are charged for the receipt. Each is a part of the one before it.
+	Accounts []Account `cbor:"4,keyasint,omitempty"`
 }
 
 // A Receipt is the first answer to a key. Refusals have receipts too: else a
@@ -35,12 +50,12 @@ type Receipt struct {
 	Verdict      Verdict
 	// New is the value that the push had for its first ref.
 	New git.ID
+	// Refusal is the answer of a [Refuse], whose receipt has the code [Refused].
+	Refusal  []byte
+	Accounts []Account
 }
 
-// receipts has no trees until it is used, and so costs most repositories nothing.
-type receipts struct {
-	byKey, byAge *btree.BTreeG[*Receipt]
-}
+func (r *Receipt) size() int64 { return receiptBytes + int64(len(r.Refusal)) }
 
 // Receipt returns the first answer to a key, if that is still remembered.
 func (s *State) Receipt(key Digest) (*Receipt, bool) {
@@ -50,44 +65,201 @@ func (s *State) Receipt(key Digest) (*Receipt, bool) {
 	return s.receipts.byKey.Get(&Receipt{Key: key})
 }
 
-func (r receipts) clone() receipts {
-	if r.byKey == nil {
-		return r
-	}
-	return receipts{r.byKey.Copy(), r.byAge.Copy()}
+// Refuse makes a refusal that was found outside the log the answer to a key. It
+// needs no repository, since the lack of one is such a refusal.
+type Refuse struct {
+	Once Once `cbor:"1,keyasint"`
+	// Answer means nothing to the log.
+	Answer []byte `cbor:"2,keyasint"`
 }
 
-func (r receipts) all() []*Receipt {
-	if r.byAge == nil {
-		return nil
+func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
+	if s.Life == Unborn {
+		s.Changed = s.Position // The log would otherwise be purged at once, and the key with it.
 	}
-	return slices.Collect(r.byAge.Scan)
-}
-
-func (r *receipts) add(receipt *Receipt) {
-	if r.byKey == nil {
-		r.byKey = newTree(func(a, b *Receipt) bool { return bytes.Compare(a.Key[:], b.Key[:]) < 0 })
-		r.byAge = newTree(func(a, b *Receipt) bool { return cmp.Less(a.Verdict.Position, b.Verdict.Position) })
+	receipt := r.Once.receipt()
+	receipt.Verdict, receipt.Refusal = Verdict{Code: Refused, Position: s.Position}, r.Answer
+	code := s.admitKey(receipt)
+	if code == Accepted {
+		s.receipts.add(receipt)
 	}
-	r.byKey.Set(receipt)
-	r.byAge.Set(receipt)
-	if r.byAge.Len() > MaxReceipts {
-		oldest, _ := r.byAge.PopMin()
-		r.byKey.Delete(oldest)
-	}
+	return verdict(code)
 }
 
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 	if p.Once == nil || len(p.Updates) == 0 {
 		return p.attempt(s, e)
 	}
-	if _, answered := s.Receipt(p.Once.Key); answered {
-		return verdict(Repeated)
+	// Whether a log holds a repository must not depend on receipts, which
+	// [Index.Alive] does not read.
+	if s.Life != Alive {
+		return verdict(NoRepository)
+	}
+	receipt := p.Once.receipt()
+	if code := s.admitKey(receipt); code != Accepted {
+		return verdict(code)
 	}
 	v, err := p.attempt(s, e)
-	if err == nil && v.Code != Stale && (v.Code != Moved || !p.Once.AnyOld) {
+	triesAgain := v.Code == Stale || (v.Code == Moved && p.Once.AnyOld)
+	if err == nil && !triesAgain {
 		v.Position = s.Position
-		s.receipts.add(&Receipt{Key: p.Once.Key, Request: p.Once.Request, Verdict: v, New: p.Updates[0].New})
+		receipt.Verdict, receipt.New = v, p.Updates[0].New
+		s.receipts.add(receipt)
 	}
 	return v, err
+}
+
+func (o *Once) receipt() *Receipt {
+	return &Receipt{Key: o.Key, Request: o.Request, Accounts: o.Accounts}
+}
+
+// admitKey says whether a receipt may be added.
+func (s *State) admitKey(receipt *Receipt) Code {
+	s.forgetOldReceipts()
+	if _, answered := s.Receipt(receipt.Key); answered {
+		return Repeated
+	}
+	if !s.receipts.hasRoom(receipt) {
+		return NoRoomForKey
+	}
+	return Accepted
+}
+
+func (s *State) forgetOldReceipts() {
+	if s.receipts.byKey != nil {
+		now := time.Unix(s.Timeline.Latest.Unix, 0)
+		s.receipts.forgetThrough(s.Timeline.Reached(now.Add(-KeyLifetime)))
+	}
+}
+
+// receipts belong to the log, and outlast a repository that is deleted and made
+// again. There are no trees while there are no receipts.
+type receipts struct {
+	byKey, byAge *btree.BTreeG[*Receipt]
+	// balances has each account that some receipt is charged to.
+	balances *btree.BTreeG[balance]
+	bytes    int64
+}
+
+type balance struct {
+	account Account
+	bytes   int64
+}
+
+func (r receipts) clone() receipts {
+	if r.byKey == nil {
+		return r
+	}
+	return receipts{r.byKey.Copy(), r.byAge.Copy(), r.balances.Copy(), r.bytes}
+}
+
+// hasRoom lets an account hold no more than what it leaves free of the room of the
+// account before it. So whatever one takes, as much again is left for the others.
+func (r receipts) hasRoom(receipt *Receipt) bool {
+	free := maxReceiptBytes - r.bytes - receipt.size()
+	for _, account := range receipt.Accounts {
+		free -= r.charged(account) + receipt.size()
+	}
+	return free >= 0
+}
+
+func (r receipts) charged(account Account) int64 {
+	if r.balances == nil {
+		return 0
+	}
+	b, _ := r.balances.Get(balance{account: account})
+	return b.bytes
+}
+
+func (r *receipts) charge(accounts []Account, size int64) {
+	r.bytes += size
+	for _, account := range accounts {
+		if b := (balance{account, r.charged(account) + size}); b.bytes == 0 {
+			r.balances.Delete(b)
+		} else {
+			r.balances.Set(b)
+		}
+	}
+}
+
+func (r *receipts) add(receipt *Receipt) {
+	if r.byKey == nil {
+		r.byKey = newTree(func(a, b *Receipt) bool { return bytes.Compare(a.Key[:], b.Key[:]) < 0 })
+		r.byAge = newTree(func(a, b *Receipt) bool { return a.Verdict.Position < b.Verdict.Position })
+		r.balances = newTree(func(a, b balance) bool { return a.account < b.account })
+	}
+	r.byKey.Set(receipt)
+	r.byAge.Load(receipt)
+	r.charge(receipt.Accounts, receipt.size())
+}
+
+func (r *receipts) forgetThrough(position Position) {
+	for {
+		oldest, ok := r.byAge.Min()
+		if !ok {
+			*r = receipts{}
+			return
+		}
+		if oldest.Verdict.Position > position {
+			return
+		}
+		r.byAge.PopMin()
+		r.byKey.Delete(oldest)
+		r.charge(oldest.Accounts, -oldest.size())
+	}
+}
+
+// StoredReceipts returns the segments of the state's checkpoint, less whatever has
+// been forgotten. A segment may hold receipts from before its First, which are void.
+func (s *State) StoredReceipts() []Segment {
+	if s.receipts.byAge == nil {
+		return nil
+	}
+	oldest, _ := s.receipts.byAge.Min()
+	segments := slices.DeleteFunc(slices.Clone(s.receiptSegments), func(g Segment) bool { return g.Last < oldest.Verdict.Position })
+	if len(segments) > 0 {
+		segments[0].First = oldest.Verdict.Position
+	}
+	return segments
+}
+
+// ReceiptsFrom returns the receipts at and after a position, oldest first.
+func (s *State) ReceiptsFrom(position Position) (found []*Receipt) {
+	if s.receipts.byAge != nil {
+		s.receipts.byAge.Ascend(&Receipt{Verdict: Verdict{Position: position}}, func(r *Receipt) bool {
+			found = append(found, r)
+			return true
+		})
+	}
+	return found
+}
+
+// EncodeReceipts returns the content of a segment.
+func EncodeReceipts(receipts []*Receipt) []byte { return seal(magicReceipts, receipts) }
+
+// LoadReceipts completes a state that [Restore] has just returned.
+func (s *State) LoadReceipts(ctx context.Context, fetch Fetch) error {
+	var group errgroup.Group
+	loaded := make([][]*Receipt, len(s.receiptSegments))
+	for i, segment := range s.receiptSegments {
+		group.Go(func() error {
+			data, err := fetch(ctx, segment.Link)
+			if err != nil {
+				return fmt.Errorf("read receipts: %w", err)
+			}
+			return unseal(magicReceipts, data, &loaded[i])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, receipt := range slices.Concat(loaded...) {
+		if receipt == nil {
+			return fmt.Errorf("%w: malformed receipt", ErrFormat)
+		}
+		if receipt.Verdict.Position >= s.receiptSegments[0].First {
+			s.receipts.add(receipt)
+		}
+	}
+	return nil
 }

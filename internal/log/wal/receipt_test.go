@@ -2,36 +2,100 @@ package wal
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
-
-	"kedge.dev/kedge/internal/git"
 )
 
-func TestKeysAreForgottenOldestFirst(t *testing.T) {
-	s := NewState("acme/web")
-	create := func(n int) Code {
-		once := new(Once)
-		binary.LittleEndian.PutUint32(once.Key[:], uint32(n))
-		v, err := s.Apply(&Entry{
-			ID:   EntryID{Stamp: s.Position, Nonce: NewNonce()},
-			Push: &Push{Once: once, Updates: []Update{{Name: fmt.Sprint("refs/heads/", n), New: git.ID{1}}}},
-		})
-		if err != nil {
-			t.Fatal(err)
+// A keyStory logs entries under numbered keys.
+type keyStory struct {
+	story
+	keys uint32
+}
+
+func onceFor(n uint32, accounts ...Account) Once {
+	once := Once{Accounts: accounts}
+	binary.BigEndian.PutUint32(once.Key[:], n)
+	return once
+}
+
+// refuse logs a large refusal under a new key, so that a few hundred fill the room.
+func (k *keyStory) refuse(accounts ...Account) Code {
+	k.keys++
+	e := k.prepared(Entry{Refuse: &Refuse{Once: onceFor(k.keys, accounts...), Answer: make([]byte, maxReceiptBytes/512)}})
+	return must(k.Apply(e)).Code
+}
+
+func keyedPush(once Once, u Update) Entry {
+	return Entry{Push: &Push{Once: &once, Updates: []Update{u}}}
+}
+
+func TestFloodOfKeysHarmsOnlyItsSender(t *testing.T) {
+	const platform, root, agent, bot = 1, 2, 3, 4
+	k := &keyStory{story: newStory(t)}
+	k.log(Entry{Create: &Create{}}, Accepted)
+	first := keyedPush(onceFor(0, bot), set("refs/heads/main", none, valueA))
+	k.log(first, Accepted)
+
+	// The agent mints a token for each key.
+	for k.refuse(platform, root, agent, Account(1000+k.keys)) == Accepted {
+	}
+	if k.receipts.bytes > maxReceiptBytes/4 {
+		t.Errorf("one agent holds %d bytes", k.receipts.bytes)
+	}
+	k.log(first, Repeated)
+	for name, accounts := range map[string][]Account{"a sibling": {platform, root, 5, 6}, "the parent": {platform, root, 7}, "a stranger": {bot}} {
+		for range 10 {
+			if code := k.refuse(accounts...); code != Accepted {
+				t.Fatalf("%s is told %q", name, code)
+			}
 		}
-		return v.Code
 	}
-	for n := range MaxReceipts {
-		create(n)
+	k.log(keyedPush(onceFor(1<<30, platform, root, agent, 8), set("refs/heads/new", none, valueA)), NoRoomForKey)
+	if k.RefCount != 1 {
+		t.Error("a push was applied with no room for its key")
 	}
-	before := s
-	s = s.Clone()
-	create(MaxReceipts)
-	if second, first := create(1), create(0); second != Repeated || first != Moved {
-		t.Errorf("the second key gets %q, and the first %q", second, first)
+
+	for k.refuse(Account(1000+k.keys)) == Accepted {
 	}
-	if r, ok := before.Receipt(Digest{}); !ok || r.Verdict.Position != 1 {
+	if k.receipts.bytes > maxReceiptBytes {
+		t.Errorf("all subjects hold %d bytes", k.receipts.bytes)
+	}
+	k.log(first, Repeated)
+}
+
+func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	at := func(bucketSeconds int64, e Entry, want Code) {
+		t.Helper()
+		e.Seen = Sighting{Position: s.Position, Unix: bucketSeconds}
+		e.UnixMillis = int64(s.Position) << 40 // The servers' clocks gain years.
+		s.log(e, want)
+	}
+	const start = 1_000_000
+	hour := int64(KeyLifetime.Seconds())
+	push := keyedPush(onceFor(1, 1), set("refs/heads/main", none, valueA))
+	at(start-hour/2, push, Accepted)
+	at(start, push, Repeated)
+	at(start+hour, push, Repeated)
+	before := s.State
+	s.State = s.Clone()
+	at(start+hour+1, Entry{Notice: &Notice{}}, Accepted)
+	if s.receipts != (receipts{}) {
+		t.Error("an old key is still remembered, or charged for")
+	}
+	if _, ok := before.Receipt(push.Push.Once.Key); !ok {
 		t.Error("a clone changed its original")
 	}
+}
+
+func TestRefusalAndPushExcludeEachOther(t *testing.T) {
+	s := newStory(t)
+	create := set("refs/heads/main", none, valueA)
+	s.log(Entry{Refuse: &Refuse{Once: onceFor(1)}}, Accepted)
+	s.log(Entry{Purge: &Purge{}}, Outdated)
+	s.log(keyedPush(onceFor(2), create), NoRepository)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	s.log(keyedPush(onceFor(1), create), Repeated)
+	s.log(keyedPush(onceFor(2), create), Accepted)
+	s.log(Entry{Refuse: &Refuse{Once: onceFor(2)}}, Repeated)
 }

@@ -30,6 +30,9 @@ type State struct {
 	// much of it is in use. Only the state that has all of that may append.
 	eventsEnd *atomic.Int64
 
+	// receiptSegments hold the receipts up to Base.
+	receiptSegments []Segment
+
 	Recent   Recent
 	Timeline Timeline
 
@@ -45,7 +48,8 @@ type Facts struct {
 	// Born is where the repository last began afresh. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
-	// Changed is the position of the last [Event].
+	// Changed is the position of the last [Event], or while there is no repository to
+	// have had one, of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`
 	// TagsChanged is the position of the last change under refs/tags/.
 	TagsChanged Position `cbor:"5,keyasint,omitempty"`
@@ -126,6 +130,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		s.Generation++
 	}
 	s.forgetOldVerdicts()
+	s.forgetOldReceipts()
 	return verdict, nil
 }
 

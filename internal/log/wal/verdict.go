@@ -27,10 +27,14 @@ const (
 	Outdated
 	// Full: the entry would pass a bound on the state's size.
 	Full
-	// Repeated: the idempotency key of the push already has a [Receipt].
+	// Repeated: the idempotency key already has a [Receipt].
 	Repeated
 	// NotForward: an update that is [Update.ForwardOnly] needs force.
 	NotForward
+	// NoRoomForKey: the key's receipt would be more than its accounts may hold.
+	NoRoomForKey
+	// Refused is only found in the receipt of a [Refuse].
+	Refused
 )
 
 var codeText = map[Code]string{
@@ -48,6 +52,8 @@ var codeText = map[Code]string{
 	Full:                "the repository is at a limit",
 	Repeated:            "already answered",
 	NotForward:          "the update is not a fast-forward, or moves a tag: it needs force",
+	NoRoomForKey:        "too many idempotency keys in the last hour; try again later",
+	Refused:             "refused",
 }
 
 func (c Code) String() string { return codeText[c] }

@@ -54,6 +54,9 @@ func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	if m.History, err = flushEvents(ctx, s, j.copy.Fetch, write); err != nil {
 		return err
 	}
+	if m.Receipts, err = flushReceipts(s, write); err != nil {
+		return err
+	}
 	if memory := s.EncodeMemory(); memory != nil {
 		if m.Memory, err = write(wal.KindMemory, memory); err != nil {
 			return err
@@ -101,7 +104,7 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
 	}
 	for size := int64(len(wal.EncodeEvents(events))); len(segments) > 0; {
 		last := segments[len(segments)-1]
-		if last.Link.Size > max(size, smallSegmentBytes) || size+last.Link.Size > maxSegmentBytes {
+		if !swallows(size, last) {
 			break
 		}
 		older, err := history.Read(ctx, fetch, last)
@@ -113,4 +116,29 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
 	}
 	link, err := write(wal.KindHistory, wal.EncodeEvents(events))
 	return append(segments, wal.Segment{Link: link, First: events[0].Position, Last: events[len(events)-1].Position}), err
+}
+
+// swallows reports whether a new segment of some size should take in the last one.
+func swallows(size int64, last wal.Segment) bool {
+	return last.Link.Size <= max(size, smallSegmentBytes) && size+last.Link.Size <= maxSegmentBytes
+}
+
+// flushReceipts returns segments that hold all the receipts of s.
+func flushReceipts(s *wal.State, write func(wal.Kind, []byte) (bucket.Link, error)) ([]wal.Segment, error) {
+	segments, from := s.StoredReceipts(), s.Base+1
+	fresh := s.ReceiptsFrom(from)
+	if len(fresh) == 0 {
+		return segments, nil
+	}
+	for size := int64(len(wal.EncodeReceipts(fresh))); len(segments) > 0; {
+		last := segments[len(segments)-1]
+		if !swallows(size, last) {
+			break
+		}
+		segments, size, from = segments[:len(segments)-1], size+last.Link.Size, last.First
+	}
+	receipts := s.ReceiptsFrom(from)
+	link, err := write(wal.KindReceipts, wal.EncodeReceipts(receipts))
+	first, last := receipts[0], receipts[len(receipts)-1]
+	return append(segments, wal.Segment{Link: link, First: first.Verdict.Position, Last: last.Verdict.Position}), err
 }

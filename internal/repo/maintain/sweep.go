@@ -99,7 +99,7 @@ func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link,
 
 func checkpointLinks(c wal.Checkpoint, m *wal.Manifest) []bucket.Link {
 	links := append([]bucket.Link{c.Link, m.Memory}, m.Tables...)
-	for _, segment := range m.History {
+	for _, segment := range slices.Concat(m.History, m.Receipts) {
 		links = append(links, segment.Link)
 	}
 	return slices.DeleteFunc(links, bucket.Link.IsZero)

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,17 +9,12 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-const (
-	// maxKeyBytes bounds an idempotency key.
-	maxKeyBytes = 256
-	// maxRebuilds bounds the pushes that may overtake a commit with no old value.
-	maxRebuilds = 64
-)
+// maxRebuilds bounds the pushes that may overtake a commit with no old value.
+const maxRebuilds = 64
 
 // A RefUpdate changes one ref. The zero ID, null or nothing means "absent".
 type RefUpdate struct {
@@ -91,103 +84,74 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	for range maxRebuilds {
-		receipt, err := x.attempt(c, once)
-		switch {
-		case err != nil:
-			return nil, err
-		case receipt.Verdict.Code == wal.Accepted:
-			x.setPosition(receipt.Verdict.Position)
-			return receipt, nil
-		case receipt.Verdict.Code != wal.Moved || !c.anyOld:
-			e := refusal(receipt.Verdict)
-			e.Ref = c.refs[receipt.Verdict.Update]
+	receipt, err := x.decide(c, once)
+	if err != nil && once != nil {
+		// The other errors answer this attempt only, and ask for a repeat.
+		e := x.explain(err)
+		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests {
 			return nil, e
 		}
+		receipt, err = x.settle(once, *e)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case receipt.Verdict.Code == wal.Accepted:
+		x.setPosition(receipt.Verdict.Position)
+		return receipt, nil
+	case receipt.Verdict.Code != wal.Refused:
+		return nil, c.refusal(receipt.Verdict)
+	}
+	e := new(Error)
+	if err := json.Unmarshal(receipt.Refusal, e); err != nil {
+		return nil, fmt.Errorf("read the key's answer: %w", err)
+	}
+	e.Position = receipt.Verdict.Position
+	return nil, e
+}
+
+// decide returns the receipt of a push that it has made, or the key's first answer.
+// The key is looked up before anything is prepared, since after the first time the
+// same request may no longer make sense.
+func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
+	for range maxRebuilds {
+		var (
+			request push.Request
+			receipt *wal.Receipt
+		)
+		err := browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) (err error) {
+			if receipt, err = x.replay(r.Now.State, once, 0); receipt == nil && err == nil {
+				request, err = c.prepare(r)
+			}
+			return err
+		})
+		if receipt != nil || err != nil {
+			return receipt, err
+		}
+		request.Actor, request.Limits, request.Once = x.caller.Actor(), x.Limits, once
+		position, err := push.Do(x.ctx, x.caller.Copy, request)
+		refused, isRefusal := errors.AsType[*push.Refusal](err)
+		switch {
+		case err == nil:
+			return &wal.Receipt{Verdict: wal.Verdict{Position: position}, New: request.Updates[0].New}, nil
+		case !isRefusal:
+			return nil, err
+		case refused.Verdict.Code == wal.Moved && c.anyOld:
+			continue
+		case refused.Verdict.Position > 0:
+			return nil, c.refusal(refused.Verdict)
+		}
+		e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
+		if refused.Update != push.Whole {
+			e.Ref = c.refs[refused.Update]
+		}
+		return nil, e
 	}
 	return nil, problem(http.StatusServiceUnavailable, "other pushes to the branch kept coming first; try again")
 }
 
-// once returns nil if the request has no idempotency key.
-func (x *exchange) once(c change) (*wal.Once, error) {
-	key := cmp.Or(c.key, x.r.Header.Get("Idempotency-Key"))
-	if key == "" {
-		return nil, nil
-	}
-	if len(key) > maxKeyBytes {
-		return nil, invalid("an idempotency key may have up to %d bytes", maxKeyBytes)
-	}
-	request, err := json.Marshal(c.request)
-	digest := func(data []byte) wal.Digest {
-		sum := sha256.Sum256(data)
-		return wal.Digest(sum[:])
-	}
-	return &wal.Once{Key: digest(fmt.Appendf(nil, "%q%q", x.caller.Actor(), key)), Request: digest(request), AnyOld: c.anyOld}, err
-}
-
-// attempt returns the log's verdict. The key is looked up before anything is
-// prepared, since after the first time the same request may no longer make sense.
-func (x *exchange) attempt(c change, once *wal.Once) (receipt *wal.Receipt, err error) {
-	var request push.Request
-	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) (err error) {
-		if receipt, err = x.replay(r.Now.State, once); receipt == nil && err == nil {
-			request, err = c.prepare(r)
-		}
-		return err
-	})
-	if receipt != nil || err != nil {
-		return receipt, err
-	}
-	request.Actor, request.Limits, request.Once = x.caller.Actor(), x.Limits, once
-	position, err := push.Do(x.ctx, x.caller.Copy, request)
-	refused, isRefusal := errors.AsType[*push.Refusal](err)
-	switch {
-	case err == nil:
-		return &wal.Receipt{Verdict: wal.Verdict{Position: position}, New: request.Updates[0].New}, nil
-	case !isRefusal:
-		return nil, err
-	case refused.Verdict.Code == wal.Repeated:
-		return x.overtakenByRepeat(once)
-	case refused.Verdict.Position > 0:
-		return &wal.Receipt{Verdict: refused.Verdict}, nil
-	}
-	e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
-	if refused.Update != push.Whole {
-		e.Ref = c.refs[refused.Update]
-	}
-	return nil, e
-}
-
-// replay returns the first answer to a key, or nil if there has been none.
-func (x *exchange) replay(s *wal.State, once *wal.Once) (*wal.Receipt, error) {
-	if once == nil {
-		return nil, nil
-	}
-	receipt, ok := s.Receipt(once.Key)
-	switch {
-	case !ok:
-		return nil, nil
-	case receipt.Request != once.Request:
-		return nil, &Error{
-			Status: http.StatusUnprocessableEntity, Code: "key_reused", Position: receipt.Verdict.Position,
-			Message: "the idempotency key has been used for a different request",
-		}
-	}
-	x.w.Header().Set("Idempotent-Replayed", "true")
-	return receipt, nil
-}
-
-// overtakenByRepeat returns the answer to a request with the same key that has
-// just been logged. If that cannot be read, it may have been an acceptance.
-func (x *exchange) overtakenByRepeat(once *wal.Once) (*wal.Receipt, error) {
-	snapshot, err := x.caller.Recent(x.ctx)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
-	}
-	defer snapshot.Release()
-	receipt, err := x.replay(snapshot.State, once)
-	if receipt == nil && err == nil {
-		err = fmt.Errorf("%w: the key's first answer is forgotten", replica.ErrUnknown)
-	}
-	return receipt, err
+func (c change) refusal(v wal.Verdict) *Error {
+	e := refusal(v)
+	e.Ref = c.refs[v.Update]
+	return e
 }

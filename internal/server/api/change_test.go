@@ -2,11 +2,13 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -191,6 +193,101 @@ func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
 	b.fails("key_reused", commits, commitBody("topic", "a", "2"), "Idempotency-Key", "k")
 	b.with(c.Mint(auth.Grant{Subject: "bob"})).ok(commits, body, "Idempotency-Key", "k")
 	b.value("topic")
+}
+
+func TestEveryRefusalIsTheKeysAnswer(t *testing.T) {
+	c, admins := start(t, 2)
+	a, b := admins[0], admins[1]
+	commits, refs := "POST "+web+"/commits", "POST "+web+"/refs"
+	type attempt struct{ request, body, answer string }
+	var attempts []attempt
+	refused := func(code, request, body string) {
+		t.Helper()
+		key := fmt.Sprint(len(attempts))
+		_, answer := a.try(request, body, keyHeader, key)
+		if e := a.fails(code, request, body, keyHeader, key); e.Position == 0 {
+			t.Errorf("the refusal of %s has no place in the log", body)
+		}
+		attempts = append(attempts, attempt{request, body, answer})
+	}
+	repeatAll := func(when string) {
+		t.Helper()
+		for i, first := range attempts {
+			_, answer := b.try(first.request, first.body, keyHeader, fmt.Sprint(i))
+			equal(t, when, answer, first.answer)
+		}
+	}
+	refused("not_found", commits, commitBody("early", "a", "1"))
+	a.collect(web) // This must not purge a log that has only just answered a key.
+	base := a.create().ID
+	tip := a.commit("main", "README", "changed").ID
+	a.ok("PATCH "+web+"/settings", `{"max_object_bytes": 1000}`)
+	r := c.Init(t)
+	unpushed := r.Commit(map[string]string{"a": "1"})
+
+	refused("not_found", commits, `{"branch": "new", "base": "later", "message": "m"}`)
+	refused("conflict", commits, fmt.Sprintf(`{"branch": "main", "base": "%s", "message": "m", "files": [{"path": "README", "content": ""}]}`, base))
+	refused("refused", commits, `{"branch": "main", "message": "m", "files": [{"path": "later", "delete": true}]}`)
+	refused("refused", commits, commitBody("main", "large", strings.Repeat("x", 2000)))
+	refused("refused", refs, fmt.Sprintf(`{"updates": [{"ref": "new", "new": "%s"}]}`, unpushed))
+	refused("needs_force", refs, fmt.Sprintf(`{"updates": [{"ref": "main", "old": "%s", "new": "%s"}]}`, tip, base))
+
+	a.ok("PATCH "+web+"/settings", `{"max_object_bytes": 0}`)
+	r.Git("push", c.Servers[0].Remote("acme/web"), "main:later")
+	a.commit("main", "README", "hello\n")
+	a.commit("main", "later", "1")
+	repeatAll("once the causes are gone")
+
+	body := commitBody("accepted", "a", "1")
+	attempts = append(attempts, attempt{commits, body, a.ok(commits, body, keyHeader, fmt.Sprint(len(attempts)))})
+	a.ok("DELETE "+web, "")
+	repeatAll("after a deletion")
+	a.create()
+	a.collect(web)
+	loseEverything(c)
+	repeatAll("in the next repository of the name")
+	equal(t, "its refs", len(get[Refs](a, web+"/refs").Refs), 1)
+	a.fails("invalid", commits, `{"branch": "main", "message": "m", "idempotency_key": "a"}`, keyHeader, "b")
+}
+
+func TestKeysBelongToAnAgentAcrossItsTokens(t *testing.T) {
+	_, admins := start(t, 1)
+	root := admins[0]
+	root.create()
+	mint := func(from caller, scope string) caller {
+		return from.with(call[Token](from, "POST tokens", scope).Token)
+	}
+	commit := func(who caller) Committed {
+		return call[Committed](who, "POST "+web+"/commits", commitBody("agent/1/x", "a", "1"), keyHeader, "job-7")
+	}
+	seen := map[Committed]bool{commit(root): true}
+	for _, scope := range []string{
+		`{"agent": "one"}`, `{"agent": "two"}`, `{"ref_prefixes": ["refs/heads/agent/"]}`, `{"ref_prefixes": ["refs/heads/agent/1/"]}`,
+	} {
+		first := commit(mint(root, scope))
+		if seen[first] {
+			t.Errorf("%s got another's answer", scope)
+		}
+		seen[first] = true
+		equal(t, "the answer to a fresh token for "+scope, commit(mint(root, scope)), first)
+	}
+	if seen[commit(mint(mint(root, `{"agent": "one"}`), `{"agent": "two"}`))] {
+		t.Error("an agent took its sibling's name")
+	}
+}
+
+func TestMintingGainsNoRoomForKeys(t *testing.T) {
+	of := func(subject string, line ...string) []wal.Account {
+		return accountsOf(&auth.Grant{Subject: subject, Parents: line[:len(line)-1], ID: line[len(line)-1]})
+	}
+	agent := of("platform", "root", "agent")
+	for shared, other := range [][]wal.Account{
+		of("bob", "root", "agent"), of("platform", "another"), of("platform", "root", "sibling"), of("platform", "root", "agent", "child"),
+	} {
+		if !slices.Equal(agent[:shared], other[:shared]) || agent[shared] == other[shared] {
+			t.Errorf("%x and %x should share just %d accounts", agent, other, shared)
+		}
+	}
 }
 
 func TestUnknownOutcomeIsSaidToBeUnknown(t *testing.T) {

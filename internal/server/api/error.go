@@ -48,6 +48,7 @@ var statusCodes = map[int]string{
 	http.StatusGone:                  "expired",
 	http.StatusRequestEntityTooLarge: "too_large",
 	http.StatusUnprocessableEntity:   "refused",
+	http.StatusTooManyRequests:       "too_many_keys",
 	http.StatusServiceUnavailable:    "unavailable",
 	http.StatusGatewayTimeout:        CodeUnknown,
 }
@@ -72,6 +73,8 @@ func refusal(v wal.Verdict) *Error {
 		code = "moved"
 	case wal.NotForward:
 		code = "needs_force"
+	case wal.NoRoomForKey:
+		status = http.StatusTooManyRequests
 	case wal.Full:
 		code = "full"
 	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete:
@@ -127,6 +130,8 @@ func (x *exchange) fail(err error) {
 		x.w.Header().Set("WWW-Authenticate", `Basic realm="Kedge"`)
 	case http.StatusServiceUnavailable:
 		x.w.Header().Set("Retry-After", "1")
+	case http.StatusTooManyRequests:
+		x.w.Header().Set("Retry-After", "60")
 	}
 	if e.Position > 0 {
 		x.setPosition(e.Position)

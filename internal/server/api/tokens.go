@@ -16,6 +16,7 @@ var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 // A Scope is what a token allows. In a request, what is left out is inherited.
 type Scope struct {
 	Subject     string      `json:"subject,omitempty"`
+	Agent       string      `json:"agent,omitempty"`
 	Repos       []string    `json:"repos,omitempty"`
 	Access      auth.Access `json:"access,omitempty"`
 	RefPrefixes []string    `json:"ref_prefixes,omitempty"`
@@ -54,7 +55,7 @@ type Revoked struct {
 }
 
 func tokenOf(g *auth.Grant, text string) Token {
-	return Token{g.ID, Scope{g.Subject, g.Repos, g.Access, g.RefPrefixes, g.View, g.Expires.UTC()}, g.Parents, text}
+	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.Expires.UTC()}, g.Parents, text}
 }
 
 func (x *exchange) describeToken() error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
@@ -65,7 +66,7 @@ func (x *exchange) mintToken() error {
 		return err
 	}
 	want := auth.Grant{
-		Subject: request.Subject, Repos: request.Repos, Access: request.Access,
+		Subject: request.Subject, Agent: request.Agent, Repos: request.Repos, Access: request.Access,
 		RefPrefixes: request.RefPrefixes, View: request.View, Expires: request.Expires.Truncate(time.Second),
 	}
 	switch now := x.Now().Unix(); {
