@@ -201,7 +201,7 @@ func (s *server) assemble(others peers) {
 		},
 	})
 	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Copies: s.copies, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
-	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Copies: s.copies, Peers: others, Now: s.Now})
+	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Copies: s.copies, Peers: others})
 
 	memoBytes := int64(maxMemoBytes)
 	if s.CacheBytes > 0 {

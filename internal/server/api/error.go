@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/admit"
-	"kedge.dev/kedge/internal/server/revocation"
 )
 
 // CodeUnknown is the one error after which a change may have been made.
@@ -107,7 +106,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusGone, "%v", err)
 	case errors.Is(err, compose.ErrEdit):
 		return problem(http.StatusUnprocessableEntity, "%v", err)
-	case errors.Is(err, maintain.ErrTooManyForks), errors.Is(err, revocation.ErrFull):
+	case errors.Is(err, maintain.ErrTooManyForks):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
 	case errors.Is(err, admit.ErrBusy):
 		return problem(http.StatusServiceUnavailable, "%v", admit.ErrBusy)

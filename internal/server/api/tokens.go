@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/revocation"
 )
 
@@ -81,6 +82,12 @@ func (x *exchange) mintToken() error {
 	} else if err != nil {
 		return invalid("%v", err)
 	}
+	if err := x.Revocations.Check(x.ctx, &child); err != nil {
+		if _, revoked := errors.AsType[*access.Denial](err); revoked {
+			return problem(http.StatusConflict, "so many revocations were made under this token that a range of them covers its new tokens too")
+		}
+		return err
+	}
 	text, err := x.Gate.Keys.Mint(child)
 	if err != nil {
 		return invalid("%v", err)
@@ -93,7 +100,7 @@ func (x *exchange) revokeToken() error {
 	if err := x.decode(&request); err != nil {
 		return err
 	}
-	r := revocation.Request{By: x.grant, ID: request.ID, Until: x.grant.Expires}
+	r := revocation.Request{Actor: x.grant.Subject, ID: request.ID, Until: x.grant.Expires}
 	switch {
 	case (request.Token == "") == (request.ID == ""):
 		return invalid("give either the token or its id")
@@ -103,12 +110,13 @@ func (x *exchange) revokeToken() error {
 		if err != nil {
 			return invalid("nothing to revoke: %v", err)
 		}
-		r.ID, r.Until = grant.ID, grant.Expires
+		r.ID, r.Under, r.Until = grant.ID, grant.Parents, grant.Expires
 	case request.ID == x.grant.ID:
+		r.Under = x.grant.Parents
 	case revocation.Unlimited(x.grant):
 		r.Until = never
 	default:
-		r.Under = x.grant.ID
+		r.Under = x.grant.Line()
 	}
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return err

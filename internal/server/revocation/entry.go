@@ -1,164 +1,120 @@
 package revocation
 
 import (
-	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/push"
 )
 
+// An entry is the ref refs/revoked/ROOT/…/PARENT/TOKEN.UNTIL, with rangeSuffix if it
+// is a range. The tokens are named by [keyOf], and UNTIL is in Unix seconds.
 const (
-	// A revocation is the ref refs/revoked/SUBJECT/TOKEN/UNDER/UNTIL. The first
-	// three are hashes, and the last is in Unix seconds.
-	refPrefix = "refs/revoked/"
-
-	// A subject can add sharedPlaces revocations to every server's memory, and about
-	// as many again that are set aside in lots of reservedPlaces. See [Request.room].
-	sharedPlaces   = 4096
-	reservedPlaces = 256
-	// A revocation is dropped once its token has been expired for clockSlack, by
-	// the next one, which drops up to maxDropped.
-	clockSlack = 24 * time.Hour
-	maxDropped = 1000
-	// maxAttempts bounds the rivals that may overtake one revocation.
-	maxAttempts = 8
+	refPrefix   = "refs/revoked/"
+	rangeSuffix = ".range"
 )
 
-// A Request revokes a token and all that were narrowed from it.
-type Request struct {
-	// By is the grant of whoever asks.
-	By *auth.Grant
-	ID string
-	// Under, unless empty, limits the effect to the descendants of the token with
-	// this id. It lets a holder revoke those by id, with no proof of descent.
-	Under string
-	// Until is a time by which the token will have expired.
-	Until time.Time
+// An entry revokes the last token in its line, if that descends from the one before
+// it. The rest of the line only says whose room the entry takes.
+type entry struct {
+	line []string
+	// isRange makes it revoke every such descendant with a lesser key too.
+	isRange bool
+	until   int64
 }
 
-// A Result says where a revocation was logged.
-type Result struct {
-	Position wal.Position
-	// Unheard counts the known servers that did not confirm it.
-	Unheard int
+// keyOf names a token in a ref. Keys sort as the starts of their ids do, which for
+// narrowed tokens is by age.
+func keyOf(id string) string {
+	var key [20]byte
+	sum := sha256.Sum256([]byte(id))
+	copy(key[:auth.IDTimeBytes], id)
+	copy(key[auth.IDTimeBytes:], sum[:])
+	return hex.EncodeToString(key[:])
 }
 
-// Unlimited reports whether a grant may do everything, and so revoke any token.
-func Unlimited(g *auth.Grant) bool {
-	return g.Allows("*", auth.Admin) && len(g.RefPrefixes) == 0 && g.View == ""
-}
-
-// Revoke logs a revocation, and tells every server. It may be repeated.
-func (l *List) Revoke(ctx context.Context, r Request) (result Result, err error) {
-	c := l.config.Copies.Open(logRepo)
-	defer c.Close()
-	var objects compose.Pack
-	mark, err := objects.Add(git.TypeBlob, nil)
-	if err != nil {
-		return result, err
+func keysOf(ids []string) []string {
+	keys := make([]string, len(ids))
+	for i, id := range ids {
+		keys[i] = keyOf(id)
 	}
-	for range maxAttempts {
-		var updates []wal.Update
-		err = confirmed(ctx, c, func(s *wal.State) (err error) {
-			result.Position = s.Position
-			updates, err = r.updates(s, mark, l.config.Now())
-			return err
-		})
-		if err == nil && len(updates) > 0 {
-			result.Position, err = push.Do(ctx, c, push.Request{
-				Actor: r.By.Subject, Updates: updates, Pack: bytes.NewReader(objects.Bytes()),
-			})
-		}
-		if _, overtaken := errors.AsType[*push.Refusal](err); !overtaken {
-			break
-		}
-	}
-	if err == nil {
-		l.answered.bind(r)
-		result.Unheard = l.tell(ctx)
-	}
-	return result, err
+	return keys
 }
 
-// updates returns none if the revocation is logged already.
-func (r Request) updates(s *wal.State, mark git.ID, now time.Time) ([]wal.Update, error) {
-	own := refPrefix + hash(r.By.Subject) + "/"
-	name := fmt.Sprintf("%s%s/%s/%d", own, hash(r.ID), hash(r.Under), r.Until.Unix())
-	updates, count := []wal.Update{{Name: name, New: mark}}, 0
-	for ref, err := range s.Refs.Scan(refPrefix, "") {
-		if err != nil || ref.Name == name {
-			return nil, err
-		}
-		until, _ := strconv.ParseInt(ref.Name[strings.LastIndexByte(ref.Name, '/')+1:], 10, 64)
-		if until < now.Add(-clockSlack).Unix() && len(updates) <= maxDropped {
-			updates = append(updates, wal.Update{Name: ref.Name, Old: ref.ID})
-		} else if strings.HasPrefix(ref.Name, own) {
-			count++
-		}
+func (e entry) name() string {
+	name := refPrefix + strings.Join(e.line, "/") + "." + strconv.FormatInt(e.until, 10)
+	if e.isRange {
+		name += rangeSuffix
 	}
-	if !Unlimited(r.By) && count >= r.room() {
-		return nil, ErrFull
-	}
-	return updates, nil
+	return name
 }
 
-// room returns how many revocations the subject may have. A narrowed token shares
-// its parent's subject, so each has places that its descendants cannot fill, and
-// more that it can use only on itself.
-func (r Request) room() int {
-	lots := 2 * (auth.MaxParents - len(r.By.Parents))
-	if r.ID == r.By.ID {
-		lots++
-	}
-	return sharedPlaces + lots*reservedPlaces
-}
-
-func hash(text string) string {
-	sum := sha256.Sum256([]byte(text))
-	return hex.EncodeToString(sum[:16])
-}
-
-// A set gives, for the hash of a revoked id, those of the ids it is revoked under.
-type set map[string][]string
-
-func setOf(s *wal.State) (set, error) {
-	revoked := make(set)
+// entriesOf returns all entries, in order of name.
+func entriesOf(s *wal.State) (entries []entry, _ error) {
 	for ref, err := range s.Refs.Scan(refPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
-		parts := strings.Split(strings.TrimPrefix(ref.Name, refPrefix), "/")
-		if len(parts) != 4 {
+		rest, isRange := strings.CutSuffix(strings.TrimPrefix(ref.Name, refPrefix), rangeSuffix)
+		line, seconds, _ := strings.Cut(rest, ".")
+		until, err := strconv.ParseInt(seconds, 10, 64)
+		if err != nil {
 			return nil, fmt.Errorf("%w: revocation %q", wal.ErrFormat, ref.Name)
 		}
-		revoked[parts[1]] = append(revoked[parts[1]], parts[2])
+		entries = append(entries, entry{strings.Split(line, "/"), isRange, until})
 	}
-	return revoked, nil
+	return entries, nil
 }
 
-func (s set) revokes(g *auth.Grant) bool {
-	if len(s) == 0 {
-		return false
+// A descent is the keys of a token and of one of its ancestors. The empty ancestor
+// is every token's.
+type descent struct{ ancestor, token string }
+
+func (e entry) descent() descent {
+	d := descent{token: e.line[len(e.line)-1]}
+	if len(e.line) > 1 {
+		d.ancestor = e.line[len(e.line)-2]
 	}
-	line := slices.Concat([]string{""}, g.Parents, []string{g.ID})
-	for i := 1; i < len(line); i++ {
-		for _, under := range s[hash(line[i])] {
-			if slices.ContainsFunc(line[:i], func(ancestor string) bool { return hash(ancestor) == under }) {
+	return d
+}
+
+// anyDescent reports whether some descent within a grant's line is revoked.
+func anyDescent(g *auth.Grant, revoked func(descent) bool) bool {
+	line := slices.Insert(keysOf(g.Line()), 0, "")
+	for i, token := range line {
+		for _, ancestor := range line[:i] {
+			if revoked(descent{ancestor, token}) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// A set is entries in a form that is quick to check.
+type set struct {
+	exact map[descent]bool
+	// through gives the greatest key that is revoked by a range under an ancestor.
+	through map[string]string
+}
+
+func setOf(entries []entry) set {
+	s := set{make(map[descent]bool, len(entries)), map[string]string{}}
+	for _, e := range entries {
+		d := e.descent()
+		s.exact[d] = true
+		if e.isRange {
+			s.through[d.ancestor] = max(s.through[d.ancestor], d.token)
+		}
+	}
+	return s
+}
+
+func (s set) revokes(g *auth.Grant) bool {
+	return len(s.exact) > 0 && anyDescent(g, func(d descent) bool { return s.exact[d] || d.token <= s.through[d.ancestor] })
 }

@@ -9,7 +9,6 @@ package revocation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -60,14 +59,14 @@ type Config struct {
 	Copies *replica.Copies
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
-	// Now is the clock by which tokens expire.
-	Now func() time.Time
 }
 
 // A List is one server's knowledge of what is revoked.
 type List struct {
 	config Config
-	known  atomic.Pointer[reading]
+	// room is familyEntries, or less in tests.
+	room  int
+	known atomic.Pointer[reading]
 	// turn lets one read run at a time, and refreshing one in the background.
 	turn       *semaphore.Weighted
 	refreshing atomic.Bool
@@ -87,7 +86,7 @@ type reading struct {
 
 // New returns a List, and begins to read it.
 func New(config Config) *List {
-	l := &List{config: config, turn: semaphore.NewWeighted(1)}
+	l := &List{config: config, room: familyEntries, turn: semaphore.NewWeighted(1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.known.Store(new(reading))
 	if config.Peers != nil {
@@ -161,8 +160,9 @@ func (l *List) read(ctx context.Context) (err error) {
 	if next.head.Version != last.head.Version {
 		c := l.config.Copies.Open(logRepo)
 		defer c.Close()
-		err = confirmed(ctx, c, func(s *wal.State) (err error) {
-			next.set, err = setOf(s)
+		err = confirmed(ctx, c, func(s *wal.State) error {
+			entries, err := entriesOf(s)
+			next.set = setOf(entries)
 			return err
 		})
 	}
@@ -214,6 +214,3 @@ func (l *List) tell(ctx context.Context) int {
 	_ = group.Wait()
 	return int(unheard.Load())
 }
-
-// ErrFull means that a subject has too many unexpired revocations.
-var ErrFull = errors.New("too many tokens of this subject are revoked: revoke the one that they were narrowed from")

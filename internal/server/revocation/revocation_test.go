@@ -2,19 +2,22 @@ package revocation
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/refs"
-	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -27,7 +30,7 @@ func start(t *testing.T, b *buckettest.Memory) *List {
 		t.Fatal(err)
 	}
 	copies := replica.New(replica.Config{Bucket: b, Cache: disk})
-	l := New(Config{Bucket: b, Copies: copies, Now: time.Now})
+	l := New(Config{Bucket: b, Copies: copies})
 	t.Cleanup(func() {
 		l.Close()
 		copies.Close()
@@ -38,9 +41,9 @@ func start(t *testing.T, b *buckettest.Memory) *List {
 	return l
 }
 
-func revoke(t *testing.T, l *List, id, under string) {
-	if _, err := l.Revoke(t.Context(), Request{By: token, ID: id, Under: under, Until: time.Now().Add(time.Hour)}); err != nil {
-		t.Fatal(err)
+func revoke(t *testing.T, l *List, id string, under ...string) {
+	if _, err := l.Revoke(t.Context(), Request{ID: id, Under: under, Until: time.Now().Add(time.Hour)}); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -50,7 +53,7 @@ func TestServerThatIsNotToldIsBoundInTime(t *testing.T) {
 		revoker, idle, cutOff := start(t, b), start(t, b), b.Client()
 		blind := start(t, cutOff)
 		cutOff.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("cut off") })
-		revoke(t, revoker, token.ID, "")
+		revoke(t, revoker, token.ID)
 		time.Sleep(MaxAge + time.Millisecond)
 		if err := idle.Check(t.Context(), token); !errors.Is(err, errRevoked) {
 			t.Errorf("an idle server says %v", err)
@@ -93,7 +96,7 @@ func TestRevocationReachesOnlyDownALine(t *testing.T) {
 		{"token", "", true}, {"grandparent", "", true}, {"token", "grandparent", true}, {"parent", "grandparent", true},
 		{"child", "", false}, {"token", "stranger", false}, {"parent", "token", false},
 	} {
-		if got := (set{hash(c.id): {hash(c.under)}}).revokes(token); got != c.revokes {
+		if got := setOf([]entry{{line: keysOf(strings.Fields(c.under + " " + c.id))}}).revokes(token); got != c.revokes {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -102,39 +105,101 @@ func TestRevocationReachesOnlyDownALine(t *testing.T) {
 func TestExpiredRevocationsAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := start(t, buckettest.NewMemory())
-		revoke(t, l, "old", "")
-		l.config.Now = func() time.Time { return time.Now().Add(time.Hour + clockSlack - time.Minute) }
-		revoke(t, l, "new", "")
-		if n := len(l.known.Load().set); n != 2 {
-			t.Errorf("%d revocations are left within the slack", n)
+		revoke(t, l, "old")
+		remainsAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			// The log learns the bucket's time from the entry after a write.
+			for range 3 {
+				revoke(t, l, rand.Text())
+				time.Sleep(2 * replica.Lately)
+			}
+			return l.known.Load().set.revokes(&auth.Grant{ID: "old"})
 		}
-		l.config.Now = func() time.Time { return time.Now().Add(2*time.Hour + clockSlack) }
-		revoke(t, l, "newest", "")
-		if n := len(l.known.Load().set); n != 1 {
-			t.Errorf("%d revocations are left after it", n)
+		if !remainsAfter(time.Hour + clockSlack - time.Minute) {
+			t.Error("it was dropped within the slack")
+		}
+		if remainsAfter(time.Minute) {
+			t.Error("it is left after the slack")
 		}
 	})
 }
 
-func TestDescendantsCannotUseUpTheRoomToRevokeThem(t *testing.T) {
-	parent := &auth.Grant{ID: "parent", Parents: []string{"grandparent"}}
-	s, now := wal.NewState(logRepo), time.Now()
-	fits := func(r Request) bool {
-		r.Until = now.Add(time.Hour)
-		_, err := r.updates(s, git.ID{1}, now)
-		return err == nil
+func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
+	of := func(line ...string) *auth.Grant {
+		return &auth.Grant{ID: line[len(line)-1], Parents: line[:len(line)-1]}
 	}
-	count := 0
-	for fits(Request{By: token, ID: token.ID}) {
-		for range reservedPlaces {
-			count++
-			name := fmt.Sprintf("%s%s/%d/x/%d", refPrefix, hash(token.Subject), count, now.Unix())
-			s.Refs.Set(refs.Ref{Ref: git.Ref{Name: name, ID: git.ID{1}}}, 1)
+	floods := map[string]func(id string) *auth.Grant{
+		"of children":      func(id string) *auth.Grant { return of("root", "team", "evil", id) },
+		"of grandchildren": func(id string) *auth.Grant { return of("root", "team", "evil", id, id) },
+		"in pairs":         func(id string) *auth.Grant { return of("root", "team", "evil", id[:len(id)-1], id) },
+	}
+	for name, flood := range floods {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := buckettest.NewMemory()
+				l := start(t, b)
+				l.room = 32
+				revoked := []*auth.Grant{of("root", "x"), of("root", "y"), of("root", "team", "x"), of("root", "team", "y")}
+				for i := range 4 * l.room {
+					revoked = append(revoked, flood(fmt.Sprintf("%08b", i)))
+				}
+				for burst := range slices.Chunk(revoked, 2*l.room) {
+					var racers sync.WaitGroup
+					for _, g := range burst {
+						racers.Go(func() { revoke(t, l, g.ID, g.Parents...) })
+					}
+					racers.Wait()
+				}
+				revoke(t, l, "sibling", "root", "team")
+				revoked = append(revoked, of("root", "team", "sibling"))
+
+				other := start(t, b)
+				if n := len(other.known.Load().set.exact); n > l.room {
+					t.Errorf("the list has %d entries", n)
+				}
+				for _, g := range revoked {
+					if !errors.Is(other.Check(t.Context(), g), errRevoked) {
+						t.Errorf("%q works again", g.Line())
+					}
+				}
+				for _, g := range []*auth.Grant{of("root", "a"), of("root", "team", "a"), of("root", "team", "evil", "younger")} {
+					if err := other.Check(t.Context(), g); err != nil {
+						t.Errorf("%q: %v", g.Line(), err)
+					}
+				}
+				revoke(t, l, "evil", "root")
+				if !errors.Is(start(t, b).Check(t.Context(), of("root", "team", "evil")), errRevoked) {
+					t.Error("the sender could not be revoked")
+				}
+			})
+		})
+	}
+}
+
+func TestFoldingRevokesNoLessForNoLessTime(t *testing.T) {
+	id := rapid.SampledFrom([]string{"a", "b", "c"})
+	rapid.Check(t, func(t *rapid.T) {
+		draw := rapid.Custom(func(t *rapid.T) entry {
+			line := append([]string{"root"}, rapid.SliceOfN(id, 1, 3).Draw(t, "line")...)
+			return entry{line, rapid.Bool().Draw(t, "range"), rapid.Int64Range(1, 3).Draw(t, "until")}
+		})
+		entries := rapid.SliceOfNDistinct(draw, 2, 20, entry.name).Draw(t, "entries")
+		slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.name(), b.name()) })
+		folded := fold(entries, 1)
+		if len(folded) >= len(entries) {
+			t.Fatalf("%v became %v", entries, folded)
 		}
-	}
-	if !fits(Request{By: parent, ID: token.ID}) {
-		t.Errorf("after %d revocations by its child, a token cannot revoke it", count)
-	}
+		for _, e := range entries {
+			covers := func(f entry) bool {
+				last := len(f.line) - 1
+				within := f.isRange && len(e.line) > last && slices.Equal(e.line[:last], f.line[:last]) && e.line[last] <= f.line[last]
+				return f.name() == e.name() || (within && f.until >= e.until)
+			}
+			if !slices.ContainsFunc(folded, covers) {
+				t.Fatalf("%v is lost in %v", e, folded)
+			}
+		}
+	})
 }
 
 func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
@@ -144,7 +209,7 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 		if err := l.turn.Acquire(t.Context(), 1); err != nil {
 			t.Fatal(err)
 		}
-		revoke(t, l, "parent", "")
+		revoke(t, l, "parent")
 		l.turn.Release(1)
 		for range 2 * MaxAge / time.Second {
 			if err := l.Check(t.Context(), token); !errors.Is(err, errRevoked) {
@@ -159,7 +224,7 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := start(t, buckettest.NewMemory())
-		r := Request{By: token, ID: "child", Under: token.ID, Until: time.Now().Add(time.Hour)}
+		r := Request{ID: "child", Under: token.Line(), Until: time.Now().Add(time.Hour)}
 		costAfter := func(repeats int) (allocations float64) {
 			for range repeats {
 				if _, err := l.Revoke(t.Context(), r); err != nil {

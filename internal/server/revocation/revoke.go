@@ -1,0 +1,149 @@
+package revocation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+const (
+	// familyEntries is the room for revocations among all the tokens that descend
+	// from one root. Requests that race can each add one more, until the next.
+	familyEntries = 16384
+	// A revocation is dropped once its token has been expired for clockSlack by the
+	// bucket's clock. Up to maxDropped go at once.
+	clockSlack = 24 * time.Hour
+	maxDropped = 1000
+	// maxAttempts bounds the rivals that may overtake one change of the list.
+	maxAttempts = 8
+)
+
+// mark is the value of every ref of the list: the empty blob.
+var mark = git.Hash(git.TypeBlob, nil)
+
+// A Request revokes a token and all that were narrowed from it.
+type Request struct {
+	Actor string
+	ID    string
+	// Under, unless empty, is the line of a token, as [auth.Grant.Line] gives it. It
+	// limits the effect to that token's descendants, and so lets a holder revoke
+	// those by id, with no proof of descent.
+	Under []string
+	// Until is a time by which the token will have expired.
+	Until time.Time
+}
+
+// A Result says where a revocation was logged.
+type Result struct {
+	Position wal.Position
+	// Unheard counts the known servers that did not confirm it.
+	Unheard int
+}
+
+// Unlimited reports whether a grant may do everything, and so revoke any token.
+func Unlimited(g *auth.Grant) bool {
+	return g.Allows("*", auth.Admin) && len(g.RefPrefixes) == 0 && g.View == ""
+}
+
+// Revoke logs a revocation, and tells every server. It may be repeated, and is never
+// refused for lack of room.
+func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
+	c := l.config.Copies.Open(logRepo)
+	defer c.Close()
+	e := entry{line: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
+
+	// Room is made by a push of its own, so that rivals for it cannot keep the
+	// revocation out. It comes first, so that no client can skip it by hanging up.
+	_, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) { return tidy(s, e, l.room) })
+	if _, overtaken := errors.AsType[*push.Refusal](err); err != nil && !overtaken {
+		return Result{}, err
+	}
+	position, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) {
+		_, logged, err := s.Refs.Get(e.name())
+		if logged || err != nil {
+			return nil, err
+		}
+		return []wal.Update{{Name: e.name(), New: mark}}, nil
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	l.answered.bind(e.descent())
+	return Result{position, l.tell(ctx)}, nil
+}
+
+// change pushes the updates that plan finds, if any, and plans again if it is overtaken.
+func change(ctx context.Context, c *replica.Copy, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
+	var objects compose.Pack
+	if _, err := objects.Add(git.TypeBlob, nil); err != nil {
+		return 0, err
+	}
+	for range maxAttempts {
+		var updates []wal.Update
+		err = confirmed(ctx, c, func(s *wal.State) (err error) {
+			position = s.Position
+			updates, err = plan(s)
+			return err
+		})
+		if err == nil && len(updates) > 0 {
+			position, err = push.Do(ctx, c, push.Request{Actor: actor, Updates: updates, Pack: bytes.NewReader(objects.Bytes())})
+		}
+		if _, overtaken := errors.AsType[*push.Refusal](err); !overtaken {
+			break
+		}
+	}
+	return position, err
+}
+
+// tidy returns the updates that drop expired entries, and make room for a new one.
+func tidy(s *wal.State, next entry, room int) (updates []wal.Update, _ error) {
+	entries, err := entriesOf(s)
+	if err != nil {
+		return nil, err
+	}
+	var family []entry
+	for _, e := range entries {
+		expired := e.until < s.Timeline.Latest.Unix-int64(clockSlack.Seconds())
+		switch {
+		case expired && len(updates) < maxDropped:
+			updates = append(updates, wal.Update{Name: e.name(), Old: mark})
+		case !expired && len(e.line) > 1 && e.line[0] == next.line[0]:
+			family = append(family, e)
+		}
+	}
+	if len(family) < room || len(next.line) == 1 {
+		return updates, nil
+	}
+	folded := family
+	for len(folded) >= room {
+		folded = fold(folded, 1)
+	}
+	for _, name := range missingFrom(folded, family) {
+		updates = append(updates, wal.Update{Name: name, Old: mark})
+	}
+	for _, name := range missingFrom(family, folded) {
+		updates = append(updates, wal.Update{Name: name, New: mark})
+	}
+	return updates, nil
+}
+
+// missingFrom returns the names of the wanted entries that a list lacks.
+func missingFrom(list, wanted []entry) (names []string) {
+	has := make(map[string]bool, len(list))
+	for _, e := range list {
+		has[e.name()] = true
+	}
+	for _, e := range wanted {
+		names = append(names, e.name())
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return has[name] })
+}
