@@ -47,8 +47,11 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 
 - [Forks hold their parent's files, and then look again](forks.md)
 - [Idempotency keys are part of the log's state](idempotency.md)
+- [Whose key it is, how long it lasts, and who pays for it](key-ownership.md)
+- [What the API will not overwrite](stale-base.md)
 - [Webhooks: a cursor in the log, and a marker for each hook](webhooks.md)
 - [Revocations are refs, pushed to all servers and polled only while in use](revocation.md)
+- [A full list of revocations folds, and refuses nobody](revocation-room.md)
 - [Patches come from an anchored diff](diffs.md)
 - [Where LFS objects live, and when they go](lfs-objects.md)
 - [One path for the administrative commands](admin-commands.md)

@@ -1,5 +1,7 @@
 # Idempotency keys are part of the log's state
 
+This stands, but for the limit of 16,384, which [key-ownership.md](key-ownership.md) replaces.
+
 An entry's id stops one request from applying twice. A client that got no answer sends a *new* request, perhaps to
 another server, perhaps while the first is still on its way. Only the log orders the two, so the key travels in the push
 and `Apply` looks it up. No other design was built.

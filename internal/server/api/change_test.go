@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -274,6 +275,34 @@ func TestKeysBelongToAnAgentAcrossItsTokens(t *testing.T) {
 	if seen[commit(mint(mint(root, `{"agent": "one"}`), `{"agent": "two"}`))] {
 		t.Error("an agent took its sibling's name")
 	}
+}
+
+func TestKeysAreRefusedRatherThanForgotten(t *testing.T) {
+	_, admins := start(t, 1)
+	root, commits := admins[0], "POST "+web+"/commits"
+	mint := func(from caller, scope string) caller { return from.with(call[Token](from, "POST tokens", scope).Token) }
+	// A conflict over many long paths makes a large receipt, so a few hundred fill the room.
+	var files []string
+	for i := range 40 {
+		files = append(files, fmt.Sprintf(`{"path": "%d%s", "content": ""}`, i, strings.Repeat("&", 200)))
+	}
+	body := fmt.Sprintf(`{"branch": "main", "base": "%s", "message": "m", "files": [%s]}`, root.create().ID, strings.Join(files, ","))
+	team := root
+	for range auth.MaxParents - 1 {
+		team = mint(team, "")
+	}
+	flooder, sibling := mint(team, `{"agent": "flooder"}`), mint(team, `{"agent": "sibling"}`)
+	first := flooder.ok(commits, body, keyHeader, "first")
+	for i, status := 0, http.StatusConflict; status == http.StatusConflict; i++ {
+		if i == 1000 {
+			t.Fatal("there is no end to the room for keys")
+		}
+		status, _ = flooder.try(commits, body, keyHeader, fmt.Sprint(i))
+	}
+	flooder.fails("too_many_keys", commits, body, keyHeader, "last")
+	equal(t, "the first key's answer", flooder.ok(commits, body, keyHeader, "first"), first)
+	sibling.fails("conflict", commits, body, keyHeader, "last")
+	team.fails("conflict", commits, body, keyHeader, "last")
 }
 
 func TestMintingGainsNoRoomForKeys(t *testing.T) {
