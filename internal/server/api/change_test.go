@@ -280,7 +280,9 @@ func TestKeysBelongToAnAgentAcrossItsTokens(t *testing.T) {
 func TestKeysAreRefusedRatherThanForgotten(t *testing.T) {
 	_, admins := start(t, 1)
 	root, commits := admins[0], "POST "+web+"/commits"
-	mint := func(from caller, scope string) caller { return from.with(call[Token](from, "POST tokens", scope).Token) }
+	mint := func(from caller, scope string) caller {
+		return from.with(call[Token](from, "POST tokens", scope).Token)
+	}
 	// A conflict over many long paths makes a large receipt, so a few hundred fill the room.
 	var files []string
 	for i := range 40 {
