@@ -11,6 +11,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Writing a push's record before the push is submitted](foretelling.md)
 - [Three hundred servers that cannot reach each other](no-peers.md)
 - [A push that a cold server relays](relayed-pushes.md)
+- [One place that gives up on storage](outages.md)
 
 ## Refs and objects
 
@@ -28,6 +29,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 ## Upkeep
 
 - [Collection that never takes what someone still needs](collection.md)
+- [A replaced pack stays only while all its objects exist](replaced-packs.md)
 - [When to merge packs](merge-policy.md)
 - [Large blobs are written once more, and then left alone](freight.md)
 - [Filling the cache: buffers and pwrite, not a writable mapping](cache-downloads.md)

@@ -50,3 +50,12 @@ slow reader, whose fetch was broken off 17 s after it began. Two servers do not 
 be resumed elsewhere, and answering it locally would make the cold server download the repository. Neither was built.
 The answer is now taken in at the warm server's speed, up to 256 MiB or 4 s, and the same seed has passed since. That
 narrows the window and does not close it. A relayed clone starts later by that much, which was not measured.
+
+## A slow push (2027-01-04; this stands)
+
+The id was stamped once, so a relayed push was void if 8,192 others landed during its upload: 33 s at 250 pushes a second.
+A direct push takes a new stamp, but servers that share an id cannot each choose their own. So a void id has a successor, as
+a stale one does: the same nonce, one window later. That is not enough for an upload that outlasts two windows, since the log
+then no longer remembers whether another server used the id. So each server follows the id's fate while it checks and uploads.
+One that is first given the push after two windows cannot know, and says that the outcome is unknown.
+`TestSlowRelayedPushIsNotVoidAndAppliesOnce` has two servers wait through one window and through three.

@@ -26,7 +26,7 @@ directory buckets, which sign differently, do not work; their listings are unord
 Three things could repeat it: the SDK's retryer (which `AWS_MAX_ATTEMPTS` can turn back on), a redirect, and Go's HTTP/2
 client. All three are off, and `TestSwapIsOneRequest` counts requests at the store under each kind of fault. Other calls
 are retried by our own loop. It gives up on an attempt when no byte has moved for a second, doubling that each time,
-because no one deadline suits both a 304 and a 16 MiB part.
+because no one deadline suits both a 304 and a 16 MiB part. [When it gives up altogether](outages.md) was decided later.
 
 ## The probe needs many small races
 

@@ -99,7 +99,7 @@ func TestRequestsUnderWayEndInALongOutage(t *testing.T) {
 	hears(unreachable, git("clone", s.Remote("acme/log"), t.TempDir()))
 	hears("try again", git("clone", s.Remote("acme/pack"), t.TempDir()))
 	hears(unreachable, call(http.MethodGet, "/api/v1/repos/acme/pack/files/a", ""))
-	hears(unreachable, call(http.MethodGet, "/-/acme/log", ""))
+	hears(unreachable, call(http.MethodGet, "/-/repos/acme/log", ""))
 	hears(unreachable, call(http.MethodPut, lfsPath("acme/web", "content"), "content"))
 	hears(unreachable, func() string {
 		text, _ := io.ReadAll(events)
