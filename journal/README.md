@@ -20,6 +20,8 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Listing 100,000 tags at every fetch](long-listings.md)
 - [Stored packs: an index that rides along, and the depth rule](pack-format.md)
 - [Checking a push in time proportional to its size](ingest.md)
+- [Refuse what hurts a client, not what `git fsck --strict` dislikes](object-checks.md)
+- [`--deepen` counts as Git does, and never cuts what the client holds](deepen.md)
 - [Serving fetches and clones](serving-fetches.md)
 - [Shallow clones for little more than their SHA-1](sending-less.md)
 - [Where the CPU and the heap go](cpu-and-heap.md)

@@ -63,6 +63,8 @@ would be quicker, but would be a second way to build one, used only in a rare ra
 
 ## What is refused
 
+This section no longer stands: see [object-checks.md](object-checks.md).
+
 Stock Git is the oracle: `internal/git/check_test.go` puts thousands of mutated
 commits, tags, trees and `.gitmodules` files before both. `--strict` turns Git's
 warnings into errors, so zero-padded modes, which some old histories have, are
