@@ -21,6 +21,7 @@ type commands struct {
 	Plot    plotCommand    `cmd:"" help:"Draw results as SVG."`
 	Rebuild rebuildCommand `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
 	Size    sizeCommand    `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
+	Stats   statsCommand   `cmd:"" help:"Print the statistics of a real or generated history."`
 	Tail    tailCommand    `cmd:"" help:"Create many small repositories, and clone a sample cold."`
 	Torture tortureCommand `cmd:"" help:"Check every promise while servers, disks, links and storage fail under load."`
 }

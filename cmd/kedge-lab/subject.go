@@ -17,37 +17,66 @@ import (
 // A scale is a preset for the size of the data and of the load.
 type scale struct {
 	files, commits, refs, branches int
+	realCommits                    int // in a history of real shape
 	pushes, reads                  float64
 }
 
 var scales = map[string]scale{
-	"small":     {files: 1_000, commits: 500, refs: 1_000, branches: 500, pushes: 50, reads: 67},
-	"reference": {files: 100_000, commits: 20_000, refs: 2_000_000, branches: 5_000, pushes: 250, reads: 333},
+	"small":     {files: 1_000, commits: 500, realCommits: 500, refs: 1_000, branches: 500, pushes: 50, reads: 67},
+	"reference": {files: 100_000, commits: 20_000, realCommits: 500_000, refs: 2_000_000, branches: 5_000, pushes: 250, reads: 333},
 }
 
-// subjectFlags say which repository to generate, and who is to hold it.
-type subjectFlags struct {
-	Target targetFlags `embed:""`
-	Stock  bool        `group:"Target" help:"Also use stock git http-backend, afterwards."`
-
+// dataFlags say which history to use.
+type dataFlags struct {
 	Scale   string `group:"Data" enum:"small,reference" default:"small" help:"Preset for the sizes and rates: small or reference."`
+	History string `group:"Data" type:"existingdir" help:"Use the branches and tags of this real repository, and generate only the old refs." placeholder:"PATH"`
+	Shape   string `group:"Data" enum:",linear,real" default:"" help:"What to generate: linear (the default), or real, with merges, renames and new files."`
 	Seed    uint64 `group:"Data" help:"Seed of the repository. With the same seed and sizes, one that is loaded already is used again. Default: new."`
 	Files   uint   `group:"Data" help:"Files in the tree (1,000 or 100,000)."`
-	Commits uint   `group:"Data" help:"Commits of history (500 or 20,000)."`
-	Refs    *uint  `group:"Data" help:"Refs besides the live branches (1,000 or 2,000,000)."`
-	BulkMiB uint   `group:"Data" name:"bulk-mib" help:"MiB of incompressible history, on a branch of its own."`
-	Repo    string `group:"Data" help:"The repository's name. Default: one made from the seed and the sizes." placeholder:"OWNER/NAME"`
+	Commits uint   `group:"Data" help:"Commits of history (500; 20,000, or 500,000 of real shape)."`
+	Refs    *uint  `group:"Data" help:"Old refs, besides the history's own and the live branches (1,000 or 2,000,000)."`
+	BulkMiB uint   `group:"Data" name:"bulk-mib" help:"MiB of history that does not compress."`
 }
 
-func (f *subjectFlags) spec() gen.Spec {
+func (f *dataFlags) spec() (gen.Spec, error) {
 	preset := scales[f.Scale]
-	return gen.Spec{
-		Seed:      cmp.Or(f.Seed, uint64(rand.Uint32())),
-		Files:     cmp.Or(int(f.Files), preset.files),
-		Commits:   cmp.Or(int(f.Commits), preset.commits),
-		Refs:      int(*cmp.Or(f.Refs, new(uint(preset.refs)))),
-		BulkBytes: int64(f.BulkMiB) << 20,
+	spec := gen.Spec{Seed: cmp.Or(f.Seed, uint64(rand.Uint32())), Refs: int(*cmp.Or(f.Refs, new(uint(preset.refs)))), History: f.History}
+	if f.History != "" {
+		if f.Files+f.Commits+f.BulkMiB > 0 {
+			return spec, errors.New("--files, --commits and --bulk-mib size a generated history, and do not go with --history")
+		}
+		return spec, nil
 	}
+	if spec.Shape = cmp.Or(gen.Shape(f.Shape), gen.Linear); spec.Shape == gen.Real {
+		preset.commits = preset.realCommits
+	}
+	spec.Files, spec.Commits = cmp.Or(int(f.Files), preset.files), cmp.Or(int(f.Commits), preset.commits)
+	spec.BulkBytes = int64(f.BulkMiB) << 20
+	return spec, nil
+}
+
+// open returns the history, and a name that only the same one gets.
+func (f *dataFlags) open(ctx context.Context, scratch string) (model *gen.Repository, name string, err error) {
+	spec, err := f.spec()
+	if err != nil {
+		return nil, "", err
+	}
+	progressOf("data")(fmt.Sprintf("preparing %s with seed %d", cmp.Or(spec.History, "a generated history"), spec.Seed))
+	if model, err = gen.Open(ctx, spec, scratch); err != nil {
+		return nil, "", err
+	}
+	if spec.Shape == gen.Linear {
+		return model, fmt.Sprintf("lab/s%d-f%d-c%d-r%d-b%d", spec.Seed, spec.Files, spec.Commits, spec.Refs, f.BulkMiB), nil
+	}
+	return model, fmt.Sprintf("lab/s%d-%.12s-r%d", spec.Seed, model.Tip().ID, spec.Refs), nil
+}
+
+// subjectFlags say which history to use, and who is to hold it.
+type subjectFlags struct {
+	Target    targetFlags `embed:""`
+	Stock     bool        `group:"Target" help:"Also use stock git http-backend, afterwards."`
+	dataFlags `embed:""`
+	Repo      string `group:"Data" help:"The repository's name. Default: one made from the seed and the history." placeholder:"OWNER/NAME"`
 }
 
 // each loads the repository into each target in turn, and calls do with it.
@@ -55,6 +84,19 @@ func (f *subjectFlags) each(ctx context.Context, do func(bench.Subject) error) e
 	if !f.Target.given() && !f.Stock {
 		return fmt.Errorf("%w, or --stock", errNoTarget)
 	}
+	return f.prepare(ctx, func(subject bench.Subject) (err error) {
+		if f.Target.given() {
+			err = f.withKedge(ctx, subject, do)
+		}
+		if f.Stock && err == nil {
+			err = f.withStock(ctx, subject, do)
+		}
+		return err
+	})
+}
+
+// prepare calls do with the history, before anyone holds it.
+func (f *subjectFlags) prepare(ctx context.Context, do func(bench.Subject) error) error {
 	remove, err := f.Target.makeDir()
 	if err != nil {
 		return err
@@ -66,18 +108,11 @@ func (f *subjectFlags) each(ctx context.Context, do func(bench.Subject) error) e
 	}
 	defer os.RemoveAll(scratch)
 
-	spec := f.spec()
-	name := fmt.Sprintf("lab/s%d-f%d-c%d-r%d-b%d", spec.Seed, spec.Files, spec.Commits, spec.Refs, f.BulkMiB)
-	subject := bench.Subject{Repository: cmp.Or(f.Repo, name), Dir: scratch}
-	progressOf("data")(fmt.Sprintf("generating %s from seed %d", subject.Repository, spec.Seed))
-	subject.Model = gen.New(spec)
-	if f.Target.given() {
-		err = f.withKedge(ctx, subject, do)
+	model, name, err := f.open(ctx, scratch)
+	if err != nil {
+		return err
 	}
-	if f.Stock && err == nil {
-		err = f.withStock(ctx, subject, do)
-	}
-	return err
+	return do(bench.Subject{Repository: cmp.Or(f.Repo, name), Model: model, Dir: scratch})
 }
 
 func (f *subjectFlags) withKedge(ctx context.Context, s bench.Subject, do func(bench.Subject) error) error {
@@ -90,21 +125,28 @@ func (f *subjectFlags) withKedge(ctx context.Context, s bench.Subject, do func(b
 	})
 }
 
+func (f *subjectFlags) stockRoot() string { return filepath.Join(f.Target.Dir, "stock") }
+
+// writeStock returns stock Git's repository, which it writes if it is not there.
+func (f *subjectFlags) writeStock(ctx context.Context, s bench.Subject) (dir string, err error) {
+	dir = filepath.Join(f.stockRoot(), s.Repository+".git")
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return dir, err
+	}
+	progressOf(stockLabel)("writing " + dir)
+	unfinished := filepath.Join(s.Dir, "bare")
+	if err := s.Model.WriteBare(ctx, unfinished); err != nil {
+		return "", err
+	}
+	return dir, errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), os.Rename(unfinished, dir))
+}
+
 func (f *subjectFlags) withStock(ctx context.Context, s bench.Subject, do func(bench.Subject) error) error {
 	s.Label, s.Progress = stockLabel, progressOf(stockLabel)
-	root := filepath.Join(f.Target.Dir, "stock")
-	dir := filepath.Join(root, s.Repository+".git")
-	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
-		s.Progress("writing " + dir)
-		unfinished := filepath.Join(s.Dir, "bare")
-		if err := s.Model.WriteBare(ctx, unfinished); err != nil {
-			return err
-		}
-		if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), os.Rename(unfinished, dir)); err != nil {
-			return err
-		}
+	if _, err := f.writeStock(ctx, s); err != nil {
+		return err
 	}
-	cluster, stop, err := target.StartStock(root)
+	cluster, stop, err := target.StartStock(f.stockRoot())
 	if err != nil {
 		return err
 	}

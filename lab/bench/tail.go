@@ -47,10 +47,10 @@ type Tail struct {
 // loop, or as fast as the clients can if that is zero.
 func (t Tail) Create(ctx context.Context, perSecond float64) (*report.Result, error) {
 	return t.measure(ctx, report.Create, t.Count, perSecond, func(ctx context.Context, i int) outcome {
-		remote, tip := t.repository(i, 0)
+		remote, model := t.repository(i, 0)
 		s := remote.Open(ctx)
 		defer s.Close()
-		update := client.Update{Ref: gen.Main, New: tip.ID}
+		update := client.Update{Ref: gen.Main, New: model.Tip().ID}
 		if err := s.ListForPush(client.Find(gen.Main, &update.Old)); err != nil {
 			return ended(err)
 		}
@@ -58,7 +58,7 @@ func (t Tail) Create(ctx context.Context, perSecond float64) (*report.Result, er
 			return ended(fmt.Errorf("%s exists already", remote.URL))
 		}
 		var pack bytes.Buffer
-		_ = gen.WriteHistoryPack(&pack, nil, tip) // writing to memory cannot fail
+		_ = model.WritePack(&pack) // writing to memory cannot fail
 		return ended(s.Push([]client.Update{update}, pack.Bytes()))
 	})
 }
@@ -68,23 +68,24 @@ func (t Tail) Create(ctx context.Context, perSecond float64) (*report.Result, er
 func (t Tail) Clone(ctx context.Context, sample int, perSecond float64) (*report.Result, error) {
 	drawn := rand.Perm(t.Count)[:min(sample, t.Count)]
 	return t.measure(ctx, report.ColdClone, len(drawn), perSecond, func(ctx context.Context, i int) outcome {
-		remote, tip := t.repository(drawn[i], 1+rand.IntN(max(1, len(t.Cluster.Servers)-1)))
+		remote, model := t.repository(drawn[i], 1+rand.IntN(max(1, len(t.Cluster.Servers)-1)))
+		tip := model.Tip()
 		s := remote.Open(ctx)
 		defer s.Close()
 		if err := confirm(s, client.ClonePrefixes("", true), &branch{ref: gen.Main, tip: tip}); err != nil {
 			return ended(fmt.Errorf("%s: %w", remote.URL, err))
 		}
 		pack, err := s.Fetch(nil, client.Want{ID: tip.ID})
-		return ended(err).checked(tip, func() error { return gen.CheckPack(pack, gen.History(nil, tip), nil, nil) })
+		return ended(err).checked(tip, func() error { return model.Check(gen.Fetch{Want: tip}, gen.Answer{Pack: pack}) })
 	})
 }
 
 // repository returns the i-th repository, on the server so many after its own.
-func (t Tail) repository(i, serverShift int) (client.Remote, *gen.Commit) {
+func (t Tail) repository(i, serverShift int) (client.Remote, *gen.Repository) {
 	number := t.First + i
 	name := fmt.Sprintf("tail%d-%d/r%d", t.Seed, number/repositoriesPerOwner, number)
 	model := gen.New(gen.Spec{Seed: t.Seed<<32 + uint64(number), Files: t.Files, Commits: t.Commits})
-	return t.Cluster.Remote((number+serverShift)%len(t.Cluster.Servers), name), model.Tip()
+	return t.Cluster.Remote((number+serverShift)%len(t.Cluster.Servers), name), model
 }
 
 // measure runs count requests, and meters the servers until they have ended.

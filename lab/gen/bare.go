@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -13,50 +13,63 @@ import (
 	"kedge.dev/kedge/lab/wire"
 )
 
-// WriteBare writes the repository to dir as stock Git likes it best: one pack
-// with bitmaps, and packed refs.
+// WriteBare writes the repository to dir as git gc leaves one that was pushed a
+// commit at a time: one pack of deltas that Git chose, with bitmaps, a commit
+// graph and packed refs.
 func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 	git, err := client.InitBare(ctx, dir)
 	if err != nil {
 		return err
 	}
-	heads := []Ref{{Name: Main, ID: r.Tip().ID}}
-	packs := []func(io.Writer) error{
-		slice{Main, nil, r.Tip()}.writePack,
-		func(w io.Writer) error { return writeTagPack(w, r.oldRefs()) },
+	refs := map[string]wire.ID{}
+	receive := func(p push) error {
+		for _, ref := range p.refs {
+			refs[ref.Name] = ref.ID
+		}
+		return git.Feed(ctx, p.writePack, "index-pack", "--stdin", "--fix-thin")
 	}
-	for s := range r.bulkSlices() {
-		heads = []Ref{{Name: Bulk, ID: s.tip.ID}, heads[len(heads)-1]}
-		packs = append(packs, s.writePack)
-	}
-	for _, pack := range packs {
-		if err := git.Feed(ctx, pack, "index-pack", "--stdin"); err != nil {
+	for p := range r.pushes(math.MaxInt) {
+		if err := receive(p); err != nil {
 			return err
 		}
 	}
-	if err := r.writePackedRefs(filepath.Join(dir, "packed-refs"), heads); err != nil {
+	for batch := range r.oldRefBatches() {
+		if err := receive(batch.push()); err != nil {
+			return err
+		}
+	}
+	if err := writePackedRefs(filepath.Join(dir, "packed-refs"), refs); err != nil {
 		return fmt.Errorf("write packed refs: %w", err)
 	}
-	// The deltas are already those that Git would choose; a search adds minutes.
-	_, err = git.Run(ctx, "repack", "-adbq", "--window=0")
-	return err
+	return r.collect(ctx, git)
 }
 
-func (r *Repository) writePackedRefs(name string, heads []Ref) error {
+func (r *Repository) collect(ctx context.Context, git client.Git) error {
+	repack := []string{"repack", "-adbqf"}
+	if r.linear != nil {
+		// The deltas are already those that Git would choose; a search adds minutes.
+		repack = []string{"repack", "-adbq", "--window=0"}
+	} else if r.History == "" {
+		// Nor is there any delta to find in the bulk.
+		repack = append([]string{"-c", fmt.Sprint("core.bigFileThreshold=", assetMeanBytes/2)}, repack...)
+	}
+	for _, command := range [][]string{{"pack-refs", "--all"}, repack, {"commit-graph", "write", "--reachable"}} {
+		if _, err := git.Run(ctx, command...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writePackedRefs leaves sorting and peeling to git pack-refs.
+func writePackedRefs(name string, refs map[string]wire.ID) error {
 	file, err := os.Create(name)
 	if err != nil {
 		return err
 	}
 	w := bufio.NewWriter(file)
-	fmt.Fprint(w, "# pack-refs with: peeled fully-peeled sorted \n")
-	for _, ref := range heads {
-		fmt.Fprintf(w, "%s %s\n", ref.ID, ref.Name)
-	}
-	for ref := range r.oldRefs() {
-		fmt.Fprintf(w, "%s %s\n", ref.ID, ref.Name)
-		if ref.Peeled != (wire.ID{}) {
-			fmt.Fprintf(w, "^%s\n", ref.Peeled)
-		}
+	for ref, id := range refs {
+		fmt.Fprintf(w, "%s %s\n", id, ref)
 	}
 	return errors.Join(w.Flush(), file.Close())
 }

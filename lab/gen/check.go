@@ -2,10 +2,10 @@ package gen
 
 import (
 	"fmt"
-	"iter"
 	"math"
-	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/lab/wire"
@@ -17,6 +17,9 @@ const InfiniteDepth = math.MaxInt32
 // A Fetch is what a client has and what it asks for.
 type Fetch struct {
 	Want *Commit
+	// AllRefs also asks for every branch and tag that was loaded, as a clone does
+	// without --single-branch.
+	AllRefs bool
 	// Have is the client's newest commit, or nil for a clone. The client has its
 	// whole history, unless HaveShallow says that it is a depth-1 clone.
 	Have        *Commit
@@ -26,7 +29,8 @@ type Fetch struct {
 	// is to fetch at depth n+1.
 	Depth int
 	Since time.Time
-	// Filter is as for git --filter: blob:none, blob:limit=BYTES or tree:DEPTH.
+	// Filter is as for git --filter: blob:none, blob:limit=BYTES, tree:DEPTH or
+	// object:type=TYPE.
 	Filter string
 }
 
@@ -39,88 +43,231 @@ type Answer struct {
 
 // Check checks that an answer's pack is sound, holds every object that the
 // client lacks and none twice, and that history is cut where the client asked.
-// Like Git, it accepts objects that were not needed. It may be called
-// concurrently.
+// Like Git, it accepts objects that were not needed.
 func (r *Repository) Check(f Fetch, a Answer) error {
-	oldest := f.Want
-	for depth := 1; oldest.Parent != nil && depth != f.Depth && !oldest.Parent.Time.Before(f.Since); depth++ {
-		oldest = oldest.Parent
+	c := &checker{index: r.index, client: holdings{index: r.index, tip: f.Have, shallow: f.HaveShallow}}
+	var err error
+	if c.filter, err = parseFilter(f.Filter); err != nil {
+		return err
 	}
-	if oldest.Parent != nil && !slices.Contains(a.Shallow, oldest.ID) {
-		return fmt.Errorf("history is not cut at %s", oldest.ID)
+	commits, err := c.walkCommits(f, a)
+	if err != nil {
+		return err
 	}
-	if f.Have == nil {
-		return CheckPack(a.Pack, func(yield func(wire.ID) bool) { f.yieldFrom(oldest, yield) }, nil, &r.memo)
+	// Only large packs repeat each other, and only a fetch may be thin.
+	held, memo := wire.Held(nil), &r.memo
+	if f.Have != nil {
+		held, memo = c.client.read, nil
 	}
-	if f.HaveShallow && f.Have == f.Want {
-		return CheckPack(a.Pack, deepening(f.Want, oldest), f.Have.find, nil)
+	if c.received, err = indexPack(a.Pack, held, memo); err != nil {
+		return err
 	}
-	since := f.Have
-	for tip := f.Want; tip != since; {
-		if tip.Number > since.Number {
-			tip = tip.Parent
-		} else {
-			since = since.Parent
+	if commits != nil {
+		c.requireSnapshots(commits)
+	} else {
+		c.requireHistory(f.Want)
+	}
+	if f.AllRefs {
+		c.requireRange(r.Tip().objects, len(r.objects))
+		for batch := range r.oldRefBatches() {
+			c.requireOldRefs(batch)
 		}
 	}
-	return CheckPack(a.Pack, History(since, f.Want), Held(f.Have, since, f.Want), nil)
-}
-
-func (f Fetch) yieldFrom(oldest *Commit, yield func(wire.ID) bool) {
-	for c := f.Want; c != oldest.Parent; c = c.Parent {
-		before := c.parentRoot()
-		if c == oldest {
-			before = nil
-		}
-		if !yield(c.ID) {
-			return
-		}
-		for node := range Diff(before, c.Root) {
-			if (f.Filter == "" || node.Type() == wire.Tree) && !yield(node.ID) {
-				return
-			}
-		}
-	}
-}
-
-func deepening(tip, oldest *Commit) iter.Seq[wire.ID] {
-	return func(yield func(wire.ID) bool) {
-		for c := tip; c != oldest && yield(c.Parent.ID); c = c.Parent {
-			for node := range Diff(c.Root, c.Parent.Root) {
-				if !yield(node.ID) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Blobs returns the ids of at most count files of c that lie near each other,
-// as a blobless clone would fetch them to check out a folder.
-func (r *Repository) Blobs(random *rand.Rand, c *Commit, count int) []wire.ID {
-	var ids []wire.ID
-	first := random.IntN(max(1, len(r.paths)-count))
-	for _, p := range r.paths[first:min(first+count, len(r.paths))] {
-		node := c.Root
-		for _, step := range p {
-			node = node.kids[step]
-		}
-		ids = append(ids, node.ID)
-	}
-	return ids
+	return c.missing
 }
 
 // CheckBlobs checks the pack that answers a fetch of these objects by id.
 func (r *Repository) CheckBlobs(ids []wire.ID, pack []byte) error {
-	return CheckPack(pack, slices.Values(ids), nil, nil)
+	received, err := indexPack(pack, nil, nil)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(ids, func(id wire.ID) bool { return !received[id] }); i >= 0 {
+		return fmt.Errorf("object %s is missing", ids[i])
+	}
+	return nil
 }
 
-// Behind returns the newest commit of the loaded default branch that lacks at
-// least so many of the tip's commits, or its first commit.
-func (r *Repository) Behind(commits int) *Commit { return r.history[max(0, len(r.history)-1-commits)] }
+func indexPack(pack []byte, held wire.Held, memo *wire.Memo) (map[wire.ID]bool, error) {
+	ids, err := wire.IndexPack(pack, held, memo)
+	received := make(map[wire.ID]bool, len(ids))
+	for i, id := range ids {
+		if received[id] = true; len(received) == i {
+			return nil, fmt.Errorf("object %s is in the pack twice", id)
+		}
+	}
+	return received, err
+}
 
-// Aged returns the newest commit of the loaded default branch that is at least
-// so much older than its tip, or its first commit.
-func (r *Repository) Aged(age time.Duration) *Commit {
-	return r.Behind(int((age + commitGapSeconds*time.Second - 1) / (commitGapSeconds * time.Second)))
+// A filter says what a client can do without.
+type filter struct {
+	// Blobs of blobBytes or more are left out, and what lies treeDepth or more
+	// below a commit's tree.
+	blobBytes, treeDepth int
+	only                 string // the name of a type
+}
+
+func parseFilter(text string) (f filter, err error) {
+	f = filter{blobBytes: math.MaxInt, treeDepth: math.MaxInt}
+	kind, value, _ := strings.Cut(strings.Replace(text, "tree:", "tree=", 1), "=")
+	switch kind {
+	case "":
+	case "blob:none":
+		f.blobBytes = 0
+	case "blob:limit":
+		f.blobBytes, err = strconv.Atoi(value)
+	case "tree":
+		f.treeDepth, err = strconv.Atoi(value)
+	case "object:type":
+		f.only = value
+	default:
+		err = fmt.Errorf("unknown filter %q", text)
+	}
+	return f, err
+}
+
+// omits reports whether the filter leaves out every object of a type.
+func (f filter) omits(kind wire.Type) bool {
+	switch {
+	case f.only != "":
+		return f.only != kind.String()
+	case kind == wire.Blob:
+		return f.blobBytes == 0 || f.treeDepth <= 1
+	}
+	return kind == wire.Tree && f.treeDepth == 0
+}
+
+// needsDepths reports whether it matters where in a tree an object lies.
+func (f filter) needsDepths() bool { return f.treeDepth > 0 && f.treeDepth < math.MaxInt }
+
+// A checker checks one answer.
+type checker struct {
+	*index
+	client   holdings
+	filter   filter
+	received map[wire.ID]bool
+	// missing is about the first object that should have been sent and was not.
+	missing error
+}
+
+// walkCommits checks where the answer cuts history, and returns the commits
+// that the client is to end up with. It returns none if they are all of Want's
+// history, and there is no need to walk their trees.
+func (c *checker) walkCommits(f Fetch, a Answer) ([]*Commit, error) {
+	boundary := map[wire.ID]bool{}
+	if f.HaveShallow {
+		boundary[f.Have.ID] = true
+	}
+	for _, id := range a.Shallow {
+		boundary[id] = true
+	}
+	for _, id := range a.Unshallow {
+		delete(boundary, id)
+	}
+	limited := f.Depth != 0 || !f.Since.IsZero()
+	if !limited && len(boundary) == 0 && !c.filter.needsDepths() {
+		return nil, nil
+	}
+	commits, depths, anyCut := []*Commit{f.Want}, map[*Commit]int{f.Want: 1}, false
+	for i := 0; i < len(commits); i++ {
+		commit, parents := commits[i], commits[i].parents()
+		tooOld := slices.ContainsFunc(parents, func(p *Commit) bool { return p.Time.Before(f.Since) })
+		staysCut := !limited && f.HaveShallow && commit == f.Have
+		switch last := depths[commit] == f.Depth || tooOld || staysCut; {
+		case parents == nil:
+		case last && !boundary[commit.ID]:
+			return nil, fmt.Errorf("history is not cut at %s", commit.ID)
+		case last:
+			anyCut, parents = true, nil
+		case boundary[commit.ID]:
+			return nil, fmt.Errorf("history is cut too early, at %s", commit.ID)
+		}
+		for _, parent := range parents {
+			if depths[parent] == 0 {
+				commits, depths[parent] = append(commits, parent), depths[commit]+1
+			}
+		}
+	}
+	if !anyCut && !c.filter.needsDepths() {
+		return nil, nil
+	}
+	return commits, nil
+}
+
+// require notes an object that the client needs and neither has nor was sent.
+func (c *checker) require(id wire.ID, kind wire.Type, body func() []byte) {
+	if c.missing != nil || c.filter.omits(kind) || c.received[id] || c.client.has(id) {
+		return
+	}
+	if kind != wire.Blob || c.filter.blobBytes == math.MaxInt || len(body()) < c.filter.blobBytes {
+		c.missing = fmt.Errorf("%s %s is missing", kind, id)
+	}
+}
+
+func (c *checker) requireRange(start, end int) {
+	for _, o := range c.objects[min(start, end):end] {
+		c.require(o.id, o.kind, func() []byte { return c.body(o.id) })
+	}
+}
+
+func (c *checker) requireMade(objects []*object) {
+	for _, o := range objects {
+		c.require(o.id, o.kind, func() []byte { return o.body(c.index) })
+	}
+}
+
+func (c *checker) requireHistory(want *Commit) {
+	have, start := c.client.tip, 0
+	if c.client.shallow {
+		have = nil
+	} else if have != nil {
+		start = have.objects
+	}
+	c.requireRange(start, want.objects)
+	for ; want.made != nil; want = want.Parent {
+		for have != nil && have.made != nil && have.height > want.height {
+			have = have.Parent
+		}
+		if want == have {
+			return
+		}
+		c.requireMade(want.made)
+	}
+}
+
+func (c *checker) requireOldRefs(batch oldRefBatch) {
+	for i, ref := range batch.refs {
+		if !strings.HasPrefix(ref.Name, "refs/pull/") {
+			c.requireMade(batch.objects[i])
+		}
+	}
+}
+
+func (c *checker) requireSnapshots(commits []*Commit) {
+	in := c.newReader(commits...)
+	walked := map[wire.ID]int{} // the most levels that were wanted of each tree
+	var walk func(tree wire.ID, levels int)
+	walk = func(tree wire.ID, levels int) {
+		if levels <= walked[tree] {
+			return
+		}
+		walked[tree] = levels
+		if c.require(tree, wire.Tree, nil); levels == 1 {
+			return
+		}
+		if c.filter.needsDepths() {
+			levels--
+		}
+		for e := range wire.TreeEntries(in.body(tree)) {
+			if e.Type() == wire.Tree {
+				walk(e.ID, levels)
+			} else if e.Type() == wire.Blob {
+				c.require(e.ID, wire.Blob, func() []byte { return in.body(e.ID) })
+			}
+		}
+	}
+	for _, commit := range commits {
+		c.require(commit.ID, wire.Commit, nil)
+		walk(commit.tree, c.filter.treeDepth)
+	}
 }

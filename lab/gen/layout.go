@@ -4,82 +4,124 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 )
 
+// How a generated tree is laid out and used. The journal compares what comes of
+// these with real histories.
 const (
-	// maxLeafFiles is the most files in a directory.
-	maxLeafFiles = 32
-	maxFileHunks = 400
-	// assetsLabel is the root's entry for the file that large pushes replace.
-	// It sorts before every generated name.
-	assetsLabel = "100644 ASSETS.bin\x00"
+	// A new file goes into a new folder, or beside a random file, which makes
+	// large folders larger, or else into a random folder.
+	newFolderShare, besideFileShare = 0.12, 0.55
+	// A new folder lies beside a random one, or else inside it.
+	besideFolderShare = 0.62
+	// A commit starts at one of the recentFiles that were changed last, or else at
+	// the largest of sizeDraws random ones.
+	recentShare, recentFiles, sizeDraws = 0.6, 2000, 6
+	// Its other files are in the same folder, or else drawn like the first.
+	sameFolderShare = 0.4
 )
 
-var assetsPath = path{0}
+// A logNormal is a distribution with a long tail, cut off at most.
+type logNormal struct{ median, sigma, most float64 }
 
-// layOut returns an unsealed tree of so many source files, and their paths in
-// tree order.
-func layOut(random *rand.Rand, files int) (*Node, []path) {
-	root := newDirectory(random, files)
-	root.labels = slices.Insert(root.labels, 0, assetsLabel)
-	root.kids = slices.Insert(root.kids, 0, &Node{hunks: []hunk{hunk(random.Uint64())}, noiseBytes: 64})
-	return root, appendPaths(nil, root, nil)[1:]
+func (d logNormal) draw(random *rand.Rand) int {
+	return int(min(d.most, d.median*math.Exp(d.sigma*random.NormFloat64())))
 }
 
-// newDirectory keeps a few files and shares the rest unevenly among
-// subdirectories, so that some parts of the tree are much deeper than others.
-func newDirectory(random *rand.Rand, files int) *Node {
-	type item struct {
-		name string // as trees sort it: a directory's ends in a slash
-		node *Node
-	}
-	var items []item
-	name := func(suffix string) string {
-		return fmt.Sprintf("%s%d%s", strings.ToLower(vocabulary[random.IntN(vocabularySize)]), len(items), suffix)
-	}
-	own := files
-	if files > maxLeafFiles {
-		own = 1 + random.IntN(6)
-	}
-	for range own {
-		items = append(items, item{name(".go"), newFile(random)})
-	}
-	fanOut := 4 + random.Float64()*2*math.Log2(float64(files))
-	for left := files - own; left > 0; {
-		share := min(left, 6+int(random.ExpFloat64()*float64(files)/fanOut))
-		items = append(items, item{name("/"), newDirectory(random, share)})
-		left -= share
-	}
-	slices.SortFunc(items, func(a, b item) int { return strings.Compare(a.name, b.name) })
-	dir := &Node{}
-	for _, it := range items {
-		label := "100644 " + it.name
-		if bare, ok := strings.CutSuffix(it.name, "/"); ok {
-			label = "40000 " + bare
+// fileBytes makes a file pack to about 1 KB on average.
+var fileBytes = logNormal{1900, 1.3, 500_000}
+
+// A file keeps its topic and stays near its size, whatever becomes of its name.
+type file struct {
+	folder *folder
+	name   string
+	topic  hunk
+	size   int
+	place  int // in layout.files; -1 once it is deleted
+}
+
+type folder struct {
+	path   string // with a slash at the end, unless it is the root
+	parent *folder
+	files  []*file // some may have been deleted or moved
+}
+
+func (f *file) path() string { return f.folder.path + f.name }
+
+// A layout is the files of a generated default branch, and decides which of
+// them change.
+type layout struct {
+	random  *rand.Rand
+	files   []*file
+	folders []*folder
+	recent  []*file
+	named   int
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func (l *layout) newName(suffix string) string {
+	l.named++
+	return fmt.Sprintf("%s%x%s", strings.ToLower(word(l.random)), l.named, suffix)
+}
+
+func (l *layout) drawFolder() *folder {
+	switch draw := l.random.Float64(); {
+	case len(l.files) == 0:
+		l.folders = append(l.folders, &folder{})
+	case draw < newFolderShare:
+		parent := pick(l.random, l.folders)
+		if parent.parent != nil && l.random.Float64() < besideFolderShare {
+			parent = parent.parent
 		}
-		dir.labels, dir.kids = append(dir.labels, label+"\x00"), append(dir.kids, it.node)
+		l.folders = append(l.folders, &folder{path: parent.path + l.newName("/"), parent: parent})
+	case draw < newFolderShare+besideFileShare:
+		return pick(l.random, l.files).folder
+	default:
+		return pick(l.random, l.folders)
 	}
-	return dir
+	return l.folders[len(l.folders)-1]
 }
 
-// newFile draws a log-normal size, tuned so that a file packs to about 1 KB.
-func newFile(random *rand.Rand) *Node {
-	hunks := make([]hunk, min(maxFileHunks, 1+int(math.Exp(1.55+0.9*random.NormFloat64()))))
-	topic := hunk(random.Uint64())
-	for i := range hunks {
-		hunks[i] = topic.rewrite(random)
-	}
-	return &Node{hunks: hunks}
+func (l *layout) create() *file {
+	f := &file{topic: hunk(l.random.Uint64()), size: fileBytes.draw(l.random), place: len(l.files)}
+	l.move(f, l.drawFolder())
+	l.files = append(l.files, f)
+	return f
 }
 
-func appendPaths(paths []path, n *Node, at path) []path {
-	if n.kids == nil {
-		return append(paths, slices.Clone(at))
+func (l *layout) move(f *file, to *folder) {
+	f.folder, f.name, to.files = to, l.newName(".go"), append(to.files, f)
+}
+
+func (l *layout) remove(f *file) {
+	last := l.files[len(l.files)-1]
+	l.files[f.place], last.place = last, f.place
+	l.files, f.place = l.files[:len(l.files)-1], -1
+}
+
+// drawToChange returns a file for a commit that has just changed another, which
+// may be nil.
+func (l *layout) drawToChange(after *file) *file {
+	var f *file
+	if after != nil && l.random.Float64() < sameFolderShare {
+		f = pick(l.random, after.folder.files)
+	} else if len(l.recent) > 0 && l.random.Float64() < recentShare {
+		f = pick(l.random, l.recent)
 	}
-	for i, kid := range n.kids {
-		paths = appendPaths(paths, kid, append(at, uint16(i)))
+	if f == nil || f.place < 0 {
+		f = pick(l.random, l.files)
+		for range sizeDraws - 1 {
+			if other := pick(l.random, l.files); other.size > f.size {
+				f = other
+			}
+		}
 	}
-	return paths
+	if len(l.recent) < recentFiles {
+		l.recent = append(l.recent, f)
+	} else {
+		l.recent[l.random.IntN(recentFiles)] = f
+	}
+	return f
 }

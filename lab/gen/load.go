@@ -1,49 +1,136 @@
 package gen
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"iter"
-	"math/rand/v2"
+	"runtime"
 	"slices"
+	"time"
 
+	"github.com/klauspost/compress"
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/wire"
 )
 
-// Bulk is the branch that holds Spec.BulkBytes.
-const Bulk = "refs/heads/bulk"
-
-// The size of one push while loading.
 const (
-	sliceCommits     = 5_000
-	sliceRefs        = 10_000
-	sliceBulkCommits = 32
-	bulkCommitBytes  = 8 << 20
-	parallelSlices   = 4
+	// thinPushCommits is about how many commits one push carries while loading.
+	thinPushCommits = 250
+	parallelPushes  = 4
+	// taskObjects are compressed by one core at a time.
+	taskObjects   = 16
+	progressEvery = 5 * time.Second
 )
 
-// A slice is the commits after since, up to tip, of one branch.
-type slice struct {
-	branch     string
-	since, tip *Commit
+// A push is one step of loading.
+type push struct {
+	refs []Ref
+	// commits counts those that its branch then has, if it moves a branch.
+	commits   int
+	writePack func(io.Writer) error
 }
 
-func (s slice) writePack(w io.Writer) error { return WriteHistoryPack(w, s.since, s.tip) }
-
-// bulkSlices yields Bulk, which forks from the first commit.
-func (r *Repository) bulkSlices() iter.Seq[slice] {
-	return func(yield func(slice) bool) {
-		random := rand.New(rand.NewPCG(r.Seed, 2))
-		for tip, left := r.history[0], r.BulkBytes; left > 0; {
-			since := tip
-			for ; left > 0 && tip.Number-since.Number < sliceBulkCommits; left -= bulkCommitBytes {
-				root := withAsset(random, tip.Root, tip.Number+1, int(min(left, bulkCommitBytes)))
-				tip = newCommit(random, tip, root, firstCommitUnix+int64(tip.Number+1))
+// pushes yields the history with its own refs, oldest first. The default branch
+// moves as it once did, but by at least so many commits a push.
+func (r *Repository) pushes(commitsEach int) iter.Seq[push] {
+	if r.linear != nil {
+		return r.linear.pushes(commitsEach)
+	}
+	return func(yield func(push) bool) {
+		commits, objects := 0, 0
+		upTo := func(end int) func(io.Writer) error {
+			start := objects
+			objects = end
+			return func(w io.Writer) error { return r.writeRange(w, start, end) }
+		}
+		for _, c := range r.mainline {
+			if c.commits-commits < commitsEach && c != r.Tip() {
+				continue
 			}
-			if !yield(slice{Bulk, since, tip}) {
+			if commits = c.commits; !yield(push{[]Ref{{Main, c.ID}}, commits, upTo(c.objects)}) {
+				return
+			}
+		}
+		for own := range slices.Chunk(r.refs, pushRefs) {
+			p := push{writePack: upTo(own[len(own)-1].objects)}
+			for _, ref := range own {
+				p.refs = append(p.refs, ref.Ref)
+			}
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// WritePack writes one pack with all of the default branch.
+func (r *Repository) WritePack(w io.Writer) error {
+	if r.linear != nil {
+		return writeLinearPack(w, nil, r.linear.tip())
+	}
+	return r.writeRange(w, 0, r.Tip().objects)
+}
+
+// writeRange writes objects as their own pushes would have: each as a delta
+// against the version before, which may be outside the pack.
+func (x *index) writeRange(out io.Writer, start, end int) error {
+	objects, depths := x.objects[start:end], make([]uint8, end-start)
+	for i, o := range objects {
+		if int(o.base) >= start {
+			depths[i] = (depths[int(o.base)-start] + 1) % (maxDeltaDepth + 1)
+		} else if o.base >= 0 {
+			depths[i] = 1
+		}
+	}
+	w := wire.NewPackWriter(out, len(objects))
+	for entries := range inOrder((len(objects)+taskObjects-1)/taskObjects, func(task int) []byte {
+		var entries bytes.Buffer
+		for i := task * taskObjects; i < min(len(objects), (task+1)*taskObjects); i++ {
+			x.writeEntry(&entries, objects[i], depths[i] > 0)
+		}
+		return entries.Bytes()
+	}) {
+		if w.Entries(entries); w.Err() != nil {
+			break
+		}
+	}
+	return w.Close()
+}
+
+func (x *index) writeEntry(dst *bytes.Buffer, o indexed, mayBeDelta bool) {
+	body := x.body(o.id)
+	if mayBeDelta && !looksRandom(body) {
+		base := x.objects[o.base].id
+		if delta := wire.SearchDelta(nil, x.body(base), body); worthwhile(delta, body) {
+			wire.WriteEntry(dst, o.kind, base, delta)
+			return
+		}
+	}
+	wire.WriteEntry(dst, o.kind, wire.ID{}, body)
+}
+
+// looksRandom spares the search for a delta in gigabytes of bulk.
+func looksRandom(body []byte) bool {
+	const sampleBytes = 256 << 10
+	return len(body) > sampleBytes && compress.Estimate(body[len(body)-sampleBytes:]) < 0.01
+}
+
+// inOrder yields do(0) to do(count-1), which it works out on every core.
+func inOrder[T any](count int, do func(int) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var running []chan T
+		for next := 0; next < count || len(running) > 0; running = running[1:] {
+			for ; next < count && len(running) < runtime.GOMAXPROCS(0); next++ {
+				result, i := make(chan T, 1), next
+				running = append(running, result)
+				go func() { result <- do(i) }()
+			}
+			if !yield(<-running[0]) {
 				return
 			}
 		}
@@ -53,66 +140,53 @@ func (r *Repository) bulkSlices() iter.Seq[slice] {
 // Load fills an empty or absent repository by ordinary pushes. It does nothing
 // if an earlier call has completed.
 func (r *Repository) Load(ctx context.Context, remote client.Remote, progress func(string)) error {
+	if r.linear != nil {
+		return r.LoadBy(ctx, remote, linearPushCommits, progress)
+	}
+	return r.LoadBy(ctx, remote, thinPushCommits, progress)
+}
+
+// LoadBy is Load with pushes of so many commits. A merge comes in one push with
+// all that it merges.
+func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEach int, progress func(string)) error {
 	mark := fmt.Sprintf("refs/lab/loaded-%d-%d-%d-%d-%d", r.Seed, r.Files, r.Commits, r.Refs, r.BulkBytes)
 	// Whatever is wrong with listing, the first push will say it better.
 	if listed, _ := remote.Refs(ctx, mark); listed[mark] == r.Tip().ID {
 		progress("already loaded")
 		return nil
 	}
-	if err := r.pushHistory(ctx, remote, progress); err != nil {
+	values, told := map[string]wire.ID{}, time.Now()
+	for p := range r.pushes(commitsEach) {
+		if err := p.send(ctx, remote, values); err != nil {
+			return err
+		}
+		if values[p.refs[0].Name] = p.refs[0].ID; time.Since(told) > progressEvery {
+			progress(fmt.Sprintf("%s: %d commits", p.refs[0].Name, cmp.Or(p.commits, r.Tip().commits)))
+			told = time.Now()
+		}
+	}
+	group, pushing := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPushes)
+	for batch := range r.oldRefBatches() {
+		if pushing.Err() != nil {
+			break
+		}
+		group.Go(func() error { return batch.push().send(pushing, remote, nil) })
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := r.pushRefs(ctx, remote); err != nil {
-		return fmt.Errorf("push refs: %w", err)
-	}
-	progress(fmt.Sprintf("%d refs", r.Refs))
-	return remote.PushUnlisted(ctx, []client.Update{{Ref: mark, New: r.Tip().ID}}, func(w io.Writer) error { return WriteThinPack(w) })
+	progress(fmt.Sprintf("loaded %d commits and %d old refs", len(r.commits), r.Refs))
+	return push{refs: []Ref{{mark, r.Tip().ID}}, writePack: func(w io.Writer) error { return WriteThinPack(w) }}.send(ctx, remote, nil)
 }
 
-func (r *Repository) pushHistory(ctx context.Context, remote client.Remote, progress func(string)) error {
-	moved := map[string]client.Update{}
-	push := func(s slice) error {
-		moved[s.branch] = client.Update{Ref: s.branch, Old: moved[s.branch].New, New: s.tip.ID}
-		if err := remote.PushUnlisted(ctx, []client.Update{moved[s.branch]}, s.writePack); err != nil {
-			return fmt.Errorf("push %s up to commit %d: %w", s.branch, s.tip.Number+1, err)
-		}
-		progress(fmt.Sprintf("%s: %d commits", s.branch, s.tip.Number+1))
-		return nil
+func (p push) send(ctx context.Context, remote client.Remote, old map[string]wire.ID) error {
+	updates := make([]client.Update, len(p.refs))
+	for i, ref := range p.refs {
+		updates[i] = client.Update{Ref: ref.Name, Old: old[ref.Name], New: ref.ID}
 	}
-	for commits := range slices.Chunk(r.history, sliceCommits) {
-		if err := push(slice{Main, commits[0].Parent, commits[len(commits)-1]}); err != nil {
-			return err
-		}
-	}
-	for s := range r.bulkSlices() {
-		if err := push(s); err != nil {
-			return err
-		}
+	if err := remote.PushUnlisted(ctx, updates, p.writePack); err != nil {
+		return fmt.Errorf("push %s to %s: %w", p.refs[0].ID, p.refs[0].Name, err)
 	}
 	return nil
-}
-
-func (r *Repository) pushRefs(ctx context.Context, remote client.Remote) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelSlices)
-	push := func(refs []Ref) {
-		group.Go(func() error {
-			updates := make([]client.Update, len(refs))
-			for i, ref := range refs {
-				updates[i] = client.Update{Ref: ref.Name, New: ref.ID}
-			}
-			return remote.PushUnlisted(ctx, updates, func(w io.Writer) error { return writeTagPack(w, slices.Values(refs)) })
-		})
-	}
-	var batch []Ref
-	for ref := range r.oldRefs() {
-		if batch = append(batch, ref); len(batch) == sliceRefs {
-			push(batch)
-			batch = nil
-		}
-	}
-	if len(batch) > 0 {
-		push(batch)
-	}
-	return group.Wait()
 }

@@ -1,132 +1,174 @@
-// Package gen makes repositories and commits from a seed.
+// Package gen gives the lab a history to work on: a real one, or one generated
+// from a seed. It loads the history into servers, makes agents' commits on top
+// of it, and knows what the answer to any fetch must hold.
 //
-// It keeps recipes, not bytes: a file is a few seeds, and a commit's tree
-// shares all but the changed paths with its parent's. So the lab knows every
-// object that a server should hold, can rebuild any of them in microseconds,
-// and streams packs of any size in little memory. The same Spec always gives
-// the same repository, which lets a run find its way in data that was loaded
-// earlier, or by another machine.
+// The same Spec always gives the same repository, which lets a run find its way
+// in data that was loaded earlier, or by another machine.
 package gen
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"sort"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/lab/wire"
 )
 
-// Main is the default branch.
+// Main is the default branch, whatever a real history called it.
 const Main = "refs/heads/main"
 
-// History starts at this Unix time, and has a commit every so many seconds.
+// firstCommitUnix is when generated histories start.
+const firstCommitUnix = 1_500_000_000
+
+// A Shape is a kind of generated history.
+type Shape string
+
 const (
-	firstCommitUnix  = 1_500_000_000
-	commitGapSeconds = 60
+	// Linear has no merges, and its files only change. It is loaded as Git would
+	// pack it, its old refs point into Main, and its bulk lies on a branch.
+	Linear Shape = "linear"
+	// Real has merges, renames, new and deleted files and tags. It is loaded in
+	// thin packs, its old refs have commits of their own, and its bulk lies in Main.
+	Real Shape = "real"
 )
 
 // A Spec determines a repository.
 type Spec struct {
-	Seed    uint64 `json:"seed"`
+	Seed uint64 `json:"seed"`
+	// Refs counts the old refs that are added to the history.
+	Refs int `json:"refs"`
+	// History is the path of a real repository. Without it, one is generated from
+	// the other fields.
+	History string `json:"history,omitempty"`
+	Shape   Shape  `json:"shape,omitempty"`
 	Files   int    `json:"files"`
 	Commits int    `json:"commits"`
-	Refs    int    `json:"refs"`
-	// BulkBytes of history that does not compress lie on a branch of their own.
+	// BulkBytes of the history do not compress.
 	BulkBytes int64 `json:"bulk_bytes"`
 }
 
-// A Repository is the model of a generated repository. It is immutable.
+// A source holds the objects of a history. The bodies must not be changed.
+type source interface {
+	Read(wire.ID) (wire.Type, []byte, error)
+}
+
+// A Repository is the model of a repository as it is loaded. It may be used
+// concurrently.
 type Repository struct {
 	Spec
-	history []*Commit // of Main, oldest first
-	paths   []path    // in tree order
-	ranking []int     // places in paths, the most often edited first
-	zipf    Zipf
-	memo    wire.Memo
+	*index
+	linear   *linear // nil unless that is its shape
+	patterns func() []pattern
+	memo     wire.Memo
 }
 
-// A Commit is a commit with at most one parent.
+// A Commit is one that was loaded, or one that Edit made.
 type Commit struct {
-	ID     wire.ID
+	ID wire.ID
+	// Parent is the first parent.
 	Parent *Commit
 	Time   time.Time
-	Root   *Node
-	// Number counts the commit's ancestors.
-	Number int
-	body   []byte
+
+	tree   wire.ID
+	merged []*Commit // the other parents
+	height int       // how many first parents lie below
+	// For a loaded commit, the index had so many commits and objects once it was
+	// added. One that Edit made has the counts of its newest loaded ancestor.
+	commits, objects int
+	// Made are the objects that Edit made for it: the root tree and the commit last.
+	made []*object
 }
 
-// New builds the model. Spec needs at least one file and one commit.
+// New returns a Linear history. Spec needs at least one file and one commit.
 func New(spec Spec) *Repository {
-	random := rand.New(rand.NewPCG(spec.Seed, 0))
-	root, paths := layOut(random, spec.Files)
-	r := &Repository{Spec: spec, paths: paths, ranking: random.Perm(len(paths)), zipf: NewZipf(len(paths))}
-	r.history = []*Commit{newCommit(random, nil, root, firstCommitUnix)}
-	for number := 1; number < spec.Commits; number++ {
-		root := r.editFiles(random, r.Tip())
-		r.history = append(r.history, newCommit(random, r.Tip(), root, firstCommitUnix+int64(number)*commitGapSeconds))
+	l := newLinear(spec)
+	r, err := newRepository(spec, l, l.tip().id, nil)
+	if err != nil {
+		panic(err) // It has just made every object.
 	}
+	r.linear = l
 	return r
 }
 
-// Tip returns the last commit of the generated history.
-func (r *Repository) Tip() *Commit { return r.history[len(r.history)-1] }
-
-// Edit returns a new commit that changes a few files of parent. If assetBytes
-// is not zero, it also adds that much data that does not compress.
-func (r *Repository) Edit(random *rand.Rand, parent *Commit, assetBytes int) *Commit {
-	root := r.editFiles(random, parent)
-	if assetBytes > 0 {
-		root = withAsset(random, root, parent.Number+1, assetBytes)
+// Open returns any history. It may keep nameless files in scratch for as long
+// as the Repository is in use.
+func Open(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
+	switch {
+	case spec.History != "":
+		return openReal(ctx, spec, scratch)
+	case spec.Files < 1 || spec.Commits < 1:
+		return nil, errors.New("a history needs a file and a commit")
+	case spec.Shape == Real:
+		return grow(ctx, spec, scratch)
 	}
-	return newCommit(random, parent, root, time.Now().Unix())
+	return New(spec), nil
 }
 
-func withAsset(random *rand.Rand, root *Node, born, size int) *Node {
-	return root.with(assetsPath, born, func(*Node) *Node {
-		return &Node{hunks: []hunk{hunk(random.Uint64())}, noiseBytes: size}
-	})
+func newRepository(spec Spec, from source, tip wire.ID, refs []Ref) (*Repository, error) {
+	x, err := newIndex(from, tip, refs)
+	if err != nil {
+		return nil, fmt.Errorf("read the history: %w", err)
+	}
+	return &Repository{Spec: spec, index: x, patterns: sync.OnceValue(x.samplePatterns)}, nil
 }
 
-// editFiles rewrites a function in each of one to five files. After the first,
-// most are neighbours of the one before.
-func (r *Repository) editFiles(random *rand.Rand, parent *Commit) *Node {
-	root, place := parent.Root, 0
-	for i := range 1 + random.IntN(5) {
-		if place = (place + 1) % len(r.paths); i == 0 || random.IntN(3) == 0 {
-			place = r.ranking[r.zipf.Draw(random)]
-		}
-		root = root.with(r.paths[place], parent.Number+1, func(file *Node) *Node {
-			hunks := slices.Clone(file.hunks)
-			at := random.IntN(len(hunks))
-			hunks[at] = hunks[at].rewrite(random)
-			return &Node{hunks: hunks}
-		})
-	}
-	return root
+// Tip returns the last commit of the default branch as it is loaded.
+func (r *Repository) Tip() *Commit { return r.mainline[len(r.mainline)-1] }
+
+// Behind returns the newest commit that the default branch was at which lacks
+// at least so many of the tip's commits, or else its first commit.
+func (r *Repository) Behind(commits int) *Commit {
+	newer := sort.Search(len(r.mainline), func(i int) bool { return r.Tip().commits-r.mainline[i].commits < commits })
+	return r.mainline[max(0, newer-1)]
 }
 
-func newCommit(random *rand.Rand, parent *Commit, root *Node, unix int64) *Commit {
-	root.seal(make([]byte, 0, 4<<10))
-	c := &Commit{Parent: parent, Root: root, Time: time.Unix(unix, 0)}
-	c.body = fmt.Appendf(nil, "tree %s\n", root.ID)
-	if parent != nil {
-		c.Number = parent.Number + 1
-		c.body = fmt.Appendf(c.body, "parent %s\n", parent.ID)
+// Aged returns the newest commit that the default branch was at which is at
+// least so much older than the tip, or else its first commit.
+func (r *Repository) Aged(age time.Duration) *Commit {
+	c := r.Tip()
+	for c.Parent != nil && r.Tip().Time.Sub(c.Time) < age {
+		c = c.Parent
 	}
-	word := func() string { return vocabulary[random.IntN(vocabularySize)] }
-	author := fmt.Sprintf("%[1]s <%[1]s@example.com> %d +0000", word(), unix)
-	c.body = fmt.Appendf(c.body, "author %[1]s\ncommitter %[1]s\n\nMake %s use the %s\n\nChange-Id: %016x\n",
-		author, word(), word(), random.Uint64())
-	c.ID = wire.Hash(wire.Commit, c.body)
 	return c
 }
 
-// parentRoot returns the tree before the commit; nil for the first.
-func (c *Commit) parentRoot() *Node {
+// Blobs returns the ids of at most count files of c that lie near each other,
+// as a blobless clone would fetch them to check out a folder.
+func (r *Repository) Blobs(random *rand.Rand, c *Commit, count int) []wire.ID {
+	var ids []wire.ID
+	in, taken := r.newReader(c), map[wire.ID]bool{}
+	var collect func(tree wire.ID)
+	collect = func(tree wire.ID) {
+		for _, e := range rotated(random, wire.TreeEntries(in.body(tree))) {
+			switch {
+			case len(ids) == count:
+				return
+			case e.Type() == wire.Tree:
+				collect(e.ID)
+			case e.Type() == wire.Blob && !taken[e.ID]:
+				ids, taken[e.ID] = append(ids, e.ID), true
+			}
+		}
+	}
+	collect(c.tree)
+	return ids
+}
+
+func (c *Commit) parents() []*Commit {
 	if c.Parent == nil {
 		return nil
 	}
-	return c.Parent.Root
+	return append([]*Commit{c.Parent}, c.merged...)
+}
+
+// parentTree returns the tree before the commit; zero for a first commit.
+func (c *Commit) parentTree() wire.ID {
+	if c.Parent == nil {
+		return wire.ID{}
+	}
+	return c.Parent.tree
 }

@@ -1,9 +1,13 @@
 package gen
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"strings"
+
+	"kedge.dev/kedge/lab/wire"
 )
 
 // A hunk is the seed of one function's worth of text. A file is a list of
@@ -75,4 +79,50 @@ func (h hunk) appendNoise(dst []byte, size int) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, random.Uint64())
 	}
 	return dst[:end]
+}
+
+func word(random *rand.Rand) string { return vocabulary[random.IntN(vocabularySize)] }
+
+// appendLines appends whole lines on the hunk's topic, of about size bytes.
+func (h hunk) appendLines(random *rand.Rand, dst []byte, size int) []byte {
+	end := len(dst) + size
+	for len(dst) <= end {
+		dst = h.rewrite(random).appendText(dst)
+	}
+	return dst[:lineEnd(dst, end)]
+}
+
+// lineEnd returns the place after the first newline from at on. In data without
+// a newline nearby, it returns at.
+func lineEnd(data []byte, at int) int {
+	const longestLine = 200
+	return at + 1 + bytes.IndexByte(data[at:min(len(data), at+longestLine)], '\n')
+}
+
+// splice returns data with text in place of so many of its bytes. Both are
+// spread over some places, at the starts of lines.
+func splice(random *rand.Rand, data, text []byte, removed, places int) []byte {
+	edited := make([]byte, 0, len(data)+len(text))
+	for ; places > 0; places-- {
+		cut, added := min(removed/places, len(data)), len(text)/places
+		at := min(lineEnd(data, random.IntN((len(data)-cut)/places+1)), len(data)-cut)
+		edited = append(append(edited, data[:at]...), text[:added]...)
+		data, text, removed = data[at+cut:], text[added:], removed-cut
+	}
+	return append(edited, data...)
+}
+
+// commitBody makes a commit like no other.
+func commitBody(random *rand.Rand, tree wire.ID, parents []wire.ID, author string, unix int64, message []byte) []byte {
+	body := fmt.Appendf(nil, "tree %s\n", tree)
+	for _, parent := range parents {
+		body = fmt.Appendf(body, "parent %s\n", parent)
+	}
+	who := fmt.Sprintf("%[1]s <%[1]s@example.com> %d +0000", author, unix)
+	return fmt.Appendf(body, "author %[1]s\ncommitter %[1]s\n\n%s\nChange-Id: %016x\n", who, message, random.Uint64())
+}
+
+func tagBody(commit wire.ID, ref string, unix int64) []byte {
+	return fmt.Appendf(nil, "object %s\ntype commit\ntag %s\ntagger Release <release@example.com> %d +0000\n\nRelease\n",
+		commit, strings.TrimPrefix(ref, "refs/tags/"), unix)
 }

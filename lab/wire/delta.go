@@ -63,8 +63,8 @@ func appendCopy(dst []byte, offset, length int) []byte {
 	return dst
 }
 
-// applyDelta returns what delta makes of base.
-func applyDelta(base, delta []byte) ([]byte, error) {
+// ApplyDelta returns what delta makes of base.
+func ApplyDelta(base, delta []byte) ([]byte, error) {
 	baseSize, n := binary.Uvarint(delta)
 	if n <= 0 || baseSize != uint64(len(base)) {
 		return nil, errBadDelta

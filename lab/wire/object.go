@@ -1,5 +1,5 @@
 // Package wire is the lab's own reading and writing of Git's formats: object
-// ids, pkt-lines, deltas and packs.
+// ids, trees, commits, pkt-lines, deltas and packs.
 //
 // It repeats a little of what the server's Git packages do, on purpose. The
 // lab is the check, and a check that shared the server's parser would share
@@ -7,10 +7,12 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
 	"strconv"
+	"time"
 )
 
 // ID names an object. The zero ID stands for "no such ref".
@@ -48,6 +50,8 @@ const (
 
 var typeNames = [8]string{Commit: "commit", Tree: "tree", Blob: "blob", Tag: "tag"}
 
+func (t Type) String() string { return typeNames[t] }
+
 // Hash returns the id of the object with the given type and body.
 func Hash(t Type, body []byte) ID {
 	var buffer [32]byte
@@ -59,4 +63,40 @@ func Hash(t Type, body []byte) ID {
 	var id ID
 	h.Sum(id[:0])
 	return id
+}
+
+// A Header is what the lab needs of a commit or a tag.
+type Header struct {
+	// Target is a commit's tree, or what a tag points at.
+	Target  ID
+	Parents []ID
+	// Time is when it was committed.
+	Time    time.Time
+	Message []byte
+}
+
+// ParseHeader reads the body of a commit or a tag. Like Git, it takes a date
+// that it cannot read for 1970.
+func ParseHeader(body []byte) (h Header, err error) {
+	lines, message, _ := bytes.Cut(body, []byte("\n\n"))
+	h.Message, h.Time = message, time.Unix(0, 0)
+	for line := range bytes.Lines(lines) {
+		switch key, value, _ := bytes.Cut(line, []byte(" ")); string(key) {
+		case "tree", "object":
+			h.Target, err = ParseID(value)
+		case "parent":
+			var parent ID
+			parent, err = ParseID(value)
+			h.Parents = append(h.Parents, parent)
+		case "committer":
+			date := bytes.TrimSpace(value[bytes.LastIndexByte(value, '>')+1:])
+			seconds, _, _ := bytes.Cut(date, []byte(" "))
+			unix, _ := strconv.ParseInt(string(seconds), 10, 64)
+			h.Time = time.Unix(unix, 0)
+		}
+		if err != nil {
+			return h, err
+		}
+	}
+	return h, nil
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxObjectBytes is far above any object that the lab makes.
-	maxObjectBytes = 256 << 20
+	// maxObjectBytes is keeps a damaged header from using up the memory.
+	maxObjectBytes = 1 << 30
 	// minEntryBytes is a header and an empty zlib stream.
 	minEntryBytes = 9
 )
@@ -120,12 +120,11 @@ func (p *packIndexer) scan() error {
 // its base.
 func (p *packIndexer) readHeader(offset int) (entry, error) {
 	rest := p.data[offset:]
-	raw, n := binary.Uvarint(rest) // the type sits in bits 4 to 6 of the size
-	size := raw&0xf | raw>>7<<4
-	if n <= 0 || size > maxObjectBytes {
+	kind, size, n := readTypeAndSize(rest)
+	if n <= 0 {
 		return entry{}, errBadEntry
 	}
-	e := entry{offset: offset, start: offset + n, size: int(size), kind: Type(raw >> 4 & 7)}
+	e := entry{offset: offset, start: offset + n, size: size, kind: kind}
 	switch rest = rest[n:]; {
 	case e.kind == refDelta && len(rest) >= len(ID{}):
 		p.byID[ID(rest)] = append(p.byID[ID(rest)], len(p.entries))
@@ -142,6 +141,16 @@ func (p *packIndexer) readHeader(offset int) (entry, error) {
 		return entry{}, errBadEntry
 	}
 	return e, nil
+}
+
+// readTypeAndSize decodes the first n bytes of an entry; n is zero if they are
+// malformed.
+func readTypeAndSize(data []byte) (t Type, size, n int) {
+	raw, n := binary.Uvarint(data) // the type sits in bits 4 to 6 of the size
+	if n <= 0 || raw>>7<<4 > maxObjectBytes {
+		return 0, 0, 0
+	}
+	return Type(raw >> 4 & 7), int(raw&0xf | raw>>7<<4), n
 }
 
 // readDistance decodes how far back a base is; zero if that is malformed.
@@ -238,7 +247,7 @@ func (p *packIndexer) build(l *link) error {
 	}
 	err := p.build(l.base)
 	if err == nil {
-		l.body, err = applyDelta(l.base.body, l.body)
+		l.body, err = ApplyDelta(l.base.body, l.body)
 	}
 	return err
 }

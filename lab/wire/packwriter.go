@@ -62,18 +62,44 @@ func (w *PackWriter) OfsDelta(baseOffset int64, delta []byte) {
 	w.add(ofsDelta, encoded[at:], delta)
 }
 
-func (w *PackWriter) add(t Type, base, data []byte) {
+// Entries adds entries that WriteEntry wrote.
+func (w *PackWriter) Entries(entries []byte) {
+	w.pending.Write(entries)
+	w.spillIfFull()
+}
+
+// WriteEntry writes one entry for PackWriter.Entries, so that several cores can
+// compress one pack. Data is a delta against base, unless that is zero.
+func WriteEntry(dst *bytes.Buffer, t Type, base ID, data []byte) {
+	deflate := deflaters.Get().(*zlib.Writer)
+	defer deflaters.Put(deflate)
+	if base == (ID{}) {
+		writeEntry(dst, deflate, t, nil, data)
+	} else {
+		writeEntry(dst, deflate, refDelta, base[:], data)
+	}
+}
+
+func writeEntry(dst *bytes.Buffer, deflate *zlib.Writer, t Type, base, data []byte) {
 	c := byte(t)<<4 | byte(len(data)&0xf)
 	for size := len(data) >> 4; size > 0; size >>= 7 {
-		w.pending.WriteByte(c | 0x80)
+		dst.WriteByte(c | 0x80)
 		c = byte(size & 0x7f)
 	}
-	w.pending.WriteByte(c)
-	w.pending.Write(base)
+	dst.WriteByte(c)
+	dst.Write(base)
 	// Writes to a bytes.Buffer cannot fail.
-	w.deflate.Reset(&w.pending)
-	_, _ = w.deflate.Write(data)
-	_ = w.deflate.Close()
+	deflate.Reset(dst)
+	_, _ = deflate.Write(data)
+	_ = deflate.Close()
+}
+
+func (w *PackWriter) add(t Type, base, data []byte) {
+	writeEntry(&w.pending, w.deflate, t, base, data)
+	w.spillIfFull()
+}
+
+func (w *PackWriter) spillIfFull() {
 	if w.pending.Len() >= spillBytes {
 		w.sum.Write(w.pending.Bytes())
 		w.spill()

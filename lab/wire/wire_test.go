@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha1"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +75,7 @@ func TestMemoHidesNoFlippedBit(t *testing.T) {
 func TestMemoTellsBasesApart(t *testing.T) {
 	memo, delta := new(Memo), AppendDelta(nil, first, second)
 	for _, base := range [][]byte{first, bytes.ToUpper(first)} {
-		want, _ := applyDelta(base, delta)
+		want, _ := ApplyDelta(base, delta)
 		ids, err := IndexPack(makePack(2, func(w *PackWriter) {
 			offset := w.Offset()
 			w.Whole(Blob, base)
@@ -105,6 +106,15 @@ func TestIndexPackRejects(t *testing.T) {
 	}
 }
 
+func TestSearchDeltaFindsWhatMoved(t *testing.T) {
+	base := make([]byte, 3000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(base)
+	delta := SearchDelta(nil, base, slices.Concat(base[2001:], []byte("new"), base[7:1000], base[1203:1900]))
+	if inserts := slices.Collect(Inserts(base, delta)); len(inserts) != 1 || string(inserts[0]) != "new" {
+		t.Fatalf("inserts %q", inserts)
+	}
+}
+
 func FuzzIndexPack(f *testing.F) {
 	f.Add(chain()[:len(chain())-sha1.Size])
 	f.Fuzz(func(_ *testing.T, data []byte) {
@@ -116,10 +126,12 @@ func FuzzDelta(f *testing.F) {
 	f.Add(first, second)
 	f.Add(first, AppendDelta(nil, first, second))
 	f.Fuzz(func(t *testing.T, base, target []byte) {
-		if got, err := applyDelta(base, AppendDelta(nil, base, target)); err != nil || !bytes.Equal(got, target) {
-			t.Fatalf("got %q, %v", got, err)
+		for _, delta := range [][]byte{AppendDelta(nil, base, target), SearchDelta(nil, base, target)} {
+			if got, err := ApplyDelta(base, delta); err != nil || !bytes.Equal(got, target) {
+				t.Fatalf("got %q, %v", got, err)
+			}
 		}
-		_, _ = applyDelta(base, target)
+		_, _ = ApplyDelta(base, target)
 	})
 }
 

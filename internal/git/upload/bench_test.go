@@ -40,7 +40,7 @@ func newMonorepo(b *testing.B) *monorepo {
 		}
 		m.objects = gittest.Push(b, m.objects, data.Bytes())
 	}
-	push(func(w io.Writer) error { return gen.WriteHistoryPack(w, nil, m.model.Tip()) })
+	push(func(w io.Writer) error { return m.model.WritePack(w) })
 	random, tip := rand.New(rand.NewPCG(1, 1)), m.model.Tip()
 	for range 2000 {
 		tip = m.model.Edit(random, tip, 0)

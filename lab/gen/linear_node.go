@@ -10,16 +10,16 @@ import (
 // A body is given this much room for each part, so that it seldom grows twice.
 const typicalEntryBytes, typicalHunkBytes = 48, 700
 
-// A Node is one version of a file or a directory. It is immutable and holds a
+// A node is one version of a file or a directory. It is immutable and holds a
 // recipe rather than bytes; versions of a tree share what did not change.
-type Node struct {
+type node struct {
 	ID wire.ID
-	// born is the Number of the commit that introduced this version.
+	// born is the number of the commit that introduced this version.
 	born int
 
 	// A directory has kids, and for each the "mode name\0" of its tree entry.
 	labels []string
-	kids   []*Node
+	kids   []*node
 
 	// A file is the text of its hunks, or noiseBytes of its one hunk's noise.
 	hunks      []hunk
@@ -27,7 +27,7 @@ type Node struct {
 }
 
 // Type returns the type of the node's object.
-func (n *Node) Type() wire.Type {
+func (n *node) Type() wire.Type {
 	if n.kids != nil {
 		return wire.Tree
 	}
@@ -35,7 +35,7 @@ func (n *Node) Type() wire.Type {
 }
 
 // appendBody appends the body of the node's object.
-func (n *Node) appendBody(dst []byte) []byte {
+func (n *node) appendBody(dst []byte) []byte {
 	if n.noiseBytes > 0 {
 		return n.hunks[0].appendNoise(dst, n.noiseBytes)
 	}
@@ -51,7 +51,7 @@ func (n *Node) appendBody(dst []byte) []byte {
 
 // seal computes the ids that are still unset, from the leaves up, and returns
 // scratch for reuse.
-func (n *Node) seal(scratch []byte) []byte {
+func (n *node) seal(scratch []byte) []byte {
 	if n.ID != (wire.ID{}) {
 		return scratch
 	}
@@ -67,24 +67,24 @@ func (n *Node) seal(scratch []byte) []byte {
 type path []uint16
 
 // with returns an unsealed version of n in which edit has replaced a file.
-func (n *Node) with(p path, born int, edit func(*Node) *Node) *Node {
+func (n *node) with(p path, born int, edit func(*node) *node) *node {
 	if len(p) == 0 {
 		file := edit(n)
 		file.born = born
 		return file
 	}
-	dir := &Node{born: born, labels: n.labels, kids: slices.Clone(n.kids)}
+	dir := &node{born: born, labels: n.labels, kids: slices.Clone(n.kids)}
 	dir.kids[p[0]] = n.kids[p[0]].with(p[1:], born, edit)
 	return dir
 }
 
-// Diff yields each node of the tree after that is not in the tree before,
+// diffNodes yields each node of the tree after that is not in the tree before,
 // parents first, with the version that it replaces. Before may be nil.
-func Diff(before, after *Node) iter.Seq2[*Node, *Node] {
-	return func(yield func(added, replaced *Node) bool) { diff(before, after, yield) }
+func diffNodes(before, after *node) iter.Seq2[*node, *node] {
+	return func(yield func(added, replaced *node) bool) { diff(before, after, yield) }
 }
 
-func diff(before, after *Node, yield func(added, replaced *Node) bool) bool {
+func diff(before, after *node, yield func(added, replaced *node) bool) bool {
 	if before == after {
 		return true
 	}
@@ -92,7 +92,7 @@ func diff(before, after *Node, yield func(added, replaced *Node) bool) bool {
 		return false
 	}
 	for i, kid := range after.kids {
-		var replaced *Node
+		var replaced *node
 		if before != nil {
 			replaced = before.kids[i]
 		}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/stats"
+)
+
+type statsCommand struct {
+	dataFlags `embed:""`
+	Dir       string `type:"path" help:"Keep stock Git's repository here, and use it again. Default: a temporary folder."`
+}
+
+func (c *statsCommand) Run(ctx context.Context) error {
+	if c.Refs == nil {
+		c.Refs = new(uint)
+	}
+	subject := subjectFlags{Target: targetFlags{Dir: c.Dir}, dataFlags: c.dataFlags}
+	return subject.prepare(ctx, func(s bench.Subject) error {
+		dir, err := subject.writeStock(ctx, s)
+		if err != nil {
+			return err
+		}
+		figures, err := stats.Describe(ctx, client.Git{Dir: dir})
+		if err != nil {
+			return err
+		}
+		return stats.Print(os.Stdout, figures)
+	})
+}
