@@ -15,9 +15,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
@@ -31,6 +34,8 @@ import (
 const (
 	mediaType = "application/vnd.git-lfs+json"
 	rootPath  = "/info/lfs/"
+
+	lingerTime = 2 * time.Second
 )
 
 // A Handler serves the requests that [Match] accepts.
@@ -83,9 +88,27 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 			x.caller.Close()
 		}
 	}()
-	if err := x.serve(route); err != nil {
+	switch err := x.serve(route); {
+	case errors.Is(err, bucket.ErrUnavailable) && r.Method == http.MethodPut:
+		// The reason leaves first, since the rest of an upload may be long in coming.
+		x.w.Header().Set("Connection", "close")
+		x.fail(err)
+		_ = http.NewResponseController(w).Flush() // A client that has gone needs no answer.
+		linger(r.Body)
+	case err != nil:
 		x.drain()
 		x.fail(err)
+	}
+}
+
+// linger reads on for a moment, so that a client which is still sending sees its
+// answer before the connection is reset.
+func linger(body io.Reader) {
+	buffer := make([]byte, 32<<10)
+	for begun := time.Now(); time.Since(begun) < lingerTime; {
+		if _, err := body.Read(buffer); err != nil {
+			return
+		}
 	}
 }
 
@@ -148,6 +171,8 @@ func (x *exchange) warn(err error) {
 func (x *exchange) reply(status int, body any) {
 	x.w.Header().Set("Content-Type", mediaType)
 	x.w.Header().Set("Cache-Control", "no-store")
+	text, _ := json.Marshal(body) // It is made of strings and numbers.
+	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	x.w.WriteHeader(status)
-	_ = json.NewEncoder(x.w).Encode(body) // A client that has gone needs no answer.
+	_, _ = x.w.Write(text) // A client that has gone needs no answer.
 }

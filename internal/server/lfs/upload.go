@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -48,8 +49,11 @@ func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
 	if x.r.ContentLength > maxBytes {
 		return tooLarge
 	}
+	// A long upload is of no use once storage is down, so it ends then.
+	ctx, done := bucket.Wait(x.r.Context())
+	defer done()
 	hash := sha256.New()
-	size, err := io.Copy(io.MultiWriter(dst, hash), io.LimitReader(promptBody{x}, maxBytes+1))
+	size, err := io.Copy(io.MultiWriter(untilDone{ctx}, dst, hash), io.LimitReader(promptBody{x}, maxBytes+1))
 	switch sum := hex.EncodeToString(hash.Sum(nil)); {
 	case err != nil:
 		return err
@@ -60,6 +64,11 @@ func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
 	}
 	return nil
 }
+
+// untilDone is a writer that fails once its context has ended.
+type untilDone struct{ ctx context.Context }
+
+func (u untilDone) Write(p []byte) (int, error) { return len(p), context.Cause(u.ctx) }
 
 // createIfAbsent returns the repository that has the name. Git uploads its LFS
 // objects before it pushes, so it is an upload that creates a new repository.
