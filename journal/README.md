@@ -36,6 +36,8 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Large blobs are written once more, and then left alone](freight.md)
 - [Filling the cache: buffers and pwrite, not a writable mapping](cache-downloads.md)
 - [What 30 GB showed](cold-rebuild.md)
+- [An intent is never refused](intents.md)
+- [Temporary files are checked, or the work is done twice](untrusted-scratch.md)
 
 ## Storage and the cluster
 
@@ -58,6 +60,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [A full list of revocations folds, and refuses nobody](revocation-room.md)
 - [Patches come from an anchored diff](diffs.md)
 - [Where LFS objects live, and when they go](lfs-objects.md)
+- [Which LFS objects a fork sees, and how a damaged one is repaired](lfs-forks-and-repair.md)
 - [One path for the administrative commands](admin-commands.md)
 - [The console renders hostile text on a leash, and keeps no history](console.md)
 

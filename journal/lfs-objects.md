@@ -1,5 +1,8 @@
 # Where LFS objects live, and when they go
 
+This stands in part. Since 2027-01-04 [a key also ends in a log position](lfs-forks-and-repair.md), and a fork no longer
+sees what its parent gains later.
+
 A name can be deleted and used again, and a repository can be forked and then deleted. An LFS object that was confirmed
 to a client must survive all of that for those who should have it, and must never reach a later owner of the name. This
 was decided by argument, and nothing was measured.
