@@ -16,8 +16,9 @@ func fold(entries []entry, depth int) []entry {
 		own                    []entry
 		heaviestAt, heaviestTo int
 	)
-	for from, to := 0, 0; from < len(entries); from = to {
-		for to = from + 1; to < len(entries) && underSameChild(entries[from], entries[to], depth); {
+	for from := 0; from < len(entries); {
+		to := from + 1
+		for to < len(entries) && underSameChild(entries[from], entries[to], depth) {
 			to++
 		}
 		if to-from == 1 {
@@ -25,6 +26,7 @@ func fold(entries []entry, depth int) []entry {
 		} else if to-from > heaviestTo-heaviestAt {
 			heaviestAt, heaviestTo = from, to
 		}
+		from = to
 	}
 	if 2*len(own) < len(entries) {
 		return slices.Concat(entries[:heaviestAt], fold(entries[heaviestAt:heaviestTo], depth+1), entries[heaviestTo:])
