@@ -123,11 +123,19 @@ func (c *Copy) advanceOnce() error {
 		snapshot := c.snapshot()
 		defer snapshot.Release()
 		from = snapshot.State
+		if c.head.Index.Contradicts(c.view.head.Index) {
+			c.diverged()
+			return nil
+		}
 	}
 	head, resets := c.head, c.resets
 	c.mu.Unlock()
 	next, err := c.catchUp(from, head)
 	c.mu.Lock()
+	if from != nil && errors.Is(err, wal.ErrDiverged) {
+		c.diverged()
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -140,18 +148,26 @@ func (c *Copy) advanceOnce() error {
 	return nil
 }
 
+// diverged starts again from the checkpoint of a head that does not continue the
+// view. The lock is held.
+func (c *Copy) diverged() {
+	c.copies.config.Log.Error("the index does not continue the log that this copy has applied, "+
+		"as after a restore of the bucket; rebuilding the copy", "repo", c.repo)
+	c.reset()
+}
+
 // catchUp computes the state at head, from an earlier one if that will do.
 func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	checkpoint := head.Index.Checkpoint.Position
-	if from != nil && from.Position+maxReplayPositions >= checkpoint {
+	checkpoint := head.Index.Checkpoint.Fingerprint()
+	if from != nil && from.Position+maxReplayPositions >= checkpoint.Position {
 		next := step{head: head, state: from.Clone()}
-		err := c.replay(ctx, &next, from.Position, nil)
+		err := c.replay(ctx, &next, from.Fingerprint(), nil)
 		if err != nil {
 			releaseTables(next.tables)
 		}
-		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint {
+		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint.Position {
 			return next, err
 		}
 	}
@@ -191,9 +207,9 @@ func (c *Copy) restore(ctx context.Context, next *step) error {
 	return next.state.LoadReceipts(ctx, c.Fetch)
 }
 
-// replay applies the records after a position to next.state. Prepare, if given,
+// replay applies the records after a fingerprint to next.state. Prepare, if given,
 // provides that state while the first records are being read.
-func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepare func() error) error {
+func (c *Copy) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)
@@ -206,11 +222,11 @@ func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepar
 			return err
 		}
 	}
-	for entries, err := range records {
+	for read, err := range records {
 		if err != nil {
 			return err
 		}
-		for _, e := range entries {
+		for _, e := range read.entries {
 			if _, err := next.state.Apply(e); err != nil {
 				return err
 			}
@@ -221,6 +237,7 @@ func (c *Copy) replay(ctx context.Context, next *step, from wal.Position, prepar
 			}
 			next.keepInline(e)
 		}
+		next.state.EndRecord(read.record)
 	}
 	if s, index := next.state, next.head.Index; s.Position != index.Position || s.Generation != index.Generation {
 		return fmt.Errorf("%w: the records end at position %d of generation %d, but the index says %d of %d",

@@ -39,9 +39,9 @@ type confirming struct {
 	sent      []*indexRead
 	lastSent  time.Time
 	confirmed time.Time
-	// seen is the latest position that the bucket has put a time to. Entries
-	// carry it into the log, where retention is counted from it.
-	seen   wal.Sighting
+	// seen is the latest head that the bucket has put a time to. Entries carry that
+	// time into the log, where retention is counted from it.
+	seen   commit.Head
 	seenAt time.Time
 }
 
@@ -60,7 +60,24 @@ func (c *Copy) Confirm(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	defer func() { c.copies.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
-	return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+	return c.reach(ctx, head)
+}
+
+// reach returns a snapshot of the log that head ends, at that position or later.
+//
+// After a restore, peers can still pass on heads of the abandoned log, which look
+// newer than the bucket's. Another read shows that they are not there.
+func (c *Copy) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
+	for {
+		snapshot, err := c.await(ctx, func(v *view) bool { return !head.After(v.head) || head.After(c.head) })
+		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
+			return snapshot, err
+		}
+		snapshot.Release()
+		if head, err = c.ConfirmHead(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // Recent returns a snapshot that was fresh a moment ago. It is for preparing an
@@ -70,7 +87,7 @@ func (c *Copy) Recent(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+	return c.reach(ctx, head)
 }
 
 // RecentHead is Recent for a caller that needs only the index.
@@ -114,7 +131,7 @@ func (c *Copy) Presume(ctx context.Context) (s *Snapshot, confirm func() (*Snaps
 		if err != nil {
 			return nil, err
 		}
-		return c.await(ctx, func(v *view) bool { return !head.After(v.head) })
+		return c.reach(ctx, head)
 	}, nil
 }
 
@@ -171,7 +188,8 @@ func (c *Copy) send(read *indexRead) {
 	c.mu.Lock()
 	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
 	known, condition := c.head, c.head
-	if known.Known() && c.seen.Position < known.Index.Position && time.Since(c.seenAt) > Lately {
+	dated := c.seen.Known() && c.seen.Index.Fingerprint() == known.Index.Fingerprint()
+	if known.Known() && !dated && time.Since(c.seenAt) > Lately {
 		// Only a full answer has a time, and the next swap will erase it.
 		condition, c.seenAt = commit.Head{}, time.Now()
 	}
@@ -205,15 +223,13 @@ func (c *Copy) send(read *indexRead) {
 // heard takes in what the bucket answered when known was the latest head.
 func (c *Copy) heard(known, head commit.Head) {
 	c.confirmed = time.Now()
-	if !head.Modified.IsZero() && head.Index.Position > c.seen.Position {
-		c.seen, c.seenAt = wal.Sighting{Position: head.Index.Position, Unix: head.Modified.Unix()}, c.confirmed
+	if !head.Modified.IsZero() && head.Version != c.seen.Version {
+		c.seen, c.seenAt = head, c.confirmed
 	}
 	if head.Version != known.Version && !head.After(known) {
-		// Someone has replaced the bucket's content with an older one. The
-		// bucket is the truth, whatever this copy has seen.
-		c.copies.config.Log.Error("the index has gone backwards; rebuilding the copy", "repo", c.repo)
-		c.head, c.seen = head, wal.Sighting{}
-		c.reset()
+		// Someone has put an older index back. The bucket is the truth.
+		c.head = head
+		c.diverged()
 		return
 	}
 	c.learn(head)

@@ -15,6 +15,8 @@ func Explain(err error) string {
 	switch {
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
+	case errors.Is(err, wal.ErrOldVersion):
+		return "the repository was written by an older Kedge; export it with that build, and import it with this one"
 	case errors.Is(err, wal.ErrFormat):
 		return "the repository's stored data is damaged; the server's log says where"
 	case errors.Is(err, scratch.ErrDamaged):

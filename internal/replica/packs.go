@@ -110,6 +110,9 @@ type holdings struct {
 func (c *Copy) listPacks(state *wal.State, inline map[string][]byte) {
 	old := c.of
 	c.of = state
+	if old != nil && !state.Continues(old) {
+		old = nil // What the copy holds may be of another log, and stands in for nothing.
+	}
 	if old != nil && old.Generation == state.Generation && old.Born == state.Born &&
 		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
 		c.appendPacks(state.Packs[len(old.Packs):], old.Position, inline)
@@ -155,6 +158,9 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 		if delete(unlisted, name); p == nil {
 			p = c.newPack(listed, inline)
 			fresh = append(fresh, p)
+		}
+		if old == nil {
+			p.after = 0
 		}
 		p.liveIn, p.condemned = c.of.Generation, listed.Condemned
 		c.listed = append(c.listed, p)

@@ -34,31 +34,33 @@ const (
 var ErrUnknown = errors.New("the outcome is unknown")
 
 // Propose puts an entry, which was prepared against base, into the log, and
-// returns its verdict. It fills in the entry's generation and time, and its id
-// unless it has one.
+// returns its verdict. The entry applies only to the repository that base is of,
+// or, if base has none, to the next that is made.
 //
 // The verdict is always read from this copy's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
 func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
+	e.Since = base.Position
 	return c.ProposeAfter(ctx, base, e, nil)
 }
 
 // ProposeAfter is Propose for a push that must not be logged unless prepare, if it
 // is not nil, succeeds. Its record is written meanwhile. An error of prepare's is
-// returned as it is, and the push will then never be applied.
+// returned as it is, and the push will then never be applied. The caller sets
+// the entry's Since, and may set its id.
 func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
 	begun := time.Now()
 	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation = base.Generation
 	named := e.ID != wal.EntryID{}
 	for range maxStamps {
-		proposal, err := c.stamp(e)
+		proposal, err := c.stamp(base, e)
 		if err == nil && prepare != nil {
 			c.foretell(proposal)
 			// A long upload can outlast even the memory of its stamp. Nothing has been
 			// submitted, so the entry is free to take another.
 			if err, prepare = prepare(), nil; err == nil && c.hasAged(proposal.ID) {
-				proposal, err = c.stamp(e)
+				proposal, err = c.stamp(base, e)
 			}
 		}
 		if err != nil {
@@ -74,15 +76,25 @@ func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, p
 	return verdict, nil
 }
 
-// stamp gives an entry its time, and an id unless it has one.
-func (c *Copy) stamp(e wal.Entry) (wal.Proposal, error) {
+// stamp ties an entry to the log of base, and gives it its time, and an id unless
+// it has one.
+func (c *Copy) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	e.UnixMillis = c.copies.config.Now().UnixMilli()
 	c.mu.Lock()
 	if e.ID == (wal.EntryID{}) {
 		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
 	}
-	e.Seen = c.seen
+	// The log forgets old fingerprints, so the newest that is known to follow base
+	// stands for it.
+	if c.view != nil && c.view.state.Continues(base) {
+		base = c.view.state
+	}
+	seen := c.seen
 	c.mu.Unlock()
+	e.After = base.Fingerprint()
+	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
+		e.Seen = wal.Sighting{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
+	}
 	return wal.Propose(&e)
 }
 
@@ -173,18 +185,21 @@ func (c *Copy) poll() (stop func()) {
 	}
 }
 
-// Install makes a checkpoint the repository's. It reports whether the repository
+// Install makes a checkpoint of base the repository's. It reports whether the repository
 // now has that one, or a rival's that is as new.
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [ErrUnknown]. That committer is the primary, and writes its own.
-func (c *Copy) Install(ctx context.Context, checkpoint wal.Checkpoint) (bool, error) {
+func (c *Copy) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	c.mu.Lock()
-	known := c.head
+	applied := c.view
 	c.mu.Unlock()
-	head, err := c.copies.commits.Install(ctx, c.repo, checkpoint, known)
+	if applied == nil || !applied.state.Continues(base) {
+		return false, nil
+	}
+	head, err := c.copies.commits.Install(ctx, c.repo, checkpoint, applied.head)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}

@@ -22,13 +22,14 @@ const (
 type recordRead struct {
 	done    chan struct{}
 	weight  int64
+	record  wal.RecordRef
 	entries []*wal.Entry
 	err     error
 }
 
-// readRecords starts to read the records after a position, many at a time, and
-// yields their entries in order. The caller must end ctx when it has finished.
-func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Position, ahead int64) iter.Seq2[[]*wal.Entry, error] {
+// readRecords starts to read the records after a fingerprint, many at a time, and
+// yields them in order. The caller must end ctx when it has finished.
+func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Fingerprint, ahead int64) iter.Seq2[*recordRead, error] {
 	var (
 		reads  = make(chan *recordRead, ahead)
 		budget = semaphore.NewWeighted(readAheadBytes)
@@ -45,16 +46,16 @@ func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Posit
 			if failure = budget.Acquire(ctx, weight); failure != nil {
 				return
 			}
-			read := &recordRead{done: make(chan struct{}), weight: weight}
+			read := &recordRead{done: make(chan struct{}), weight: weight, record: record}
 			reads <- read
-			go c.readRecord(ctx, record, read)
+			go c.readRecord(ctx, read)
 		}
 	}()
-	return func(yield func([]*wal.Entry, error) bool) {
+	return func(yield func(*recordRead, error) bool) {
 		for read := range reads {
 			<-read.done
 			budget.Release(read.weight)
-			if !yield(read.entries, read.err) {
+			if !yield(read, read.err) {
 				return
 			}
 		}
@@ -64,10 +65,10 @@ func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Posit
 	}
 }
 
-func (c *Copy) readRecord(ctx context.Context, record wal.RecordRef, read *recordRead) {
+func (c *Copy) readRecord(ctx context.Context, read *recordRead) {
 	defer close(read.done)
 	var data []byte
-	if data, read.err = c.Fetch(ctx, record.Link(c.repo)); read.err == nil {
-		read.entries, read.err = record.Decode(c.repo, data)
+	if data, read.err = c.Fetch(ctx, read.record.Link(c.repo)); read.err == nil {
+		read.entries, read.err = read.record.Decode(c.repo, data)
 	}
 }

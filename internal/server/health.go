@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {
 	for deadline := time.Now().Add(startPatience); ; {
 		err := step()
-		if err == nil || errors.Is(err, bucket.ErrUnsafe) {
+		if err == nil || errors.Is(err, bucket.ErrUnsafe) || errors.Is(err, wal.ErrOldVersion) {
 			return err
 		}
 		if time.Now().After(deadline) {

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -37,6 +38,9 @@ type Local struct {
 func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (l *Local, err error) {
 	s := &server{Config: Config{Now: time.Now, Log: log}, metrics: prometheus.NewRegistry()}
 	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
+	if err := commit.CheckFormat(ctx, b); err != nil {
+		return nil, fmt.Errorf("read the bucket: %w", err)
+	}
 	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}

@@ -143,6 +143,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	}
 	var copies atomic.Pointer[replica.Copies]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
+		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
+			return err
+		}
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
 			return err
 		}

@@ -3,8 +3,11 @@ package e2e
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -20,9 +23,9 @@ func TestNewerFormatIsNamed(t *testing.T) {
 
 	store := buckettest.Open(t, c.Bucket, "test")
 	for name, index := range map[string]string{
-		"acme/version": "KIDX\x02\xa0",
-		"acme/field":   "KIDX\x01\xa1\x18\x63\x01", // {99: 1}
-		"acme/web":     "KIDX\x02\xa0",
+		"acme/version": "KIDX\x03\xa0",
+		"acme/field":   "KIDX\x02\xa1\x18\x63\x01", // {99: 1}
+		"acme/web":     "KIDX\x03\xa0",
 	} {
 		data := binary.BigEndian.AppendUint32([]byte(index), crc32.Checksum([]byte(index), crc32.MakeTable(crc32.Castagnoli)))
 		if err := store.Put(t.Context(), "index/"+name, bytes.NewReader(data), int64(len(data))); err != nil {
@@ -36,5 +39,22 @@ func TestNewerFormatIsNamed(t *testing.T) {
 		if now, _, err := store.Get(t.Context(), "index/"+name, bucket.Absent); err != nil || !bytes.Equal(now, data) {
 			t.Errorf("the index of %s is now %q, %v", name, now, err)
 		}
+	}
+}
+
+func TestOlderBucketIsRefusedAndLeftAlone(t *testing.T) {
+	c := start(t, config{})
+	c.Servers[0].Kill()
+	store := buckettest.Open(t, c.Bucket, "test")
+	if err := store.Put(t.Context(), "index/acme/old", strings.NewReader("KIDX\x01"), 5); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := store.List(t.Context(), "", "", 1000)
+	for _, command := range [][]string{{"serve", "--listen", "127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret}, {"repo", "create", "acme/new"}} {
+		_, err := c.Kedge(append(command, "--bucket", c.Bucket)...)
+		checkSays(t, fmt.Sprint(err), "run kedge export")
+	}
+	if after, _ := store.List(t.Context(), "", "", 1000); len(before) == 0 || !slices.Equal(before, after) {
+		t.Errorf("the bucket went from %v to %v", before, after)
 	}
 }

@@ -105,7 +105,7 @@ func (r *referee) swapped() {
 	if len(data) >= wal.MaxIndexBytes || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
-	records, _, err := index.RecordsAfter(ctx, r.index.Position, r.fetch)
+	records, _, err := index.RecordsAfter(ctx, r.index.Fingerprint(), r.fetch)
 	if err != nil {
 		r.w.violation("the index does not extend the last: %v", err)
 	}
@@ -119,6 +119,7 @@ func (r *referee) swapped() {
 		for _, e := range must(record.Decode(repo, must(r.fetch(ctx, record.Link(repo))))) {
 			r.judge(e)
 		}
+		r.now.state.EndRecord(record)
 	}
 	if at := r.now.state.Position; at != index.Position {
 		r.w.violation("the entries lead to position %d, and the index says %d", at, index.Position)
@@ -136,7 +137,7 @@ func (r *referee) swapped() {
 
 // checkNames works out what the index leads to, all of which must be stored.
 func (r *referee) checkNames(ctx context.Context) {
-	records, links, err := r.index.RecordsAfter(ctx, r.index.Checkpoint.Position, r.fetch)
+	records, links, err := r.index.RecordsAfter(ctx, r.index.Checkpoint.Fingerprint(), r.fetch)
 	if err != nil {
 		r.w.violation("the index does not lead back to its checkpoint: %v", err)
 	}

@@ -24,6 +24,9 @@ const (
 	firstMarkers     = 16
 	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
+	// A marker is deleted unread at abandonedAge, by the bucket's clock. Its server
+	// has given up by then, or is dead, and no client expects it to land.
+	abandonedAge = time.Minute
 	// Each marker of the last adoptedTime adds gapPerMarker to the time between
 	// records, up to maxCrowdGap.
 	gapPerMarker = 200 * time.Microsecond
@@ -100,6 +103,8 @@ type adoption struct {
 	seen map[string]time.Time
 	// spent holds the markers whose proposals are all in the log.
 	spent []string
+	// bucketTime is what the bucket's clock had reached at bucketTimeRead, by ours.
+	bucketTime, bucketTimeRead time.Time
 }
 
 // crowdGap is the least time between records. Whoever announces has no feed, and
@@ -139,16 +144,34 @@ func (c *committer) adopt() {
 	c.listing, c.lastList = true, time.Now()
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
 	limit := min(maxListedMarkers, firstMarkers+2*len(c.seen))
+	now, needTime := c.bucketTime, time.Since(c.bucketTimeRead) > adoptedTime
 	c.start(func(ctx context.Context) func() {
 		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), limit)
+		needTime = needTime && len(markers) > 0
+		if needTime {
+			// The index has just been written.
+			var head Head
+			head, err = ReadHead(ctx, c.config.Bucket, c.repo, Head{})
+			now = head.Modified
+		}
 		if err != nil && c.ctx.Err() == nil {
 			c.config.Log.Warn("cannot list markers", "repo", c.repo, "error", err)
 		}
 		return func() {
 			c.listing = false
+			if err != nil {
+				return
+			}
+			if needTime {
+				c.bucketTime, c.bucketTimeRead = now, time.Now()
+			}
 			maps.DeleteFunc(c.seen, func(_ string, at time.Time) bool { return time.Since(at) > adoptedTime })
 			for _, info := range markers {
-				c.adoptMarker(info.Key)
+				if now.Sub(info.Modified) > abandonedAge {
+					c.spent = append(c.spent, info.Key)
+				} else {
+					c.adoptMarker(info.Key)
+				}
 			}
 		}
 	})

@@ -150,6 +150,33 @@ func TestPeerlessServerIsAdoptedByABusyCommitter(t *testing.T) {
 	}
 }
 
+func TestAbandonedMarkerIsDeletedAndNotAdopted(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := newProposal()
+		must(bucket.Write(w.Context(), w.bucket, markerKey(testRepo, 0)+"dead", p.Bytes))
+		time.Sleep(2 * abandonedAge)
+		defer w.servers[0].keepBusy()()
+		if w.logged(p) || len(w.markers()) > 0 {
+			w.Fatalf("logged: %v; markers: %v", w.logged(p), w.markers())
+		}
+	})
+}
+
+func TestRecordIsWrittenAnewIfARestoreMayHaveRemovedIt(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.submit(newProposal())
+		backup := w.head()
+		a.submit(newProposal())
+		a.once(is(buckettest.Put), func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			apply()
+			must(bucket.Write(ctx, w.bucket, testRepo.IndexKey(), backup.encoded))
+			return w.bucket.Delete(ctx, call.Key)
+		})
+		a.submit(newProposal())
+	})
+}
+
 func TestRivalCheckpointsAreAnsweredAndOneIsInstalled(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.servers[0].submit(newProposal())

@@ -80,7 +80,9 @@ type request struct {
 	ctx        context.Context
 	proposal   wal.Proposal
 	checkpoint *wal.Checkpoint
-	origin     origin
+	// recent vouches for the checkpoint.
+	recent wal.Fingerprint
+	origin origin
 	// skips counts the records that were linked, or given up, before it was submitted.
 	skips int
 	// marker is the key under which the proposal is announced, if it is.

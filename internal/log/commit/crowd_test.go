@@ -46,9 +46,9 @@ type watchedLog struct {
 	w       *world
 	waiting sync.Map // of context.CancelFunc, by wal.EntryID
 
-	mu       sync.Mutex
-	position wal.Position
-	records  int
+	mu      sync.Mutex
+	read    wal.Fingerprint
+	records int
 }
 
 func watchLog(w *world) *watchedLog {
@@ -71,8 +71,8 @@ func (l *watchedLog) catchUp() {
 	defer l.mu.Unlock()
 	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, l.w.bucket, link) }
 	index := l.w.head().Index
-	records, _, err := index.RecordsAfter(l.w.Context(), l.position, fetch)
-	l.position, l.records = index.Position, l.records+len(records)
+	records, _, err := index.RecordsAfter(l.w.Context(), l.read, fetch)
+	l.read, l.records = index.Fingerprint(), l.records+len(records)
 	for _, record := range must(records, err) {
 		for _, e := range must(record.Decode(testRepo, must(fetch(l.w.Context(), record.Link(testRepo))))) {
 			if logged, ok := l.waiting.Load(e.ID); ok {

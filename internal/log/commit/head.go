@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -99,4 +100,19 @@ func ParseHead(data []byte) (Head, error) {
 		return Head{}, err
 	}
 	return Head{Index: index, Version: bucket.Version(version), encoded: encoded}, nil
+}
+
+// CheckFormat fails with [wal.ErrOldVersion] if a bucket was written by a build whose
+// logs this one cannot read. It writes nothing. No build adds to a bucket that fails
+// the check, so one index speaks for all.
+func CheckFormat(ctx context.Context, b bucket.Bucket) error {
+	first, err := b.List(ctx, wal.IndexPrefix, "", 1)
+	if err != nil || len(first) == 0 {
+		return err
+	}
+	_, err = ReadHead(ctx, b, wal.Repo(strings.TrimPrefix(first[0].Key, wal.IndexPrefix)), Head{})
+	if errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrOldVersion) {
+		return nil // That is one repository's trouble.
+	}
+	return err
 }

@@ -95,9 +95,10 @@ func (s *Service) Close() {
 }
 
 // Install makes a checkpoint the repository's, if [wal.Index.Install] allows,
-// and returns a head from which the caller can see whether it did.
-func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, known Head) (Head, error) {
-	return s.commit(ctx, repo, &request{checkpoint: &checkpoint}, known)
+// and returns a head from which the caller can see whether it did. Applied is a
+// recent head of the log from which the checkpoint was made.
+func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head) (Head, error) {
+	return s.commit(ctx, repo, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint()}, applied)
 }
 
 // Leading reports whether this server has been winning the repository's swaps.

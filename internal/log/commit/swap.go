@@ -71,7 +71,7 @@ func (c *committer) prepare() attempt {
 	}
 	c.page = a.page
 	for _, r := range c.checkpoints {
-		if a.index.Install(*r.checkpoint) {
+		if a.index.Install(*r.checkpoint, r.recent) {
 			a.checkpoints = append(a.checkpoints, r)
 		} else {
 			c.answer([]*request{r}, result{head: c.head})
@@ -155,7 +155,19 @@ func (c *committer) read() {
 				}
 				return landed
 			})
+			if known.Known() && head.Index.Contradicts(known.Index) {
+				c.rewriteRecords()
+			}
 			c.awaitAdoption(known, head)
 		}
 	})
+}
+
+// rewriteRecords gives up the records and the page that are waiting for a swap. The
+// bucket has been restored, and they may have gone with all else that was newer.
+func (c *committer) rewriteRecords() {
+	for _, b := range slices.Backward(c.ready) {
+		c.queue = slices.Concat(b.requests, c.queue)
+	}
+	c.ready, c.page = nil, nil
 }

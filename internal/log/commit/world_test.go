@@ -170,7 +170,7 @@ func (w *world) head() Head { return must(ReadHead(w.Context(), w.bucket, testRe
 // entriesOf reads every entry that a head leads to.
 func (w *world) entriesOf(head Head) (entries []*wal.Entry) {
 	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, w.bucket, link) }
-	records, _, err := head.Index.RecordsAfter(w.Context(), 0, fetch)
+	records, _, err := head.Index.RecordsAfter(w.Context(), wal.Fingerprint{}, fetch)
 	for _, record := range must(records, err) {
 		entries = append(entries, must(record.Decode(testRepo, must(fetch(w.Context(), record.Link(testRepo)))))...)
 	}

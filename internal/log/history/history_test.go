@@ -22,7 +22,7 @@ func story(t *testing.T) (s *wal.State, fetch wal.Fetch, fetched *int) {
 	stored := map[string][]byte{}
 	for n := range byte(8) {
 		push := &wal.Push{Updates: []wal.Update{{Name: branch, Old: git.ID{n}, New: git.ID{n + 1}}}}
-		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Push: push}); err != nil || v.Code != wal.Accepted {
+		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
 		if len(s.Events) == 3 {

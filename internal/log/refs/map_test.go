@@ -54,7 +54,7 @@ func scan(m *Map, prefix, after string) (refs []Ref, err error) {
 }
 
 func makeRef(name string, n int) Ref {
-	ref := Ref{Ref: git.Ref{Name: name, ID: git.ID{1, byte(n), byte(n >> 8), byte(n >> 16)}}, Written: 1_800_000_000 + int64(n)}
+	ref := Ref{Ref: git.Ref{Name: name, ID: git.ID{1, byte(n), byte(n >> 8), byte(n >> 16)}}, Version: uint64(n), Written: 1_800_000_000 + int64(n)}
 	if n%20 == 0 {
 		ref.Peeled = git.ID{2, byte(n)}
 	}

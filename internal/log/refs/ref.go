@@ -20,15 +20,18 @@ import (
 // A Ref is a Git ref and when it was last pushed.
 type Ref struct {
 	git.Ref
-	// Written is in Unix seconds.
+	// Version rises with every change in the repository and those it was forked from.
+	Version uint64
+	// Written is in Unix seconds, by the clock of the server that took the push. It
+	// is only for showing to people.
 	Written int64
 }
 
-// appendValue appends all of r but its name: the id, the time as a varint, and
-// the peeled id if there is one. The empty value is left to mean a tombstone.
+// appendValue appends all of r but its name: the id, the version and the time as
+// varints, and the peeled id if there is one. An empty value is a tombstone.
 func appendValue(dst []byte, r *Ref) []byte {
 	dst = append(dst, r.ID[:]...)
-	dst = binary.AppendVarint(dst, r.Written)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, r.Version), r.Written)
 	if !r.Peeled.IsZero() {
 		dst = append(dst, r.Peeled[:]...)
 	}
@@ -40,12 +43,17 @@ func parseValue(r *Ref, value []byte) bool {
 	if len(value) <= git.IDBytes {
 		return false
 	}
-	written, n := binary.Varint(value[git.IDBytes:])
+	version, n := binary.Uvarint(value[git.IDBytes:])
 	if n <= 0 {
 		return false
 	}
-	r.ID, r.Written, r.Peeled = git.ID(value), written, git.ID{}
-	peeled := value[git.IDBytes+n:]
+	rest := value[git.IDBytes+n:]
+	written, n := binary.Varint(rest)
+	if n <= 0 {
+		return false
+	}
+	r.ID, r.Version, r.Written, r.Peeled = git.ID(value), version, written, git.ID{}
+	peeled := rest[n:]
 	if len(peeled) == git.IDBytes {
 		r.Peeled = git.ID(peeled)
 		return true

@@ -24,7 +24,7 @@ import (
 // seeded with the block's offset so that a misplaced block fails too.
 const (
 	magic       = "KREF"
-	version     = 1
+	version     = 2
 	crcBytes    = 4
 	footerBytes = 4 + 8 + 1 + 1 + 4 + crcBytes
 

@@ -18,7 +18,7 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error
 	if m.Facts.Life == Alive && m.Facts.Generation == ix.Generation {
 		return true, nil
 	}
-	records, _, err := ix.RecordsAfter(ctx, m.Position, fetch)
+	records, _, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), fetch)
 	if err != nil {
 		return false, err
 	}
@@ -38,6 +38,7 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error
 		} else if err := s.replayLife(ctx, record, fetch); err != nil {
 			return false, err
 		}
+		s.EndRecord(record)
 	}
 	return s.Life == Alive, nil
 }

@@ -25,7 +25,14 @@ type Checkpoint struct {
 	// The manifest is either linked or inline.
 	Link   bucket.Link `cbor:"4,keyasint,omitzero"`
 	Inline []byte      `cbor:"5,keyasint,omitempty"`
+	// Sum completes the fingerprint of the log at Position.
+	Sum uint64 `cbor:"6,keyasint,omitempty"`
+	// Nonce tells the checkpoint from a rival at the same position.
+	Nonce Nonce `cbor:"7,keyasint,omitzero"`
 }
+
+// Fingerprint identifies the log whose state the checkpoint stores.
+func (c Checkpoint) Fingerprint() Fingerprint { return Fingerprint{Position: c.Position, Sum: c.Sum} }
 
 // A Manifest is a stored state.
 type Manifest struct {
@@ -37,6 +44,8 @@ type Manifest struct {
 	Memory bucket.Link `cbor:"5,keyasint,omitzero"`
 	// Receipts are apart from it, so that a checkpoint need write only the new ones.
 	Receipts []Segment `cbor:"6,keyasint,omitempty"`
+	// Sum is the checkpoint's.
+	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // memory is the part of a state that is bounded but not small.
@@ -46,12 +55,16 @@ type memory struct {
 	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
 	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
 	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
+	// Trail leaves out the last fingerprint, which is the manifest's.
+	Trail     []Fingerprint `cbor:"16,keyasint,omitempty"`
+	Deletions []deletion    `cbor:"17,keyasint,omitempty"`
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
-	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk) == 0 && s.Timeline.Latest.Position == 0 {
+	trail := s.trail.items[:max(0, len(s.trail.items)-1)]
+	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk)+len(trail)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
@@ -60,13 +73,16 @@ func (s *State) EncodeMemory() []byte {
 		Trunk:      s.Recent.Trunk,
 		Timeline:   s.Timeline,
 		TrunkMoves: s.Recent.trunkMoves,
+		Trail:      trail,
+		Deletions:  s.deletions.items,
 	})
 }
 
 // NewCheckpoint returns the checkpoint for a manifest that was made from s. If
 // the manifest is too large to be inline, it is first stored through write.
 func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
-	c = Checkpoint{Position: m.Position, Follows: s.Base, Generation: s.Generation}
+	m.Sum = s.Fingerprint().Sum
+	c = Checkpoint{Position: m.Position, Sum: m.Sum, Nonce: NewNonce(), Follows: s.Base, Generation: s.Generation}
 	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
 		c.Inline = data
 	} else {
@@ -113,6 +129,13 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
 	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
+	s.trail.items = mem.Trail
+	if m.Position > 0 {
+		s.trail.push(Fingerprint{Position: m.Position, Sum: m.Sum})
+	}
+	for _, d := range mem.Deletions {
+		s.deletions.add(d)
+	}
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
 	}

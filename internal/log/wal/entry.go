@@ -37,11 +37,17 @@ type Entry struct {
 	// UnixMillis is by the proposer's clock. No promise rests on it.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
-	// Seen is the proposer's latest reading of the index from the bucket.
+	// Seen dates a position that is no later than After.
 	Seen Sighting `cbor:"5,keyasint,omitzero"`
 	// Skeletons are those of the packs that the entry links, by the names of their
 	// links. They are in the bucket too, and ride here to save every copy a read.
 	Skeletons map[string][]byte `cbor:"6,keyasint,omitempty"`
+	// After is the log that the proposer had applied. The entry is stale in any
+	// log that does not continue it.
+	After Fingerprint `cbor:"7,keyasint,omitzero"`
+	// Since is the position at which the entry was called for. It does not apply if
+	// the repository has been deleted since, or one of its refs has changed.
+	Since Position `cbor:"8,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Notice    *Notice    `cbor:"11,keyasint,omitempty"`
@@ -98,6 +104,10 @@ func ifSet[T any, P interface {
 func (e *Entry) closesGeneration() bool {
 	return e.Condemn != nil || e.Delete != nil || e.Purge != nil
 }
+
+// outlastsDeletion reports whether the entry is about the log's files, which all
+// the repositories of one name share.
+func (e *Entry) outlastsDeletion() bool { return e.Hold != nil || e.Release != nil || e.Revoke != nil }
 
 func (e *Entry) publishes() bool {
 	return e.Create != nil && e.Create.Settings.PublicRead || e.Configure != nil && e.Configure.Settings.PublicRead

@@ -27,6 +27,8 @@ type Fork struct {
 	Tables    []bucket.Link `cbor:"3,keyasint,omitempty"`
 	RefCount  int64         `cbor:"4,keyasint,omitempty"`
 	Head      string        `cbor:"5,keyasint,omitempty"`
+	// Version is the highest that a ref in the tables can have.
+	Version uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -45,6 +47,8 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.begin()
 	s.Forked, s.Ancestors = s.Position, f.Ancestors
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
+	s.Inherited = f.Version
+	s.changeTags(e)
 	s.configure(Settings{DefaultBranch: f.Head})
 	s.record(e, Event{Kind: EventFork})
 	return verdict(Accepted)

@@ -12,7 +12,7 @@ import (
 // Every object of the log starts with four bytes that say what it is and one
 // that gives its version. Most go on with CBOR and end with a CRC-32C.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	headerBytes   = 5
 
 	magicIndex    = "KIDX"
@@ -29,6 +29,8 @@ var (
 	ErrFormat = errors.New("unreadable format")
 	// ErrVersion is the ErrFormat of bytes with an unknown version or field.
 	ErrVersion = fmt.Errorf("%w, written by a newer Kedge", ErrFormat)
+	// ErrOldVersion is the ErrFormat of bytes with a version that is no longer read.
+	ErrOldVersion = fmt.Errorf("%w, written by an older Kedge", ErrFormat)
 )
 
 var (
@@ -63,7 +65,11 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: no %s header", ErrFormat, magic)
 	}
-	if version := data[len(magic)]; version != formatVersion {
+	switch version := data[len(magic)]; {
+	case version < formatVersion:
+		return nil, fmt.Errorf("%w (version %d, not %d): with that build, run kedge export on each repository; "+
+			"then run this build's kedge import, into a new bucket", ErrOldVersion, version, formatVersion)
+	case version > formatVersion:
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
 			ErrVersion, magic, version, formatVersion)
 	}

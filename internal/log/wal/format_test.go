@@ -135,7 +135,7 @@ func FuzzIndexAndPage(f *testing.F) {
 		must(DecodeIndex(ix.Next().Encode()))
 		ix.Overflow()
 		b := shelf{ix.Older.Key: sealed(magicPage, page)}
-		ix.RecordsAfter(t.Context(), 0, func(ctx context.Context, link bucket.Link) ([]byte, error) {
+		ix.RecordsAfter(t.Context(), Fingerprint{}, func(ctx context.Context, link bucket.Link) ([]byte, error) {
 			defer clear(b) // Hashes keep real pages from forming a circle.
 			return b.fetch(ctx, link)
 		})
@@ -185,12 +185,4 @@ func FuzzParseRepo(f *testing.F) {
 			t.Fatalf("%q is accepted", name)
 		}
 	})
-}
-
-func TestIndexFromBeforeRecordsCouldSkipIsRead(t *testing.T) {
-	record := []any{3, Nonce{1}, 100, []bucket.Sum{{2}}, 5, 0, false, true}
-	ix := must(DecodeIndex(seal(magicIndex, map[int]any{1: 5, 7: []any{record}})))
-	if r := ix.Tail[0]; r.Generation != 3 || r.Entries != 5 || !r.Chores || r.Skipped != nil {
-		t.Errorf("got %+v", r)
-	}
 }

@@ -67,12 +67,14 @@ func (u *Subscribe) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	case e.Generation != s.Generation:
 		return verdict(Stale)
+	case s.HooksChanged > e.Since:
+		return verdict(Outdated)
 	case len(s.Hooks) >= MaxHooks:
 		return verdict(Full)
 	}
 	hook := u.Hook
 	hook.Cursor = s.Position
-	s.Hooks = append(slices.Clip(s.Hooks), hook)
+	s.Hooks, s.HooksChanged = append(slices.Clip(s.Hooks), hook), s.Position
 	return verdict(Accepted)
 }
 
@@ -86,7 +88,7 @@ func (u *Unsubscribe) apply(s *State, _ *Entry) (Verdict, error) {
 	if i < 0 {
 		return verdict(Outdated)
 	}
-	s.Hooks = slices.Concat(s.Hooks[:i], s.Hooks[i+1:])
+	s.Hooks, s.HooksChanged = slices.Concat(s.Hooks[:i], s.Hooks[i+1:]), s.Position
 	return verdict(Accepted)
 }
 

@@ -39,6 +39,8 @@ type Index struct {
 	// MaybeChores says the same of webhooks and the expiry of branches. While it is
 	// false, neither costs the repository anything.
 	MaybeChores bool `cbor:"12,keyasint,omitempty"`
+	// Sum completes the log's [Fingerprint].
+	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // A Page is a stretch of records that has been spilled out of the index.
@@ -75,7 +77,8 @@ func (ix *Index) Append(record RecordRef) bool {
 		return false
 	}
 	ix.Tail = append(ix.Tail, record)
-	ix.Position += Position(record.Entries)
+	end := ix.Fingerprint().with(record)
+	ix.Position, ix.Sum = end.Position, end.Sum
 	ix.Generation += Generation(record.Closes)
 	ix.MaybePublic = ix.MaybePublic || record.Publishes
 	ix.MaybeChores = ix.MaybeChores || record.Chores
@@ -100,7 +103,13 @@ func (ix *Index) Has(record RecordRef) bool {
 // Install makes c the checkpoint of an index made by [Index.Next]. It reports
 // false if c is of a closed generation or was built on a checkpoint that has
 // since been replaced: either way, files that it names may be gone.
-func (ix *Index) Install(c Checkpoint) bool {
+//
+// The checkpoint may be older than the tail. So its writer vouches for it with a
+// recent fingerprint of the same log, which the tail must include.
+func (ix *Index) Install(c Checkpoint, recent Fingerprint) bool {
+	if ix.rewind(recent.Position) != recent {
+		return false
+	}
 	if c.Generation != ix.Generation || c.Follows != ix.Checkpoint.Position ||
 		c.Position <= c.Follows || c.Position > ix.Position {
 		return false
@@ -128,6 +137,10 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 	if g != ix.Generation || page.Older.Key != ix.Older.Key || n > len(ix.Tail) {
 		return false
 	}
+	same := func(a, b RecordRef) bool { return a.Nonce == b.Nonce && a.Entries == b.Entries }
+	if !slices.EqualFunc(page.Records, ix.Tail[:n], same) {
+		return false
+	}
 	ix.Older, ix.Tail = link, ix.Tail[n:]
 	return true
 }
@@ -135,18 +148,19 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 // A Fetch returns the bytes that a link names, checked.
 type Fetch func(context.Context, bucket.Link) ([]byte, error)
 
-// RecordsAfter returns the records that lead from a position to the index's,
-// oldest first, and the pages that it had to read to find them.
-func (ix *Index) RecordsAfter(ctx context.Context, from Position, fetch Fetch) ([]RecordRef, []bucket.Link, error) {
+// RecordsAfter returns the records that lead from a fingerprint to the index's,
+// oldest first, and the pages that it had to read to find them. It fails with
+// [ErrDiverged] if none do.
+func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch Fetch) ([]RecordRef, []bucket.Link, error) {
 	var (
 		records []RecordRef
 		pages   []bucket.Link
 	)
-	page, at := Page{Older: ix.Older, Records: ix.Tail}, ix.Position
-	for at > from {
+	page, at := Page{Older: ix.Older, Records: ix.Tail}, ix.Fingerprint()
+	for at.Position > from.Position {
 		if n := len(page.Records); n > 0 {
 			records = append(records, page.Records[n-1])
-			at -= min(at, Position(page.Records[n-1].Entries))
+			at = at.without(page.Records[n-1])
 			page.Records = page.Records[:n-1]
 			continue
 		}
@@ -164,7 +178,7 @@ func (ix *Index) RecordsAfter(ctx context.Context, from Position, fetch Fetch) (
 		}
 	}
 	if at != from {
-		return nil, nil, fmt.Errorf("%w: no record of the log at %d begins at %d", ErrFormat, ix.Position, from)
+		return nil, nil, fmt.Errorf("%w: position %d does not lead to %d", ErrDiverged, from.Position, ix.Position)
 	}
 	slices.Reverse(records)
 	return records, pages, nil

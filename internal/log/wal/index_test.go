@@ -23,8 +23,8 @@ func TestFullestIndexIsWithinItsBound(t *testing.T) {
 	repo := Repo(strings.Repeat("o", 100) + "/" + strings.Repeat("n", 100))
 	for chunks := 1; chunks <= MaxProposalBytes/bucket.ChunkBytes+1; chunks++ {
 		ix := &Index{
-			Position: 1 << 62, Generation: g, Swaps: 1 << 62, MaybePublic: true,
-			Checkpoint: Checkpoint{Position: 1 << 62, Follows: 1 << 61, Generation: g, Inline: make([]byte, maxInlineManifestBytes)},
+			Position: 1 << 62, Generation: g, Swaps: 1 << 62, MaybePublic: true, Sum: 1 << 63,
+			Checkpoint: Checkpoint{Position: 1 << 62, Follows: 1 << 61, Generation: g, Sum: 1 << 63, Nonce: NewNonce(), Inline: make([]byte, maxInlineManifestBytes)},
 			Older:      bucket.NewLink(repo.NewKey(g, KindPage), make([]byte, MaxIndexBytes)),
 		}
 		for ix.Append(recordOf(g, 1<<20, chunks)) {
@@ -43,7 +43,7 @@ func TestEveryRecordIsFoundThroughThePages(t *testing.T) {
 		var (
 			ix, b  = new(Index), shelf{}
 			log    []Nonce
-			starts = []Position{0}
+			starts = []Fingerprint{{}}
 		)
 		for range rapid.IntRange(0, 400).Draw(t, "swaps") {
 			page := ix.Overflow()
@@ -52,7 +52,7 @@ func TestEveryRecordIsFoundThroughThePages(t *testing.T) {
 				t.Fatal("a fresh page does not fit")
 			}
 			if r := recordOf(0, rapid.Uint32Range(1, 9).Draw(t, "entries"), rapid.IntRange(1, 9).Draw(t, "chunks")); ix.Append(r) {
-				log, starts = append(log, r.Nonce), append(starts, ix.Position)
+				log, starts = append(log, r.Nonce), append(starts, ix.Fingerprint())
 			}
 		}
 		from := rapid.IntRange(0, len(log)).Draw(t, "from")
@@ -67,7 +67,7 @@ func TestNoRecordBeginsInsideAnotherOrAfterTheEnd(t *testing.T) {
 	ix := new(Index)
 	ix.Append(recordOf(0, 3, 1))
 	for _, from := range []Position{1, 4} {
-		if _, _, err := ix.RecordsAfter(t.Context(), from, shelf{}.fetch); err == nil {
+		if _, _, err := ix.RecordsAfter(t.Context(), Fingerprint{Position: from}, shelf{}.fetch); err == nil {
 			t.Errorf("records were found after %d", from)
 		}
 	}
@@ -86,7 +86,7 @@ func TestNothingOfAClosedGenerationIsLinked(t *testing.T) {
 		g := Generation(g)
 		record := ix.Next().Append(recordOf(g, 1, 1))
 		spill := ix.Next().Spill(page, link, g)
-		install := ix.Next().Install(Checkpoint{Position: 1, Generation: g})
+		install := ix.Next().Install(Checkpoint{Position: 1, Generation: g}, ix.Fingerprint())
 		if record != want || spill != want || install != want {
 			t.Errorf("of generation %d: record %v, page %v, checkpoint %v", g, record, spill, install)
 		}
@@ -99,11 +99,11 @@ func TestNothingOfAClosedGenerationIsLinked(t *testing.T) {
 func TestCheckpointMustFollowThePresentOne(t *testing.T) {
 	ix := &Index{Position: 20, Checkpoint: Checkpoint{Position: 10}}
 	for _, c := range []Checkpoint{{Position: 15, Follows: 5}, {Position: 10, Follows: 10}, {Position: 21, Follows: 10}} {
-		if ix.Next().Install(c) {
+		if ix.Next().Install(c, ix.Fingerprint()) {
 			t.Errorf("%+v was installed", c)
 		}
 	}
-	if !ix.Next().Install(Checkpoint{Position: 20, Follows: 10}) {
+	if !ix.Next().Install(Checkpoint{Position: 20, Follows: 10}, ix.Fingerprint()) {
 		t.Error("a successor was refused")
 	}
 }

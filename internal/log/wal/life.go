@@ -40,7 +40,7 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life != Alive {
 		return verdict(NoRepository)
 	}
-	s.Life = Deleted
+	s.Life, s.Deleted = Deleted, s.Position
 	s.record(e, Event{Kind: EventDelete})
 	return verdict(Accepted)
 }
@@ -70,9 +70,9 @@ func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
 func (s *State) erase() {
 	s.Facts = Facts{
 		Generation: s.Generation, Intents: s.Intents, Purged: s.Purged, Forked: s.Forked, Holds: s.Holds,
-		Born: s.Position, TagsChanged: s.Position,
+		Deleted: s.Deleted, Born: s.Position,
 	}
-	s.Refs, s.Tables = refs.NewMap(), nil
+	s.Refs, s.Tables, s.deletions = refs.NewMap(), nil, deletions{}
 	s.History, s.Events, s.eventsEnd = nil, nil, nil
 	s.Recent, s.Timeline = newRecent(), Timeline{}
 }

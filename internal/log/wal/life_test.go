@@ -28,7 +28,7 @@ func TestNameIsUsedAgainWithNothingOfTheOldRepository(t *testing.T) {
 	}
 	s.wantRefs(map[string]git.ID{main: valueB})
 	s.wantPacks()
-	s.lands(configure, Outdated)
+	s.lands(configure, NoRepository)
 }
 
 func TestPurgeLeavesATombstoneThatNeedsNoFile(t *testing.T) {
@@ -54,6 +54,6 @@ func TestLatePurgeSparesALaterDeletion(t *testing.T) {
 	late := s.prepared(Entry{Purge: &Purge{Deleted: s.log(Entry{Delete: &Delete{}}, Accepted).Position}})
 	packs := s.pushPacks(1)
 	s.log(Entry{Delete: &Delete{}}, Accepted)
-	s.lands(late, Outdated)
+	s.lands(late, NoRepository)
 	s.wantPacks(packs...)
 }

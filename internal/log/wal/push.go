@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -18,6 +19,8 @@ type Push struct {
 	Once    *Once    `cbor:"8,keyasint,omitempty"`
 	// Revision, unless zero, is that of the settings which called for the push.
 	Revision Position `cbor:"9,keyasint,omitempty"`
+	// MayChooseHead lets the push choose the default branch, if there is none yet.
+	MayChooseHead bool `cbor:"16,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -72,6 +75,10 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	for _, u := range p.Updates {
 		s.update(u, e)
 	}
+	s.noteDeletions(p.Updates)
+	if s.Head == "" && p.MayChooseHead {
+		s.setHead(chooseHead(p.Updates))
+	}
 	s.Recent.notePush(s, e)
 	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 	return verdict(Accepted)
@@ -88,6 +95,9 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if current.ID != u.Old {
 			return refuse(i, Moved)
 		}
+		if s.mayHaveChangedSince(e.Since, u.Name, current) {
+			return refuse(i, Stale)
+		}
 		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
 		}
@@ -101,7 +111,7 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	if len(p.Updates) > 1 {
 		after = s.Refs.Clone()
 		for _, u := range p.Updates {
-			write(after, u, e, s.Position)
+			s.write(after, u, e)
 		}
 	}
 	for i, u := range p.Updates {
@@ -119,18 +129,21 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-func write(m *refs.Map, u Update, e *Entry, at Position) {
+func (s *State) write(m *refs.Map, u Update, e *Entry) {
 	if u.New.IsZero() {
-		m.Delete(u.Name, uint64(at))
+		m.Delete(u.Name, uint64(s.Position))
 		return
 	}
 	ref := git.Ref{Name: u.Name, ID: u.New, Peeled: u.Peeled}
-	m.Set(refs.Ref{Ref: ref, Written: e.UnixMillis / 1000}, uint64(at))
+	m.Set(refs.Ref{Ref: ref, Version: s.Version(s.Position), Written: e.UnixMillis / 1000}, uint64(s.Position))
 }
 
 // update makes one update that has been checked.
 func (s *State) update(u Update, e *Entry) {
-	write(s.Refs, u, e, s.Position)
+	if u.Old == u.New {
+		return
+	}
+	s.write(s.Refs, u, e)
 	if u.Old.IsZero() {
 		s.RefCount++
 	}
@@ -138,33 +151,25 @@ func (s *State) update(u Update, e *Entry) {
 		s.RefCount--
 	}
 	if strings.HasPrefix(u.Name, "refs/tags/") {
-		s.TagsChanged = s.Position
-	}
-	if s.Settings.DefaultBranch == "" {
-		s.guessHead(u)
+		s.changeTags(e)
 	}
 }
 
-// guessHead picks a default branch until one is configured: main if it was
-// ever pushed, or else master, or else the first branch.
-func (s *State) guessHead(u Update) {
-	rank := func(name string) int {
+func (s *State) changeTags(e *Entry) { s.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) }
+
+// chooseHead returns main if a push writes it, or else master, or else the push's
+// first branch, if it has one.
+func chooseHead(updates []Update) (head string) {
+	for _, u := range updates {
 		switch {
-		case name == "refs/heads/main":
-			return 3
-		case name == "refs/heads/master":
-			return 2
-		case strings.HasPrefix(name, "refs/heads/"):
-			return 1
+		case u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"):
+		case u.Name == git.DefaultBranch:
+			return u.Name
+		case head == "" || u.Name == "refs/heads/master":
+			head = u.Name
 		}
-		return 0
 	}
-	switch {
-	case u.New.IsZero() && u.Name == s.Head:
-		s.setHead("")
-	case !u.New.IsZero() && rank(u.Name) > rank(s.Head):
-		s.setHead(u.Name)
-	}
+	return head
 }
 
 func (s *State) setHead(name string) {

@@ -65,24 +65,8 @@ func TestProtectionBindsThePushesOrderedAfterIt(t *testing.T) {
 	s.log(pushOf(set(main, valueA, none)), ProtectedFromDelete)
 	s.log(pushOf(set(main, valueA, valueB), set(main+"line", valueA, none)), Accepted)
 	s.log(by("agent", set("refs/tags/v1", none, valueA)), ProtectedFromWriter)
-	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsChanged != s.Position {
+	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsVersion == 0 {
 		t.Fatal("the change of a tag was not noted")
-	}
-}
-
-func TestDefaultBranchIsGuessedUntilItIsConfigured(t *testing.T) {
-	s := newStory(t)
-	for _, step := range [][2]string{
-		{"refs/tags/v1", ""}, {topic, topic}, {"refs/heads/other", topic},
-		{"refs/heads/master", "refs/heads/master"}, {main, main},
-	} {
-		if s.log(pushOf(set(step[0], none, valueA)), Accepted); s.Head != step[1] {
-			t.Fatalf("after %s the head is %q", step[0], s.Head)
-		}
-	}
-	s.log(Entry{Configure: &Configure{Settings: Settings{DefaultBranch: topic}}}, Accepted)
-	if s.log(pushOf(set(main, valueA, valueB)), Accepted); s.Head != topic {
-		t.Fatalf("the head is %q", s.Head)
 	}
 }
 

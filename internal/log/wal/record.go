@@ -35,16 +35,6 @@ type RecordRef struct {
 	Skipped []uint32
 }
 
-// UnmarshalCBOR also takes the first form of a RecordRef, which ended before Skipped.
-func (r *RecordRef) UnmarshalCBOR(data []byte) error {
-	const arrayOf8, arrayOf9, null = 0x88, 0x89, 0xf6
-	if data[0] == arrayOf8 {
-		data = slices.Concat([]byte{arrayOf9}, data[1:], []byte{null})
-	}
-	type plain RecordRef
-	return decoding.Unmarshal(data, (*plain)(r))
-}
-
 // Link returns where the record is.
 func (r RecordRef) Link(repo Repo) bucket.Link {
 	return bucket.Link{Key: repo.key(r.Generation, r.Nonce, KindRecord), Size: r.Size, Sums: r.Sums}

@@ -10,7 +10,8 @@ import (
 type Settings struct {
 	// Revision is the position at which the settings were last replaced.
 	Revision Position `cbor:"1,keyasint,omitempty"`
-	// DefaultBranch is a full ref name. If it is empty, one is guessed.
+	// DefaultBranch is a full ref name. If it is empty, the default branch stays as
+	// it is, or is chosen by the first push that may.
 	DefaultBranch string `cbor:"2,keyasint,omitempty"`
 	PublicRead    bool   `cbor:"3,keyasint,omitempty"`
 	// ListAllOnPush turns off the trimming of a huge repository's push listing.
@@ -81,7 +82,7 @@ func (c *Configure) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life != Alive {
 		return verdict(NoRepository)
 	}
-	if c.Settings.Revision != s.Settings.Revision || e.ID.Stamp < s.Born {
+	if c.Settings.Revision != s.Settings.Revision {
 		return verdict(Outdated)
 	}
 	s.configure(c.Settings)

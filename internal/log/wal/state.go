@@ -38,6 +38,11 @@ type State struct {
 
 	verdicts *btree.BTreeG[remembered]
 	receipts receipts
+	// trail has the fingerprints of the last Window positions, oldest first.
+	trail     queue[Fingerprint]
+	deletions deletions
+	// origin is shared by the states that were cloned from one another.
+	origin Nonce
 }
 
 // Facts is the part of a state that a manifest stores as it is. Its slices are
@@ -51,9 +56,9 @@ type Facts struct {
 	// Changed is the position of the last [Event], or while there is no repository to
 	// have had one, of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`
-	// TagsChanged is the position of the last change under refs/tags/.
-	TagsChanged Position `cbor:"5,keyasint,omitempty"`
-	RefCount    int64    `cbor:"6,keyasint,omitempty"`
+	// TagsVersion takes a random value whenever refs/tags/ changes.
+	TagsVersion uint64 `cbor:"5,keyasint,omitempty"`
+	RefCount    int64  `cbor:"6,keyasint,omitempty"`
 	// Head is the full name of the default branch, or empty before there is one.
 	Head     string   `cbor:"7,keyasint,omitempty"`
 	Settings Settings `cbor:"8,keyasint,omitzero"`
@@ -68,6 +73,15 @@ type Facts struct {
 	Expired Position `cbor:"12,keyasint,omitempty"`
 	// Closed is the position of the last accepted [Condemn].
 	Closed Position `cbor:"13,keyasint,omitempty"`
+	// Deleted is the position of the last accepted [Delete], in this life or another.
+	Deleted Position `cbor:"40,keyasint,omitempty"`
+	// ForgottenDeletion is the position of the last deletion of a ref whose name is
+	// no longer remembered.
+	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`
+	// Inherited is the highest version that a ref from the parent of a fork can have.
+	Inherited uint64 `cbor:"42,keyasint,omitempty"`
+	// HooksChanged is the position at which a hook was last added or removed.
+	HooksChanged Position `cbor:"43,keyasint,omitempty"`
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
@@ -82,6 +96,7 @@ type Facts struct {
 func NewState(repo Repo) *State {
 	return &State{
 		Repo:     repo,
+		origin:   NewNonce(),
 		Refs:     refs.NewMap(),
 		Recent:   newRecent(),
 		verdicts: newTree(func(a, b remembered) bool { return a.ID.less(b.ID) }),
@@ -113,11 +128,8 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	s.Position++
 	switch outcome {
 	case Pending:
-		if e.Seen.Position < s.Position {
-			s.Timeline.note(e.Seen)
-		}
 		var err error
-		if verdict, err = e.operations()[0].apply(s, e); err != nil {
+		if verdict, err = s.judge(e); err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
 		}
 		verdict.Position = s.Position
@@ -132,6 +144,26 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	s.forgetOldVerdicts()
 	s.forgetOldReceipts()
 	return verdict, nil
+}
+
+// judge applies an entry that has no verdict yet, if it was meant for this log and
+// for this repository among those that have had the name.
+func (s *State) judge(e *Entry) (Verdict, error) {
+	if !s.Includes(e.After) {
+		return verdict(Stale)
+	}
+	if e.Seen.Position <= e.After.Position {
+		s.Timeline.note(e.Seen)
+	}
+	switch {
+	case s.Deleted <= e.Since || e.outlastsDeletion():
+		return e.operations()[0].apply(s, e)
+	case e.Push != nil:
+		return verdict(Stale) // Only its receiver knows if the push came after the deletion.
+	case e.Create != nil || e.Fork != nil:
+		return verdict(Exists) // It did, at some time since the entry was prepared.
+	}
+	return verdict(NoRepository)
 }
 
 // verdict is for operations that have nothing to add to their code.

@@ -26,6 +26,7 @@ func newStory(t *testing.T) story { return story{t, NewState(testRepo)} }
 // prepared returns e as a proposer who sees the present state would send it.
 func (s story) prepared(e Entry) *Entry {
 	e.ID, e.Generation = EntryID{Stamp: s.Position, Nonce: NewNonce()}, s.Generation
+	e.After, e.Since = s.Fingerprint(), s.Position
 	return &e
 }
 
@@ -91,7 +92,9 @@ func (s story) pushPacks(n int) (packs []*Pack) {
 
 func set(name string, from, to git.ID) Update { return Update{Name: name, Old: from, New: to} }
 
-func pushOf(updates ...Update) Entry { return Entry{Push: &Push{Updates: updates}} }
+func pushOf(updates ...Update) Entry {
+	return Entry{Push: &Push{Updates: updates, MayChooseHead: true}}
+}
 
 func pushOfPack(p *Pack) Entry {
 	return Entry{Push: &Push{Updates: []Update{set("refs/packs/"+NewNonce().String(), none, valueA)}, Pack: p}}

@@ -12,7 +12,8 @@ const (
 	Accepted Code = iota
 	// Void: the entry did not land within its window. Propose it anew.
 	Void
-	// Stale: the entry was prepared in a closed generation. Prepare it anew.
+	// Stale: the entry was prepared against a state that no longer serves, such as
+	// one of a closed generation. Prepare it anew.
 	Stale
 	NoRepository
 	Exists
@@ -40,7 +41,7 @@ const (
 var codeText = map[Code]string{
 	Accepted:            "accepted",
 	Void:                "waited too long to be committed",
-	Stale:               "overtaken by a collection",
+	Stale:               "overtaken by a collection or another change",
 	NoRepository:        "repository not found",
 	Exists:              "repository already exists",
 	Moved:               "ref does not have the expected value",

@@ -1,11 +1,13 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -14,8 +16,8 @@ import (
 // expiryBatch bounds the branches that one push deletes.
 const expiryBatch = 1000
 
-// expireBranches deletes the branches that have gone too long without a push. The
-// deletions are ordinary pushes: one that races with a user's is refused, and
+// expireBranches deletes the branches that have gone too long without a push, by the
+// bucket's clock. The deletions are ordinary pushes: one that races with a user's is refused, and
 // one that is regretted can be undone while it is retained.
 func (j *job) expireBranches(ctx context.Context, now time.Time) error {
 	return j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -24,13 +26,14 @@ func (j *job) expireBranches(ctx context.Context, now time.Time) error {
 		}
 		var batch []wal.Update
 		for _, rule := range snap.Settings.Expiries {
+			horizon := snap.Timeline.Reached(time.Unix(now.Unix()-rule.Seconds, 0))
 			for ref, err := range snap.Refs.Scan(rule.Prefix, "") {
 				if err != nil {
 					return err
 				}
 				deletion := wal.Update{Name: ref.Name, Old: ref.ID}
-				if now.Unix()-ref.Written <= rule.Seconds || snap.Settings.ExpiryOf(ref.Name) != rule ||
-					ref.Name == snap.Facts.Head || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule ||
+					ref.Name == cmp.Or(snap.Facts.Head, git.DefaultBranch) || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue
 				}
 				if batch = append(batch, deletion); len(batch) == expiryBatch {
@@ -52,6 +55,7 @@ func (j *job) deleteBranches(ctx context.Context, s *wal.State, batch []wal.Upda
 	j.say("Deleting %d expired branches", len(batch))
 	_, err := push.Do(ctx, j.copy, push.Request{
 		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
+		Since: s.Position, Untouched: true,
 	})
 	if _, refused := errors.AsType[*push.Refusal](err); refused {
 		return fmt.Errorf("%w: %w", errOvertaken, err)

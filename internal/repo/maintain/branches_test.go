@@ -54,6 +54,66 @@ func TestTourExpiresTheBranchesOfAnIdleRepository(t *testing.T) {
 	})
 }
 
+func TestBranchesAgeByTheBucketsClockAlone(t *testing.T) {
+	for _, skew := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		inWorld(t, func(w *world) {
+			s := w.startWith(func(_ *server, c *replica.Config) {
+				c.Now = func() time.Time { return time.Now().Add(skew) }
+			})
+			s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+			s.push("old", git.ID{}, change{id: s.push("main", git.ID{}, adding(blob(1, 10)))})
+			time.Sleep(119 * time.Minute)
+			s.gc()
+			s.checkBranches("main", "old")
+			time.Sleep(2 * time.Minute)
+			s.gc()
+			s.checkBranches("main")
+		})
+	}
+}
+
+func TestInheritedBranchesAgeFromTheFork(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, 10)))
+		for range 50 {
+			parent.log(wal.Entry{Revoke: &wal.Revoke{}})
+		}
+		parent.push("old", git.ID{}, change{id: main})
+		time.Sleep(24 * time.Hour)
+		s := parent.fork("acme/fork")
+		settings := expiring
+		settings.Revision = s.state().Settings.Revision
+		s.log(wal.Entry{Configure: &wal.Configure{Settings: settings}})
+		s.gc()
+		s.checkBranches("main", "old")
+		time.Sleep(3 * time.Hour)
+		s.gc()
+		s.checkBranches("main")
+	})
+}
+
+func TestExpirySparesABranchThatWasMadeAgainWithTheSameValue(t *testing.T) {
+	t.Parallel()
+	atEveryStep(t, func(w *world, n int) bool {
+		paused, rival := w.start(), w.start()
+		rival.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+		main := rival.push("main", git.ID{}, adding(blob(1, 10)))
+		rival.push("old", git.ID{}, change{id: main})
+		time.Sleep(3 * time.Hour)
+		reached := paused.pauseAt(n, isWrite, func() {
+			_ = rival.tryPush("old", main, git.ID{}) // It may have expired already.
+			rival.push("old", git.ID{}, change{id: main})
+		})
+		paused.gc()
+		stopped := reached()
+		if stopped {
+			rival.checkBranches("main", "old")
+		}
+		return stopped
+	})
+}
+
 func TestActivityExpiresBranches(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()

@@ -66,7 +66,7 @@ func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := j.copy.Install(ctx, c)
+	installed, err := j.copy.Install(ctx, s, c)
 	if err == nil && !installed {
 		err = errOvertaken
 	}

@@ -57,13 +57,15 @@ func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
 	defer f.parent.close()
 	child := s.config.Copies.Open(r.Child)
 	defer child.Close()
+	var first *wal.State
 	for range forkAttempts {
 		snap, err := child.Confirm(ctx)
 		if err != nil {
 			return Forked{}, err
 		}
 		snap.Release() // Only its facts are used.
-		if snap.Life == wal.Alive {
+		first = cmp.Or(first, snap.State)
+		if snap.Life == wal.Alive || snap.Deleted > first.Position {
 			return Forked{Verdict: wal.Verdict{Code: wal.Exists, Position: snap.Position}}, nil
 		}
 		result, err := f.attempt(ctx, child, snap.State)
@@ -136,7 +138,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		// Between the goal and where the fork began, every position has the same refs.
 		from, fork = max(m.Position, f.began), &wal.Fork{
 			Ancestors: slices.Concat([]wal.Ancestor{{Incarnation: snap.Incarnation(), Through: snap.Position}}, snap.Ancestors),
-			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head,
+			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head, Version: m.Facts.Version(m.Position),
 		}
 		for _, p := range snap.Packs {
 			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight, Skeleton: p.Skeleton})

@@ -115,6 +115,9 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 	code := wal.Stale
 	for attempt := 0; code == wal.Stale && attempt < publishAttempts && err == nil; attempt++ {
 		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			if !snap.Continues(base) {
+				return errOvertaken
+			}
 			code, err = j.offer(ctx, snap.State, r, outputs)
 			return err
 		})

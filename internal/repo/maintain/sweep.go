@@ -21,9 +21,12 @@ const (
 )
 
 // A sweepPlan says which of a repository's keys will never be read again. It
-// stays true however old it gets.
+// stays true however old it gets, for as long as the log continues the one that it
+// was made from.
 type sweepPlan struct {
-	repo wal.Repo
+	repo  wal.Repo
+	state *wal.State
+	index *wal.Index
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
@@ -51,7 +54,8 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 			return err
 		}
 		plan = &sweepPlan{
-			repo: j.repo, open: snap.Generation, born: snap.Born, named: make(map[string]bool),
+			repo: j.repo, state: snap.State, index: snap.Head.Index,
+			open: snap.Generation, born: snap.Born, named: make(map[string]bool),
 			now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 		}
 		for _, link := range links {
@@ -81,7 +85,7 @@ func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link,
 	if err != nil {
 		return nil, err
 	}
-	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Position, j.copy.Fetch)
+	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), j.copy.Fetch)
 	if err != nil {
 		return nil, err
 	}
@@ -109,11 +113,11 @@ func checkpointLinks(c wal.Checkpoint, m *wal.Manifest) []bucket.Link {
 func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
 	j.say("Sweeping the bucket")
 	doomed := func(o bucket.Info) bool { return plan.dooms(o.Key) }
-	if err := j.deleteWhere(ctx, j.repo.DataPrefix(), doomed, &j.report); err != nil {
+	if err := j.deleteWhere(ctx, j.pagesUnder(ctx, plan), doomed, &j.report); err != nil {
 		return err
 	}
 	stale := func(o bucket.Info) bool { return plan.now.Sub(o.Modified) > staleMarkerAge }
-	if err := j.deleteWhere(ctx, j.repo.MarkerPrefix(), stale, &j.report); err != nil {
+	if err := j.deleteWhere(ctx, pages(ctx, j.config.Bucket, j.repo.MarkerPrefix(), ""), stale, &j.report); err != nil {
 		return err
 	}
 	uploads, err := j.config.Bucket.Uploads(ctx, j.repo.DataPrefix())
@@ -135,8 +139,29 @@ func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
 	return nil
 }
 
-func (s *Service) deleteWhere(ctx context.Context, prefix string, doomed func(bucket.Info) bool, r *Report) error {
-	for page, err := range pages(ctx, s.config.Bucket, prefix, "") {
+// pagesUnder lists the repository's data, and checks after each page that the plan
+// still holds. A restored log writes to generations that the plan takes for closed.
+func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucket.Info, error] {
+	holds := func(_ context.Context, snap *replica.Snapshot) error {
+		if !snap.Continues(plan.state) || snap.Head.Index.Contradicts(plan.index) {
+			return errOvertaken
+		}
+		return nil
+	}
+	return func(yield func([]bucket.Info, error) bool) {
+		for page, err := range pages(ctx, j.config.Bucket, j.repo.DataPrefix(), "") {
+			if err == nil {
+				err = j.confirmed(ctx, holds)
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.Info, error], doomed func(bucket.Info) bool, r *Report) error {
+	for page, err := range listing {
 		if err != nil {
 			return err
 		}
@@ -149,7 +174,7 @@ func (s *Service) deleteWhere(ctx context.Context, prefix string, doomed func(bu
 		}
 		if len(keys) > 0 && !r.DryRun {
 			if err := s.config.Bucket.Delete(ctx, keys...); err != nil {
-				return fmt.Errorf("delete under %s: %w", prefix, err)
+				return fmt.Errorf("delete %s and others: %w", keys[0], err)
 			}
 			s.metrics.deletedBytes.Add(float64(size))
 		}

@@ -193,7 +193,7 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 // unfinished uploads that were begun long ago.
 func (s *Service) sweepStrays(ctx context.Context, now time.Time) error {
 	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge }
-	if err := s.deleteWhere(ctx, wal.MarkerPrefix, stale, new(Report)); err != nil {
+	if err := s.deleteWhere(ctx, pages(ctx, s.config.Bucket, wal.MarkerPrefix, ""), stale, new(Report)); err != nil {
 		return err
 	}
 	uploads, err := s.config.Bucket.Uploads(ctx, wal.DataPrefix)

@@ -19,12 +19,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.ID == (wal.EntryID{}) {
-		p.snapshot, p.confirm, err = p.copy.Presume(ctx)
-	} else {
-		p.snapshot, err = p.copy.Confirm(ctx) // The id's stamp may be newer than the copy.
-	}
-	if err != nil {
+	if err := p.begin(ctx); err != nil {
 		return err
 	}
 	p.limits = lower(p.Limits, p.snapshot.Settings)
@@ -74,6 +69,21 @@ func (r Request) admission() (admitted git.Admission, err error) {
 	return admitted, nil
 }
 
+// begin takes the first snapshot, and sets Since.
+func (p *pusher) begin(ctx context.Context) (err error) {
+	if p.ID != (wal.EntryID{}) {
+		// Whoever named the push confirmed its stamp, which may be newer than the copy.
+		p.Since, p.Untouched = p.ID.Stamp, true
+		p.snapshot, err = p.copy.Confirm(ctx)
+		return err
+	}
+	p.snapshot, p.confirm, err = p.copy.Presume(ctx)
+	if err == nil && p.Since == 0 {
+		p.Since, p.sincePresumed = p.snapshot.Position, p.confirm != nil
+	}
+	return err
+}
+
 // confirmed returns the snapshot for which confirm waits, if the push was read
 // under the limits that it sets. A failure is final: were it to pass, a refusal
 // that rests on the presumed snapshot could seem to have been confirmed.
@@ -86,6 +96,9 @@ func (p *pusher) confirmed() (*replica.Snapshot, error) {
 	if err != nil {
 		p.confirm = func() (*replica.Snapshot, error) { return nil, err }
 		return nil, err
+	}
+	if p.sincePresumed {
+		p.Since, p.sincePresumed = snapshot.Position, false
 	}
 	return snapshot, nil
 }
@@ -130,7 +143,7 @@ func (p *pusher) mend(ctx context.Context, err error) bool {
 	if err != nil {
 		return false
 	}
-	if snapshot.Generation != p.snapshot.Generation {
+	if snapshot.Generation != p.snapshot.Generation || !snapshot.Continues(p.snapshot.State) {
 		snapshot.Release()
 		return false
 	}
@@ -166,10 +179,33 @@ func (p *pusher) recheck(ctx context.Context) error {
 	if err := p.renewSnapshot(ctx); err != nil {
 		return err
 	}
+	if err := p.advanceSince(); err != nil {
+		p.copy.Repair(err)
+		return err
+	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Spare(ctx))
 	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key)) {
 		p.uploaded = nil
 	}
 	p.copy.Repair(err)
 	return err
+}
+
+// advanceSince moves Since to the snapshot's position, or refuses the push for what
+// has happened in between.
+func (p *pusher) advanceSince() error {
+	if p.snapshot.Deleted > p.Since {
+		return ErrDeleted
+	}
+	for i := 0; p.Untouched && i < len(p.Updates); i++ {
+		changed, err := p.snapshot.ChangedSince(p.Since, p.Updates[i].Name)
+		if err != nil {
+			return err
+		}
+		if changed {
+			return refuse(i, "%v", wal.Moved)
+		}
+	}
+	p.Since = p.snapshot.Position
+	return nil
 }

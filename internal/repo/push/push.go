@@ -47,6 +47,15 @@ type Request struct {
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position
+	// Since, unless zero, is the confirmed position from which the caller worked the
+	// push out. Otherwise it is the position at which the call begins. The push is
+	// refused if the repository has been deleted since.
+	Since wal.Position
+	// Untouched also refuses it if one of its refs has changed since, even back to
+	// the old value. A push with an ID is always so, as its client may be gone.
+	Untouched bool
+	// MayChooseHead is as in a [wal.Push].
+	MayChooseHead bool
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
@@ -102,6 +111,7 @@ func (p *pusher) do(ctx context.Context) (wal.Position, error) {
 func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var verdict wal.Verdict
+		p.Since = p.snapshot.Position
 		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
 		switch {
 		case err != nil:
@@ -130,6 +140,8 @@ type pusher struct {
 	limits ingest.Limits
 	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
 	confirm func() (*replica.Snapshot, error)
+	// sincePresumed says that Since is the presumed snapshot's position.
+	sincePresumed bool
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
 	// intended is the keys for which an intent may have been logged.
@@ -150,7 +162,9 @@ func (p *pusher) close() {
 }
 
 func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
-	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision}}
+	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{
+		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, MayChooseHead: p.MayChooseHead,
+	}}
 	data := p.result.Bytes()
 	switch {
 	case len(data) <= wal.MaxInlinePackBytes:
@@ -204,6 +218,7 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 
 // decide has the log judge an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
+	e.Since = p.Since
 	if p.shared != nil {
 		return p.decideShared(ctx, e, upload)
 	}

@@ -16,7 +16,7 @@ type Refusal struct {
 	// Update is the index of the update at fault, or Whole.
 	Update int
 	Reason string
-	// Verdict is the log's, if the push got that far. Otherwise it is zero.
+	// Verdict is the log's, if the push got that far. Otherwise its position is zero.
 	Verdict wal.Verdict
 	// BadPack says that the fault is in the objects.
 	BadPack bool
@@ -27,6 +27,11 @@ func (r *Refusal) Error() string { return r.Reason }
 // ErrTooManyRefs is the refusal of a push beyond [MaxUpdates] or [MaxNameBytes].
 var ErrTooManyRefs = refuse(Whole,
 	"too many refs for one push: push at most %d at a time, or use kedge import", MaxUpdates)
+
+// ErrDeleted means that the repository which a push was meant for is gone.
+var ErrDeleted error = &Refusal{
+	Update: Whole, Reason: "the repository was deleted during the push", Verdict: wal.Verdict{Code: wal.NoRepository},
+}
 
 func refuse(update int, format string, args ...any) error {
 	return &Refusal{Update: update, Reason: fmt.Sprintf(format, args...)}

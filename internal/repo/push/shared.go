@@ -77,7 +77,7 @@ func (p *pusher) decideShared(ctx context.Context, e wal.Entry, upload func() er
 	}
 	for {
 		e.ID = p.shared.EntryID
-		verdict, err := p.copy.Propose(ctx, p.snapshot.State, e)
+		verdict, err := p.copy.ProposeAfter(ctx, p.snapshot.State, e, nil)
 		if err != nil {
 			return verdict, err
 		}

@@ -116,7 +116,8 @@ func (x *exchange) explain(err error) *Error {
 	}
 	if errors.Is(err, replica.ErrUnknown) {
 		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
-			"have been made: look, or repeat the request with the same idempotency key")
+			"have been made, and may yet be: repeat the request, with the same idempotency key if it has one, until it "+
+			"is answered. A read that does not show the change proves nothing")
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
 }

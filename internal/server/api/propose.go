@@ -1,6 +1,10 @@
 package api
 
-import "kedge.dev/kedge/internal/log/wal"
+import (
+	"cmp"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
 
 // maxProposals bounds the rivals that may overtake one change.
 const maxProposals = 16
@@ -18,12 +22,26 @@ func ifAlive(next draft) draft {
 	}
 }
 
+// inOneLife keeps a request that is drafted again from acting on a later repository
+// of the same name.
+func inOneLife(next draft) draft {
+	var first *wal.State
+	return func(s *wal.State) (wal.Entry, error) {
+		first = cmp.Or(first, s)
+		if s.Deleted > first.Position {
+			return wal.Entry{}, refusal(wal.Verdict{Code: wal.NoRepository, Position: s.Position})
+		}
+		return next(s)
+	}
+}
+
 // propose logs an entry, and drafts it again if it is overtaken. It fails unless
 // the entry is accepted.
 func (x *exchange) propose(prepare draft) (verdict wal.Verdict, err error) {
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return verdict, err
 	}
+	prepare = inOneLife(prepare)
 	for range maxProposals {
 		if verdict, err = x.proposeOnce(prepare); err != nil {
 			return verdict, err

@@ -44,8 +44,9 @@ func (x *exchange) receive() error {
 		return report.accept(c)
 	case !x.mayRefuse(err):
 		if !cluster.Relayed(x.r) {
-			report.say("Storage did not confirm the push in time. It may or may not have been applied:\n" +
-				"fetch to find out, or push again.\n")
+			report.say("Storage did not confirm the push in time. It may or may not have been applied,\n" +
+				"and may yet be until one of its refs next changes. Push again: a fetch that does not\n" +
+				"show it proves nothing.\n")
 		}
 		return err
 	case len(c.updates) == 0:
@@ -96,8 +97,9 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
 		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
-		MayAdmit: grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
-		Pack:     body, Limits: x.Limits, Progress: report.progress(c),
+		MayAdmit:      grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
+		MayChooseHead: len(grant.RefPrefixes) == 0,
+		Pack:          body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
 }

@@ -106,7 +106,7 @@ func (s shown) TagsVersion() uint64 {
 	}
 	hash := fnv.New64a()
 	hash.Write([]byte(prefix))
-	return hash.Sum64()<<1 + 1 + uint64(s.snapshot.TagsChanged)<<1
+	return hash.Sum64()<<1 + 1 + s.snapshot.TagsVersion<<1
 }
 
 // maxLightRefs is the longest listing that counts as light work.

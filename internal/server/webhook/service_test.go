@@ -75,12 +75,12 @@ func (s *server) run(b *buckettest.Memory) {
 func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
 	c := s.config.Copies.Open(repo)
 	defer c.Close()
-	base, err := c.Confirm(s.t.Context())
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	defer base.Release()
 	log := func(e wal.Entry) {
+		base, err := c.Confirm(s.t.Context())
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		defer base.Release()
 		if v, err := c.Propose(s.t.Context(), base.State, e); err != nil || v.Code != wal.Accepted {
 			s.t.Fatal(v, err)
 		}

@@ -1,0 +1,102 @@
+package wal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// An entry can land long after its sender has died. By then its client may have
+// repeated it, and gone on to delete the ref or the repository, so that the old
+// values match once more. An entry therefore says since when it expects nothing to
+// have changed, and this file holds it to that.
+
+// maxDeletedNames bounds the deleted refs that a state remembers.
+const maxDeletedNames = 1 << 16
+
+// ChangedSince reports whether a ref is known to have changed after a position.
+func (s *State) ChangedSince(since Position, name string) (bool, error) {
+	current, _, err := s.Refs.Get(name)
+	return s.changedSince(since, name, current), err
+}
+
+func (s *State) changedSince(since Position, name string, current refs.Ref) bool {
+	if current.ID.IsZero() {
+		return s.deletions.has(name, since)
+	}
+	return s.ChangedAt(current) > since
+}
+
+// mayHaveChangedSince also counts an absent ref whose deletion may be forgotten.
+func (s *State) mayHaveChangedSince(since Position, name string, current refs.Ref) bool {
+	return s.changedSince(since, name, current) || (current.ID.IsZero() && s.ForgottenDeletion > since)
+}
+
+// ChangedAt returns the position at which a ref took its value. For one that came
+// with a fork, that is the fork's.
+func (s *State) ChangedAt(ref refs.Ref) Position {
+	return max(s.Born, Position(ref.Version-min(ref.Version, s.Inherited)))
+}
+
+// Version returns the [refs.Ref.Version] of a ref that is written at this position.
+func (f Facts) Version(at Position) uint64 { return f.Inherited + uint64(at) }
+
+// A deletion is the refs that one push deleted, as sorted hashes of their names.
+type deletion struct {
+	_        struct{} `cbor:",toarray"`
+	Position Position
+	Names    []uint64
+}
+
+// deletions is those of the last [Window] positions, oldest first.
+type deletions struct {
+	queue[deletion]
+	names int
+}
+
+func hashName(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (d *deletions) add(next deletion) {
+	d.push(next)
+	d.names += len(next.Names)
+}
+
+func (d *deletions) has(name string, since Position) bool {
+	if d.last().Position <= since {
+		return false
+	}
+	hash := hashName(name)
+	for i := len(d.items) - 1; i >= 0 && d.items[i].Position > since; i-- {
+		if _, found := slices.BinarySearch(d.items[i].Names, hash); found {
+			return true
+		}
+	}
+	return false
+}
+
+// noteDeletions remembers what a push has deleted, and forgets what is too old.
+func (s *State) noteDeletions(updates []Update) {
+	var names []uint64
+	for _, u := range updates {
+		if u.New.IsZero() && !u.Old.IsZero() {
+			names = append(names, hashName(u.Name))
+		}
+	}
+	if len(names) > 0 {
+		slices.Sort(names)
+		s.deletions.add(deletion{Position: s.Position, Names: names})
+	}
+	forgotten := s.deletions.dropWhile(func(old deletion) bool {
+		if old.Position+Window >= s.Position && s.deletions.names <= maxDeletedNames {
+			return false
+		}
+		s.deletions.names -= len(old.Names)
+		return true
+	})
+	s.ForgottenDeletion = max(s.ForgottenDeletion, forgotten.Position)
+}

@@ -1,0 +1,124 @@
+package wal
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// lateEntries has an entry of every kind that a repository could be asked for.
+func (s story) lateEntries() []Entry {
+	pack := s.pushPacks(1)
+	s.log(Entry{Subscribe: &Subscribe{Hook: Hook{ID: "hook"}}}, Accepted)
+	return []Entry{
+		pushOf(set(topic, none, valueA)), {Notice: &Notice{Names: []string{main}}},
+		{Create: &Create{}}, {Configure: &Configure{Settings: Settings{PublicRead: true}}}, {Delete: &Delete{}}, {Purge: &Purge{}},
+		repackOf(pack, s.newPack()), {Condemn: &Condemn{Expire: 1 << 20}}, {Intend: &Intend{Key: s.newPack().Link.Key}},
+		{Fork: &Fork{Ancestors: []Ancestor{{Incarnation: Incarnation{Repo: "acme/parent"}}}}},
+		{Subscribe: &Subscribe{Hook: Hook{ID: "late"}}}, {Unsubscribe: &Unsubscribe{ID: "hook"}},
+		{Acknowledge: &Acknowledge{ID: "hook", Through: 1 << 20}},
+	}
+}
+
+func TestLateEntryNeverActsOnALaterRepository(t *testing.T) {
+	for i := range newStory(t).lateEntries() {
+		for _, madeAgain := range []bool{false, true} {
+			s := newStory(t)
+			late := s.prepared(s.lateEntries()[i])
+			s.log(Entry{Delete: &Delete{}}, Accepted)
+			if madeAgain {
+				s.log(pushOf(set(main, none, valueB)), Accepted)
+				s.log(Entry{Subscribe: &Subscribe{Hook: Hook{ID: "hook"}}}, Accepted)
+			}
+			before := s.Clone()
+			v := must(s.Apply(late))
+			before.Generation = s.Generation
+			if v.Code == Accepted || !reflect.DeepEqual(before.Facts, s.Facts) {
+				t.Errorf("%T: %v, and the facts went from %+v to %+v", late.operations()[0], v.Code, before.Facts, s.Facts)
+			}
+		}
+	}
+}
+
+func TestRivalsThatCreateOneNameShareTheRepository(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	s.log(Entry{Delete: &Delete{}}, Accepted)
+	first, second := s.prepared(pushOf(set(main, none, valueA))), s.prepared(pushOf(set(topic, none, valueB)))
+	s.lands(first, Accepted)
+	s.lands(second, Accepted)
+}
+
+func TestLatePushDoesNotApplyOnceItsRefHasChanged(t *testing.T) {
+	for name, u := range map[string]Update{
+		"creation": set(topic, none, valueB), "update": set(main, valueA, valueB), "deletion": set(main, valueA, none),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.log(pushOf(set(main, none, valueA)), Accepted)
+			late := s.prepared(pushOf(u))
+			s.log(pushOf(u), Accepted)                         // Its client repeats it,
+			s.log(pushOf(set(u.Name, u.New, u.Old)), Accepted) // and then thinks better of it.
+			s.lands(late, Stale)
+			s.wantRefs(map[string]git.ID{main: valueA})
+			s.log(pushOf(u), Accepted)
+		})
+	}
+}
+
+func TestPushIsNotTroubledByOtherRefsOrByUpdatesThatChangeNothing(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA), set("refs/heads/other", none, valueA)), Accepted)
+	slow := s.prepared(pushOf(set(main, valueA, valueB), set(topic, none, valueB)))
+	s.log(pushOf(set(main, valueA, valueA), set(topic, none, none), set("refs/heads/other", valueA, none)), Accepted)
+	s.lands(slow, Accepted)
+}
+
+func TestCreationIsStaleIfDeletionsSinceAreForgotten(t *testing.T) {
+	s := newStory(t)
+	var create, remove []Update
+	for i := range maxDeletedNames + 1 {
+		name := fmt.Sprint("refs/many/", i)
+		create, remove = append(create, set(name, none, valueA)), append(remove, set(name, valueA, none))
+	}
+	late := s.prepared(pushOf(create[0]))
+	s.log(pushOf(create...), Accepted)
+	s.log(pushOf(remove...), Accepted)
+	if s.deletions.names > maxDeletedNames {
+		t.Errorf("%d names are remembered", s.deletions.names)
+	}
+	s.lands(late, Stale)
+	s.log(pushOf(create[0]), Accepted)
+}
+
+func TestLateHookIsNotAddedBesideItsRepeat(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	late := s.prepared(Entry{Subscribe: &Subscribe{Hook: Hook{ID: "first"}}})
+	s.log(Entry{Subscribe: &Subscribe{Hook: Hook{ID: "repeat"}}}, Accepted)
+	s.lands(late, Outdated)
+}
+
+func TestDefaultBranchIsChosenOnce(t *testing.T) {
+	const master, trunk = "refs/heads/master", "refs/heads/trunk"
+	s := newStory(t)
+	want := func(head string) {
+		if t.Helper(); s.Head != head {
+			t.Fatalf("the default branch is %q; want %q", s.Head, head)
+		}
+	}
+	s.log(Entry{Push: &Push{Updates: []Update{set("refs/heads/agent/1", none, valueA)}}}, Accepted)
+	s.log(pushOf(set("refs/tags/v1", none, valueA)), Accepted)
+	want("")
+	s.log(pushOf(set(topic, none, valueA), set(master, none, valueA), set(trunk, none, valueA)), Accepted)
+	want(master)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	s.log(pushOf(set(master, valueA, none)), Accepted)
+	s.log(pushOf(set(main, valueA, valueB)), Accepted)
+	s.log(Entry{Configure: &Configure{Settings: Settings{PublicRead: true}}}, Accepted)
+	want(master)
+	s.log(Entry{Configure: &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: trunk}}}, Accepted)
+	want(trunk)
+}

@@ -1,0 +1,103 @@
+package replica_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/maintain"
+)
+
+// backUp returns a function that puts the present content of the bucket back.
+func (s *server) backUp() (restore func()) {
+	ctx, store, saved := s.t.Context(), s.store.Client(), map[string][]byte{}
+	for _, o := range must(store.List(ctx, "", "", 1000)) {
+		saved[o.Key], _, _ = store.Get(ctx, o.Key, bucket.Absent)
+	}
+	return func() {
+		for key, data := range saved {
+			must(0, store.Put(ctx, key, bytes.NewReader(data), int64(len(data))))
+		}
+	}
+}
+
+func (s *server) lacks(b blob) {
+	s.t.Helper()
+	snap := s.confirm()
+	defer snap.Release()
+	_, listed, _ := snap.Refs.Get(b.ref())
+	if err := read(snap.Objects(s.t.Context()), b); listed || !errors.Is(err, pack.ErrMissing) {
+		s.t.Fatalf("a blob of the abandoned log: listed %v, %v", listed, err)
+	}
+}
+
+func TestWarmCopyFollowsARestoredLog(t *testing.T) {
+	for pushes := range 5 {
+		t.Run(fmt.Sprint(pushes, " pushes later"), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, writer, reader *server) {
+				kept := []blob{writer.push(newBlob(0, 100))}
+				restore := writer.backUp()
+				lost := writer.push(newBlob(1, 100))
+				reader.serves(lost, writer.push(newBlob(2, 100)))
+				restore()
+				for i := range pushes {
+					kept = append(kept, writer.push(newBlob(byte(10+i), largeBytes)))
+				}
+				reader.lacks(lost)
+				reader.serves(kept...)
+				reader.gc()
+				writer.serves(kept...)
+				must(writer.upkeep.Verify(t.Context(), testRepo, func(string) {}))
+			})
+		})
+	}
+}
+
+func TestNothingIsWrittenBackAfterARestore(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(0, 100))
+		restore := writer.backUp()
+		lost := writer.push(newBlob(1, 100))
+		old := reader.confirm()
+		defer old.Release()
+		restore()
+		writer.push(newBlob(2, 100))
+
+		checkpoint := must(old.NewCheckpoint(&wal.Manifest{Position: old.Position, Facts: old.Facts}, nil))
+		if must(reader.Install(t.Context(), old.State, checkpoint)) {
+			t.Error("the abandoned log's state became the checkpoint")
+		}
+		revival := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/revived", New: lost.id()}}}}
+		if v := must(reader.Propose(t.Context(), old.State, revival)); v.Code != wal.Stale {
+			t.Errorf("a push that needs the abandoned log's objects: %v", v.Code)
+		}
+	})
+}
+
+func TestSweepThatWasPlannedBeforeARestoreDeletesNothingAfterIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		kept := []blob{writer.push(newBlob(0, 100))}
+		restore := writer.backUp()
+		var once sync.Once
+		reader.when(func(call buckettest.Call) bool {
+			return call.Op == buckettest.List && strings.HasPrefix(call.Key, wal.DataPrefix)
+		}, func(_ context.Context, apply func() error) error {
+			once.Do(func() {
+				restore()
+				kept = append(kept, writer.push(newBlob(1, largeBytes)))
+			})
+			return apply()
+		})
+		reader.upkeep.GC(t.Context(), testRepo, maintain.Options{}, func(string) {})
+		must(writer.upkeep.Verify(t.Context(), testRepo, func(string) {}))
+		reader.serves(kept...)
+	})
+}
