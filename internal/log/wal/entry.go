@@ -37,7 +37,7 @@ type Entry struct {
 	// UnixMillis is by the proposer's clock. No promise rests on it.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
-	// Seen dates a position that is no later than After.
+	// Seen dates a position of the log that After identifies.
 	Seen Sighting `cbor:"5,keyasint,omitzero"`
 	// Skeletons are those of the packs that the entry links, by the names of their
 	// links. They are in the bucket too, and ride here to save every copy a read.
@@ -105,9 +105,11 @@ func (e *Entry) closesGeneration() bool {
 	return e.Condemn != nil || e.Delete != nil || e.Purge != nil
 }
 
-// outlastsDeletion reports whether the entry is about the log's files, which all
-// the repositories of one name share.
-func (e *Entry) outlastsDeletion() bool { return e.Hold != nil || e.Release != nil || e.Revoke != nil }
+// outlastsDeletion reports whether the entry is about the log's files or keys, which
+// all the repositories of one name share.
+func (e *Entry) outlastsDeletion() bool {
+	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil
+}
 
 func (e *Entry) publishes() bool {
 	return e.Create != nil && e.Create.Settings.PublicRead || e.Configure != nil && e.Configure.Settings.PublicRead

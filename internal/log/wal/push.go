@@ -19,8 +19,8 @@ type Push struct {
 	Once    *Once    `cbor:"8,keyasint,omitempty"`
 	// Revision, unless zero, is that of the settings which called for the push.
 	Revision Position `cbor:"9,keyasint,omitempty"`
-	// MayChooseHead lets the push choose the default branch, if there is none yet.
-	MayChooseHead bool `cbor:"16,keyasint,omitempty"`
+	// Rights says what the pusher may do to the default branch.
+	Rights HeadRights `cbor:"16,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -76,9 +76,7 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 		s.update(u, e)
 	}
 	s.noteDeletions(p.Updates)
-	if s.Head == "" && p.MayChooseHead {
-		s.setHead(chooseHead(p.Updates))
-	}
+	s.updateHead(p)
 	s.Recent.notePush(s, e)
 	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 	return verdict(Accepted)
@@ -100,6 +98,9 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		}
 		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
+		}
+		if s.deletesHead(u) && p.Rights < MayChangeHead {
+			return refuse(i, DeletesDefault)
 		}
 		if u.ForwardOnly && u.needsForce() {
 			return refuse(i, NotForward)
@@ -156,24 +157,3 @@ func (s *State) update(u Update, e *Entry) {
 }
 
 func (s *State) changeTags(e *Entry) { s.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) }
-
-// chooseHead returns main if a push writes it, or else master, or else the push's
-// first branch, if it has one.
-func chooseHead(updates []Update) (head string) {
-	for _, u := range updates {
-		switch {
-		case u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"):
-		case u.Name == git.DefaultBranch:
-			return u.Name
-		case head == "" || u.Name == "refs/heads/master":
-			head = u.Name
-		}
-	}
-	return head
-}
-
-func (s *State) setHead(name string) {
-	if name != s.Head {
-		s.Head, s.Recent.Trunk = name, nil
-	}
-}

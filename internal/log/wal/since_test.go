@@ -57,7 +57,7 @@ func TestLatePushDoesNotApplyOnceItsRefHasChanged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t)
-			s.log(pushOf(set(main, none, valueA)), Accepted)
+			s.log(Entry{Push: &Push{Updates: []Update{set(main, none, valueA)}}}, Accepted)
 			late := s.prepared(pushOf(u))
 			s.log(pushOf(u), Accepted)                         // Its client repeats it,
 			s.log(pushOf(set(u.Name, u.New, u.Old)), Accepted) // and then thinks better of it.
@@ -115,10 +115,13 @@ func TestDefaultBranchIsChosenOnce(t *testing.T) {
 	s.log(pushOf(set(topic, none, valueA), set(master, none, valueA), set(trunk, none, valueA)), Accepted)
 	want(master)
 	s.log(pushOf(set(main, none, valueA)), Accepted)
+	s.log(Entry{Push: &Push{Updates: []Update{set(master, valueA, none)}, Rights: MayChooseHead}}, DeletesDefault)
 	s.log(pushOf(set(master, valueA, none)), Accepted)
 	s.log(pushOf(set(main, valueA, valueB)), Accepted)
 	s.log(Entry{Configure: &Configure{Settings: Settings{PublicRead: true}}}, Accepted)
 	want(master)
 	s.log(Entry{Configure: &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: trunk}}}, Accepted)
 	want(trunk)
+	s.log(pushOf(set(trunk, valueA, none), set(master, none, valueB), set("refs/heads/renamed", none, valueA)), Accepted)
+	want("refs/heads/renamed")
 }

@@ -152,7 +152,7 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	if !s.Includes(e.After) {
 		return verdict(Stale)
 	}
-	if e.Seen.Position <= e.After.Position {
+	if e.Seen.Position < s.Position {
 		s.Timeline.note(e.Seen)
 	}
 	switch {

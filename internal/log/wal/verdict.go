@@ -36,6 +36,8 @@ const (
 	NoRoomForKey
 	// Refused is only found in the receipt of a [Refuse].
 	Refused
+	// DeletesDefault: the push deletes the default branch, and is not an administrator's.
+	DeletesDefault
 )
 
 var codeText = map[Code]string{
@@ -52,6 +54,7 @@ var codeText = map[Code]string{
 	Outdated:            "overtaken by another change",
 	Full:                "the repository is at a limit",
 	Repeated:            "already answered",
+	DeletesDefault:      "only an administrator may delete the default branch",
 	NotForward:          "the update is not a fast-forward, or moves a tag: it needs force",
 	NoRoomForKey:        "too many idempotency keys in the last hour; try again later",
 	Refused:             "refused",

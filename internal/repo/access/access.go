@@ -168,6 +168,17 @@ func (c *Caller) Actor() string {
 	return c.Grant.Subject
 }
 
+// HeadRights returns what the caller's pushes may do to the default branch.
+func (c *Caller) HeadRights() wal.HeadRights {
+	switch {
+	case c.Grant == nil || len(c.Grant.RefPrefixes) > 0:
+		return 0
+	case c.Grant.Allows(string(c.Repo()), auth.Admin):
+		return wal.MayChangeHead
+	}
+	return wal.MayChooseHead
+}
+
 // Account is [AccountOf] the caller's grant.
 func (c *Caller) Account() string { return AccountOf(c.Grant) }
 

@@ -114,6 +114,7 @@ func TestSweepTakesLeftoversAndNothingOfOthers(t *testing.T) {
 func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
+		s.log(wal.Entry{Create: &wal.Create{Settings: wal.Settings{DefaultBranch: git.DefaultBranch}}})
 		side := s.push("side", git.ID{}, adding(blob(8, 2*trunkPackBytes)))
 		l := s.litter()
 		l.main = s.push("main", l.main, adding(blob(9, trunkPackBytes), l.main))

@@ -129,7 +129,7 @@ func (s *server) log(e wal.Entry) (code wal.Code) {
 func (s *server) tryPush(branch string, from, to git.ID, objects ...object) error {
 	c := s.copies.Open(s.repo)
 	defer c.Close()
-	request := push.Request{Actor: "tester", MayChooseHead: true, Updates: []wal.Update{{Name: "refs/heads/" + branch, Old: from, New: to}}}
+	request := push.Request{Actor: "tester", Rights: wal.MayChangeHead, Updates: []wal.Update{{Name: "refs/heads/" + branch, Old: from, New: to}}}
 	if len(objects) > 0 {
 		request.Pack = bytes.NewReader(packOf(objects))
 	}

@@ -54,8 +54,7 @@ type Request struct {
 	// Untouched also refuses it if one of its refs has changed since, even back to
 	// the old value. A push with an ID is always so, as its client may be gone.
 	Untouched bool
-	// MayChooseHead is as in a [wal.Push].
-	MayChooseHead bool
+	Rights    wal.HeadRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
@@ -163,7 +162,7 @@ func (p *pusher) close() {
 
 func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
 	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{
-		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, MayChooseHead: p.MayChooseHead,
+		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, Rights: p.Rights,
 	}}
 	data := p.result.Bytes()
 	switch {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -114,21 +116,29 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 // The key is looked up before anything is prepared, since after the first time the
 // same request may no longer make sense.
 func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
+	var first *wal.State
 	for range maxRebuilds {
 		var (
 			request push.Request
 			receipt *wal.Receipt
 		)
 		err := browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) (err error) {
-			if receipt, err = x.replay(r.Now.State, once, 0); receipt == nil && err == nil {
-				request, err = c.prepare(r)
+			first = cmp.Or(first, r.Now.State)
+			if receipt, err = x.replay(r.Now.State, once, 0); receipt != nil || err != nil {
+				return err
 			}
+			if r.Now.Deleted > first.Position {
+				return access.ErrNotFound
+			}
+			request, err = c.prepare(r)
+			request.Since = r.Now.Position
 			return err
 		})
 		if receipt != nil || err != nil {
 			return receipt, err
 		}
 		request.Actor, request.Limits, request.Once = x.caller.Actor(), x.Limits, once
+		request.Rights = x.caller.HeadRights()
 		position, err := push.Do(x.ctx, x.caller.Copy, request)
 		refused, isRefusal := errors.AsType[*push.Refusal](err)
 		switch {
@@ -138,7 +148,7 @@ func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
 			return nil, err
 		case refused.Verdict.Code == wal.Moved && c.anyOld:
 			continue
-		case refused.Verdict.Position > 0:
+		case refused.Verdict.Position > 0 || errors.Is(err, push.ErrDeleted):
 			return nil, c.refusal(refused.Verdict)
 		}
 		e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)

@@ -76,7 +76,7 @@ func refusal(v wal.Verdict) *Error {
 		status = http.StatusTooManyRequests
 	case wal.Full:
 		code = "full"
-	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete:
+	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.DeletesDefault:
 		status, code = http.StatusForbidden, "protected"
 	case wal.Void, wal.Stale:
 		status = http.StatusServiceUnavailable
@@ -116,7 +116,7 @@ func (x *exchange) explain(err error) *Error {
 	}
 	if errors.Is(err, replica.ErrUnknown) {
 		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
-			"have been made, and may yet be: repeat the request, with the same idempotency key if it has one, until it "+
+			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
 			"is answered. A read that does not show the change proves nothing")
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))

@@ -97,9 +97,9 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
 		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
-		MayAdmit:      grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
-		MayChooseHead: len(grant.RefPrefixes) == 0,
-		Pack:          body, Limits: x.Limits, Progress: report.progress(c),
+		MayAdmit: grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
+		Rights:   x.caller.HeadRights(),
+		Pack:     body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
 }
