@@ -77,7 +77,7 @@ func TestDamagedObjectIsNeverServedWhole(t *testing.T) {
 	}
 	get(t, s, c.Token, "acme/web", small, http.StatusInternalServerError)
 
-	request, _ := http.NewRequestWithContext(t.Context(), "GET", s.URL+pathOf("acme/web", large), nil)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+pathOf("acme/web", large), nil)
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
