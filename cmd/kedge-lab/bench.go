@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/report"
 )
 
@@ -28,9 +29,35 @@ func (f clientFlags) load(preset scale) bench.Load {
 	return bench.Load{Branches: cmp.Or(int(f.Branches), preset.branches), Plain: f.Plain, NoTags: f.NoTags, Shards: 1}
 }
 
+// fieldFlags say how the clients behave under field conditions.
+type fieldFlags struct {
+	Clients        string        `group:"Field" enum:"generator,git" default:"generator" help:"Who sends the requests: the generator, or only real git."`
+	ReadRate       float64       `group:"Field" default:"35" help:"The most that one of the generator's commands reads, in MB a second; 0 for no limit."`
+	RoundTrip      time.Duration `group:"Field" help:"Add this to each of the generator's round trips."`
+	Fan            int           `group:"Field" default:"20" help:"The most CI jobs that one push starts."`
+	BehindShare    float64       `group:"Field" default:"0.003" help:"Share of the reads that are 1,000 to 10,000 commits behind."`
+	DeepenShare    float64       `group:"Field" default:"0.003" help:"Share that deepen a depth-1 clone by 50 commits."`
+	BlobsShare     float64       `group:"Field" default:"0.01" help:"Share that fetch 100 files for a blobless clone."`
+	UnshallowEvery time.Duration `group:"Field" default:"1m" help:"Time between fetches with --unshallow; 0 for none."`
+	LateShare      float64       `group:"Field" default:"0.001" help:"Share of the pushes that come from an old depth-1 clone."`
+	LateMoves      int           `group:"Field" default:"3600" help:"How often the default branch has moved since that clone."`
+}
+
+// field ignores the flags that have a default, unless on.
+func (f fieldFlags) field(on bool) bench.Field {
+	field := bench.Field{RealGit: f.Clients == "git", Network: client.Network{RoundTrip: f.RoundTrip}}
+	if on {
+		field.Network.ReadRate, field.Probe, field.Fan = f.ReadRate*1e6, true, f.Fan
+		field.BehindShare, field.DeepenShare, field.BlobsShare = f.BehindShare, f.DeepenShare, f.BlobsShare
+		field.UnshallowEvery, field.LateShare, field.LateMoves = f.UnshallowEvery, f.LateShare, f.LateMoves
+	}
+	return field
+}
+
 type benchCommand struct {
 	Subject subjectFlags `embed:""`
 	Client  clientFlags  `embed:""`
+	Field   fieldFlags   `embed:""`
 
 	Duration       time.Duration `group:"Load" default:"30s" help:"How long to measure. A multiple of 10s keeps the mean rates."`
 	WarmUp         time.Duration `group:"Load" default:"3s" help:"How long to run before measuring."`
@@ -53,6 +80,10 @@ type benchCommand struct {
 	FaultAt  time.Duration `group:"Fault" default:"5s" help:"When, from the start of measuring."`
 	FaultFor time.Duration `group:"Fault" default:"20s" help:"How long they are paused, or get no new requests."`
 
+	Event      bench.EventKind `group:"Event" enum:",restart,wipe,repack,link" default:"" help:"What happens at peak: restart (rolling), wipe (every cache), repack or link (full)."`
+	EventAfter time.Duration   `group:"Event" default:"10s" help:"It comes with the first burst after so much measuring."`
+	EventFor   time.Duration   `group:"Event" default:"20s" help:"How long the link is full."`
+
 	Interval time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
 	JSON     string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`
 }
@@ -65,6 +96,13 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.LargeShare, load.LargeBytes = c.LargeShare, int(c.LargeKiB)<<10
 	load.FullCloneEvery, load.GitLoops, load.EvenServers = c.FullCloneEvery, c.GitLoops, c.EvenServers
 	load.Shard, load.Shards, load.Followers = c.Shard, c.Shards, c.Followers
+	load.Field = c.Field.field(c.Subject.Target.Field)
+	if load.Field.RealGit {
+		load.GitLoops = 0
+	}
+	if c.Event != "" {
+		load.Event = bench.Event{Kind: c.Event, After: c.EventAfter, For: c.EventFor}
+	}
 	if c.StartAt != 0 {
 		load.StartAt = time.Unix(c.StartAt, 0)
 	}
@@ -94,8 +132,12 @@ func (c *benchCommand) around(ctx context.Context, do func(s bench.Subject, run 
 	if err != nil {
 		return err
 	}
-	if c.Subject.Stock && c.Fault != "" {
-		return errors.New("--fault needs several servers, and --stock has one")
+	if c.Subject.Stock && (c.Fault != "" || c.Event != "") {
+		return errors.New("--fault and --event need several servers, and --stock has one")
+	}
+	restarts := c.Event == bench.Restart || c.Event == bench.Wipe
+	if restarts && c.Subject.Target.Start != "" && !c.Subject.Target.Field {
+		return fmt.Errorf("with --start, --event %s needs --field", c.Event)
 	}
 	debug.SetGCPercent(gcPercent)
 	var results []*report.Result

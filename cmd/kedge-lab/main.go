@@ -14,16 +14,17 @@ import (
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
-	Bench   benchCommand   `cmd:"" help:"Run the load of a busy monorepo, check every answer, and measure."`
-	Cost    costCommand    `cmd:"" help:"Measure what each kind of request costs the servers."`
-	Load    loadCommand    `cmd:"" help:"Generate a repository and load it, for later runs."`
-	Merge   mergeCommand   `cmd:"" help:"Merge the results of load machines that ran together."`
-	Plot    plotCommand    `cmd:"" help:"Draw results as SVG."`
-	Rebuild rebuildCommand `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
-	Size    sizeCommand    `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
-	Stats   statsCommand   `cmd:"" help:"Print the statistics of a real or generated history."`
-	Tail    tailCommand    `cmd:"" help:"Create many small repositories, and clone a sample cold."`
-	Torture tortureCommand `cmd:"" help:"Check every promise while servers, disks, links and storage fail under load."`
+	Bench       benchCommand       `cmd:"" help:"Run the load of a busy monorepo, check every answer, and measure."`
+	Certificate certificateCommand `cmd:"" help:"Make a TLS certificate for servers on several machines."`
+	Cost        costCommand        `cmd:"" help:"Measure what each kind of request costs the servers."`
+	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`
+	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
+	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
+	Rebuild     rebuildCommand     `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
+	Size        sizeCommand        `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
+	Stats       statsCommand       `cmd:"" help:"Print the statistics of a real or generated history."`
+	Tail        tailCommand        `cmd:"" help:"Create many small repositories, and clone a sample cold."`
+	Torture     tortureCommand     `cmd:"" help:"Check every promise while servers, disks, links and storage fail under load."`
 }
 
 func main() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,14 +18,21 @@ type targetFlags struct {
 	URL     []string `group:"Target" xor:"target" help:"Servers to use, such as http://host:7401."`
 	Token   string   `group:"Target" help:"The token for --url."`
 	Store   string   `group:"Target" help:"The stand-in store behind --url, for its latency and size." placeholder:"URL"`
+	CA      string   `group:"Target" name:"ca" type:"existingfile" help:"Trust this certificate, for servers with TLS." placeholder:"FILE"`
 	Cluster string   `group:"Target" xor:"target" type:"existingfile" help:"Use the cluster of this cluster.json." placeholder:"FILE"`
 	Start   string   `group:"Target" xor:"target" help:"Run this kedge binary as 'kedge dev', and stop it afterwards." placeholder:"BINARY"`
 	Servers int      `group:"Target" default:"8" help:"How many servers --start runs."`
-	DevArg  []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev', as in --dev-arg=--retain=1m."`
+	DevArg  []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev', or with --field for 'kedge serve', as in --dev-arg=--retain=1m."`
 	Tier    string   `group:"Target" enum:",reference,fast,slow,none" default:"" help:"Set the stand-in's latency: reference, fast, slow or none."`
 	Dir     string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
 	Label   string   `group:"Target" default:"kedge" help:"The target's name in results and plots."`
+
+	Field       bool   `group:"Field" help:"Field conditions: TLS, S3's limits, history of real shape, and clients as they are in real life."`
+	StoreBinary string `group:"Field" help:"The kedge that runs the store for --start. Default: the one beside this program." placeholder:"BINARY"`
 }
+
+// fieldCores is the size of a server under field conditions.
+const fieldCores = 4
 
 var errNoTarget = errors.New("say what to measure: --url, --cluster or --start")
 
@@ -57,17 +65,44 @@ func (f *targetFlags) use(ctx context.Context, do func(*target.Cluster) error) (
 		}
 	case f.Start != "":
 		var stop func()
-		if cluster, stop, err = target.StartDev(ctx, f.Start, filepath.Join(f.Dir, "kedge"), f.Servers, f.DevArg); err != nil {
+		if cluster, stop, err = f.start(ctx); err != nil {
 			return err
 		}
 		defer stop()
 	}
-	if f.Tier != "" {
-		if err := cluster.SetTier(ctx, strings.Replace(f.Tier, "reference", "standard", 1)); err != nil {
-			return err
-		}
+	if err := f.configure(ctx, cluster); err != nil {
+		return err
 	}
 	return do(cluster)
+}
+
+func (f *targetFlags) start(ctx context.Context) (cluster *target.Cluster, stop func(), err error) {
+	dir := filepath.Join(f.Dir, "kedge")
+	if !f.Field {
+		return target.StartDev(ctx, f.Start, dir, f.Servers, f.DevArg)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, nil, err
+	}
+	store := cmp.Or(f.StoreBinary, filepath.Join(filepath.Dir(self), "kedge"))
+	return target.Field{Binary: f.Start, StoreBinary: store, Dir: dir, Servers: f.Servers, Cores: fieldCores, Flags: f.DevArg}.Start(ctx)
+}
+
+func (f *targetFlags) configure(ctx context.Context, cluster *target.Cluster) (err error) {
+	if f.CA != "" {
+		err = cluster.Trust(f.CA)
+	}
+	if err == nil && f.Tier != "" {
+		err = cluster.SetTier(ctx, strings.Replace(f.Tier, "reference", "standard", 1))
+	}
+	if err == nil && f.Field && cluster.Store.URL != "" {
+		err = cluster.SetS3Limits(ctx)
+	}
+	if f.Field && !strings.HasPrefix(cluster.Servers[0].URL, "https:") {
+		progressOf(f.Label)("these servers have no TLS, so this is short of field conditions")
+	}
+	return err
 }
 
 var launched = time.Now()

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -40,6 +41,12 @@ func withBursts(steady float64) float64 {
 	offered := steady - cycleStart
 	bursting := min(max(offered-beforeBurst, 0), inBurst)
 	return cycleStart + (offered-bursting)/calmFactor + bursting/burstFactor
+}
+
+// nextBurst returns when the first burst begins that is no earlier than t.
+func nextBurst(t time.Duration) time.Duration {
+	cycles := math.Ceil((t.Seconds() - burstStartSeconds) / cycleSeconds)
+	return time.Duration((burstStartSeconds + cycles*cycleSeconds) * float64(time.Second))
 }
 
 // periodic falls due at first, and then after every period, if that is not zero.

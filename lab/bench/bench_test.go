@@ -41,7 +41,7 @@ type lie func(request string, honest func(request string) string) string
 // serve returns a repository on stock Git, which tells the lie once the load
 // is running.
 func serve(t *testing.T, tell lie) Subject {
-	model, root := gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 20, Refs: 40}), t.TempDir()
+	model, root := gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 60, Refs: 40}), t.TempDir()
 	must(t, model.WriteBare(t.Context(), filepath.Join(root, "a/b.git")))
 	stock := target.NewStock(root, "secret")
 	var running atomic.Bool

@@ -90,9 +90,14 @@ func (bs *branches) release(b *branch) {
 	}
 }
 
+// addView returns a view of this run's that no live branch is in.
+func (bs *branches) addView(name string) string {
+	return strings.TrimPrefix(bs.prefix, "refs/heads/") + name
+}
+
 // addLane returns a branch for real git, which is never handed out.
 func (bs *branches) addLane(number int) *branch {
-	view := fmt.Sprintf("%slane%03d", strings.TrimPrefix(bs.prefix, "refs/heads/"), number)
+	view := bs.addView(fmt.Sprintf("lane%03d", number))
 	return &branch{view: view, ref: "refs/heads/" + view + "/task"}
 }
 

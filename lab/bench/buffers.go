@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"kedge.dev/kedge/lab/client"
@@ -12,7 +13,8 @@ import (
 
 // maxClones of one kind are downloaded or checked at once. Each holds a whole
 // pack in memory. More wait, with the clock running.
-const maxClones = 32
+// Clients that read at a set rate hold theirs for much longer.
+const maxClones, maxSlowClones = 32, 256
 
 // buffers lends memory for packs. Each buffer is address space for the largest
 // answer, outside Go's heap: growing a slice of 100 MB cannot be interrupted,
@@ -20,20 +22,24 @@ const maxClones = 32
 // returned last is lent first, so that few pages are ever touched.
 type buffers struct {
 	slots chan struct{}
+	waits atomic.Int64 // how often all were taken
 
 	mu   sync.Mutex
 	free [][]byte
 }
 
-func newBuffers() *buffers { return &buffers{slots: make(chan struct{}, maxClones)} }
+func newBuffers(count int) *buffers { return &buffers{slots: make(chan struct{}, count)} }
 
 // with calls use with an empty buffer.
 func (b *buffers) with(ctx context.Context, use func([]byte) outcome) outcome {
+	if len(b.slots) == cap(b.slots) {
+		b.waits.Add(1)
+	}
 	select {
 	case b.slots <- struct{}{}:
 		defer func() { <-b.slots }()
 	case <-ctx.Done():
-		return ended(fmt.Errorf("waiting behind %d other clones: %w", maxClones, ctx.Err()))
+		return ended(fmt.Errorf("waiting behind %d other clones: %w", cap(b.slots), ctx.Err()))
 	}
 	buffer, err := b.take()
 	if err != nil {

@@ -41,7 +41,7 @@ func Cost(ctx context.Context, subject Subject, load Load, clients int) ([]repor
 	}
 	// Clone through every server once, so that none is measured cold.
 	first := w.branches.all[0]
-	if err := w.onEveryServer(func(server int) error { return w.cloneShallow(ctx, server, first, report.Shallow, func() {}).err }); err != nil {
+	if err := w.onEveryServer(func(server int) error { return w.read(ctx, server, first, report.Shallow, func() {}).err }); err != nil {
 		return nil, fmt.Errorf("warm up: %w", err)
 	}
 	sleepUntil(ctx, time.Now().Add(load.WarmUp))

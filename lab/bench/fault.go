@@ -64,14 +64,25 @@ func (r *run) awaitVictims(ctx context.Context) ([]int, error) {
 		sleepUntil(ctx, r.start.Add(f.At))
 		return f.Servers, ctx.Err()
 	}
-	sleepUntil(ctx, r.start.Add(f.At-committerWatch))
-	meter := r.Cluster.NewMeter(ctx)
-	sleepUntil(ctx, r.start.Add(f.At))
-	committer, err := meter.Committer(ctx)
+	committer, err := r.committerAt(ctx, r.start.Add(f.At))
 	if err != nil || slices.Contains(f.Servers, committer) {
 		return f.Servers, err
 	}
 	return append([]int{committer}, f.Servers...), nil
+}
+
+// committerAt waits until t, and returns the server that is committing then.
+// If none is, it goes on watching until the run ends.
+func (r *run) committerAt(ctx context.Context, t time.Time) (int, error) {
+	sleepUntil(ctx, t.Add(-committerWatch))
+	meter := r.Cluster.NewMeter(ctx)
+	sleepUntil(ctx, t)
+	for {
+		committer, err := meter.Committer(ctx)
+		if next := time.Now().Add(committerWatch); err == nil || next.After(r.end) || !sleepUntil(ctx, next) {
+			return committer, err
+		}
+	}
 }
 
 func (r *run) signal(victims []int, signal syscall.Signal) {

@@ -11,9 +11,12 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/report"
 	"kedge.dev/kedge/lab/target"
 )
 
@@ -72,6 +75,33 @@ type Load struct {
 	StartAt time.Time `json:"-"`
 
 	Fault Fault `json:"fault"`
+	Event Event `json:"event"`
+	Field Field `json:"field"`
+}
+
+// Field says how clients differ from those that the zero Field has: alike, alone
+// and as fast as their machine. It changes neither Pushes nor Reads.
+type Field struct {
+	// Network applies to the generator. Its Trust is ignored for the cluster's.
+	Network client.Network `json:"network"`
+	// RealGit runs the git program for every request.
+	RealGit bool `json:"real_git,omitempty"`
+	// Probe watches whether the generator's link is full.
+	Probe bool `json:"probe,omitempty"`
+	// Fan is the most CI jobs that one push starts. If it is over one, the reads
+	// that are part of no loop come in such fans.
+	Fan int `json:"fan,omitempty"`
+	// These shares of the reads are far behind, deepen a depth-1 clone, and fetch
+	// the files that a blobless clone lacks.
+	BehindShare float64 `json:"behind_share,omitempty"`
+	DeepenShare float64 `json:"deepen_share,omitempty"`
+	BlobsShare  float64 `json:"blobs_share,omitempty"`
+	// UnshallowEvery is zero for no such fetches.
+	UnshallowEvery time.Duration `json:"unshallow_every_ns,omitempty"`
+	// LateShare of the pushes come from a depth-1 clone that was made LateMoves
+	// moves of the default branch ago.
+	LateShare float64 `json:"late_share,omitempty"`
+	LateMoves int     `json:"late_moves,omitempty"`
 }
 
 // Validate catches a load that cannot be run.
@@ -85,6 +115,14 @@ func (l Load) Validate() error {
 		return errors.New("the run must last at least one interval")
 	case l.Fault.Action != "" && l.Fault.At >= l.Duration:
 		return errors.New("the fault must come before the run ends")
+	case l.Event.Kind != "" && l.eventAt() >= l.Duration:
+		return fmt.Errorf("the event comes with the burst at %v, so the run must be longer", l.eventAt())
+	case min(l.Field.BehindShare, l.Field.DeepenShare, l.Field.BlobsShare, l.Field.LateShare) < 0:
+		return errors.New("no share may be negative")
+	case l.Field.BlobsShare > byIDShare:
+		return fmt.Errorf("blobs are fetched by id, as only %v of the reads are", byIDShare)
+	case l.Field.RealGit && l.Field.Network.RoundTrip > 0:
+		return errors.New("only the generator can add a round trip; for real git, delay the network")
 	}
 	return nil
 }
@@ -107,8 +145,60 @@ func (l Load) fits(cluster *target.Cluster) error {
 // branchPushes returns the rate of pushes to other branches than the default.
 func (l Load) branchPushes() float64 { return max(0, l.Pushes-1/mainInterval.Seconds()) }
 
-// extraFetches returns the rate of incremental fetches that are part of no loop.
-func (l Load) extraFetches() float64 {
-	loops := l.Pushes - l.branchPushes()*createOrDeleteShare/2
-	return max(0, l.Reads*(1-byIDShare-cloneShare)-loops)
+// latePushes returns the part of branchPushes that late agents make.
+func (l Load) latePushes() float64 { return min(l.branchPushes(), l.Pushes*l.Field.LateShare) }
+
+// A rate is how many reads of one kind fall due in a second.
+type rate struct {
+	kind      report.Kind
+	perSecond float64
+}
+
+// readRates returns the reads that are part of no loop, and their sum.
+func (l Load) readRates() (rates []rate, total float64) {
+	f, loops := l.Field, l.Pushes-(l.branchPushes()-l.latePushes())*createOrDeleteShare/2
+	rates = []rate{
+		{report.Fetch, max(0, l.Reads*(1-byIDShare-cloneShare-f.BehindShare-f.DeepenShare)-loops)},
+		{report.Behind, l.Reads * f.BehindShare},
+		{report.Deepen, l.Reads * f.DeepenShare},
+		{report.FetchByID, l.Reads * (byIDShare - f.BlobsShare)},
+		{report.Blobs, l.Reads * f.BlobsShare},
+		{report.Shallow, l.Reads * cloneShare / 2},
+		{report.Blobless, l.Reads * cloneShare / 2},
+	}
+	for _, r := range rates {
+		total += r.perSecond
+	}
+	return rates, total
+}
+
+// fans returns the chance that a commit on a live branch starts a fan, and the
+// share of readRates that then comes in fans: all, unless pushes are too few.
+func (l Load) fans() (chance, share float64) {
+	_, reads := l.readRates()
+	commits := (l.branchPushes() - l.latePushes()) * (1 - createOrDeleteShare/2)
+	if l.Field.Fan < 2 || reads == 0 || commits == 0 {
+		return 0, 0
+	}
+	most := commits * float64(l.Field.Fan) / 2
+	return min(1, reads/most), min(1, most/reads)
+}
+
+// drawFan returns the jobs that a commit starts besides the fetch of its loop.
+func (l Load) drawFan(random *rand.Rand) []report.Kind {
+	if chance, _ := l.fans(); random.Float64() >= chance {
+		return nil
+	}
+	rates, total := l.readRates()
+	kinds := make([]report.Kind, 1+random.IntN(l.Field.Fan-1))
+	for i := range kinds {
+		draw := random.Float64() * total
+		for _, r := range rates {
+			kinds[i] = r.kind
+			if draw -= r.perSecond; draw < 0 {
+				break
+			}
+		}
+	}
+	return kinds
 }

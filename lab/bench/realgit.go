@@ -38,14 +38,15 @@ func (w *workspace) newLanes(ctx context.Context) ([]*lane, error) {
 	if err != nil {
 		return nil, err
 	}
-	url := w.remote(0, w.main.view).WithPassword()
-	if _, err := (client.Git{Dir: dir}).Run(ctx, "clone", "--quiet", "--bare", "--single-branch", "--no-tags", url, "base"); err != nil {
+	remote := w.remote(0, w.main.view)
+	if _, err := (client.Git{Dir: dir, Trust: remote.Trust}).Run(ctx, "clone", "--quiet", "--bare", "--single-branch", "--no-tags", remote.WithPassword(), "base"); err != nil {
 		return nil, err
 	}
 	lanes := make([]*lane, int(math.Ceil(w.load.GitLoops/loopsPerLane)))
 	for i := range lanes {
 		l := &lane{branch: w.branches.addLane(i), head: w.main.tip}
 		l.agent.Dir, l.ci.Dir = filepath.Join(dir, fmt.Sprint("agent", i)), filepath.Join(dir, fmt.Sprint("ci", i))
+		l.agent.Trust, l.ci.Trust = remote.Trust, remote.Trust
 		for _, git := range []client.Git{l.agent, l.ci} {
 			if _, err := (client.Git{Dir: dir}).Run(ctx, "clone", "--quiet", "--bare", "--shared", "base", git.Dir); err != nil {
 				return nil, err

@@ -8,8 +8,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"kedge.dev/kedge/lab/client"
@@ -98,6 +96,14 @@ func (r *recorder) recordPush(server int, due time.Time, o outcome) {
 	}
 }
 
+func (r *recorder) recordLateUpload(due time.Time, bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.measures(due) && bytes > 0 {
+		r.result.LateUploads = append(r.result.LateUploads, bytes)
+	}
+}
+
 func (r *recorder) finished(kind report.Kind) int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -131,6 +137,7 @@ func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	meter, last := cluster.NewMeter(ctx), len(r.result.Timeline)-1
+	slowDowns := cluster.SlowDowns(ctx)
 	for i := 0; i <= last && sleepUntil(ctx, r.start.Add(min(time.Duration(i+1)*r.interval, r.end.Sub(r.start)))); i++ {
 		// Nothing else touches these fields until the run has ended.
 		interval := &r.result.Timeline[i]
@@ -140,22 +147,8 @@ func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
 			wg.Go(func() { interval.Stored = cluster.Stored(ctx) })
 		}
 	}
+	r.result.SlowDowns = max(0, cluster.SlowDowns(ctx)-slowDowns)
 	for _, seconds := range meter.CPUSeconds {
 		r.result.CoresByServer = append(r.result.CoresByServer, seconds/r.result.Seconds)
 	}
-}
-
-// meterSelf fills in the generator's use of the processor, and what it pushed.
-func (r *recorder) meterSelf(ctx context.Context, pushedBytes *atomic.Int64) {
-	sleepUntil(ctx, r.start)
-	cpu, pushed := ownCPU(), pushedBytes.Load()
-	sleepUntil(ctx, r.end)
-	r.result.GeneratorCores = (ownCPU() - cpu).Seconds() / r.result.Seconds
-	r.result.PushedBytes = pushedBytes.Load() - pushed
-}
-
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

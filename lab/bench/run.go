@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 type run struct {
 	*workspace
 	*recorder
+	// ctx is the whole run's, for jobs that outlive the one that started them.
+	ctx     context.Context
 	servers *servers
 	begin   time.Time // of the warm-up
 	work    sync.WaitGroup
@@ -35,7 +39,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	if err != nil {
 		return nil, fmt.Errorf("set up real git: %w", err)
 	}
-	r := &run{workspace: w, servers: newServers(len(subject.Cluster.Servers), load.Followers, load.EvenServers), begin: time.Now()}
+	r := &run{workspace: w, ctx: ctx, servers: newServers(len(subject.Cluster.Servers), load.Followers, load.EvenServers), begin: time.Now()}
 	if !load.StartAt.IsZero() {
 		if r.begin.After(load.StartAt) {
 			return nil, fmt.Errorf("setting up ended %v after the start time", r.begin.Sub(load.StartAt).Round(time.Second))
@@ -43,6 +47,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 		r.begin = r.begin.Add(time.Until(load.StartAt))
 	}
 	r.recorder = newRecorder(r.begin.Add(load.WarmUp), load.Duration, load.Interval)
+	r.result.Generators = []report.Generator{{Shard: load.Shard, Cores: runtime.NumCPU()}}
 	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up", load.Duration, load.WarmUp))
 	r.launch(ctx, lanes)
 	r.work.Wait()
@@ -54,12 +59,18 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 
 // launch starts every stream of work.
 func (r *run) launch(ctx context.Context, lanes []*lane) {
-	r.stream(ctx, r.load.branchPushes(), r.agentPush)
-	r.stream(ctx, r.load.extraFetches(), r.reader(report.Fetch))
-	r.stream(ctx, r.load.Reads*byIDShare, r.reader(report.FetchByID))
-	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Shallow))
-	r.stream(ctx, r.load.Reads*cloneShare/2, r.reader(report.Blobless))
-	r.work.Go(func() { r.meterSelf(ctx, &r.pushed) })
+	shards := float64(r.load.Shards)
+	r.stream(ctx, (r.load.branchPushes()-r.load.latePushes())/shards, r.agentPush)
+	rates, _ := r.load.readRates()
+	_, inFans := r.load.fans()
+	for _, rate := range rates {
+		r.stream(ctx, rate.perSecond*(1-inFans)/shards, r.withBranch(rate.kind, r.askAny))
+	}
+	r.work.Go(func() { r.meterSelf(ctx) })
+	if r.load.Field.Probe {
+		r.work.Go(func() { r.probeLink(ctx) })
+	}
+	r.launchEvent(ctx)
 	r.work.Go(func() { r.strike(ctx) })
 	r.work.Go(func() {
 		// A server that is never asked builds no copy.
@@ -78,7 +89,9 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 	}
 	r.work.Go(func() { r.meterServers(ctx, r.Cluster) })
 	r.work.Go(func() { r.moveMain(ctx) })
-	r.work.Go(func() { r.fullClones(ctx) })
+	r.stream(ctx, r.load.latePushes(), r.pushLate)
+	r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
+	r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
 	for _, l := range lanes {
 		r.work.Go(func() { r.runLane(ctx, l, r.load.GitLoops/float64(len(lanes))) })
 	}
@@ -87,11 +100,11 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 // A job is one request, or one loop. Its context ends at its timeout.
 type job func(ctx context.Context, due time.Time, random *rand.Rand)
 
-// stream starts this shard's part of perSecond jobs a second, each on time
-// whatever became of the ones before.
+// stream starts so many jobs a second, each on time whatever became of the ones
+// before.
 func (r *run) stream(ctx context.Context, perSecond float64, j job) {
 	r.work.Go(func() {
-		for due := range follow(ctx, poisson(newRandom(), perSecond/float64(r.load.Shards)), r.begin, r.end) {
+		for due := range follow(ctx, poisson(newRandom(), perSecond), r.begin, r.end) {
 			r.work.Go(func() {
 				r.record(due, ended(nil), report.Lag)
 				r.perform(ctx, due, j)
@@ -117,7 +130,7 @@ func (r *run) agentPush(ctx context.Context, due time.Time, random *rand.Rand) {
 		b = r.branches.take(random)
 	}
 	if b == nil {
-		r.record(due, ended(errAllBusy), report.Push, report.Loop)
+		r.record(due, ended(errAllBusy), report.Push, report.Loop, report.SmallLoop)
 		r.blame(report.Push, errAllBusy)
 		return
 	}
@@ -135,6 +148,9 @@ func (r *run) agentPush(ctx context.Context, due time.Time, random *rand.Rand) {
 	default:
 		c = r.commitOn(random, b.tip)
 	}
+	if c.commit != nil {
+		c.fan = r.load.drawFan(random)
+	}
 	if err := r.loop(ctx, due, random, b, c); errors.Is(err, errUnanswered) {
 		r.branches.allow(b.ref, b.tip, c.commit)
 		b.tip = nil // the push may yet land, so the name is given up
@@ -143,10 +159,22 @@ func (r *run) agentPush(ctx context.Context, due time.Time, random *rand.Rand) {
 
 // A change is what one push does to its branch.
 type change struct {
-	commit  *gen.Commit // nil to delete
-	amended *gen.Commit // the tip that is replaced, if it is
-	large   bool
-	retried bool
+	commit               *gen.Commit // nil to delete
+	amended              *gen.Commit // the tip that is replaced, if it is
+	large, late, retried bool
+	// fan has the CI jobs that the push starts, besides the loop's own.
+	fan []report.Kind
+}
+
+// kind returns the class of the change's loop.
+func (c change) kind() report.Kind {
+	switch {
+	case c.large:
+		return report.LargeLoop
+	case c.late:
+		return report.LateLoop
+	}
+	return report.SmallLoop
 }
 
 func (r *run) commitOn(random *rand.Rand, parent *gen.Commit) change {
@@ -158,10 +186,17 @@ func (r *run) commitOn(random *rand.Rand, parent *gen.Commit) change {
 }
 
 // loop pushes through one server and fetches through another. It returns the
-// push's error.
+// push's error, once nothing needs b any more.
 func (r *run) loop(ctx context.Context, due time.Time, random *rand.Rand, b *branch, c change) error {
 	through, other := r.servers.drawPair(random)
-	pushed := r.push(ctx, through, b, c.commit, c.retried)
+	var pushed outcome
+	if c.late {
+		var uploaded int64
+		pushed, uploaded = r.late.push(ctx, r.remote(through, b.view), b, c.commit)
+		r.recordLateUpload(due, uploaded)
+	} else {
+		pushed = r.push(ctx, through, b, c.commit, c.retried)
+	}
 	r.record(due, pushed, r.servers.withOthers(report.Push, report.OthersPush, through)...)
 	r.recordPush(through, due, pushed)
 	r.blame(report.Push, pushed.err)
@@ -172,21 +207,36 @@ func (r *run) loop(ctx context.Context, due time.Time, random *rand.Rand, b *bra
 		if b == r.main {
 			r.acknowledged.Store(b.tip)
 		}
-		kind, since := report.ListGone, (*gen.Commit)(nil)
+		defer r.startFan(pushed.at, b, c.fan).Wait()
+		q := query{kind: report.ListGone, view: b.view, ref: b.ref}
 		if c.commit != nil {
-			kind, since = report.Fetch, c.commit.Parent
+			q.kind, q.Want, q.Have = report.Fetch, c.commit, cmp.Or(c.amended, c.commit.Parent)
 		}
-		looped = r.fetch(ctx, other, b, since, c.amended)
-		r.record(pushed.at, looped, kind)
-		r.blame(kind, looped.err)
+		if r.servers.unready[other].Load() {
+			other = r.servers.drawExcept(random, through)
+		}
+		looped = r.ask(ctx, other, q)
+		r.record(pushed.at, looped, q.kind)
+		r.blame(q.kind, looped.err)
 	}
 	if c.commit != nil {
-		r.record(due, looped, r.servers.withOthers(report.Loop, report.OthersLoop, through, other)...)
-	}
-	if c.large {
-		r.record(due, looped, report.LargeLoop)
+		r.record(due, looped, append(r.servers.withOthers(report.Loop, report.OthersLoop, through, other), c.kind())...)
 	}
 	return pushed.err
+}
+
+// startFan starts CI jobs that read b. The group ends when b may move again.
+func (r *run) startFan(due time.Time, b *branch, kinds []report.Kind) *sync.WaitGroup {
+	listing := new(sync.WaitGroup)
+	listing.Add(len(kinds))
+	for _, kind := range kinds {
+		r.work.Go(func() {
+			r.perform(r.ctx, due, func(ctx context.Context, due time.Time, random *rand.Rand) {
+				r.timeRead(ctx, due, random, r.newQuery(random, kind, b), listing.Done, r.askAny)
+			})
+		})
+	}
+	return listing
 }
 
 // moveMain pushes to the default branch once a second. A commit that was not
@@ -207,46 +257,49 @@ func (r *run) moveMain(ctx context.Context) {
 	}
 }
 
-// reader returns a job that reads a branch in the way that kind names.
-func (r *run) reader(kind report.Kind) job {
+// An asker sends a query to a server of its choice.
+type asker func(context.Context, *rand.Rand, query) outcome
+
+func (r *run) askAny(ctx context.Context, random *rand.Rand, q query) outcome {
+	return r.ask(ctx, r.servers.draw(random), q)
+}
+
+// withBranch returns a job that draws a branch, and reads it in the way that
+// kind names.
+func (r *run) withBranch(kind report.Kind, ask asker) job {
 	return func(ctx context.Context, due time.Time, random *rand.Rand) {
-		o := ended(errAllBusy)
-		if b := r.branches.take(random); b != nil {
-			release := sync.OnceFunc(func() { r.branches.release(b) })
-			o = r.read(ctx, r.servers.draw(random), b, kind, release)
-			release()
+		b := r.branches.take(random)
+		if b == nil {
+			r.record(due, ended(errAllBusy), kind)
+			r.blame(kind, errAllBusy)
+			return
 		}
-		r.record(due, o, kind)
-		r.blame(kind, o.err)
+		r.timeRead(ctx, due, random, r.newQuery(random, kind, b), func() { r.branches.release(b) }, ask)
 	}
 }
 
-// read may call release once it no longer needs b.
-func (w *workspace) read(ctx context.Context, server int, b *branch, kind report.Kind, release func()) outcome {
-	switch kind {
-	case report.Fetch:
-		return w.fetch(ctx, server, b, b.base, nil)
-	case report.FetchByID:
-		return w.fetchByID(ctx, server, b)
-	case report.FullClone:
-		return w.cloneFull(ctx, server)
-	default:
-		return w.cloneShallow(ctx, server, b, kind, release)
-	}
+// timeRead records a query, and calls release once its branch may move.
+func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q query, release func(), ask asker) {
+	q.listed = sync.OnceFunc(release)
+	o := ask(ctx, random, q)
+	q.listed()
+	r.record(due, o, q.kind)
+	r.blame(q.kind, o.err)
 }
 
-// fullClones has its first fall inside even a short run.
-func (r *run) fullClones(ctx context.Context) {
-	first := min(r.load.FullCloneEvery, r.load.Duration) / 2
-	for due := range follow(ctx, periodic(first, r.load.FullCloneEvery), r.start, r.end) {
-		r.work.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, slowTimeout)
-			defer cancel()
-			o := r.cloneFull(ctx, r.servers.draw(newRandom()))
-			r.record(due, o, report.FullClone)
-			r.blame(report.FullClone, o.err)
-		})
-	}
+// longReads starts a read of the whole history once in each period. The first
+// comes after a part of the period, or of the run if that is shorter.
+func (r *run) longReads(ctx context.Context, kind report.Kind, period time.Duration, part float64) {
+	first := time.Duration(part * float64(min(period, r.load.Duration)))
+	r.work.Go(func() {
+		for due := range follow(ctx, periodic(first, period), r.start, r.end) {
+			r.work.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, slowTimeout)
+				defer cancel()
+				r.withBranch(kind, r.askAny)(ctx, due, newRandom())
+			})
+		}
+	})
 }
 
 // finish checks every server's refs, cleans up, and completes the result.
@@ -267,6 +320,11 @@ func (r *run) finish(ctx context.Context) *report.Result {
 	}
 	result := &r.result
 	result.Label, result.Servers, result.Followers = r.Label, len(r.Cluster.Servers), r.load.Followers
+	for kind, p99 := range map[report.Kind]*float64{report.Lag: &result.Generators[0].LagMillis, report.Probe: &result.Generators[0].ProbeMillis} {
+		if h := result.Latency[kind]; h != nil {
+			*p99 = h.Millis(0.99)
+		}
+	}
 	result.Settings = map[string]any{"data": r.Model.Spec, "load": r.load}
 	result.OfferedPushes = r.load.Pushes / float64(r.load.Shards)
 	result.FloorMillis = r.Cluster.Floor(ctx).Seconds() * 1000

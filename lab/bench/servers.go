@@ -16,6 +16,8 @@ type servers struct {
 	// struck, so that its clients can be told from the others'.
 	down, struck []atomic.Bool
 	anyStruck    atomic.Bool
+	// A server is unready while its readiness check fails, if that is watched.
+	unready []atomic.Bool
 	// The servers from firstFollower on are down for good once they have a copy.
 	firstFollower int
 }
@@ -23,7 +25,7 @@ type servers struct {
 func newServers(count, followers int, even bool) *servers {
 	return &servers{
 		even: even, zipf: gen.NewZipf(count), firstFollower: count - followers,
-		down: make([]atomic.Bool, count), struck: make([]atomic.Bool, count),
+		down: make([]atomic.Bool, count), struck: make([]atomic.Bool, count), unready: make([]atomic.Bool, count),
 	}
 }
 
@@ -62,7 +64,7 @@ func (s *servers) drawExcept(random *rand.Rand, except int) int {
 		default:
 			server = s.zipf.Draw(random)
 		}
-		if server != except && !s.down[server].Load() {
+		if server != except && !s.down[server].Load() && !s.unready[server].Load() {
 			return server
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
 	"kedge.dev/kedge/lab/target"
+	"kedge.dev/kedge/lab/wire"
 )
 
 const (
@@ -51,9 +52,11 @@ type workspace struct {
 	main                    *branch
 	acknowledged, attempted atomic.Pointer[gen.Commit]
 
-	cloneBuffers map[report.Kind]*buffers
-	// Bytes on connections, and in the packs of acknowledged pushes.
-	sent, received, pushed atomic.Int64
+	// clients is the generator, unless the load asks for real git.
+	clients   clients
+	generator *generator
+	late      *lateAgents // nil if there are none
+	traffic
 }
 
 // setUp puts the default branch back where it was loaded, creates the live
@@ -65,9 +68,8 @@ func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) 
 	w.main = &branch{view: w.branches.all[0].view, ref: gen.Main, tip: w.Model.Tip()}
 	w.acknowledged.Store(w.main.tip)
 	w.attempted.Store(w.main.tip)
-	w.cloneBuffers = map[report.Kind]*buffers{
-		report.Shallow: newBuffers(), report.Blobless: newBuffers(), report.FullClone: newBuffers(),
-	}
+	w.generator = newGenerator(w.Model, load, &w.traffic)
+	w.clients = w.generator
 	if err := w.resetMain(ctx); err != nil {
 		return nil, fmt.Errorf("reset the default branch: %w", err)
 	}
@@ -79,29 +81,51 @@ func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) 
 	if err := w.warm(ctx); err != nil {
 		return nil, fmt.Errorf("warm up: %w", err)
 	}
+	if load.Field.RealGit {
+		w.Progress("fetching the history with real git")
+		git, err := w.newGitClients(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("set up real git: %w", err)
+		}
+		w.clients = git
+	}
 	return w, nil
 }
 
 func (w *workspace) leads() bool { return w.load.Shard == 0 }
 
 func (w *workspace) remote(server int, view string) client.Remote {
+	remote := w.Cluster.Remote(server, w.Repository)
+	remote.ReadRate, remote.RoundTrip = w.load.Field.Network.ReadRate, w.load.Field.Network.RoundTrip
 	if w.load.Plain {
-		return w.Cluster.Remote(server, w.Repository)
+		return remote
 	}
-	return w.Cluster.Remote(server, w.Repository).View(view)
+	return remote.View(view)
 }
 
-func (w *workspace) resetMain(ctx context.Context) error {
-	if !w.leads() {
+func (w *workspace) resetMain(ctx context.Context) (err error) {
+	switch {
+	case !w.leads():
 		return nil
-	}
-	remote := w.Cluster.Remote(0, w.Repository)
-	listed, err := remote.Refs(ctx, gen.Main)
-	if err != nil || listed[gen.Main] == w.main.tip.ID {
+	case w.load.latePushes() > 0:
+		w.late, err = w.newLateAgents(ctx)
 		return err
 	}
-	update := client.Update{Ref: gen.Main, Old: listed[gen.Main], New: w.main.tip.ID}
-	return remote.PushUnlisted(ctx, []client.Update{update}, func(out io.Writer) error { return gen.WriteThinPack(out) })
+	return w.setMain(ctx, w.main.tip)
+}
+
+// setMain moves the default branch to a commit of the loaded history.
+func (w *workspace) setMain(ctx context.Context, to *gen.Commit) error {
+	listed, err := w.Cluster.Remote(0, w.Repository).Refs(ctx, gen.Main)
+	if err != nil || listed[gen.Main] == to.ID {
+		return err
+	}
+	return w.pushMain(ctx, listed[gen.Main], to)
+}
+
+func (w *workspace) pushMain(ctx context.Context, from wire.ID, to *gen.Commit) error {
+	update := client.Update{Ref: gen.Main, Old: from, New: to.ID}
+	return w.Cluster.Remote(0, w.Repository).PushUnlisted(ctx, []client.Update{update}, func(out io.Writer) error { return gen.WriteThinPack(out) })
 }
 
 func (w *workspace) createBranches(ctx context.Context) error {
@@ -130,12 +154,17 @@ func (w *workspace) createSlice(ctx context.Context, count int) error {
 // clone of each size, so that the memo knows the tree and the history.
 func (w *workspace) warm(ctx context.Context) error {
 	b := w.branches.all[0]
-	err := w.onEveryServer(func(server int) error { return w.fetch(ctx, server, b, b.base, nil).err })
+	read := func(server int, kind report.Kind) error {
+		remote := w.remote(server, b.view)
+		remote.ReadRate = 0
+		return w.generator.read(ctx, remote, w.newQuery(newRandom(), kind, b)).err
+	}
+	err := w.onEveryServer(func(server int) error { return read(server, report.Fetch) })
 	if err == nil && w.load.Reads > 0 {
-		err = w.cloneShallow(ctx, 0, b, report.Shallow, func() {}).err
+		err = read(0, report.Shallow)
 	}
 	if err == nil && w.load.FullCloneEvery > 0 && w.leads() {
-		err = w.cloneFull(ctx, 0).err
+		err = read(0, report.FullClone)
 	}
 	return err
 }

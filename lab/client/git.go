@@ -18,6 +18,8 @@ import (
 type Git struct {
 	Dir   string
 	Trust Trust
+	// Messages, unless nil, gets a copy of what git prints on its standard error.
+	Messages io.Writer
 }
 
 // GitEnv returns an environment in which git ignores the user's settings,
@@ -65,6 +67,9 @@ func (g Git) run(ctx context.Context, input io.Reader, args []string) (string, e
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", args...)
 	cmd.Dir, cmd.Env, cmd.Stdin, cmd.Stderr = g.Dir, GitEnv(), input, &stderr
+	if g.Messages != nil {
+		cmd.Stderr = io.MultiWriter(&stderr, g.Messages)
+	}
 	if g.Trust.file != "" {
 		// Without a folder of its own, curl also reads all the system's authorities.
 		cmd.Env = append(cmd.Env, "GIT_SSL_CAINFO="+g.Trust.file, "GIT_SSL_CAPATH="+os.DevNull)

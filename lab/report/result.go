@@ -4,6 +4,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,29 +18,38 @@ type Kind string
 
 // The kinds of work. docs/benchmark.md says what each sends.
 const (
-	Loop       Kind = "loop"
-	LargeLoop  Kind = "loop-large"  // the loops that carry megabytes
-	OthersLoop Kind = "loop-others" // after a fault: the loops that did not touch its server
-	Push       Kind = "push"
-	OthersPush Kind = "push-others"
-	Fetch      Kind = "fetch"
-	FetchByID  Kind = "fetch-by-id"
-	ListGone   Kind = "list-deleted"
-	Shallow    Kind = "clone-depth-1"
-	Blobless   Kind = "clone-blobless"
-	FullClone  Kind = "clone-full"
-	GitLoop    Kind = "real-git-loop"
-	GitPush    Kind = "real-git-push"
-	GitFetch   Kind = "real-git-fetch"
-	Create     Kind = "create"
-	ColdClone  Kind = "cold-clone"
+	Loop        Kind = "loop"
+	SmallLoop   Kind = "loop-small"  // the loops that are neither large nor late
+	LateLoop    Kind = "loop-late"   // the loops of agents whose depth-1 clone is old
+	LargeLoop   Kind = "loop-large"  // the loops that carry megabytes
+	OthersLoop  Kind = "loop-others" // after a fault: the loops that did not touch its server
+	Push        Kind = "push"
+	OthersPush  Kind = "push-others"
+	Fetch       Kind = "fetch"
+	FetchByID   Kind = "fetch-by-id"
+	Behind      Kind = "fetch-behind"
+	Deepen      Kind = "fetch-deepen"
+	Unshallow   Kind = "fetch-unshallow"
+	Blobs       Kind = "fetch-blobs"
+	ListGone    Kind = "list-deleted"
+	Shallow     Kind = "clone-depth-1"
+	Blobless    Kind = "clone-blobless"
+	FullClone   Kind = "clone-full"
+	GreedyClone Kind = "clone-greedy" // the clones that fill a link
+	GitLoop     Kind = "real-git-loop"
+	GitPush     Kind = "real-git-push"
+	GitFetch    Kind = "real-git-fetch"
+	Create      Kind = "create"
+	ColdClone   Kind = "cold-clone"
 	// Lag is how long after it was due the generator started a request.
 	Lag Kind = "generator-lag"
+	// Probe is how long the quickest server took to give its cheapest answer.
+	Probe Kind = "generator-probe"
 )
 
 var kindOrder = []Kind{
-	Loop, LargeLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, ListGone, Shallow, Blobless, FullClone,
-	GitLoop, GitPush, GitFetch, Create, ColdClone, Lag,
+	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, Behind, Deepen, Unshallow, Blobs,
+	ListGone, Shallow, Blobless, FullClone, GreedyClone, GitLoop, GitPush, GitFetch, Create, ColdClone, Lag, Probe,
 }
 
 // A Result is one run against one target.
@@ -71,10 +81,16 @@ type Result struct {
 	Followers     int       `json:"followers"`
 	// PushedBytes is the size of the packs that were acknowledged.
 	PushedBytes int64 `json:"pushed_bytes"`
+	// LateUploads has the size of the pack of each push in a LateLoop.
+	LateUploads []int64 `json:"late_upload_bytes,omitempty"`
+	// SlowDowns counts the storage requests that were over a prefix's limit.
+	SlowDowns int64  `json:"slow_downs"`
+	Event     *Event `json:"event,omitempty"`
 
-	GeneratorCores  float64    `json:"generator_cores"`
-	IntervalSeconds float64    `json:"interval_seconds"`
-	Timeline        []Interval `json:"timeline"`
+	Generators      []Generator `json:"generators"`
+	GeneratorCores  float64     `json:"generator_cores"`
+	IntervalSeconds float64     `json:"interval_seconds"`
+	Timeline        []Interval  `json:"timeline"`
 }
 
 // WrongAnswer is the cause of a failure in which a server said what is not so.
@@ -171,6 +187,10 @@ func (r *Result) Merge(shard *Result) error {
 	r.OfferedPushes += shard.OfferedPushes
 	r.GeneratorCores += shard.GeneratorCores
 	r.PushedBytes += shard.PushedBytes
+	r.SlowDowns += shard.SlowDowns
+	r.Generators = append(r.Generators, shard.Generators...)
+	r.LateUploads = append(r.LateUploads, shard.LateUploads...)
+	r.Event = cmp.Or(r.Event, shard.Event)
 	if shard.CoresByServer != nil {
 		r.CoresByServer = shard.CoresByServer
 	}

@@ -22,6 +22,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	r.printFairness(w)
 	r.printUsage(w)
+	r.printLateUploads(w)
+	r.printEvent(w)
+	r.printGenerators(w)
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "note       %s\n", note)
 	}
@@ -33,14 +36,22 @@ func (r *Result) Print(w io.Writer) {
 
 func (r *Result) printLatencies(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\tcount\tper second\tp50 ms\tp99 ms\tmax ms\tfailed\t")
+	fmt.Fprintln(table, "\tcount\tper second\tp50 ms\tp99 ms\tp99/floor\tmax ms\tfailed\t")
 	for _, kind := range kindOrder {
 		if h := r.Latency[kind]; h != nil {
-			fmt.Fprintf(table, "%s\t%d\t%.1f\t%s\t%s\t%s\t%d\t\n", kind, h.Count(), r.rate(kind),
-				number(h.Millis(0.5)), number(h.Millis(0.99)), number(h.Millis(1)), h.Failed)
+			fmt.Fprintf(table, "%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%d\t\n", kind, h.Count(), r.rate(kind),
+				number(h.Millis(0.5)), number(h.Millis(0.99)), r.floors(h.Millis(0.99)), number(h.Millis(1)), h.Failed)
 		}
 	}
 	_ = table.Flush()
+}
+
+// floors returns a latency as a multiple of the floor, if that is known.
+func (r *Result) floors(millis float64) string {
+	if r.FloorMillis == 0 {
+		return "-"
+	}
+	return number(millis / r.FloorMillis)
 }
 
 // printFairness shows whether some server's pushes fare worse than others'.
@@ -78,6 +89,9 @@ func (r *Result) printUsage(w io.Writer) {
 		fmt.Fprintf(w, "storage    %.0f requests/s, %.1f MiB/s, $%.2f an hour for requests at S3's prices\n",
 			u.StorageRequests/r.Seconds, u.StorageBytes/mebibyte/r.Seconds, u.StorageDollars/r.Seconds*3600)
 	}
+	if r.SlowDowns > 0 {
+		fmt.Fprintf(w, "           %d requests got 503 SlowDown\n", r.SlowDowns)
+	}
 	if u.WrittenBytes > 0 && r.PushedBytes > 0 {
 		fmt.Fprintf(w, "written    %.0f MiB to storage, %.2f times the packs pushed\n", u.WrittenBytes/mebibyte, u.WrittenBytes/float64(r.PushedBytes))
 	}
@@ -94,7 +108,10 @@ func (r *Result) printSummary(w io.Writer) {
 	for _, field := range []struct {
 		name string
 		kind Kind
-	}{{"loop", Loop}, {"others", OthersLoop}, {"push", Push}, {"fetch", Fetch}, {"create", Create}, {"cold_clone", ColdClone}} {
+	}{
+		{"loop", Loop}, {"small", SmallLoop}, {"large", LargeLoop}, {"others", OthersLoop}, {"push", Push}, {"fetch", Fetch},
+		{"clone", Shallow}, {"create", Create}, {"cold_clone", ColdClone},
+	} {
 		if h := r.Latency[field.kind]; h != nil {
 			fmt.Fprintf(w, " %[1]s_p50_ms=%[2]s %[1]s_p99_ms=%[3]s %[1]s_per_s=%.1[4]f",
 				field.name, number(h.Millis(0.5)), number(h.Millis(0.99)), r.rate(field.kind))
@@ -104,8 +121,8 @@ func (r *Result) printSummary(w io.Writer) {
 	for _, f := range r.Failures {
 		failed += f.Count
 	}
-	fmt.Fprintf(w, " server_cores=%.2f heap_mib=%.0f storage_per_s=%.0f failed=%d wrong=%d\n", r.Usage.CPUSeconds/r.Seconds,
-		r.Usage.HeapBytes/mebibyte, r.Usage.StorageRequests/r.Seconds, failed, r.Failures[WrongAnswer].Count)
+	fmt.Fprintf(w, " server_cores=%.2f heap_mib=%.0f storage_per_s=%.0f limit=%s failed=%d wrong=%d\n", r.Usage.CPUSeconds/r.Seconds,
+		r.Usage.HeapBytes/mebibyte, r.Usage.StorageRequests/r.Seconds, r.limits(), failed, r.Failures[WrongAnswer].Count)
 }
 
 func (r *Result) rate(kind Kind) float64 { return float64(r.Finished[kind]) / r.Seconds }

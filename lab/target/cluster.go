@@ -6,7 +6,9 @@ package target
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 
@@ -20,6 +22,10 @@ type Cluster struct {
 	Bucket  string    `json:"bucket"`
 	Store   Process   `json:"store"`
 	Servers []Process `json:"servers"`
+
+	trust    client.Trust
+	web      *http.Client // nil for the default
+	children []*child     // the servers, if Field.Start started them
 }
 
 // A Process is a server or the store. PID is zero if it is not known.
@@ -46,7 +52,7 @@ func ReadCluster(name string) (*Cluster, error) {
 
 // Remote returns a repository, named OWNER/NAME, as one server has it.
 func (c *Cluster) Remote(server int, repository string) client.Remote {
-	return client.Remote{URL: c.Servers[server].URL + "/" + repository + ".git", Token: c.Token}
+	return client.Remote{URL: c.Servers[server].URL + "/" + repository + ".git", Token: c.Token, Network: client.Network{Trust: c.trust}}
 }
 
 // SetTier gives the stand-in store the latencies of a tier of control.Tiers.
@@ -55,6 +61,34 @@ func (c *Cluster) SetTier(ctx context.Context, tier string) error {
 		return fmt.Errorf("set the store's latency: %w", err)
 	}
 	return nil
+}
+
+// SetS3Limits gives the stand-in store S3's limits on bandwidth and requests.
+func (c *Cluster) SetS3Limits(ctx context.Context) error {
+	if err := control.New(c.Store.URL).SetLimits(ctx, control.S3Limits); err != nil {
+		return fmt.Errorf("set the store's limits: %w", err)
+	}
+	return nil
+}
+
+// SlowDowns returns how many requests the stand-in store has found over its
+// limits. It is zero for any other store.
+func (c *Cluster) SlowDowns(ctx context.Context) int64 {
+	stats, _ := control.New(c.Store.URL).Stats(ctx)
+	return stats.Total.SlowDowns
+}
+
+// WithoutLatency calls do while the store answers at once, if it is a stand-in.
+func (c *Cluster) WithoutLatency(ctx context.Context, do func() error) error {
+	store := control.New(c.Store.URL)
+	latency, err := store.Latency(ctx)
+	if err != nil {
+		return do()
+	}
+	if err := store.SetLatency(ctx, control.Latency{}); err != nil {
+		return err
+	}
+	return errors.Join(do(), store.SetLatency(context.WithoutCancel(ctx), latency))
 }
 
 // Floor returns the least time that a loop can take on the cluster's store: a

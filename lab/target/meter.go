@@ -107,20 +107,11 @@ func (m *Meter) readEach(ctx context.Context) []report.Usage {
 
 // Scrape returns a server's samples, by name and labels.
 func (c *Cluster) Scrape(ctx context.Context, server int) (map[string]float64, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Servers[server].URL+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Authorization", "Bearer "+c.Token)
-	req.Header.Set("Accept-Encoding", "identity") // compressing would add to the CPU being measured
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := c.request(ctx, http.MethodGet, c.Servers[server].URL+"/metrics")
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("metrics: %s", resp.Status)
-	}
 	return parseMetrics(io.LimitReader(resp.Body, maxMetricsBytes))
 }
 

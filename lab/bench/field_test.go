@@ -1,0 +1,145 @@
+package bench
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/target"
+)
+
+// fieldLoad has so much of each rare kind that a second brings them all.
+func fieldLoad() Load {
+	load := testLoad
+	load.Pushes, load.Reads, load.Branches = 30, 120, 300
+	load.Field = Field{
+		Network: client.Network{ReadRate: 35e6}, Probe: true, Fan: 6, UnshallowEvery: time.Minute,
+		BehindShare: 0.2, DeepenShare: 0.2, BlobsShare: 0.08, LateShare: 0.4, LateMoves: 20,
+	}
+	return load
+}
+
+func startField(t *testing.T) Subject {
+	program := testcluster.Program(t)
+	cluster, stop, err := target.Field{Binary: program, StoreBinary: program, Dir: t.TempDir(), Servers: 2, Cores: 2}.Start(t.Context())
+	must(t, err)
+	t.Cleanup(stop)
+	must(t, cluster.SetS3Limits(t.Context()))
+	s := Subject{
+		Label: "kedge", Cluster: cluster, Repository: "a/b", Dir: t.TempDir(), Progress: func(string) {},
+		Model: gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 120, Refs: 40}),
+	}
+	must(t, s.Model.Load(t.Context(), cluster.Remote(0, s.Repository), s.Progress))
+	return s
+}
+
+func printed(result *report.Result) string {
+	var out strings.Builder
+	result.Print(&out)
+	return out.String()
+}
+
+func TestFieldRunGetsRightAnswers(t *testing.T) {
+	subject := startField(t)
+	for name, realGit := range map[string]bool{"generator": false, "git": true} {
+		t.Run(name, func(t *testing.T) {
+			load := fieldLoad()
+			load.Field.RealGit, load.Plain = realGit, !realGit
+			missing := map[report.Kind]bool{
+				report.SmallLoop: true, report.LargeLoop: true, report.LateLoop: true, report.ListGone: true, report.FetchByID: true,
+				report.Behind: true, report.Deepen: true, report.Unshallow: true, report.Blobs: true,
+				report.Shallow: true, report.Blobless: true, report.FullClone: true,
+			}
+			// Arrivals are random, so it may take several runs to meet every kind.
+			for runs := 0; len(missing) > 0; runs++ {
+				result, err := Run(t.Context(), subject, load)
+				must(t, err)
+				if len(result.Failures) > 0 || runs == 20 {
+					t.Fatalf("never sent: %v\n%s", missing, printed(result))
+				}
+				if late := result.Latency[report.LateLoop]; late != nil && int(late.Count()) != len(result.LateUploads) {
+					t.Errorf("%d late loops, but these uploads: %v", late.Count(), result.LateUploads)
+				}
+				for kind := range result.Latency {
+					delete(missing, kind)
+				}
+			}
+		})
+	}
+}
+
+// Requests may fail during an event, but no answer may be wrong.
+func TestEventsHappen(t *testing.T) {
+	for _, kind := range []EventKind{Restart, Wipe, Repack, FullLink} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			subject, load := startField(t), fieldLoad()
+			load.WarmUp, load.Reads, load.Pushes = 3*time.Second, 0, 20
+			load.Duration, load.Event, load.Field.LateShare = 4*time.Second, Event{Kind: kind, For: time.Second}, 0
+			before, err := subject.Cluster.StartTime(t.Context(), 1)
+			must(t, err)
+			result, err := Run(t.Context(), subject, load)
+			must(t, err)
+			must(t, result.Err())
+			after, err := subject.Cluster.StartTime(t.Context(), 1)
+			must(t, err)
+			restarts, clones := kind == Restart || kind == Wipe, result.Latency[report.GreedyClone] != nil
+			if result.Event.Outcome == "" || (after != before) != restarts || clones != (kind == FullLink) {
+				t.Errorf("the server started at %v, then at %v\n%s", before, after, printed(result))
+			}
+		})
+	}
+}
+
+// Each lie spoils only one of the field's kinds of fetch.
+func TestFieldClientsCatchWrongAnswers(t *testing.T) {
+	for name, tell := range map[string]lie{
+		"deepened too little": func(request string, honest func(string) string) string {
+			return honest(strings.Replace(request, "deepen 50", "deepen 01", 1))
+		},
+		"unshallowed without files": func(request string, honest func(string) string) string {
+			if strings.Contains(request, "deepen 2147483647") {
+				request = withArgument(request, "filter blob:none")
+			}
+			return honest(request)
+		},
+	} {
+		for clients, realGit := range map[string]bool{"generator": false, "git": true} {
+			t.Run(name+"/"+clients, func(t *testing.T) {
+				load := fieldLoad()
+				load.Pushes, load.Reads = 0, 40
+				load.Field = Field{RealGit: realGit, DeepenShare: 0.8, UnshallowEvery: time.Minute}
+				result, err := Run(t.Context(), serve(t, tell), load)
+				must(t, err)
+				if result.Err() == nil {
+					t.Error(printed(result))
+				}
+			})
+		}
+	}
+}
+
+func TestFansKeepTheTotals(t *testing.T) {
+	for _, pushes := range []float64{250, 3} {
+		load := Load{Pushes: pushes, Reads: 333, Field: Field{Fan: 20, BehindShare: 0.003, DeepenShare: 0.003, BlobsShare: 0.01, LateShare: 0.001}}
+		const draws = 200_000
+		random, jobs, largest := rand.New(rand.NewPCG(1, 1)), 0.0, 0
+		for range draws {
+			fan := load.drawFan(random)
+			jobs, largest = jobs+float64(len(fan)), max(largest, 1+len(fan))
+		}
+		commits := (load.branchPushes() - load.latePushes()) * (1 - createOrDeleteShare/2)
+		_, others := load.readRates()
+		_, inFans := load.fans()
+		loops := commits + load.latePushes() + 1
+		if total := loops + commits*jobs/draws + others*(1-inFans); math.Abs(total-load.Reads) > 3 || largest != load.Field.Fan {
+			t.Errorf("at %v pushes there are %.1f reads a second, in fans of up to %d", pushes, total, largest)
+		}
+	}
+}

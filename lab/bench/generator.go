@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/wire"
+)
+
+// packBuffers hold the packs of pushes and incremental fetches.
+var packBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// traffic counts bytes: on the generator's connections, and in the packs of
+// acknowledged pushes.
+type traffic struct{ sent, received, pushed atomic.Int64 }
+
+// A generator is clients that imitate git.
+type generator struct {
+	model   *gen.Repository
+	load    Load
+	traffic *traffic
+	// large has the buffers for each kind of answer that may be large.
+	large map[report.Kind]*buffers
+}
+
+func newGenerator(model *gen.Repository, load Load, t *traffic) *generator {
+	g := &generator{model: model, load: load, traffic: t, large: map[report.Kind]*buffers{}}
+	count := maxClones
+	if load.Field.Network.ReadRate > 0 {
+		count = maxSlowClones
+	}
+	for _, kind := range []report.Kind{
+		report.Shallow, report.Blobless, report.FullClone, report.GreedyClone, report.Behind, report.Deepen, report.Unshallow,
+	} {
+		g.large[kind] = newBuffers(count)
+	}
+	return g
+}
+
+// waits returns how many answers had to wait for a buffer.
+func (g *generator) waits() (total int64) {
+	for _, b := range g.large {
+		total += b.waits.Load()
+	}
+	return total
+}
+
+func (g *generator) close(s *client.Session) {
+	s.Close()
+	g.traffic.sent.Add(s.Sent)
+	g.traffic.received.Add(s.Received)
+}
+
+func (g *generator) push(ctx context.Context, remote client.Remote, b *branch, next *gen.Commit, retried bool) outcome {
+	s := remote.Open(ctx)
+	defer g.close(s)
+	update := client.Update{Ref: b.ref, New: idOf(next)}
+	if err := s.ListForPush(client.Find(b.ref, &update.Old)); err != nil {
+		return ended(fmt.Errorf("list: %w", err))
+	}
+	// Without a view, a server may leave a branch out. Git then sends the push
+	// with a zero old value, and the server can only refuse it.
+	unlisted := g.load.Plain && update.Old == wire.ID{} && b.tip != nil
+	switch {
+	case retried && update.Old == update.New:
+		return ended(nil)
+	case unlisted && next == nil:
+		return ended(fmt.Errorf("%w: %s", errUnlisted, b.ref))
+	case !unlisted && update.Old != idOf(b.tip):
+		return ended(stale(b.ref, update.Old, b.tip))
+	}
+	pack := packBuffers.Get().(*bytes.Buffer)
+	defer packBuffers.Put(pack)
+	pack.Reset()
+	if next != nil {
+		_ = gen.WriteThinPack(pack, next) // writing to memory cannot fail
+	}
+	err := s.Push([]client.Update{update}, pack.Bytes())
+	_, refused := errors.AsType[*client.RefusedError](err)
+	switch {
+	case err != nil && !refused:
+		err = fmt.Errorf("%w: %w", errUnanswered, err)
+	case unlisted && refused:
+		err = fmt.Errorf("%w: %w", errUnlisted, err)
+	case unlisted:
+		err = wrong("%s was created, though it existed", b.ref)
+	case err == nil:
+		g.traffic.pushed.Add(int64(pack.Len()))
+	}
+	return ended(err)
+}
+
+func (g *generator) read(ctx context.Context, remote client.Remote, q query) outcome {
+	s := remote.Open(ctx)
+	defer g.close(s)
+	if err := g.list(s, &q); err != nil || q.Want == nil {
+		return ended(err)
+	}
+	// Git ends its connection with the answer, and so must a client that is
+	// about to spend time checking it.
+	fetch := func(buffer []byte) (o outcome, pack []byte) {
+		answer, err := s.Ask(buffer, requestOf(q))
+		o = ended(err)
+		s.Close()
+		return o.checked(q.Want, func() error { return q.check(g.model, gen.Answer(answer)) }), answer.Pack
+	}
+	if large := g.large[q.kind]; large != nil {
+		return large.with(ctx, func(buffer []byte) outcome {
+			o, _ := fetch(buffer)
+			return o
+		})
+	}
+	buffer := packBuffers.Get().(*bytes.Buffer)
+	defer packBuffers.Put(buffer)
+	buffer.Reset()
+	o, pack := fetch(buffer.AvailableBuffer())
+	*buffer = *bytes.NewBuffer(pack) // keep it, if it grew
+	return o
+}
+
+// list sends what comes before the fetch itself, and checks the ref's value.
+func (g *generator) list(s *client.Session, q *query) error {
+	if err := s.Handshake(); err != nil {
+		return err
+	}
+	tags := !g.load.NoTags
+	var prefixes []string
+	switch {
+	case q.blobs != nil, q.ref == "" && !tags:
+		return nil
+	case q.ref == "":
+		return s.ListRefs([]string{"refs/tags/"}, func(_, _ []byte) {})
+	case q.kind == report.FullClone:
+		prefixes = client.ClonePrefixes("", tags)
+	case q.isClone():
+		prefixes = client.ClonePrefixes(strings.TrimPrefix(q.ref, "refs/heads/"), tags)
+	default:
+		prefixes = client.FetchPrefixes(q.ref, tags)
+	}
+	var listed wire.ID
+	if err := s.ListRefs(prefixes, client.Find(q.ref, &listed)); err != nil {
+		return err
+	}
+	if q.listed != nil && g.large[q.kind] != nil {
+		q.listed()
+	}
+	return q.accept(listed)
+}
+
+// confirm starts a fetch or a clone, and checks the value of a branch.
+func confirm(s *client.Session, prefixes []string, b *branch) error {
+	var listed wire.ID
+	if err := s.Handshake(); err != nil {
+		return err
+	}
+	if err := s.ListRefs(prefixes, client.Find(b.ref, &listed)); err != nil || listed == idOf(b.tip) {
+		return err
+	}
+	return stale(b.ref, listed, b.tip)
+}
+
+// requestOf returns the arguments that git sends for q.
+func requestOf(q query) client.Request {
+	r := client.Request{Wants: []wire.ID{q.Want.ID}, Depth: q.Depth, Filter: q.Filter}
+	switch {
+	case q.blobs != nil:
+		r.Wants, r.Shallows, r.NoTags = q.blobs, r.Wants, true
+	case q.HaveShallow:
+		r.Haves, r.Shallows = []wire.ID{q.Have.ID}, []wire.ID{q.Have.ID}
+		if q.Depth != gen.InfiniteDepth {
+			r.Depth, r.Relative = q.Depth-1, true
+		}
+	default:
+		for c := q.Have; c != nil && len(r.Haves) < client.FirstHaves; c = c.Parent {
+			r.Haves = append(r.Haves, c.ID)
+		}
+	}
+	return r
+}

@@ -1,0 +1,41 @@
+package report
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func says(t *testing.T, r *Result, want ...string) {
+	t.Helper()
+	var out strings.Builder
+	r.Print(&out)
+	for _, text := range want {
+		if !strings.Contains(strings.Join(strings.Fields(out.String()), " "), text) {
+			t.Errorf("%q is not in:\n%s", text, out.String())
+		}
+	}
+}
+
+func TestReportNamesTheLimitOfAnyShard(t *testing.T) {
+	r := &Result{Seconds: 1, Generators: []Generator{{LagMillis: 2, ProbeMillis: 2}}}
+	r.Generators[0].Observe(0.6, 0)
+	says(t, r, "limit=none")
+	r.Merge(&Result{Generators: []Generator{{Shard: 1, ProbeMillis: 80}}})
+	says(t, r, "limit=link ", "the link of shard 1")
+	r.Generators[0].Observe(0.99, 0)
+	says(t, r, "limit=generator,link", "the generator of shard 0")
+}
+
+func TestReportShowsEventsInFloors(t *testing.T) {
+	r := &Result{Seconds: 5, IntervalSeconds: 1, FloorMillis: 100, Event: &Event{Name: "wipe", AtSeconds: 1}, Timeline: make([]Interval, 5)}
+	for i, millis := range []time.Duration{200, 900, 200, 300, 200} {
+		r.Timeline[i].Latency.Of(SmallLoop).Record(millis*time.Millisecond, nil)
+	}
+	r.Latency.Of(LargeLoop).Record(250*time.Millisecond, nil)
+	r.Latency.Of(Shallow).Record(0, errors.New("refused"))
+	says(t, r, "200.0 ms before it and 900.0 ms after; from 1 s after it", "loop-large 1 0.0 250.0 250.0 2.5", "clone_p99_ms=inf")
+	r.Timeline[4].Latency.Of(SmallLoop).Record(0, errors.New("refused"))
+	says(t, r, "inf ms after; it was not normal again")
+}
