@@ -97,6 +97,9 @@ func (f *subjectFlags) each(ctx context.Context, do func(bench.Subject) error) e
 
 // prepare calls do with the history, before anyone holds it.
 func (f *subjectFlags) prepare(ctx context.Context, do func(bench.Subject) error) error {
+	if f.Target.Field {
+		f.Shape = cmp.Or(f.Shape, string(gen.Real))
+	}
 	remove, err := f.Target.makeDir()
 	if err != nil {
 		return err

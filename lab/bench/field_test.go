@@ -31,9 +31,11 @@ func startField(t *testing.T) Subject {
 	must(t, err)
 	t.Cleanup(stop)
 	must(t, cluster.SetS3Limits(t.Context()))
+	model, err := gen.Open(t.Context(), gen.Spec{Seed: 3, Shape: gen.Real, Files: 50, Commits: 200, Refs: 40}, t.TempDir())
+	must(t, err)
 	s := Subject{
 		Label: "kedge", Cluster: cluster, Repository: "a/b", Dir: t.TempDir(), Progress: func(string) {},
-		Model: gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 120, Refs: 40}),
+		Model: model,
 	}
 	must(t, s.Model.Load(t.Context(), cluster.Remote(0, s.Repository), s.Progress))
 	return s

@@ -86,7 +86,8 @@ type Event struct {
 }
 
 // printEvent compares the small loops that fell due before the event with those
-// after. Large ones are too few for a p99 of each interval.
+// after, which include the interval before it, as some of those were under way.
+// Large loops are too few for a p99 of each interval.
 func (r *Result) printEvent(w io.Writer) {
 	if r.Event == nil {
 		return
@@ -95,7 +96,7 @@ func (r *Result) printEvent(w io.Writer) {
 	lastBad := r.Event.AtSeconds
 	for i, interval := range r.Timeline {
 		loops, end := interval.Latency.Of(SmallLoop), float64(i+1)*r.IntervalSeconds
-		if end <= r.Event.AtSeconds {
+		if end+r.IntervalSeconds <= r.Event.AtSeconds {
 			before.Merge(loops)
 			continue
 		}

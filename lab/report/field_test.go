@@ -29,13 +29,13 @@ func TestReportNamesTheLimitOfAnyShard(t *testing.T) {
 }
 
 func TestReportShowsEventsInFloors(t *testing.T) {
-	r := &Result{Seconds: 5, IntervalSeconds: 1, FloorMillis: 100, Event: &Event{Name: "wipe", AtSeconds: 1}, Timeline: make([]Interval, 5)}
-	for i, millis := range []time.Duration{200, 900, 200, 300, 200} {
-		r.Timeline[i].Latency.Of(SmallLoop).Record(millis*time.Millisecond, nil)
+	r := &Result{Seconds: 6, IntervalSeconds: 1, FloorMillis: 100, Event: &Event{Name: "wipe", AtSeconds: 2}, Timeline: make([]Interval, 6)}
+	for i, millis := range []int{200, 350, 900, 200, 300, 200} {
+		r.Timeline[i].Latency.Of(SmallLoop).Record(time.Duration(millis)*time.Millisecond, nil)
 	}
 	r.Latency.Of(LargeLoop).Record(250*time.Millisecond, nil)
 	r.Latency.Of(Shallow).Record(0, errors.New("refused"))
 	says(t, r, "200.0 ms before it and 900.0 ms after; from 1 s after it", "loop-large 1 0.0 250.0 250.0 2.5", "clone_p99_ms=inf")
-	r.Timeline[4].Latency.Of(SmallLoop).Record(0, errors.New("refused"))
+	r.Timeline[5].Latency.Of(SmallLoop).Record(0, errors.New("refused"))
 	says(t, r, "inf ms after; it was not normal again")
 }
