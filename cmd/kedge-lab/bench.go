@@ -71,9 +71,10 @@ type benchCommand struct {
 	Followers      int           `group:"Load" help:"So many of the servers get a copy but no requests, to see what following costs."`
 	Timeout        time.Duration `group:"Load" default:"30s" help:"How long after it was due a request has failed."`
 
-	Shard   int   `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
-	Shards  int   `group:"Several load machines" default:"1" help:"How many parts there are."`
-	StartAt int64 `group:"Several load machines" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
+	Shard   int    `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
+	Shards  int    `group:"Several load machines" default:"1" help:"How many parts there are."`
+	StartAt int64  `group:"Several load machines" xor:"begin" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
+	Meet    string `group:"Several load machines" xor:"begin" help:"Or begin once all have set up. Give them the same name, new for each run." placeholder:"NAME"`
 
 	Fault    bench.Action  `group:"Fault" enum:",kill,pause,external" default:"" help:"Take servers out: kill, pause, or external if someone else does it."`
 	Victim   []string      `group:"Fault" default:"committer" help:"Which: numbers from 0, and 'committer'."`
@@ -95,7 +96,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.Pushes, load.Reads = *cmp.Or(c.Pushes, &preset.pushes), *cmp.Or(c.Reads, &preset.reads)
 	load.LargeShare, load.LargeBytes = c.LargeShare, int(c.LargeKiB)<<10
 	load.FullCloneEvery, load.GitLoops, load.EvenServers = c.FullCloneEvery, c.GitLoops, c.EvenServers
-	load.Shard, load.Shards, load.Followers = c.Shard, c.Shards, c.Followers
+	load.Shard, load.Shards, load.Meet, load.Followers = c.Shard, c.Shards, c.Meet, c.Followers
 	load.Field = c.Field.field(c.Subject.Target.Field)
 	if load.Field.RealGit {
 		load.GitLoops = 0

@@ -127,6 +127,29 @@ func TestFieldClientsCatchWrongAnswers(t *testing.T) {
 	}
 }
 
+func TestShardsMeetOnce(t *testing.T) {
+	subject, load := serve(t, nil), testLoad
+	load.Shards, load.Meet = 2, "first"
+	meet := func(shard int) (time.Time, error) {
+		w := &workspace{Subject: subject, load: load}
+		w.load.Shard = shard
+		return w.meet(t.Context())
+	}
+	other := make(chan time.Time)
+	go func() {
+		begin, _ := meet(1)
+		other <- begin
+	}()
+	begin, err := meet(0)
+	must(t, err)
+	if theirs := <-other; !theirs.Equal(begin) {
+		t.Errorf("the shards begin at %v and %v", begin, theirs)
+	}
+	if _, err := meet(0); err == nil {
+		t.Error("a second run met under the same name")
+	}
+}
+
 func TestFansKeepTheTotals(t *testing.T) {
 	for _, pushes := range []float64{250, 3} {
 		load := Load{Pushes: pushes, Reads: 333, Field: Field{Fan: 20, BehindShare: 0.003, DeepenShare: 0.003, BlobsShare: 0.01, LateShare: 0.001}}

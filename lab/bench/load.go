@@ -73,6 +73,8 @@ type Load struct {
 	Shard   int       `json:"shard"`
 	Shards  int       `json:"shards"`
 	StartAt time.Time `json:"-"`
+	// Meet, if set, is a new name under which the shards agree on StartAt.
+	Meet string `json:"-"`
 
 	Fault Fault `json:"fault"`
 	Event Event `json:"event"`

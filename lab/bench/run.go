@@ -39,6 +39,12 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	if err != nil {
 		return nil, fmt.Errorf("set up real git: %w", err)
 	}
+	if load.Meet != "" {
+		subject.Progress("waiting for the other shards")
+		if load.StartAt, err = w.meet(ctx); err != nil {
+			return nil, fmt.Errorf("meet the other shards: %w", err)
+		}
+	}
 	r := &run{workspace: w, ctx: ctx, servers: newServers(len(subject.Cluster.Servers), load.Followers, load.EvenServers), begin: time.Now()}
 	if !load.StartAt.IsZero() {
 		if r.begin.After(load.StartAt) {
