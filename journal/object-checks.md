@@ -5,7 +5,7 @@
 ## The problem
 
 An independent check tried 15 popular repositories, and 8 held objects that Kedge refused. In the five of those that we
-examined, the faults were zero-padded modes (Flask 5 trees, jQuery 5, Rails 6, Redis 1) and time zones (Requests and
+examined, the faults were zero-padded modes (Flask 5 trees, jQuery 5, Rails 145, Redis 1) and time zones (Requests and
 Rails, one commit each). Meanwhile one writer could push a 300-byte ref name, or 100,000 nested folders, and break
 everybody's fetch; 107 KB of commits that repeat a parent made each fetch take 2.4 GB; and 40 KB stored 512 MiB.
 
@@ -31,6 +31,19 @@ everybody's fetch; 107 KB of commits that repeat a parent made each fetch take 2
 | The other checks of refs, `packed-refs` and reftables | none | They concern files that no push carries. |
 
 Kedge adds `deepTree`, `manyParents`, `largeMessage` and `largeExpansion`. [objects.md](../docs/objects.md) has the limits.
+
+## Real histories
+
+Nine were imported with nothing admitted, cloned back with Git 2.39 and 2.55, and verified. Refs and object counts were
+equal. Our copies lacked a few blobs each, so the refs that reach those were left out.
+
+| | refs | objects |
+|---|---|---|
+| Flask, Requests, Redis | 3,669; 4,512; 8,550 | 46,458; 42,819; 196,854 |
+| curl, Django, Git | 17,883; 29,438; 4,288 | 496,999; 877,221; 844,900 |
+| jQuery, Rails, Go: early history only, without the default branch | 41; 228; 199 | 11,729; 98,440; 317,042 |
+
+Apart from that, all 58,154 commits, trees and tags of jQuery and all 949,833 of Rails passed `git.Check`.
 
 ## Admitting
 
