@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"time"
 )
 
 const (
@@ -20,9 +19,6 @@ const (
 	maxStreamFrameBytes = 256 << 10
 
 	maxErrorBytes = 4 << 10
-
-	// maxFrameTime bounds how long a stalled peer can hold up one frame.
-	maxFrameTime = time.Minute
 )
 
 // A route answers an authenticated call, and returns the last frame's payload.
@@ -49,7 +45,7 @@ func (c *Cluster) HandleStream(name string, handler func(ctx context.Context, fr
 }
 
 // Handler serves the peers' calls. It must be mounted at PathPrefix, with the
-// prefix left in the path.
+// prefix left in the path, on a server that drops stalled clients.
 func (c *Cluster) Handler() http.Handler { return http.HandlerFunc(c.serve) }
 
 func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
@@ -59,20 +55,16 @@ func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this path is for the servers of this cluster", http.StatusForbidden)
 		return
 	}
-	// Here and below, a connection that has no deadlines does without.
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(maxFrameTime))
 	_, body, err := requestSeal(callKey).readFrame(r.Body, nil, r.ContentLength)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	_ = control.SetReadDeadline(time.Time{})
 
 	salt := rand.Text()
 	w.Header().Set(nonceHeader, salt)
 	w.Header().Set("Content-Type", "application/octet-stream")
-	frames := &frameWriter{w: w, control: control, seal: answerSeal(callKey, salt)}
+	frames := &frameWriter{w: w, control: http.NewResponseController(w), seal: answerSeal(callKey, salt)}
 	kind := frameLast
 	payload, err := c.dispatch(r, from, body, frames)
 	if err != nil {
@@ -144,7 +136,6 @@ func (f *frameWriter) send(kind frameKind, payload []byte) error {
 	if kind != frameMore && f.seal.frames == 1 {
 		f.w.Header().Set("Content-Length", strconv.Itoa(len(f.buffer)))
 	}
-	_ = f.control.SetWriteDeadline(time.Now().Add(maxFrameTime))
 	if _, err := f.w.Write(f.buffer); err != nil || kind != frameMore {
 		return err
 	}

@@ -119,11 +119,8 @@ func (s *seal) readFrame(r io.Reader, buffer []byte, maxBytes int64) (frameKind,
 	if kind > frameFailed || size > maxBytes {
 		return 0, nil, fmt.Errorf("frame of kind %d and %d bytes: %w", kind, size, errForged)
 	}
-	if int64(cap(buffer)) < size+frameTagBytes {
-		buffer = make([]byte, size+frameTagBytes)
-	}
-	sealed := buffer[:size+frameTagBytes]
-	if err := readFull(r, sealed); err != nil {
+	sealed, err := readGrowing(r, buffer[:0], int(size)+frameTagBytes)
+	if err != nil {
 		return 0, nil, err
 	}
 	payload, err := s.aead.Open(sealed[:0], s.nextNonce(), sealed, s.header[:])
@@ -131,6 +128,21 @@ func (s *seal) readFrame(r io.Reader, buffer []byte, maxBytes int64) (frameKind,
 		return 0, nil, errForged
 	}
 	return kind, payload, nil
+}
+
+// readGrowing reads size bytes into buffer. The size is not yet authenticated, so
+// the buffer grows only in proportion to what has arrived.
+func readGrowing(r io.Reader, buffer []byte, size int) ([]byte, error) {
+	const firstBytes, growth = 64 << 10, 8
+	for len(buffer) < size {
+		have := len(buffer)
+		want := min(size, max(firstBytes, growth*have, cap(buffer)))
+		buffer = slices.Grow(buffer, want-have)[:want]
+		if err := readFull(r, buffer[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return buffer, nil
 }
 
 func readFull(r io.Reader, dst []byte) error {

@@ -13,9 +13,11 @@ import (
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, address string, socket syscall.RawConn) error {
 		if local, err := netip.ParseAddrPort(address); err == nil && local.Addr().IsLoopback() {
-			return socket.Control(stopPacing)
+			if err := socket.Control(stopPacing); err != nil {
+				return err
+			}
 		}
-		return nil
+		return socket.Control(limitUnsent)
 	}}
 	return config.Listen(context.Background(), "tcp", address)
 }

@@ -3,3 +3,5 @@
 package server
 
 func stopPacing(uintptr) {}
+
+func limitUnsent(uintptr) {}

@@ -59,7 +59,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 		return nil, errors.Join(err, listener.Close())
 	}
 	s.assemble(nil)
-	web := &http.Server{Handler: s.clientRoutes(http.NotFoundHandler()), ReadHeaderTimeout: headerTimeout}
+	web := s.newWeb(s.clientRoutes(http.NotFoundHandler()))
 	go func() { _ = web.Serve(listener) }() // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
 }

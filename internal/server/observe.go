@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,9 +17,6 @@ import (
 	"kedge.dev/kedge/internal/server/admit"
 )
 
-// maxRequests bounds the clients' requests in progress, in a lane or not.
-const maxRequests = 4096
-
 const requestIDHeader = "X-Request-Id"
 
 var validRequestID = regexp.MustCompile(`^[\w.-]{1,64}$`)
@@ -29,7 +25,7 @@ var validRequestID = regexp.MustCompile(`^[\w.-]{1,64}$`)
 type observer struct {
 	log      *slog.Logger
 	storage  *bucket.Monitor
-	open     atomic.Int64
+	open     prometheus.Gauge
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 }
@@ -37,6 +33,9 @@ type observer struct {
 func newObserver(r prometheus.Registerer, storage *bucket.Monitor, log *slog.Logger) *observer {
 	return &observer{
 		log: log, storage: storage,
+		open: promauto.With(r).NewGauge(prometheus.GaugeOpts{
+			Name: "kedge_lane_requests", Help: admit.LoadHelp, ConstLabels: prometheus.Labels{"lane": "open", "state": "running"},
+		}),
 		requests: promauto.With(r).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_requests_total", Help: `Requests, by kind and HTTP status, or "aborted".`,
 		}, []string{"kind", "status"}),
@@ -59,13 +58,14 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 
 	begun, recorder, status := time.Now(), &statusRecorder{ResponseWriter: w}, "aborted"
 	defer func() {
-		o.open.Add(-1)
+		o.open.Dec()
 		took := time.Since(begun)
 		o.requests.WithLabelValues(kind, status).Inc()
 		o.seconds.WithLabelValues(kind).Observe(took.Seconds())
 		o.log.DebugContext(ctx, "request", "kind", kind, "path", r.URL.Path, "status", status, "took", took)
 	}()
-	if o.open.Add(1) > maxRequests {
+	o.open.Inc()
+	if !admit.SeatOf(ctx).Admitted() {
 		http.Error(recorder, admit.ErrBusy.Error(), http.StatusServiceUnavailable)
 	} else {
 		handler(recorder, r.WithContext(ctx))

@@ -2,13 +2,14 @@ package server
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/lfs"
@@ -21,7 +22,7 @@ func (s *server) routes() http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
-	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
+	mux.Handle(cluster.PathPrefix, asPeers(s.cluster.Handler()))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
 	return s.clientRoutes(mux)
 }
@@ -30,9 +31,6 @@ func (s *server) routes() http.Handler {
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength != 0 {
-			defer boundUnreadBody(w)
-		}
 		if s.draining.Load() && !strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
 			w.Header().Set("Connection", "close")
 		}
@@ -57,8 +55,30 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	})
 }
 
-// boundUnreadBody runs after a handler. Package http then reads what the handler
-// left of the body, and would wait for ever for a stranger who sends none.
-func boundUnreadBody(w http.ResponseWriter) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
+// peersAccount is no token's subject.
+const peersAccount = "\x00peers"
+
+// asPeers keeps the calls of peers apart from strangers' requests. The handler
+// refuses a stranger without waiting for it.
+func asPeers(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		seat := admit.SeatOf(r.Context())
+		seat.Identify(peersAccount)
+		defer seat.Identify("")
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// newWeb returns an HTTP server whose clients are all held to the same limits.
+func (s *server) newWeb(handler http.Handler) *http.Server {
+	web := &http.Server{
+		Handler:        handler,
+		ConnContext:    smarthttp.WithSocket,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+	}
+	room := admit.NewRoom(admit.DefaultCapacity)
+	room.Register(s.metrics)
+	room.Guard(web)
+	return web
 }

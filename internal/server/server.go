@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -38,8 +37,6 @@ import (
 )
 
 const (
-	headerTimeout  = 15 * time.Second
-	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
 	// maxMemoBytes bounds the disk that fetches use to remember their work.
 	maxMemoBytes = 2 << 30
@@ -113,14 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stop()
 
-	web := &http.Server{
-		Handler:           s.routes(),
-		ConnContext:       smarthttp.WithSocket,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-	}
+	web := s.newWeb(s.routes())
 	listener := s.Listener
 	if s.TLS != nil {
 		listener = tls.NewListener(listener, s.TLS)

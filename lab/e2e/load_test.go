@@ -91,7 +91,12 @@ func TestStalledClientsDelayNobodyElse(t *testing.T) {
 		beginClone(t, s, greedy, "acme/big", tip)
 	}
 	allStalled := func() bool {
-		return inLane(s, "open", "running") == small+large+clones && inLane(s, "upload", "waiting") > 0 && inLane(s, "bulk", "waiting") > 0
+		places := 0
+		for _, lane := range []string{"light", "upload", "bulk"} {
+			places += inLane(s, lane, "running") + inLane(s, lane, "waiting")
+		}
+		allBegun := s.Metric("kedge_reserved_bytes") >= (large+clones)<<20
+		return inLane(s, "open", "running") == small+large+clones && allBegun && places == 0
 	}
 	testcluster.Eventually(t, "all have stalled", allStalled)
 
@@ -114,7 +119,8 @@ func TestFullQueueRefusesClearly(t *testing.T) {
 		beginClone(t, s, c.Token, "acme/big", tip)
 	}
 	testcluster.Eventually(t, "the excess is refused", func() bool {
-		return s.Metric("kedge_requests_total", `kind="fetch"`)+float64(inLane(s, "bulk", "running")+inLane(s, "bulk", "waiting")) == 600
+		refused, queued := int(s.Metric("kedge_requests_total", `kind="fetch"`)), inLane(s, "memory", "waiting")
+		return queued == 256 && refused+queued+int(s.Metric("kedge_reserved_bytes"))>>20 == 600
 	})
 	big.Fails("too busy", "clone", s.Remote("acme/big"), t.TempDir())
 }
@@ -156,7 +162,7 @@ func TestAbandonedPushChangesNothing(t *testing.T) {
 	// All of the push arrives, but its request promised a byte more.
 	post := beginPost(t, s, "/acme/web.git/git-receive-pack", c.Token, pushType, len(body)+1, nil)
 	io.Copy(post, bytes.NewReader(body))
-	testcluster.Eventually(t, "the upload has begun", func() bool { return inLane(s, "upload", "running") == 1 })
+	testcluster.Eventually(t, "the upload has begun", func() bool { return s.Metric("kedge_reserved_bytes") > 0 })
 	post.Close()
 	testcluster.Eventually(t, "it has ended", func() bool { return inLane(s, "open", "running") == 0 })
 	if status, _ := s.Do(http.MethodGet, "/readyz", "", nil); status != http.StatusOK || len(cachedFiles(s)) > 0 {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -216,7 +217,8 @@ func (f *fetch) sendPack() (err error) {
 	}
 	order := packer.Order{
 		Objects: f.objects, Graph: f.graph, Ladder: &f.cache.ladder,
-		Span: f.span, Named: f.named, Filter: f.filter,
+		Account: cmp.Or[packer.Account](f.Account, packer.Unmetered{}),
+		Span:    f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
 	if f.objects.Len() >= minMemoObjects {
@@ -225,7 +227,7 @@ func (f *fetch) sendPack() (err error) {
 	order.Span.Haves = append(order.Span.Haves, f.boundary.Unshallow...)
 	order.Span.Wants = append(order.Span.Wants, f.boundary.Resumed...)
 	if f.includeTags {
-		if order.Tags, err = f.cache.tags.of(f.repo); err != nil {
+		if order.Tags, err = f.cache.tags.of(f.ctx, f.repo, order.Account); err != nil {
 			return err
 		}
 	}

@@ -51,6 +51,9 @@ const (
 // A Request is the parsed body of one POST. Serving does not change it, so it
 // can be served again after a failure.
 type Request struct {
+	// Account may be set by the caller, before the request is served.
+	Account packer.Account
+
 	Command Command
 	// Prefixes limits CommandListRefs to names that start with one of them.
 	// Nil means all refs.

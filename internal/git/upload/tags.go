@@ -1,8 +1,9 @@
 package upload
 
 import (
+	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
@@ -10,21 +11,30 @@ import (
 // A tagCache holds a repository's annotated tags by what they point at, so that
 // include-tag scans the refs once for each change to them, not once a request.
 type tagCache struct {
-	mu      sync.Mutex
+	turn  packer.Turn
+	known atomic.Pointer[knownTags]
+}
+
+type knownTags struct {
 	version uint64
 	tags    []packer.Tag
 }
 
 // of returns the annotated tags of repo, in order of their targets.
-func (c *tagCache) of(repo Repository) ([]packer.Tag, error) {
+func (c *tagCache) of(ctx context.Context, repo Repository, account packer.Account) ([]packer.Tag, error) {
 	version := repo.TagsVersion()
 	if version == 0 {
 		return nil, nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.version == version {
-		return c.tags, nil
+	if known := c.known.Load(); known != nil && known.version == version {
+		return known.tags, nil
+	}
+	if err := c.turn.Take(ctx, account); err != nil {
+		return nil, err
+	}
+	defer c.turn.Release()
+	if known := c.known.Load(); known != nil && known.version == version {
+		return known.tags, nil
 	}
 	var tags []packer.Tag
 	for ref, err := range repo.Refs("refs/tags/", "") {
@@ -36,6 +46,6 @@ func (c *tagCache) of(repo Repository) ([]packer.Tag, error) {
 		}
 	}
 	slices.SortFunc(tags, func(a, b packer.Tag) int { return a.Target.Compare(b.Target) })
-	c.version, c.tags = version, tags
+	c.known.Store(&knownTags{version, tags})
 	return tags, nil
 }

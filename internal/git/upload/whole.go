@@ -12,7 +12,7 @@ import (
 
 // WritePack writes a bare pack of all that some distinct objects reach, outside
 // any protocol, and remembers nothing. The objects are as for a [Repository].
-func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, wants []git.ID) error {
+func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, wants []git.ID, account packer.Account) error {
 	f := &fetch{
 		Request: &Request{wants: wants}, ctx: ctx, objects: objects,
 		graph: history.NewGraph(ctx, objects, nil),
@@ -22,5 +22,6 @@ func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, wants []git.
 	}
 	return new(packer.Memos).Write(ctx, w, packer.Order{
 		Objects: objects, Graph: f.graph, Ladder: new(packer.Ladder), Span: f.span, Named: f.named, OffsetDeltas: true,
+		Account: account,
 	})
 }

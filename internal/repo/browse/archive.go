@@ -22,6 +22,9 @@ const (
 	maxArchivePathBytes = 64 << 20
 	maxArchiveBytes     = 32 << 30
 	archiveBufferBytes  = 64 << 10
+	// The memory of a compressor, and of a zip writer's note of one entry.
+	compressorBytes = 2 << 20
+	zipEntryBytes   = 256
 )
 
 // A Format is a kind of archive, named by its file extension.
@@ -35,11 +38,13 @@ const (
 
 // Archive writes a commit's files, under a folder of the given name. Attributes
 // such as export-ignore have no effect. The bounds are checked before any output.
-func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
+// Then charge is told roughly how much memory the writing will hold.
+func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format, charge func(bytes int64)) error {
 	root := Entry{Mode: git.ModeTree, ID: c.Tree}
-	var entries, pathBytes, bytes int64
+	var entries, pathBytes, bytes, largest int64
 	err := r.walk(folder, root, func(path string, e Entry) error {
 		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(path)), bytes+e.Size
+		largest = max(largest, e.Size)
 		if entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes ||
 			len(path) > maxPathBytes || e.Mode == git.ModeSymlink && e.Size > maxPathBytes {
 			return fmt.Errorf("the tree is %w: clone it", ErrTooLarge)
@@ -50,10 +55,11 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 		return err
 	}
 	out := bufio.NewWriterSize(output{r, w}, archiveBufferBytes)
-	write := r.writeTar
+	write, held := r.writeTar, compressorBytes+largest
 	if format == Zip {
-		write = r.writeZip
+		write, held = r.writeZip, held+pathBytes+entries*zipEntryBytes
 	}
+	charge(held)
 	if err := write(out, folder, root, c.Committer.Time); err != nil {
 		return err
 	}

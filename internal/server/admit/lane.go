@@ -1,6 +1,11 @@
 // Package admit keeps a saturated server useful. Work of each kind runs in a
 // lane of its own, so that heavy work can only ever delay other heavy work, and
 // waiting accounts take turns, so that a greedy one mostly delays itself.
+//
+// Each resource is counted by itself. A [Lane] bounds the requests that compute,
+// and a request gives its place back while it waits. A [Room] bounds the requests
+// that are open and the memory that they hold. [Room.Guard] gives every request
+// its [Seat], and drops the clients that are too slow.
 package admit
 
 import (
@@ -27,9 +32,13 @@ type Limits struct {
 	// Patience is how long a request may wait.
 	Patience time.Duration
 	// Tenure, unless zero, is how long a request counts as running. One that
-	// takes longer is slow for a reason of its own, such as a stalled client, and
+	// takes longer is slow for a reason of its own, such as slow storage, and
 	// carries on without keeping others out.
 	Tenure time.Duration
+	// Yield makes a [Seat] give its place back while it waits for its client.
+	Yield bool
+	// Bytes is the memory that a [Seat] reserves with its place, and keeps.
+	Bytes int64
 }
 
 // A Lane admits requests. It is safe for concurrent use.
@@ -37,7 +46,7 @@ type Lane struct {
 	limits Limits
 
 	mu               sync.Mutex
-	running, waiting int
+	running, waiting int // waiting leaves out the requests that resume
 	// turns holds each *queue that has waiters, the next to be served first.
 	turns  list.List
 	queues map[string]*queue
@@ -50,6 +59,8 @@ type queue struct {
 	account string
 	waiters list.List
 	turn    *list.Element
+	// arrivals counts the waiters that do not resume.
+	arrivals int
 }
 
 type waiter struct {
@@ -57,6 +68,9 @@ type waiter struct {
 	answer chan error
 	queue  *queue
 	place  *list.Element
+	// resumes marks a request that has had a place before. It is never refused,
+	// since part of its answer may have been sent.
+	resumes bool
 }
 
 // NewLane returns an empty lane.
@@ -67,7 +81,11 @@ func NewLane(limits Limits) *Lane {
 
 // Enter waits for a place in the lane. The caller must call leave.
 func (l *Lane) Enter(ctx context.Context, account string) (leave func(), err error) {
-	if w := l.join(account); w != nil {
+	return l.enter(ctx, account, false)
+}
+
+func (l *Lane) enter(ctx context.Context, account string, resumes bool) (leave func(), err error) {
+	if w := l.join(account, resumes); w != nil {
 		if err := l.await(ctx, w); err != nil {
 			return nil, err
 		}
@@ -91,7 +109,7 @@ func (l *Lane) Load() (running, waiting int) {
 }
 
 // join takes a place and returns nil, or else joins the account's queue.
-func (l *Lane) join(account string) *waiter {
+func (l *Lane) join(account string, resumes bool) *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.running < l.limits.Running && l.held[account] < l.limits.Share {
@@ -104,26 +122,38 @@ func (l *Lane) join(account string) *waiter {
 		q = &queue{account: account}
 		q.turn, l.queues[account] = l.turns.PushBack(q), q
 	}
-	w := &waiter{answer: make(chan error, 1), queue: q}
+	w := &waiter{answer: make(chan error, 1), queue: q, resumes: resumes}
 	w.place = q.waiters.PushBack(w)
-	if l.waiting++; l.waiting > l.limits.Waiting {
+	if resumes {
+		return w
+	}
+	q.arrivals++
+	l.waiting++
+	if l.waiting > l.limits.Waiting {
 		// The account that has most waiting pays for the overflow.
 		for _, other := range l.queues {
-			if other.waiters.Len() > q.waiters.Len() {
+			if other.arrivals > q.arrivals {
 				q = other
 			}
 		}
-		l.answer(q.waiters.Back().Value.(*waiter), ErrBusy)
+		last := q.waiters.Back()
+		for last.Value.(*waiter).resumes {
+			last = last.Prev()
+		}
+		l.answerLocked(last.Value.(*waiter), ErrBusy)
 	}
 	return w
 }
 
 func (l *Lane) await(ctx context.Context, w *waiter) error {
-	// In an outage the places may not come free, and would be of no use.
-	ctx, done := bucket.Wait(ctx)
-	defer done()
-	ctx, cancel := context.WithTimeoutCause(ctx, l.limits.Patience, ErrBusy)
-	defer cancel()
+	if !w.resumes {
+		// In an outage the places may not come free, and would be of no use.
+		outage, done := bucket.Wait(ctx)
+		defer done()
+		patience, cancel := context.WithTimeoutCause(outage, l.limits.Patience, ErrBusy)
+		defer cancel()
+		ctx = patience
+	}
 	select {
 	case err := <-w.answer:
 		return err
@@ -132,7 +162,7 @@ func (l *Lane) await(ctx context.Context, w *waiter) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w.place != nil {
-		l.answer(w, context.Cause(ctx))
+		l.answerLocked(w, context.Cause(ctx))
 	}
 	return <-w.answer
 }
@@ -148,21 +178,24 @@ func (l *Lane) leave(account string) {
 		if q := turn.Value.(*queue); l.held[q.account] < l.limits.Share {
 			l.held[q.account]++
 			l.turns.MoveToBack(turn)
-			l.answer(q.waiters.Front().Value.(*waiter), nil)
+			l.answerLocked(q.waiters.Front().Value.(*waiter), nil)
 			return
 		}
 	}
 	l.running--
 }
 
-func (l *Lane) answer(w *waiter, err error) {
+func (l *Lane) answerLocked(w *waiter, err error) {
 	q := w.queue
 	q.waiters.Remove(w.place)
 	if q.waiters.Len() == 0 {
 		l.turns.Remove(q.turn)
 		delete(l.queues, q.account)
 	}
-	l.waiting--
+	if !w.resumes {
+		q.arrivals--
+		l.waiting--
+	}
 	w.place = nil
 	w.answer <- err
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
+// LoadHelp describes the metric kedge_lane_requests.
+const LoadHelp = "Requests that are running or waiting, by lane."
+
 // Lanes are a server's lanes.
 type Lanes struct {
-	// Open is for a whole request, whatever other lane it enters. It bounds what
-	// stalled clients hold in no other: a connection and the start of a body.
-	Open *Lane
 	// Light is for work in proportion to one change: the main job.
 	Light *Lane
 	// Listing is for long listings. Without a view every fetch begins with one,
@@ -22,17 +22,16 @@ type Lanes struct {
 	Bulk *Lane
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
-	// Long is for requests that name a great many refs or objects, which take heap.
-	Long *Lane
 }
 
 // NewLanes returns lanes that suit this machine.
 func NewLanes(r prometheus.Registerer) *Lanes {
 	lane := func(name string, limits Limits) *Lane {
+		limits.Yield = true
 		l := NewLane(limits)
 		gauge := func(state string, value func() int) {
 			promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{
-				Name: "kedge_lane_requests", Help: "Requests that are running or waiting, by lane.",
+				Name: "kedge_lane_requests", Help: LoadHelp,
 				ConstLabels: prometheus.Labels{"lane": name, "state": state},
 			}, func() float64 { return float64(value()) })
 		}
@@ -42,11 +41,9 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 	}
 	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
 	return &Lanes{
-		Open:    lane("open", Limits{Running: 3072, Share: 2048}),
 		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
-		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, Patience: 10 * time.Second, Tenure: 5 * time.Second}),
-		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute}),
-		Long:    lane("long", Limits{Running: 4, Share: 3, Waiting: 256, Patience: time.Minute}),
-		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute}),
+		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, Patience: 10 * time.Second, Tenure: 5 * time.Second, Bytes: 512 << 10}),
+		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute, Bytes: 1 << 20}),
+		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute, Bytes: 1 << 20}),
 	}
 }

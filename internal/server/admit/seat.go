@@ -1,22 +1,203 @@
 package admit
 
-import "context"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
 
-// A Seat is a request's place in one lane at a time, for a request that learns
-// what kind of work it is as it goes. The zero Seat is in no lane.
-type Seat struct{ leave func() }
+	"kedge.dev/kedge/internal/bucket"
+)
 
-// Take gives up the present place, and waits for one in the lane.
-func (s *Seat) Take(ctx context.Context, lane *Lane, account string) (err error) {
+const (
+	// graceTime is how long a request may spend on its client before it gives its
+	// place back. Most reads and writes do not block, and cost no turn in a queue.
+	graceTime = 2 * time.Millisecond
+	// A request waits for memory for memoryPatience. It looks again after memoryRetry
+	// even if none was freed, since a request that can be dropped may have stalled.
+	memoryPatience = time.Minute
+	memoryRetry    = time.Second
+)
+
+// A Seat is what one request holds: memory in the [Room], and a place in at most
+// one lane. Only the request's own goroutine may call its methods, but any may read
+// its body or write its answer.
+type Seat struct {
+	ctx      context.Context
+	room     *Room
+	admitted bool
+	// drop ends the request. It must not block.
+	drop func()
+	// account is guarded by room.mu, and is nil once the request has left the room.
+	account *account
+	// due is the deadline of the present wait, in Unix nanoseconds, or else zero.
+	due atomic.Int64
+
+	mu   sync.Mutex
+	name string
+	// leave is nil while the request has given back its place in lane.
+	lane  *Lane
+	leave func()
+	// pauses counts the waits under way, and spent is what they have used of graceTime.
+	pauses int
+	spent  time.Duration
+	grace  *time.Timer
+}
+
+// SeatOf returns the seat of a request that came through [Room.Guard].
+func SeatOf(ctx context.Context) *Seat { return ClientOf(ctx).seat }
+
+// Admitted reports whether the room had space for the request.
+func (s *Seat) Admitted() bool { return s.admitted }
+
+// Identify says whose request it is. Until then it is a stranger's.
+func (s *Seat) Identify(account string) {
+	s.mu.Lock()
+	changed := s.name != account
+	s.name = account
+	s.mu.Unlock()
+	if changed {
+		s.room.move(s, account)
+	}
+}
+
+// Take gives up the present place, and waits for one in the lane, and for the
+// memory that goes with it.
+func (s *Seat) Take(ctx context.Context, lane *Lane) error {
 	s.Leave()
-	s.leave, err = lane.Enter(ctx, account)
+	s.due.Store(time.Now().Add(lane.limits.Patience).UnixNano())
+	leave, err := lane.Enter(ctx, s.name)
+	s.due.Store(0)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.lane, s.leave, s.spent = lane, leave, 0
+	s.mu.Unlock()
+	// The place comes first, so that those ahead have been charged what they really use.
+	if err = s.Reserve(ctx, lane.limits.Bytes); err != nil {
+		s.Leave()
+	}
 	return err
 }
 
 // Leave gives up the present place, if there is one.
 func (s *Seat) Leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.releaseLocked()
+	s.lane = nil
+}
+
+func (s *Seat) releaseLocked() {
 	if s.leave != nil {
 		s.leave()
 		s.leave = nil
 	}
+}
+
+// Reserve waits until the request may hold bytes of memory in all, to its end.
+func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
+	if bytes == 0 || s.room.reserve(s, bytes, false) == nil {
+		return nil
+	}
+	queue := s.room.enqueue(s)
+	if queue == nil {
+		return ErrBusy
+	}
+	defer s.room.dequeue(queue)
+	ctx, done := bucket.Wait(ctx) // In an outage, no memory may come free.
+	defer done()
+	ctx, cancel := context.WithTimeoutCause(ctx, memoryPatience, ErrBusy)
+	defer cancel()
+	atFront := false
+	err := s.Await(func() {
+		select {
+		case queue.front <- struct{}{}:
+			atFront = true
+		case <-ctx.Done():
+		}
+	})
+	if atFront {
+		defer func() { <-queue.front }()
+	}
+	for err == nil && ctx.Err() == nil {
+		retry := s.room.reserve(s, bytes, true)
+		if retry == nil {
+			return nil
+		}
+		err = s.Await(func() {
+			select {
+			case <-retry:
+			case <-time.After(memoryRetry):
+			case <-ctx.Done():
+			}
+		})
+	}
+	return context.Cause(ctx)
+}
+
+// Charge says that the request holds bytes of memory in all, to its end. It is for
+// what is known only once it has been allocated, and makes later requests wait.
+func (s *Seat) Charge(bytes int64) { s.room.charge(s, bytes) }
+
+// Await gives the place back, runs wait, and waits for the place again.
+func (s *Seat) Await(wait func()) error {
+	s.pause(time.Now().Add(memoryPatience))
+	s.yield()
+	wait()
+	return s.resume(0)
+}
+
+// pause begins a wait. If that outlasts the grace, the place is given back.
+func (s *Seat) pause(due time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pauses++
+	s.due.Store(due.UnixNano())
+	switch {
+	case s.leave == nil:
+	case s.grace == nil:
+		s.grace = time.AfterFunc(graceTime-s.spent, s.yield)
+	default:
+		s.grace.Reset(graceTime - s.spent)
+	}
+}
+
+func (s *Seat) yield() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pauses > 0 && s.lane != nil && s.lane.limits.Yield {
+		s.releaseLocked()
+	}
+}
+
+// resume ends a wait, and takes a place again if it was given back. It fails only
+// if the request has ended.
+func (s *Seat) resume(waited time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spent += waited
+	s.pauses--
+	if s.pauses == 0 {
+		s.due.Store(0)
+		if s.grace != nil {
+			s.grace.Stop()
+		}
+	}
+	lane, name := s.lane, s.name
+	if lane == nil || s.leave != nil {
+		return nil
+	}
+	s.mu.Unlock()
+	leave, err := lane.enter(s.ctx, name, true)
+	s.mu.Lock()
+	switch {
+	case err != nil:
+	case s.lane != lane || s.leave != nil:
+		leave() // Another goroutine of the request got there first.
+	default:
+		s.leave, s.spent = leave, 0
+	}
+	return err
 }

@@ -43,9 +43,9 @@ type Config struct {
 // A Handler serves the paths under [Prefix].
 type Handler struct {
 	Config
-	mux                          *http.ServeMux
-	watchers, largeBodies, forks *admit.Lane
-	origins                      http.CrossOriginProtection
+	mux             *http.ServeMux
+	watchers, forks *admit.Lane
+	origins         http.CrossOriginProtection
 
 	// watching ends when the server drains.
 	watching     context.Context
@@ -55,9 +55,6 @@ type Handler struct {
 // New returns a Handler.
 func New(config Config) *Handler {
 	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers * 3 / 4})}
-	h.largeBodies = admit.NewLane(admit.Limits{
-		Running: maxLargeBodies, Share: maxLargeBodies * 3 / 4, Waiting: 64 * maxLargeBodies, Patience: bodyTimeout,
-	})
 	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, Patience: time.Minute})
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	for _, route := range routes {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
@@ -15,32 +14,35 @@ import (
 const (
 	// maxSmallBodyBytes bounds a request's body, unless it changes refs.
 	maxSmallBodyBytes = 64 << 10
-	// maxChangeBytes bounds the body of a request that changes refs. Only
-	// maxLargeBodies that are not small are in memory at once.
+	// maxChangeBytes bounds the body of a request that changes refs.
 	maxChangeBytes = 16 << 20
-	maxLargeBodies = 4
+	// bodyCopies is how many times its length a body takes while it is handled.
+	bodyCopies = 4
 	// maxValues bounds the values in such a body, since "{}" takes thirty times its
 	// length once it is parsed. It leaves room for [push.MaxUpdates] updates.
 	maxValues = 3*push.MaxUpdates + 1000
-	// bodyTimeout is how long a client has to send one.
-	bodyTimeout = time.Minute
 )
 
 // body reads the request's body, whatever its Content-Type says.
 func (x *exchange) body(limit int64) ([]byte, error) {
-	leave, err := x.Lanes.Open.Enter(x.ctx, access.AccountOf(x.grant))
-	if err != nil {
-		return nil, err
+	x.seat.Identify(access.AccountOf(x.grant))
+	body := http.MaxBytesReader(x.w, x.r.Body, limit)
+	data, err := io.ReadAll(io.LimitReader(body, maxSmallBodyBytes+1))
+	if err == nil && len(data) > maxSmallBodyBytes {
+		length := limit
+		if x.r.ContentLength > 0 {
+			length = min(limit, x.r.ContentLength)
+		}
+		if err := x.seat.Reserve(x.ctx, bodyCopies*length); err != nil {
+			return nil, err
+		}
+		data, err = io.ReadAll(io.MultiReader(bytes.NewReader(data), body))
 	}
-	defer leave()
-	x.w.SetReadDeadline(time.Now().Add(bodyTimeout))
-	data, err := io.ReadAll(http.MaxBytesReader(x.w, x.r.Body, limit))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 	} else if err != nil {
 		return nil, invalid("cannot read the body: %v", err)
 	}
-	x.w.SetReadDeadline(time.Time{})
 	return data, nil
 }
 
@@ -67,15 +69,11 @@ func parse(data []byte, v any) error {
 }
 
 func (x *exchange) decodeChange(v any) error {
-	lane := x.largeBodies
-	if x.r.ContentLength >= 0 && x.r.ContentLength <= maxSmallBodyBytes {
-		lane = x.Lanes.Light
-	}
-	if err := x.enter(lane); err != nil {
-		return err
-	}
 	data, err := x.body(maxChangeBytes)
 	if err != nil {
+		return err
+	}
+	if err := x.enter(x.Lanes.Light); err != nil {
 		return err
 	}
 	if countValues(data) > maxValues {

@@ -79,7 +79,7 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), tips); err != nil {
+	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), tips, x.seat); err != nil {
 		return err
 	}
 	return out.Flush()

@@ -104,6 +104,6 @@ func (x *exchange) archive() error {
 		header.Set("Content-Disposition",
 			mime.FormatMediaType("attachment", map[string]string{"filename": folder + "." + string(format)}))
 		header.Set("Kedge-Commit", c.ID.String())
-		return r.Archive(x.w, c, folder, format)
+		return r.Archive(x.w, c, folder, format, x.seat.Charge)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,9 +18,6 @@ import (
 const (
 	// PositionHeader repeats an answer's position, for those that are not JSON.
 	PositionHeader = "Kedge-Position"
-
-	// writeTimeout is how long a client has to take each chunk of the answer.
-	writeTimeout = time.Minute
 )
 
 // An exchange is one request and its answer.
@@ -35,14 +31,14 @@ type exchange struct {
 	// grant is nil for a caller with no token, and caller outside a repository.
 	grant  *auth.Grant
 	caller *access.Caller
-	seat   admit.Seat
+	seat   *admit.Seat
 }
 
 func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return &exchange{Handler: h, ctx: r.Context(), r: r, w: reply.NewWriter(w, writeTimeout)}
+	return &exchange{Handler: h, ctx: r.Context(), r: r, w: reply.NewWriter(w), seat: admit.SeatOf(r.Context())}
 }
 
 func (x *exchange) close() {
@@ -54,7 +50,8 @@ func (x *exchange) close() {
 
 // enter moves the request into a lane, until it ends or moves again.
 func (x *exchange) enter(lane *admit.Lane) error {
-	return x.seat.Take(x.ctx, lane, access.AccountOf(x.grant))
+	x.seat.Identify(access.AccountOf(x.grant))
+	return x.seat.Take(x.ctx, lane)
 }
 
 // browse answers from the position that the request asks for. An earlier one

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,7 +18,6 @@ const (
 	// maxSessionBytes is the longest token that browsers keep in a cookie.
 	maxSessionBytes = 4000
 	maxFormBytes    = 64 << 10
-	formTimeout     = 15 * time.Second
 )
 
 // withSession returns the request as the gate expects it.
@@ -91,10 +89,6 @@ func (v *visit) askForToken(reason string) error {
 }
 
 func (v *visit) signIn() error {
-	if err := v.enter(v.Lanes.Open); err != nil {
-		return err
-	}
-	v.w.SetReadDeadline(time.Now().Add(formTimeout))
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxFormBytes)
 	_ = v.r.ParseForm() // A broken form has no token.
 	token, page := strings.TrimSpace(v.r.PostForm.Get("token")), signInPage{Next: v.r.PostForm.Get("next")}

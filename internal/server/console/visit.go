@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/history"
@@ -15,9 +14,6 @@ import (
 	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/reply"
 )
-
-// writeTimeout is how long a visitor has to take each chunk of an answer.
-const writeTimeout = 30 * time.Second
 
 var errNoPage = &access.Denial{Status: http.StatusNotFound, Reason: "there is no such page"}
 
@@ -33,11 +29,11 @@ type visit struct {
 	grant  *auth.Grant
 	caller *access.Caller
 	place  place
-	seat   admit.Seat
+	seat   *admit.Seat
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
-	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w, writeTimeout)}
+	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w), seat: admit.SeatOf(r.Context())}
 	defer func() {
 		v.seat.Leave()
 		if v.caller != nil {
@@ -54,7 +50,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*v
 
 // enter moves the visit into a lane, until it ends or moves again.
 func (v *visit) enter(lane *admit.Lane) error {
-	return v.seat.Take(v.ctx, lane, access.AccountOf(v.grant))
+	v.seat.Identify(access.AccountOf(v.grant))
+	return v.seat.Take(v.ctx, lane)
 }
 
 // read calls fn, perhaps more than once, with the head of the repository.

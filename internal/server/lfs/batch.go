@@ -85,11 +85,6 @@ func (x *exchange) admitBatch() (*batchRequest, error) {
 	if err := x.admit(auth.Read); err != nil {
 		return nil, err
 	}
-	leave, err := x.Lanes.Open.Enter(x.r.Context(), x.caller.Account())
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
 	request, err := readBatch(promptBody{x})
 	if err != nil || request.Operation != "upload" {
 		return request, err

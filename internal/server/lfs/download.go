@@ -28,15 +28,15 @@ func (x *exchange) download(oid string) error {
 	if object == nil {
 		return refuse(http.StatusNotFound, "no such object")
 	}
-	lane := x.Lanes.Light
 	if object.size > maxLightBytes && x.r.Method == http.MethodGet {
-		lane = x.Lanes.Bulk
+		// It mostly waits, for the bucket and for the client.
+		err = x.seat.Reserve(ctx, min(readBytes, object.size))
+	} else {
+		err = x.seat.Take(ctx, x.Lanes.Light)
 	}
-	leave, err := lane.Enter(ctx, x.caller.Account())
 	if err != nil {
 		return err
 	}
-	defer leave()
 
 	body := &answerBody{x: x, from: resumesAt(x.r.Header.Get("Range"), object.size), size: object.size}
 	if x.r.Method == http.MethodHead {

@@ -75,6 +75,7 @@ type exchange struct {
 	*Handler
 	w    *reply.Writer
 	r    *http.Request
+	seat *admit.Seat
 	repo wal.Repo
 	// caller is set by admit.
 	caller *access.Caller
@@ -82,7 +83,7 @@ type exchange struct {
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, w: reply.NewWriter(w, stallTimeout), r: r}
+	x := &exchange{Handler: h, w: reply.NewWriter(w), r: r, seat: admit.SeatOf(r.Context())}
 	defer func() {
 		if x.caller != nil {
 			x.caller.Close()
@@ -134,6 +135,9 @@ func (x *exchange) serve(route Route) (err error) {
 
 func (x *exchange) admit(need auth.Access) (err error) {
 	x.caller, err = x.Gate.Admit(x.r, x.repo, need)
+	if err == nil {
+		x.seat.Identify(x.caller.Account())
+	}
 	return err
 }
 

@@ -20,11 +20,9 @@ func (x *exchange) upload(oid string) error {
 		return err
 	}
 	ctx := x.r.Context()
-	leave, err := x.Lanes.Upload.Enter(ctx, x.caller.Account())
-	if err != nil {
+	if err := x.seat.Take(ctx, x.Lanes.Upload); err != nil {
 		return err
 	}
-	defer leave()
 	store, err := x.storeToWrite(ctx)
 	if err != nil {
 		return err

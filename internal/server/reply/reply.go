@@ -1,37 +1,27 @@
-// Package reply writes the answers of the API, the console and LFS. Each holds a
-// place in a lane while it writes, so a client that stops reading is cut off.
+// Package reply writes the answers of the API, the console and LFS.
 package reply
 
-import (
-	"net/http"
-	"time"
-)
+import "net/http"
 
-// ChunkBytes is how much of an answer a client must take within its patience.
+// ChunkBytes is how much of a long answer is worth gathering for one write.
 const ChunkBytes = 64 << 10
 
 // A Writer is the answer to one request.
 type Writer struct {
 	http.ResponseWriter
-	control  *http.ResponseController
-	patience time.Duration
-	begun    bool
+	control *http.ResponseController
+	begun   bool
 }
 
-// NewWriter returns a Writer whose client has patience to take each chunk.
-func NewWriter(w http.ResponseWriter, patience time.Duration) *Writer {
-	return &Writer{ResponseWriter: w, control: http.NewResponseController(w), patience: patience}
+// NewWriter returns a Writer whose answer has not begun.
+func NewWriter(w http.ResponseWriter) *Writer {
+	return &Writer{ResponseWriter: w, control: http.NewResponseController(w)}
 }
 
-// Write sends part of the answer, and gives up on a client that stalls.
-func (w *Writer) Write(p []byte) (total int, err error) {
-	for w.begun = true; total < len(p) && err == nil; {
-		_ = w.control.SetWriteDeadline(time.Now().Add(w.patience)) // Only a test's recorder has no deadlines.
-		var n int
-		n, err = w.ResponseWriter.Write(p[total:min(len(p), total+ChunkBytes)])
-		total += n
-	}
-	return total, err
+// Write sends part of the answer.
+func (w *Writer) Write(p []byte) (int, error) {
+	w.begun = true
+	return w.ResponseWriter.Write(p)
 }
 
 // Begun reports whether the answer can no longer become an error.
@@ -60,10 +50,6 @@ func (w *Writer) Retract() {
 	w.Header().Del("Content-Length")
 	w.Header().Del("Content-Disposition")
 }
-
-// SetReadDeadline bounds the wait for the request's body. The zero time lifts the
-// bound, which must be done once the body is read, or it cancels the request.
-func (w *Writer) SetReadDeadline(deadline time.Time) { _ = w.control.SetReadDeadline(deadline) }
 
 // Scheme returns the scheme by which the client came, for links that lead back.
 // It believes a proxy's header, as a false one misleads only its sender.

@@ -1,21 +1,18 @@
 package reply_test
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"testing"
-	"time"
 
 	"kedge.dev/kedge/internal/server/reply"
 )
 
-func get(t *testing.T, patience time.Duration, handler func(*reply.Writer)) *http.Response {
+func get(t *testing.T, handler func(*reply.Writer)) *http.Response {
 	t.Helper()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		handler(reply.NewWriter(w, patience))
+		handler(reply.NewWriter(w))
 	}))
 	t.Cleanup(server.Close)
 	response, err := server.Client().Get(server.URL)
@@ -26,22 +23,8 @@ func get(t *testing.T, patience time.Duration, handler func(*reply.Writer)) *htt
 	return response
 }
 
-func TestClientThatStopsReadingIsCutOff(t *testing.T) {
-	ended := make(chan error, 1)
-	get(t, time.Second, func(w *reply.Writer) {
-		var err error
-		for part := make([]byte, 4*reply.ChunkBytes); err == nil; {
-			err = w.Send(part)
-		}
-		ended <- err
-	})
-	if err := <-ended; !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("writing ended with %v", err)
-	}
-}
-
 func TestAnswerCanBecomeAnErrorUntilItHasBegun(t *testing.T) {
-	response := get(t, time.Minute, func(w *reply.Writer) {
+	response := get(t, func(w *reply.Writer) {
 		w.Header().Set("Content-Length", "1000")
 		w.Retract()
 		w.WriteHeader(http.StatusNotFound)
@@ -53,7 +36,7 @@ func TestAnswerCanBecomeAnErrorUntilItHasBegun(t *testing.T) {
 }
 
 func TestHalfAnAnswerDoesNotPassForWhole(t *testing.T) {
-	response := get(t, time.Minute, func(w *reply.Writer) {
+	response := get(t, func(w *reply.Writer) {
 		w.Send([]byte("half"))
 		w.Retract()
 	})

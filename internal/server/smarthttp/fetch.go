@@ -64,12 +64,12 @@ func (x *exchange) fetch() error {
 		return err
 	}
 	lines := &lines{x: x, source: body, freeBytes: maxShortFetchBytes}
-	defer lines.close()
 	request, err := upload.ReadRequest(lines, x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil
 	}
+	request.Account = x.seat
 	x.caller.Anticipate(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Preload()

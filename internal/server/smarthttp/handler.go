@@ -52,13 +52,14 @@ type exchange struct {
 	ctx    context.Context
 	r      *http.Request
 	w      *answer
+	seat   *admit.Seat
 	caller *access.Caller
 	view   view
 }
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
+	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route), seat: admit.SeatOf(r.Context())}
 	if err := x.serve(); err != nil {
 		x.fail(err)
 	}
@@ -85,11 +86,7 @@ func (x *exchange) serve() error {
 		return err
 	}
 	defer x.caller.Close()
-	leave, err := x.Lanes.Open.Enter(x.ctx, x.caller.Account())
-	if err != nil {
-		return err
-	}
-	defer leave()
+	x.seat.Identify(x.caller.Account())
 	x.view = newView(x.Route.view, x.caller.Grant)
 
 	return x.relayOr(x.answerHere)
@@ -172,10 +169,9 @@ func (x *exchange) listingLane(repo shown, prefixes ...string) *admit.Lane {
 
 // inLane runs work once the caller has a place in the lane.
 func (x *exchange) inLane(lane *admit.Lane, work func() error) error {
-	leave, err := lane.Enter(x.ctx, x.caller.Account())
-	if err != nil {
+	if err := x.seat.Take(x.ctx, lane); err != nil {
 		return err
 	}
-	defer leave()
+	defer x.seat.Leave()
 	return work()
 }

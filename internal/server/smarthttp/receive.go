@@ -35,9 +35,7 @@ func (x *exchange) receive() error {
 	if err != nil {
 		return x.refuseUnread(err, report)
 	}
-	lines := &lines{x: x, freeBytes: maxShortCommandsBytes}
-	defer lines.close()
-	c, err := x.push(body, lines, report)
+	c, err := x.push(body, report)
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
 	switch {
 	case err == nil:
@@ -56,7 +54,7 @@ func (x *exchange) receive() error {
 }
 
 // push reads and applies a push.
-func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands, error) {
+func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
 	if err != nil {
 		return new(commands), badRequest("cannot read the push: %v", err)
@@ -67,14 +65,12 @@ func (x *exchange) push(body io.Reader, lines *lines, report *report) (*commands
 	} else {
 		lane, body = x.Lanes.Upload, io.MultiReader(bytes.NewReader(start), body)
 	}
-	leave, busy := lane.Enter(x.ctx, x.caller.Account())
-	if busy == nil {
-		defer leave()
-	} else {
+	busy := x.seat.Take(x.ctx, lane)
+	defer x.seat.Leave()
+	if busy != nil {
 		body = bytes.NewReader(start)
 	}
-	lines.source = body
-	c, err := readCommands(lines)
+	c, err := readCommands(&lines{x: x, source: body, freeBytes: maxShortCommandsBytes})
 	report.sideband = c.wants("side-band-64k")
 	if busy != nil {
 		return c, busy

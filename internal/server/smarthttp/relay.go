@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 const (
@@ -137,7 +138,7 @@ func (x *exchange) relayRead(peer cluster.Member, body *scratch.Spool) error {
 // ask sends the request to a peer, and returns the body of a successful answer.
 func (x *exchange) ask(ctx context.Context, peer cluster.Member, body *scratch.Spool) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	answer := &relayedAnswer{cancel: cancel, stall: time.AfterFunc(stallTime+relayStallTime, cancel)}
+	answer := &relayedAnswer{cancel: cancel, stall: time.AfterFunc(admit.StallTime+relayStallTime, cancel)}
 	request, err := http.NewRequestWithContext(ctx, x.r.Method, peer.URL+x.r.URL.RequestURI(), http.NoBody)
 	if err != nil {
 		return nil, errors.Join(err, answer.Close())

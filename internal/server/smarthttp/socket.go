@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 type socketKey struct{}
@@ -23,5 +25,5 @@ func (x *exchange) uploadWriter() io.Writer {
 	if !ok || x.r.Proto != "HTTP/1.1" {
 		return x.w
 	}
-	return sendingFiles(x.w, socket)
+	return sendingFiles(x.w, socket, admit.ClientOf(x.ctx))
 }

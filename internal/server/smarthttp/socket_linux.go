@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/memo"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 // A fileSender is an answer that is also an [upload.PartWriter].
@@ -23,14 +24,15 @@ type fileSender struct {
 	*answer
 	socket *net.TCPConn
 	raw    syscall.RawConn
+	client *admit.Client
 }
 
-func sendingFiles(a *answer, socket *net.TCPConn) io.Writer {
+func sendingFiles(a *answer, socket *net.TCPConn, client *admit.Client) io.Writer {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return a
 	}
-	return fileSender{a, socket, raw}
+	return fileSender{a, socket, raw, client}
 }
 
 // WriteParts sends parts, which must not all be empty, as one chunk.
@@ -60,16 +62,23 @@ func (s fileSender) cork(on int) {
 	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, on) })
 }
 
-func (s fileSender) send(part upload.Part) error {
-	_, err := s.pace.within(s.socket.SetWriteDeadline, func() (_ int, err error) {
-		if len(part.Bytes) > 0 {
-			_, err = s.socket.Write(part.Bytes)
-		}
-		if err == nil && part.Value.Len() > 0 {
-			err = s.sendFile(part.Value)
-		}
-		return len(part.Bytes) + part.Value.Len(), err
-	})
+// send moves one part, in steps that are short enough to show the client's rate.
+func (s fileSender) send(part upload.Part) (err error) {
+	for err == nil && len(part.Bytes)+part.Value.Len() > 0 {
+		var value memo.Value
+		data := part.Bytes[:min(len(part.Bytes), admit.StepBytes)]
+		part.Bytes = part.Bytes[len(data):]
+		value, part.Value = part.Value.Cut(admit.StepBytes - len(data))
+		_, err = s.client.Send(func() (_ int, err error) {
+			if len(data) > 0 {
+				_, err = s.socket.Write(data)
+			}
+			if err == nil && value.Len() > 0 {
+				err = s.sendFile(value)
+			}
+			return len(data) + value.Len(), err
+		})
+	}
 	return err
 }
 

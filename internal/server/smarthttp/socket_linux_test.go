@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/memo"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 // serveParts answers each request with write, and returns how to make one.
@@ -21,6 +22,7 @@ func serveParts(t *testing.T, write func(io.Writer, upload.PartWriter) error) (g
 		}
 	}))
 	server.Config.ConnContext = WithSocket
+	admit.NewRoom(admit.DefaultCapacity).Guard(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	return func() ([]byte, error) {

@@ -5,6 +5,8 @@ package smarthttp
 import (
 	"io"
 	"net"
+
+	"kedge.dev/kedge/internal/server/admit"
 )
 
-func sendingFiles(a *answer, _ *net.TCPConn) io.Writer { return a }
+func sendingFiles(a *answer, _ *net.TCPConn, _ *admit.Client) io.Writer { return a }

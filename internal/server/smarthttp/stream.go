@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -13,33 +12,12 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 )
 
-// A client may be silent for stallTime, and gains a second for each
-// slowestBytesPerSecond that it moves. So neither stalling nor trickling holds a
-// place for long, and a slow link may take as long as it needs.
-const (
-	stallTime             = time.Minute
-	slowestBytesPerSecond = 1 << 10
-)
-
-// pace is the time that a client has left.
-type pace struct{ debt time.Duration }
-
-// within runs a read or write that setDeadline can cut short.
-func (p *pace) within(setDeadline func(time.Time) error, move func() (int, error)) (int, error) {
-	begun := time.Now()
-	_ = setDeadline(begun.Add(stallTime - p.debt)) // Only a test's fake connection has no deadlines.
-	n, err := move()
-	p.debt = max(0, p.debt+time.Since(begun)-time.Duration(n)*time.Second/slowestBytesPerSecond)
-	return n, err
-}
-
 // An answer is the response to one request. Its headers leave with its first
 // byte, so until then it can still become an error.
 type answer struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	route   Route
-	pace    pace
 	begun   bool
 	// preamble goes before the first byte.
 	preamble []byte
@@ -71,7 +49,7 @@ func (a *answer) begin() {
 
 func (a *answer) Write(p []byte) (int, error) {
 	a.begin()
-	return a.pace.within(a.control.SetWriteDeadline, func() (int, error) { return a.ResponseWriter.Write(p) })
+	return a.ResponseWriter.Write(p)
 }
 
 // Flush sends what has been written, and the headers in any case.
@@ -86,30 +64,25 @@ func (a *answer) sendError(message string) { _, _ = a.Write(pktline.AppendError(
 
 // A requestBody is a request's bytes as they are on the wire.
 type requestBody struct {
-	source  io.Reader
-	control *http.ResponseController
-	pace    pace
+	source io.Reader
 	// atEnd, if set, runs before the reader is told that the body has ended.
 	atEnd func() error
 	err   error
 }
 
 func (x *exchange) rawBody() *requestBody {
-	return &requestBody{source: x.r.Body, control: x.w.control}
+	return &requestBody{source: x.r.Body}
 }
 
 func (b *requestBody) Read(p []byte) (n int, err error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	n, b.err = b.pace.within(b.control.SetReadDeadline, func() (int, error) { return b.source.Read(p) })
-	if errors.Is(b.err, io.EOF) {
-		_ = b.control.SetReadDeadline(time.Time{})
-		if b.atEnd != nil {
-			if err := b.atEnd(); err != nil {
-				b.err = err
-				return 0, err
-			}
+	n, b.err = b.source.Read(p)
+	if errors.Is(b.err, io.EOF) && b.atEnd != nil {
+		if err := b.atEnd(); err != nil {
+			b.err = err
+			return 0, err
 		}
 	}
 	return n, b.err

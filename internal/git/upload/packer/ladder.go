@@ -3,7 +3,6 @@ package packer
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"weak"
 
 	"kedge.dev/kedge/internal/git"
@@ -25,9 +24,8 @@ const (
 type Ladder struct {
 	// turn is held for a whole climb, so that clones which arrive together walk
 	// the history once. It guards rungs.
-	turn     chan struct{}
-	makeTurn sync.Once
-	rungs    []*rung // most recently used first
+	turn  Turn
+	rungs []*rung // most recently used first
 }
 
 // A rung is immutable. It refers to its files weakly, and only to compare them.
@@ -44,13 +42,10 @@ func (l *Ladder) climb(m *marker) error {
 	if err != nil || top == nil {
 		return err
 	}
-	l.makeTurn.Do(func() { l.turn = make(chan struct{}, 1) })
-	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-	case <-m.ctx.Done():
-		return m.ctx.Err()
+	if err := l.turn.Take(m.ctx, m.Account); err != nil {
+		return err
 	}
+	defer l.turn.Release()
 	start, err := l.highestBelow(m.Graph, top)
 	if err != nil {
 		return err

@@ -40,6 +40,8 @@ type Order struct {
 	Ladder  *Ladder
 	// Owner, unless zero, has outlines kept for it.
 	Owner Owner
+	// Account must not be nil.
+	Account Account
 
 	Span  history.Span
 	Named []Named
@@ -51,6 +53,27 @@ type Order struct {
 	Backfills          bool
 	Thin, OffsetDeltas bool
 }
+
+// An Account is told what the making of a pack uses, so that a server can share
+// its processors and memory among many.
+type Account interface {
+	// Await runs wait, which blocks on the work of another request.
+	Await(wait func()) error
+	// Charge says roughly how much heap is held until the pack has been written.
+	Charge(bytes int64)
+}
+
+// Unmetered is an Account that counts nothing.
+type Unmetered struct{}
+
+// Await only waits.
+func (Unmetered) Await(wait func()) error {
+	wait()
+	return nil
+}
+
+// Charge does nothing.
+func (Unmetered) Charge(int64) {}
 
 // A Named is a tag, tree or blob that is wanted by its id. What a tag points at
 // must be wanted too.
@@ -102,6 +125,7 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 	if j.suitsPlan() {
 		p, err := j.plan()
 		if err == nil {
+			j.Account.Charge(p.heapBytes())
 			return writePack(w, p.kept.len()+len(p.ids), p.write)
 		}
 		if !errors.Is(err, errTooLarge) {
@@ -112,6 +136,7 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 	if err != nil {
 		return err
 	}
+	j.Account.Charge(s.heapBytes())
 	return writePack(w, s.send.count(), s.write)
 }
 

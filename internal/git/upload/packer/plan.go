@@ -59,6 +59,17 @@ func (j *job) plan() (*plan, error) {
 	return p, p.addTags()
 }
 
+// heapBytes estimates what the plan holds while it is written. An outline is shared,
+// and is not counted.
+func (p *plan) heapBytes() int64 {
+	const listedBytes = 2*git.IDBytes + 24 // two ids, an offset and slots of a table
+	bytes := len(p.ids) * listedBytes
+	if p.kept != nil {
+		bytes += len(p.kept.chosen)
+	}
+	return int64(bytes)
+}
+
 // spanCommits returns the commits to send, parents first.
 func (j *job) spanCommits() (commits []*history.Commit, err error) {
 	parents := 0

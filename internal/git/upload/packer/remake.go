@@ -39,6 +39,9 @@ func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) erro
 	if err != nil {
 		return err
 	}
+	if len(body) > maxPooledBytes {
+		j.Account.Charge(2 * int64(len(body)))
+	}
 	buffer := buffers.Get()
 	defer returnBuffer(buffer)
 	header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}

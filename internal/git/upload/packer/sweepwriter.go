@@ -1,6 +1,10 @@
 package packer
 
-import "kedge.dev/kedge/internal/git/pack"
+import (
+	"unsafe"
+
+	"kedge.dev/kedge/internal/git/pack"
+)
 
 // maxRecentOffsets bounds the objects whose offsets are kept. A delta on any
 // other names its base by id, which takes some 17 bytes more.
@@ -21,6 +25,13 @@ type sweepWriter struct {
 type recentOffset struct {
 	at     place
 	offset int64
+}
+
+// heapBytes estimates what the sweep holds while it is written: two marks for each
+// stored object, and the recent offsets.
+func (s *sweep) heapBytes() int64 {
+	rows := s.Objects.Len()
+	return int64(rows/4 + min(rows, maxRecentOffsets)*int(unsafe.Sizeof(recentOffset{})))
 }
 
 func (s *sweep) write(out *stream) error {

@@ -4,12 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 )
-
-// A client is cut off if it sends nothing, or takes less than a chunk, for
-// stallTimeout. Otherwise it could keep its place in a lane for ever.
-const stallTimeout = 30 * time.Second
 
 // maxDrainBytes bounds what is read of a request that has already failed.
 const maxDrainBytes = 4 << 20
@@ -18,12 +13,10 @@ const maxDrainBytes = 4 << 20
 type promptBody struct{ *exchange }
 
 func (b promptBody) Read(p []byte) (int, error) {
-	b.w.SetReadDeadline(time.Now().Add(stallTimeout))
 	n, err := b.r.Body.Read(p)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return n, refuse(http.StatusBadRequest, "the request was cut short")
 	}
-	b.w.SetReadDeadline(time.Time{})
 	return n, err
 }
 
@@ -32,6 +25,7 @@ func (b promptBody) Read(p []byte) (int, error) {
 // sending. Strangers are not worth the wait.
 func (x *exchange) drain() {
 	if x.caller != nil && x.caller.Grant != nil {
+		x.seat.Leave()
 		_, _ = io.CopyN(io.Discard, promptBody{x}, maxDrainBytes)
 	}
 }
