@@ -138,7 +138,7 @@ func startHuge(t *testing.T, idle int) (*cluster, *repo) {
 	var commands []string
 	base := ann.ID("main")
 	for i := range hugeRefs {
-		commands = append(commands, fmt.Sprintf("%s %s refs/pull/%d/head", zero, base, i))
+		commands = append(commands, fmt.Sprintf("%s %s refs/heads/old/%d", zero, base, i))
 	}
 	for i := range idle {
 		id := ann.Git("commit-tree", "-p", "main", "-m", fmt.Sprint(i), "main^{tree}")
@@ -223,5 +223,69 @@ func TestOwnRefsOutlastOthersInTheListing(t *testing.T) {
 		if refs := strings.Count(listing, " refs/"); strings.Contains(listing, "bobs") != want || refs > 8500 {
 			t.Errorf("of %d refs, want Bob's to be listed: %v", refs, want)
 		}
+	}
+}
+
+// createLocally makes refs in a client's repository, named by the format.
+func createLocally(t *testing.T, r *repo, format string, count int) {
+	t.Helper()
+	var commands []byte
+	id := r.ID("main")
+	for i := range count {
+		commands = fmt.Appendf(commands, "%s "+format+"\n", id, i)
+	}
+	if err := os.WriteFile(filepath.Join(r.Git("rev-parse", "--absolute-git-dir"), "packed-refs"), commands, 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFewBranchesAndTagsAreAllListed(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	ann := seed(t, c, c.Servers[0].Remote("acme/mirror"), files{"a": "1"})
+	base := ann.ID("main")
+	createRefs(t, c, "acme/mirror", "refs/pull/%d/head", hugeRefs, base)
+	createRefs(t, c, "acme/mirror", "refs/tags/v%d", 300, base)
+	createRefs(t, c, "acme/mirror", "refs/heads/idle/%d", 300, base)
+	status, answer := c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/mirror/forks", c.Token, strings.NewReader(`{"name": "acme/fork"}`))
+	if status != http.StatusCreated {
+		t.Fatal(answer)
+	}
+	for _, name := range []string{"acme/mirror", "acme/fork"} {
+		bob := c.Clone(t, c.Servers[1].Remote(name))
+		bob.Commit(files{"a": "2"})
+		bob.Git("tag", "new")
+		bob.Git("push", "--tags")
+		bob.Git("push", "origin", "--delete", "idle/1", "v1")
+		bob.Git("push", "origin", "--force-with-lease", "HEAD:idle/2")
+		bob.Git("push", "origin", "--prune", "refs/heads/*:refs/heads/*")
+		_, listing := c.Servers[0].Do(http.MethodGet, "/"+name+pushListing, c.Token, nil)
+		count := func(prefix string) int { return strings.Count(listing, " refs/"+prefix) }
+		if got := [3]int{count("heads/"), count("tags/"), count("pull/")}; got != [3]int{1, 300, 0} {
+			t.Errorf("%s lists %v branches, tags and others", name, got)
+		}
+	}
+}
+
+func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
+	c, ann := startHuge(t, 0)
+	const tags = 2000 // Git takes time in the square of this.
+	createRefs(t, c, "acme/mono", "refs/tags/v%d", tags, ann.ID("main"))
+	createLocally(t, ann, "refs/tags/v%d", tags)
+	ann.Commit(files{"a": "2"})
+	remote := func(server int, token string) string {
+		return testcluster.WithToken(c.Servers[server].Remote("acme/mono"), token)
+	}
+
+	// A token that may not write the old tags is refused for another reason.
+	narrow := c.Mint(auth.Grant{Subject: "narrow", RefPrefixes: []string{"refs/tags/new"}})
+	for i, token := range []string{c.Mint(auth.Grant{Subject: "ann"}), narrow} {
+		tag := fmt.Sprint("new", i)
+		ann.Git("tag", tag)
+		ann.Fails("listed from now on", "push", "--tags", remote(1, token))
+		ann.Git("push", "--tags", remote(2, token))
+		checkRef(t, ann, remote(0, token)+"/only/refs/tags/new", "refs/tags/"+tag, "HEAD")
+	}
+	if _, listing := c.Servers[0].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "refs/tags/v") {
+		t.Error("the listing of another subject has grown")
 	}
 }

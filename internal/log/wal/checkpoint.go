@@ -58,19 +58,21 @@ type memory struct {
 	// Trail leaves out the last fingerprint, which is the manifest's.
 	Trail     []Fingerprint `cbor:"16,keyasint,omitempty"`
 	Deletions []deletion    `cbor:"17,keyasint,omitempty"`
+	Widenings []widening    `cbor:"60,keyasint,omitempty"`
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
 	trail := s.trail.items[:max(0, len(s.trail.items)-1)]
-	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk)+len(trail)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
+	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk)+len(s.Recent.widenings)+len(trail)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
 		Verdicts:   slices.Collect(s.verdicts.Scan),
 		Recent:     slices.Collect(s.Recent.ByName()),
 		Trunk:      s.Recent.Trunk,
+		Widenings:  s.Recent.widenings,
 		Timeline:   s.Timeline,
 		TrunkMoves: s.Recent.trunkMoves,
 		Trail:      trail,
@@ -129,6 +131,7 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
 	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
+	s.Recent.widenings = mem.Widenings
 	s.trail.items = mem.Trail
 	if m.Position > 0 {
 		s.trail.push(Fingerprint{Position: m.Position, Sum: m.Sum})

@@ -74,7 +74,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	case 15:
 		e.Intend = &Intend{Key: pack.Link.Key}
 	case 16:
-		e.Notice = &Notice{Names: []string{name.Draw(t, "name")}}
+		e.Notice = &Notice{Names: []string{name.Draw(t, "name")}, Prefixes: []string{name.Draw(t, "prefix")}}
 	case 17:
 		e.Configure = &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: name.Draw(t, "name")}}
 	default:

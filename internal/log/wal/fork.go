@@ -27,6 +27,8 @@ type Fork struct {
 	Tables    []bucket.Link `cbor:"3,keyasint,omitempty"`
 	RefCount  int64         `cbor:"4,keyasint,omitempty"`
 	Head      string        `cbor:"5,keyasint,omitempty"`
+	// BranchesAndTags is as in [Facts].
+	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 	// Version is the highest that a ref in the tables can have.
 	Version uint64 `cbor:"16,keyasint,omitempty"`
 }
@@ -45,6 +47,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	s.erase()
 	s.begin()
+	s.BranchesAndTags = f.BranchesAndTags
 	s.Forked, s.Ancestors = s.Position, f.Ancestors
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version

@@ -146,10 +146,10 @@ func (s *State) update(u Update, e *Entry) {
 	}
 	s.write(s.Refs, u, e)
 	if u.Old.IsZero() {
-		s.RefCount++
+		s.countRef(u.Name, 1)
 	}
 	if u.New.IsZero() {
-		s.RefCount--
+		s.countRef(u.Name, -1)
 	}
 	if strings.HasPrefix(u.Name, "refs/tags/") {
 		s.changeTags(e)

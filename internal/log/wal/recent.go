@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/btree"
 
@@ -34,6 +35,21 @@ type Recent struct {
 	trunkMoves uint64
 
 	byName, byAge *btree.BTreeG[*RecentRef]
+	// widenings is newest first. It is shared between states, and never edited.
+	widenings []widening
+}
+
+// IsBranchOrTag reports whether a ref counts toward [Facts.BranchesAndTags].
+func IsBranchOrTag(name string) bool {
+	return strings.HasPrefix(name, "refs/heads/") || strings.HasPrefix(name, "refs/tags/")
+}
+
+// countRef adds n to the counts that a ref of that name belongs to.
+func (f *Facts) countRef(name string, n int64) {
+	f.RefCount += n
+	if IsBranchOrTag(name) {
+		f.BranchesAndTags += n
+	}
 }
 
 // A RecentRef is a ref that was lately written, or fetched by name.
@@ -45,9 +61,12 @@ type RecentRef struct {
 	Used  Position
 }
 
-// A Notice adds refs to the recent ones. It changes no ref.
+// A Notice adds to push listings. It changes no ref.
 type Notice struct {
+	// Names become recent refs, for everyone.
 	Names []string `cbor:"1,keyasint"`
+	// Prefixes are listed for the entry's actor alone.
+	Prefixes []string `cbor:"2,keyasint,omitempty"`
 }
 
 func (n *Notice) apply(s *State, e *Entry) (Verdict, error) {
@@ -58,6 +77,7 @@ func (n *Notice) apply(s *State, e *Entry) (Verdict, error) {
 		}
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
 	}
+	s.Recent.widen(e, n.Prefixes)
 	return verdict(Accepted)
 }
 
@@ -71,7 +91,8 @@ func newRecent() Recent {
 }
 
 func (r Recent) clone() Recent {
-	return Recent{Trunk: r.Trunk, trunkMoves: r.trunkMoves, byName: r.byName.Copy(), byAge: r.byAge.Copy()}
+	r.byName, r.byAge = r.byName.Copy(), r.byAge.Copy()
+	return r
 }
 
 // Len returns the number of recent refs.

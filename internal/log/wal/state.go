@@ -90,6 +90,9 @@ type Facts struct {
 	// Holds is what forks use of this log's files, from this life or another.
 	Holds []Share `cbor:"22,keyasint,omitempty"`
 	Hooks []Hook  `cbor:"23,keyasint,omitempty"`
+
+	// BranchesAndTags is how many of the refs are either.
+	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 }
 
 // NewState returns the state of an empty log.

@@ -139,6 +139,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		from, fork = max(m.Position, f.began), &wal.Fork{
 			Ancestors: slices.Concat([]wal.Ancestor{{Incarnation: snap.Incarnation(), Through: snap.Position}}, snap.Ancestors),
 			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head, Version: m.Facts.Version(m.Position),
+			BranchesAndTags: m.Facts.BranchesAndTags,
 		}
 		for _, p := range snap.Packs {
 			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight, Skeleton: p.Skeleton})

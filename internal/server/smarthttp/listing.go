@@ -3,7 +3,9 @@ package smarthttp
 import (
 	"io"
 	"iter"
+	"strings"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
@@ -12,9 +14,13 @@ import (
 )
 
 // A push has to be shown refs before it says which one it wants. A repository
-// with more than maxOrdinaryRefs shows only the default branch and up to
-// maxListedRefs that were lately used: the maxCommonRefs that anyone used last,
-// and then older ones that the caller did.
+// with more than maxOrdinaryRefs shows only these:
+//
+//   - the default branch;
+//   - all branches and tags, unless there are more than maxOrdinaryRefs of those too;
+//   - the refs for want of which the caller's pushes were lately refused;
+//   - up to maxListedRefs that were lately used: the maxCommonRefs that anyone used
+//     last, and then older ones that the caller did.
 const (
 	maxOrdinaryRefs = 10_000
 	maxListedRefs   = wal.MaxRecentRefs / 2
@@ -40,25 +46,63 @@ func (x *exchange) listForPush() error {
 		x.caller.Preload()
 		repo := x.show(s)
 		if x.trims(s.State) {
-			refs := recentRefs(repo, x.caller.Actor())
-			return x.inLane(x.Lanes.Light, func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
+			covered := x.alwaysListed(s.State)
+			refs := trimmedRefs(repo, covered, x.caller.Actor())
+			return x.inLane(x.listingLane(repo, covered...), func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
 		}
 		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.Trunk) })
 	})
 }
 
-// recentRefs yields the default branch and the recent refs that fit.
-func recentRefs(repo shown, actor string) iter.Seq2[git.Ref, error] {
+// listsBranchesAndTags reports whether even a trimmed listing has all of them.
+func listsBranchesAndTags(s *wal.State) bool { return s.BranchesAndTags <= maxOrdinaryRefs }
+
+// alwaysListed returns the refs that the caller is shown, recent or not.
+func (x *exchange) alwaysListed(s *wal.State) cover {
+	prefixes := s.Recent.Prefixes(x.caller.Actor(), time.Now())
+	if listsBranchesAndTags(s) {
+		prefixes = append(prefixes, "refs/heads/", "refs/tags/")
+	}
+	return newCover(prefixes)
+}
+
+// trimmedRefs yields the default branch, the covered refs and the recent refs that fit.
+func trimmedRefs(repo shown, covered cover, actor string) iter.Seq2[git.Ref, error] {
 	recent := repo.snapshot.Recent
 	ownSince, othersSince := recentCutoffs(recent, actor)
 	return func(yield func(git.Ref, error) bool) {
-		head, ok, err := repo.Ref(repo.Head())
-		if (ok || err != nil) && (!yield(head, err) || err != nil) {
+		// pass reports whether to go on.
+		pass := func(ref git.Ref, err error) bool { return yield(ref, err) && err == nil }
+		lookUp := func(name string) bool {
+			ref, ok, err := repo.Ref(name)
+			if !ok && err == nil {
+				return true
+			}
+			return pass(ref, err)
+		}
+		head := repo.Head()
+		if !lookUp(head) {
 			return
 		}
+		for _, prefix := range covered {
+			if name, exact := strings.CutSuffix(prefix, endOfName); exact {
+				if name != head && !lookUp(name) {
+					return
+				}
+				continue
+			}
+			for ref, err := range repo.Refs(prefix, "") {
+				if ref.Name != head && !pass(ref, err) {
+					return
+				}
+			}
+		}
 		for ref := range recent.ByName() {
-			fits := ref.Used >= othersSince || ref.Used >= ownSince && ref.Actor == actor
-			if fits && ref.Name != head.Name && !yield(git.Ref{Name: ref.Name, ID: ref.ID}, nil) {
+			fits := ref.Used >= othersSince || (ref.Used >= ownSince && ref.Actor == actor)
+			if !fits || ref.Name == head || covered.has(ref.Name) {
+				continue
+			}
+			if !yield(git.Ref{Name: ref.Name, ID: ref.ID}, nil) {
 				return
 			}
 		}

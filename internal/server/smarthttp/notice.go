@@ -46,7 +46,7 @@ func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) e
 // branch and then asks for a commit, so it never names the one it wants, and
 // nor does any fetch in protocol v0. The search costs less than that listing did.
 func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
-	if len(wants) > maxCloneWants {
+	if len(wants) > maxCloneWants || listsBranchesAndTags(s) {
 		return nil, nil
 	}
 	wants = slices.Clone(wants)
@@ -87,7 +87,11 @@ func freshRefs(s *wal.State) iter.Seq[*wal.RecentRef] {
 	}
 }
 
-func isFresh(s *wal.State, name string) bool {
+// isListedForAll reports whether everyone is shown a ref, and will be for a good while.
+func isListedForAll(s *wal.State, name string) bool {
+	if name == s.Head || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
+		return true
+	}
 	if wanted, ok := s.Recent.Get(name); ok {
 		for ref := range freshRefs(s) {
 			if ref == wanted {
@@ -103,10 +107,10 @@ func isFresh(s *wal.State, name string) bool {
 func (x *exchange) notice(s *wal.State, names []string) error {
 	var unlisted []string
 	for _, name := range names {
-		if name == s.Head || !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
+		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
 			continue
 		}
-		if isFresh(s, name) {
+		if isListedForAll(s, name) {
 			continue
 		}
 		_, exists, err := s.Refs.Get(name)
@@ -125,4 +129,29 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 		x.Log.WarnContext(x.ctx, "cannot log a notice", "repo", x.repo, "error", err)
 	}
 	return nil
+}
+
+// widenListing has the caller shown, on every server, the refs of a refused push.
+// It reports whether the push took one for absent that may not have been listed.
+//
+// The refs are logged as a few prefixes, for this caller alone. So a push of any
+// size takes little of the state, and nothing from the listings of others.
+func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened bool, err error) {
+	var names []string
+	for _, u := range updates {
+		_, exists, err := s.Refs.Get(u.Name)
+		if err != nil {
+			return false, err
+		}
+		if exists {
+			names = append(names, u.Name)
+			widened = widened || (u.Old.IsZero() && !isListedForAll(s, u.Name))
+		}
+	}
+	if !widened {
+		return false, nil
+	}
+	notice := &wal.Notice{Prefixes: coverOf(names, wal.MaxNoticedPrefixes)}
+	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Notice: notice})
+	return err == nil, err
 }

@@ -3,9 +3,9 @@ package smarthttp
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -117,10 +117,9 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 		status, message := x.explain(err)
 		return &push.Refusal{Update: push.Whole, Reason: message, BadPack: status == http.StatusBadRequest}
 	}
+	x.explainUnlisted(c.updates, refusal, report)
 	switch code := refusal.Verdict.Code; {
-	case code == wal.Moved && c.updates[refusal.Update].Old.IsZero():
-		x.explainUnlisted(c.updates[refusal.Update:], report)
-	case code == wal.Moved:
+	case code == wal.Moved && !c.updates[refusal.Update].Old.IsZero():
 		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
 	case code == wal.Clash:
 		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
@@ -128,25 +127,36 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	return refusal
 }
 
-// explainUnlisted helps a client that was refused for not knowing of a ref, if
-// that may be because it was not shown the ref.
-func (x *exchange) explainUnlisted(updates []wal.Update, report *report) {
-	s, err := x.caller.Recent(x.ctx)
+// explainUnlisted helps a client that may have been refused for not being shown a ref.
+// Any refusal can come of that: Git sends the tags that it was not shown, and a token
+// may not be allowed to write them.
+func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, report *report) {
+	createsSome := slices.ContainsFunc(updates, func(u wal.Update) bool { return u.Old.IsZero() })
+	if !createsSome || refusal.Update == push.Whole {
+		return
+	}
+	take := x.caller.Recent
+	if refusal.Verdict.Position == 0 {
+		take = x.caller.Confirm // Without a verdict, the copy may be behind or cold.
+	}
+	s, err := take(x.ctx)
 	if err != nil {
 		return
 	}
 	defer s.Release()
-	name := updates[0].Name
-	if _, shown, _ := x.show(s).Ref(name); !shown && x.view != "" {
-		report.say(fmt.Sprintf("%s exists, but is outside this view. Push through a view that shows it.\n", name))
-	}
-	if x.trims(s.State) {
-		names := make([]string, len(updates))
-		for i, u := range updates {
-			names[i] = u.Name
+	refused := updates[refusal.Update]
+	if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
+		if _, shown, _ := x.show(s).Ref(refused.Name); !shown {
+			report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
 		}
-		x.caller.Repair(x.notice(s.State, names))
-		report.say(fmt.Sprintf("%s already exists. This repository has too many refs to list them all\n"+
-			"for a push; that one is listed from now on, so push again.\n", name))
+	}
+	if !x.trims(s.State) {
+		return
+	}
+	widened, err := x.widenListing(s.State, updates)
+	x.caller.Repair(err)
+	if widened {
+		report.say("This repository has too many refs to list them all for a push, and some of\n" +
+			"yours exist already. They are listed from now on, for an hour, so push again.\n")
 	}
 }
