@@ -21,6 +21,7 @@ import (
 type tortureCommand struct {
 	Mixed    tortureRun      `cmd:"" name:"run" default:"withargs" help:"Start a cluster, load it, break it, and check what clients saw."`
 	Failover tortureFailover `cmd:"" help:"Kill and pause the committer under a steady load; no push through another server may fail or be slow."`
+	Drill    tortureDrill    `cmd:"" help:"Stage late entries, restores, wrong clocks, damaged spools, outages and floods, each on a cluster of its own."`
 	Faults   tortureFaults   `cmd:"" help:"Only start a cluster and break it."`
 	Record   tortureRecord   `cmd:"" help:"Only load some URLs and write a history."`
 	Audit    tortureAudit    `cmd:"" help:"Only clone every repository that some histories mention, and write a history."`
@@ -38,6 +39,7 @@ type tortureCluster struct {
 	Dir     string `help:"A new folder for histories, logs and data. Default: a temporary one."`
 	Servers int    `default:"8"`
 	Tier    string `default:"standard" help:"The store's latency tier."`
+	Port    int    `help:"The first port for the store and the servers. Default: any."`
 }
 
 type tortureSchedule struct {
@@ -69,7 +71,7 @@ func (c tortureCluster) config(retain time.Duration) (rig.Config, error) {
 	if c.Dir == "" {
 		c.Dir, err = os.MkdirTemp("", "kedge-torture")
 	}
-	return rig.Config{Kedge: kedge, Dir: c.Dir, Servers: c.Servers, Tier: c.Tier, Retain: retain}, err
+	return rig.Config{Kedge: kedge, Dir: c.Dir, Servers: c.Servers, Tier: c.Tier, Retain: retain, Port: c.Port}, err
 }
 
 func (s tortureSchedule) seeded(seed uint64) rig.Schedule {
@@ -120,6 +122,36 @@ func (c *tortureFailover) Run(ctx context.Context) error {
 	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos[:1]}
 	trial := torture.Trial{Cluster: cluster, Load: load, Check: check.Options{MaxWait: c.MaxWait}, Out: os.Stdout}
 	return trial.Failover(ctx, c.Pushes, c.Pause, c.Rounds)
+}
+
+type tortureDrill struct {
+	tortureCommon
+	tortureCluster
+	Names      []string      `arg:"" optional:"" help:"Default: all of them. Give \"help\" for a list."`
+	Duration   time.Duration `default:"40s" help:"How long each drill goes on starting rounds. Outages and floods take the time that they need."`
+	Teams      int           `default:"8" help:"Teams of five clients in the mixed load."`
+	Rate       float64       `default:"800" help:"The most operations a second."`
+	GitOnly    bool          `help:"Leave the API out of the mixed load, as for a build whose API is older."`
+	SafetyOnly bool          `help:"Leave out the rules about speed and availability."`
+}
+
+func (c *tortureDrill) Run(ctx context.Context) error {
+	cluster, err := c.config(c.Retain)
+	if err != nil {
+		return err
+	}
+	if c.Names == nil {
+		c.Names = torture.Drills()
+	}
+	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate}
+	for _, name := range c.Names {
+		trial := torture.Trial{Cluster: cluster, Load: load, Check: check.Options{SafetyOnly: c.SafetyOnly}, GitOnly: c.GitOnly, Out: os.Stdout}
+		trial.Cluster.Dir = filepath.Join(cluster.Dir, name)
+		if failure := trial.Drill(ctx, name, c.Duration); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", name, failure))
+		}
+	}
+	return err
 }
 
 type tortureFaults struct {

@@ -29,6 +29,8 @@ type Trial struct {
 	// Load needs no URLs, token, retention or use of the API: they are the cluster's.
 	Load  record.Config
 	Check check.Options
+	// GitOnly leaves the API out of the mixed load.
+	GitOnly bool
 	// Out takes progress and the report.
 	Out io.Writer
 }
@@ -85,7 +87,7 @@ func (t Trial) run(ctx context.Context, scenario func(*rig.Rig, *record.Recorder
 	fmt.Fprintf(t.Out, "seed %d, %d servers, in %s\n", t.Load.Seed, t.Cluster.Servers, t.Cluster.Dir)
 	t.Load.URLs, t.Load.Token = cluster.URLs(), cluster.Token
 	t.Load.Retain, t.Check.Retain = t.Cluster.Retain, t.Cluster.Retain
-	t.Load.API, t.Load.HookAddress = true, "127.0.0.1:0"
+	t.Load.API, t.Load.HookAddress = !t.GitOnly, "127.0.0.1:0"
 	stalls := watchStalls()
 	err = t.record("clients.jsonl", func(recorder *record.Recorder) error { return scenario(cluster, recorder) })
 	fmt.Fprintln(t.Out, stalls())

@@ -8,6 +8,9 @@
 // looks for a cycle in the order that unique values and real time force on a
 // whole repository (order.go). The rest are direct rules (values.go, live.go).
 //
+// A restore from a backup makes a repository's history a tree, and each branch
+// of that is checked as if it were the only one (restore.go).
+//
 // The API names positions and its feed claims to be the log, so the feed is put
 // together and every other answer held against it (feed.go, positions.go).
 package check
@@ -32,12 +35,15 @@ type Options struct {
 	// SafetyOnly leaves out the rules that depend on speed, or on a complete
 	// record of the faults.
 	SafetyOnly bool
+	// Needs names the kinds of request that must have succeeded, and of fault
+	// that must have struck, for the history to prove anything.
+	Needs []string
 }
 
 // Rule names one thing that is checked. docs/promises.md maps promises to rules.
 type Rule string
 
-// The safety rules, which no fault excuses.
+// The safety rules, which no fault excuses. Each history.Promise is one too.
 const (
 	Linearizable Rule = "linearizable"
 	OneOrder     Rule = "one-order"
@@ -56,6 +62,7 @@ const (
 	Available     Rule = "available"
 	NoStarvation  Rule = "no-starvation"
 	PromptRefusal Rule = "prompt-refusal"
+	BriefOutage   Rule = "brief-outage"
 )
 
 // Violation is one broken rule.
@@ -70,7 +77,7 @@ type Violation struct {
 // Run checks a history. It sorts the events, and widens them by the clock error.
 func Run(events []*history.Event, opts Options) *Report {
 	slices.SortFunc(events, func(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) })
-	report := newReport(events)
+	report := newReport(events, opts.Needs)
 	var faults, operations []*history.Event
 	repos := map[string][]*history.Event{}
 	for _, e := range events {
@@ -89,14 +96,17 @@ func Run(events []*history.Event, opts Options) *Report {
 
 	var families []*family
 	for _, name := range slices.Sorted(maps.Keys(repos)) {
-		repo, disagreements := mergeRepeats(repos[name])
-		report.add(disagreements...)
-		report.add(checkLog(repo, report)...)
-		values := indexValues(repo)
-		report.add(checkAnswers(repo, values, opts.Retain)...)
-		report.add(checkOrder(repo, values)...)
-		families = append(families, splitFamilies(repo)...)
+		for _, branch := range splitAtRestores(repos[name], faults) {
+			repo, disagreements := mergeRepeats(branch)
+			report.add(disagreements...)
+			report.add(checkLog(repo, report)...)
+			values := indexValues(repo)
+			report.add(checkAnswers(repo, values, opts.Retain)...)
+			report.add(checkOrder(repo, values)...)
+			families = append(families, splitFamilies(repo)...)
+		}
 	}
+	report.add(checkScripts(operations)...)
 	report.Repos, report.Families = len(repos), len(families)
 	report.add(checkFamilies(families)...)
 	report.add(checkConfirmed(operations, faults)...)

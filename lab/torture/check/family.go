@@ -53,11 +53,15 @@ func splitFamilies(repo []*history.Event) []*family {
 }
 
 // state holds the value of each of a family's refs, as one rune a ref, so that
-// states compare and hash as strings.
+// states compare and hash as strings. One more rune a ref follows: the highest
+// generation of any push that has changed it.
 type state string
 
 // absent is the rune of a ref that does not exist.
 const absent = '0'
+
+// firstRune lies above the surrogates, which a string cannot hold.
+const firstRune = 0x10000
 
 // change is an update in terms of a state.
 type change struct {
@@ -71,6 +75,15 @@ type step struct {
 	end     history.Time
 	changes []change
 	saw     state
+	// generation counts the family's unknown outcomes that had been given when a
+	// push began. Once a push of a generation above lastGeneration has changed one
+	// of its refs, an unknown push may not apply.
+	generation, lastGeneration rune
+}
+
+// overtaken reports whether an unknown push has lost its right to apply.
+func (p *step) overtaken(generations []rune) bool {
+	return p.end == never && slices.ContainsFunc(p.changes, func(c change) bool { return generations[c.ref] > p.lastGeneration })
 }
 
 // expects reports whether all of a push's old values hold in s.
@@ -93,8 +106,7 @@ type encoding struct {
 func (c *encoding) rune(value string) rune {
 	r, known := c.runes[value]
 	if !known {
-		// Above the surrogates, which a string cannot hold.
-		r = 0x10000 + rune(len(c.runes))
+		r = firstRune + rune(len(c.runes))
 		c.runes[value], c.values[r] = r, value
 	}
 	return r
@@ -103,8 +115,19 @@ func (c *encoding) rune(value string) rune {
 // encode returns the family's pushes and listings as steps.
 func (f *family) encode() (c *encoding, pushes, listings []*step) {
 	c = &encoding{runes: map[string]rune{"": absent}, values: map[rune]string{}}
+	var unknownAt []history.Time
 	for _, e := range f.pushes {
-		push := &step{event: e, end: lastEffect(e)}
+		if lastEffect(e) == never {
+			unknownAt = append(unknownAt, e.End)
+		}
+	}
+	slices.Sort(unknownAt)
+	generation := func(at history.Time) rune {
+		before, _ := slices.BinarySearch(unknownAt, at)
+		return firstRune + rune(before)
+	}
+	for _, e := range f.pushes {
+		push := &step{event: e, end: lastEffect(e), generation: generation(e.Start), lastGeneration: generation(e.End)}
 		for _, u := range e.Updates {
 			if !slices.Contains(c.refs, u.Ref) {
 				c.refs = append(c.refs, u.Ref)

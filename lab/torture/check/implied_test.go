@@ -12,15 +12,16 @@ import (
 func flipping(random *rand.Rand) events {
 	all := events{push(-9, -8, ok, "f/a:>A")}
 	value, other := "A", "B"
+	lastStart := -9.0 // An unknown push does not apply after one that began after its answer.
 	for now := range 30 {
 		start, end := float64(now)-3*random.Float64(), float64(now)+3*random.Float64()
 		switch random.IntN(12) {
 		case 0, 1:
 			all = append(all, push(start, end, ok, "f/a:"+value+">"+other))
-			value, other = other, value
+			value, other, lastStart = other, value, max(lastStart, start)
 		case 2:
-			all = append(all, push(start-5, start-4, unknown, "f/a:"+value+">"+other))
-			value, other = other, value
+			all = append(all, push(start-5, max(start-4, lastStart), unknown, "f/a:"+value+">"+other))
+			value, other, lastStart = other, value, max(lastStart, start-5)
 		case 3:
 			all = append(all, push(start, end, conflict, "f/a:"+other+">"+value))
 		default:

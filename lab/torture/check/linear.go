@@ -62,7 +62,9 @@ func (f *family) check() []Violation {
 func search(refs int, steps []*step) (porcupine.CheckResult, []*step) {
 	seed := maphash.MakeSeed()
 	model := porcupine.Model{
-		Init: func() any { return state(strings.Repeat(string(absent), refs)) },
+		Init: func() any {
+			return state(strings.Repeat(string(absent), refs) + strings.Repeat(string(rune(firstRune)), refs))
+		},
 		Step: func(s, input, _ any) (bool, any) { return input.(*step).apply(s.(state)) },
 		Hash: func(s any) uint64 { return maphash.Comparable(seed, s.(state)) },
 	}
@@ -88,23 +90,27 @@ func search(refs int, steps []*step) (porcupine.CheckResult, []*step) {
 }
 
 // apply is the specification: refs are registers, and a push is one
-// compare-and-swap of several.
+// compare-and-swap of several. A push of unknown outcome may apply only until a
+// push that began after its answer changes one of its refs.
 func (p *step) apply(s state) (legal bool, next state) {
 	if s == over || p == finish {
 		return true, over
 	}
 	if p.event.Kind == history.List {
-		return p.saw == s, s
+		return strings.HasPrefix(string(s), string(p.saw)), s
 	}
 	values := []rune(s)
 	if p.event.Outcome == history.Conflict {
 		return !p.expects(values), s
 	}
-	if !p.expects(values) {
+	generations := values[len(values)/2:]
+	if !p.expects(values) || p.overtaken(generations) {
 		return false, s
 	}
 	for _, c := range p.changes {
-		values[c.ref] = c.new
+		if c.new != c.old {
+			values[c.ref], generations[c.ref] = c.new, max(generations[c.ref], p.generation)
+		}
 	}
 	return true, state(values)
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -15,7 +16,12 @@ const (
 	starvation = 15 * time.Second
 	// refusalDeadline is the longest that a server without storage may take to say so.
 	refusalDeadline = 15 * time.Second
+	// briefOutage is the longest outage that requests must wait out.
+	briefOutage = 5 * time.Second
 )
+
+// plainWords matches a server's own account of an outage, and no error of a connection.
+var plainWords = regexp.MustCompile(`(?i)storage|unavailable|outcome|try again`)
 
 // checkConfirmed finds listings and acknowledgements given while no server
 // could reach storage. With only some cut off, a peer may rightly have helped.
@@ -56,7 +62,7 @@ func checkLiveness(operations, faults []*history.Event, maxWait time.Duration, r
 		})
 		var excuses []*history.Event
 		for _, f := range begun {
-			if f.Start <= e.End && (f.Server == "" || f.Server == e.Server) {
+			if f.Start <= e.End && f.Strikes(e) {
 				excuses = append(excuses, f)
 			}
 		}
@@ -72,24 +78,48 @@ func judgeLiveness(e *history.Event, excuses []*history.Event, maxWait time.Dura
 	if waited := longestHealthyWait(e, excuses); waited > maxWait {
 		return []Violation{violation(NoStarvation, fmt.Sprintf("a request waited %v on a healthy server", waited), e)}
 	}
-	if len(excuses) == 0 && (e.Outcome == history.Refused || e.Outcome == history.Unknown) {
+	if len(excuses) == 0 && failed(e) {
 		return []Violation{violation(Available, "a request failed on a healthy server", e)}
 	}
 	if slices.ContainsFunc(excuses, func(f *history.Event) bool { return f.Effect == history.Impaired }) {
 		return nil
 	}
+	if failed(e) && areBrief(excuses) {
+		return []Violation{violation(BriefOutage, "a request failed in a brief outage", e, excuses[0])}
+	}
 	for _, cut := range excuses {
-		if e.WaitingSince() < cut.Active {
-			continue
-		}
-		if min(e.End, cut.Healing).Sub(e.WaitingSince()) > refusalDeadline {
-			return []Violation{violation(PromptRefusal, "a server without storage kept a request waiting", e, cut)}
-		}
-		if cut.Server == "" && needsStorage(e) && e.Outcome == history.Unknown && e.End < cut.Healing {
-			return []Violation{violation(PromptRefusal, "a server without storage gave no plain refusal", e, cut)}
+		if complaint := judgeOutage(e, cut); complaint != "" {
+			return []Violation{violation(PromptRefusal, complaint, e, cut)}
 		}
 	}
 	return nil
+}
+
+func failed(e *history.Event) bool {
+	return e.Outcome == history.Refused || e.Outcome == history.Unknown
+}
+
+// areBrief reports whether some outages, in order of their starts, all lie within one brief one.
+func areBrief(cuts []*history.Event) bool {
+	return !slices.ContainsFunc(cuts, func(cut *history.Event) bool { return cut.End.Sub(cuts[0].Start) > briefOutage })
+}
+
+// judgeOutage says what is wrong with how a request ended on a server without storage, if anything.
+func judgeOutage(e, cut *history.Event) string {
+	if min(e.End, cut.Healing).Sub(max(e.WaitingSince(), cut.Active)) > refusalDeadline {
+		return "a server without storage kept a request waiting"
+	}
+	endedInOutage := cut.Active < e.End && e.End < cut.Healing
+	if cut.Server != "" || !endedInOutage || e.Outcome != history.Unknown {
+		return ""
+	}
+	if needsStorage(e) && e.WaitingSince() >= cut.Active {
+		return "a server without storage gave no plain refusal"
+	}
+	if !e.Raw && !plainWords.MatchString(e.Message) {
+		return "a server without storage ended a request with no plain message"
+	}
+	return ""
 }
 
 // longestHealthyWait is the longest part of an operation that no excuse covers.

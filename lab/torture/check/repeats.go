@@ -33,6 +33,14 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 		}
 		push := *first
 		push.Start = e.Start
+		if !isVerdict(first) {
+			// Each attempt may apply anew, whatever has changed since the one before.
+			for _, attempt := range all {
+				if attempt.MayApply() {
+					push.End = max(push.End, attempt.End)
+				}
+			}
+		}
 		merged = append(merged, &push)
 	}
 	return merged, found

@@ -30,10 +30,17 @@ type Report struct {
 
 	requests map[string]map[history.Outcome]int
 	faults   map[string]int
+	// lacking is what was needed and did not happen.
+	lacking []string
 }
 
-func newReport(events []*history.Event) *Report {
+func newReport(events []*history.Event, needs []string) *Report {
 	r := &Report{requests: map[string]map[history.Outcome]int{}, faults: map[string]int{}}
+	r.lacking = slices.DeleteFunc(slices.Clone(needs), func(how string) bool {
+		return slices.ContainsFunc(events, func(e *history.Event) bool {
+			return e.How == how && (e.Kind == history.Fault || e.Outcome == history.OK)
+		})
+	})
 	for _, e := range events {
 		if e.Kind == history.Fault {
 			r.Faults++
@@ -62,6 +69,9 @@ func (r *Report) Err() error {
 	}
 	if r.Acknowledged == 0 {
 		return fmt.Errorf("none of %d operations is an acknowledged push, so they prove nothing", r.Operations)
+	}
+	if len(r.lacking) > 0 {
+		return fmt.Errorf("the history lacks %v, so it proves too little", r.lacking)
 	}
 	return nil
 }

@@ -49,6 +49,7 @@ func checkAnswers(repo []*history.Event, v values, retain time.Duration) []Viola
 	reported := map[history.Ref]bool{}
 	for _, e := range repo {
 		switch {
+		case e.Promise != "":
 		case e.Outcome == history.Wrong:
 			found = append(found, violation(WellFormed, "an answer claimed success and was wrong", e))
 		case e.Outcome == history.Missing && e.Kind == history.Push && e.Seen == 0:
@@ -64,6 +65,17 @@ func checkAnswers(repo []*history.Event, v values, retain time.Duration) []Viola
 				reported[r] = true
 				found = append(found, v.ghost("a listing gave "+r.Name, r.Value, e))
 			}
+		}
+	}
+	return found
+}
+
+// checkScripts finds the answers that differ from what their script had been promised.
+func checkScripts(operations []*history.Event) []Violation {
+	var found []Violation
+	for _, e := range operations {
+		if e.Promise != "" && e.Outcome != history.OK && !failed(e) {
+			found = append(found, violation(Rule(e.Promise), "an answer is not the one that was promised", e))
 		}
 	}
 	return found

@@ -68,7 +68,7 @@ const (
 	// Refused is any other refusal, or a request that was never sent.
 	Refused Outcome = "refused"
 	// Unknown is an answer that was cut off or never came. Such a push may
-	// apply at any later time.
+	// apply later, until a push that began after this answer changes one of its refs.
 	Unknown Outcome = "unknown"
 	// Wrong is an answer that claimed success and is malformed, incomplete or
 	// contradicts itself.
@@ -86,6 +86,31 @@ const (
 	// CutOff servers cannot reach storage, and must say so in time.
 	CutOff Effect = "cut-off"
 )
+
+// Promise names what a script knows of an answer beforehand, from its own
+// earlier requests to a repository that nobody else uses.
+type Promise string
+
+// The promises that scripts check. docs/torture.md says what each means.
+const (
+	Incarnation   Promise = "incarnation"
+	Abandoned     Promise = "abandoned"
+	NoEarlyExpiry Promise = "no-early-expiry"
+	Intact        Promise = "intact"
+	NoDiscard     Promise = "no-discard"
+	DefaultBranch Promise = "default-branch"
+	SameAnswer    Promise = "same-answer"
+	Deepens       Promise = "deepens"
+	ForkedLFS     Promise = "forked-lfs"
+	Collected     Promise = "collected"
+	Revoked       Promise = "revoked"
+)
+
+// Span is the time in which something happened.
+type Span struct {
+	Start Time `json:"start"`
+	End   Time `json:"end"`
+}
 
 // Update is one ref's part of a push. An empty value means no ref.
 type Update struct {
@@ -132,6 +157,9 @@ type Event struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	Message string  `json:"message,omitempty"`
 
+	// Raw marks an answer that was cut off in a body that has no place for a message.
+	Raw bool `json:"raw,omitempty"`
+
 	// Updates are a push's. All belong to one family.
 	Updates []Update `json:"updates,omitempty"`
 	// Refs are a listing's, sorted by name. It claims to hold every ref that
@@ -159,7 +187,13 @@ type Event struct {
 	// Origin marks a listing of a fork that nobody has pushed to.
 	Origin *Origin `json:"origin,omitempty"`
 
+	// Promise is broken by any outcome but OK, Refused and Unknown.
+	Promise Promise `json:"promise,omitempty"`
+
 	Effect Effect `json:"effect,omitempty"`
+	// Backup marks a fault that put Repo, or the whole bucket if there is none,
+	// back to how it was at some moment of this span.
+	Backup *Span `json:"backup,omitempty"`
 	// A fault was certainly in force from Active to Healing.
 	Active  Time `json:"active,omitempty"`
 	Healing Time `json:"healing,omitempty"`
@@ -195,6 +229,13 @@ func (e *Event) WaitingSince() Time { return max(e.Start, e.Resumed) }
 // MayApply reports whether the event is a push that was not refused.
 func (e *Event) MayApply() bool {
 	return e.Kind == Push && (e.Outcome == OK || e.Outcome == Unknown || e.Outcome == Wrong)
+}
+
+// Strikes reports whether a fault concerns an operation's server and repository.
+func (e *Event) Strikes(operation *Event) bool {
+	sameServer := e.Server == "" || e.Server == operation.Server
+	sameRepo := e.Repo == "" || e.Repo == operation.Repo
+	return sameServer && sameRepo
 }
 
 func (e *Event) String() string {

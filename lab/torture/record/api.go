@@ -113,8 +113,11 @@ func transfer(method, url, token string, body []byte) ([]byte, error) {
 	}
 	defer resp.Body.Close()
 	got, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes))
-	if err != nil || resp.StatusCode < http.StatusMultipleChoices {
-		return got, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCutBody, err)
+	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return got, nil
 	}
 	failure := struct{ Error apiError }{apiError{Status: resp.StatusCode, Message: string(got)}}
 	_ = json.Unmarshal(got, &failure) // LFS has errors of another shape, which stay as text.

@@ -22,6 +22,9 @@ var (
 // errWrong marks an answer that arrived whole and is not sound.
 var errWrong = errors.New("wrong answer")
 
+// errCutBody marks an answer of the API or of LFS that ended after its status had come.
+var errCutBody = errors.New("the body was cut off")
+
 func outcome(kind history.Kind, err error) history.Outcome {
 	if err == nil {
 		return history.OK

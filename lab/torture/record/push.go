@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"io"
 	"slices"
 
 	"kedge.dev/kedge/lab/client"
@@ -118,10 +117,7 @@ func (a *actor) pushBlind(to route, p *proposal) *history.Event {
 	a.perform(to, e, func() error {
 		ctx, cancel := requestContext()
 		defer cancel()
-		return a.remote(to).PushUnlisted(ctx, p.updates, func(w io.Writer) error {
-			_, err := w.Write(pack)
-			return err
-		})
+		return a.remote(to).PushUnlisted(ctx, p.updates, writes(pack))
 	})
 	p.family.learn(e)
 	return e

@@ -161,7 +161,7 @@ func (a *actor) perform(to route, e *history.Event, request func() error) {
 		return
 	}
 	if e.Outcome = outcome(e.Kind, err); err != nil {
-		e.Message, e.Refs = err.Error(), nil
+		e.Message, e.Refs, e.Raw = err.Error(), nil, e.Kind != history.Push && errors.Is(err, errCutBody)
 	}
 	a.history.Add(e)
 	if e.Outcome == history.Refused || e.Outcome == history.Unknown {

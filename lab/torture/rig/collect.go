@@ -3,6 +3,8 @@ package rig
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,14 +33,21 @@ func (r *Rig) administer(ctx context.Context, args ...string) error {
 	return err
 }
 
-// keepCollecting collects a repository again and again until the context ends,
+// KeepCollecting collects each repository again and again until the context ends,
 // and returns how often that succeeded. Faults may rightly make it fail.
-func (r *Rig) keepCollecting(ctx context.Context, repo string) (succeeded int64) {
-	for ctx.Err() == nil {
-		sleep(ctx, rand.N(2*collectionGap))
-		if r.Collect(ctx, repo) == nil {
-			succeeded++
-		}
+func (r *Rig) KeepCollecting(ctx context.Context, repos []string) int64 {
+	var succeeded atomic.Int64
+	var collectors sync.WaitGroup
+	for _, repo := range repos {
+		collectors.Go(func() {
+			for ctx.Err() == nil {
+				sleep(ctx, rand.N(2*collectionGap))
+				if r.Collect(ctx, repo) == nil {
+					succeeded.Add(1)
+				}
+			}
+		})
 	}
-	return succeeded
+	collectors.Wait()
+	return succeeded.Load()
 }

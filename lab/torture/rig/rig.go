@@ -35,6 +35,8 @@ type Config struct {
 	// Tier is the store's latency tier.
 	Tier   string
 	Retain time.Duration
+	// Port is the first to try for the store and the servers. Zero is any.
+	Port int
 }
 
 // Rig is a running cluster.
@@ -77,6 +79,9 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 		return nil, err
 	}
 	r := &Rig{config: config, secret: rand.Text(), faults: faults, port: mathrand.IntN(portCount)}
+	if config.Port != 0 {
+		r.port = config.Port - firstPort - 1
+	}
 	if err := r.start(ctx); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/dev/standin/control"
@@ -67,6 +66,15 @@ var catalogue = []kind{
 	{"flaky-storage-for-all", 1, flakyForAll},
 }
 
+// named are the faults that strike only if they are asked for, so that each seed keeps its deck.
+var named = []kind{
+	{"damage-scratch", 1, holding(anyServer, damageScratch)},
+	{"hang-in-mid-request", 1, hangInMidRequest},
+	{"freeze-store", 1, freezeStore},
+	{"hold-all", 1, outageOf(control.Hold)},
+	{"reset-all", 1, outageOf(control.Cut)},
+}
+
 // Schedule says which faults strike when. The seed fixes their kinds, order,
 // gaps and sizes. Which server is the committer, and what the servers are doing
 // at the time, varies from run to run.
@@ -82,7 +90,8 @@ type Schedule struct {
 
 func lookUp(names []string) ([]kind, error) {
 	var known []string
-	for _, k := range catalogue {
+	all := slices.Concat(catalogue, named)
+	for _, k := range all {
 		known = append(known, k.name)
 	}
 	var kinds []kind
@@ -91,7 +100,7 @@ func lookUp(names []string) ([]kind, error) {
 		if i < 0 {
 			return nil, fmt.Errorf("fault %q is not one of %v", name, known)
 		}
-		kinds = append(kinds, catalogue[i])
+		kinds = append(kinds, all[i])
 	}
 	return kinds, nil
 }
@@ -99,25 +108,25 @@ func lookUp(names []string) ([]kind, error) {
 // Torment injects faults and collects the repositories until the context ends.
 // It returns when all faults are healed, with the number of collections that finished.
 func (r *Rig) Torment(ctx context.Context, s Schedule, repos []string) (collections int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var collectors sync.WaitGroup
+	collectors.Go(func() { collections = r.KeepCollecting(ctx, repos) })
+	err = r.Deal(ctx, s)
+	cancel()
+	collectors.Wait()
+	return collections, err
+}
+
+// Deal draws faults from a shuffled deck, so that a run of a few minutes has
+// every kind. It returns when the context has ended and all are healed.
+func (r *Rig) Deal(ctx context.Context, s Schedule) error {
 	kinds, err := lookUp(s.Only)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if kinds == nil {
 		kinds = catalogue
 	}
-	var finished atomic.Int64
-	var collectors sync.WaitGroup
-	for _, repo := range repos {
-		collectors.Go(func() { finished.Add(r.keepCollecting(ctx, repo)) })
-	}
-	r.deal(ctx, s, kinds)
-	collectors.Wait()
-	return finished.Load(), nil
-}
-
-// deal draws faults from a shuffled deck, so that a run of a few minutes has every kind.
-func (r *Rig) deal(ctx context.Context, s Schedule, kinds []kind) {
 	var deck []kind
 	for _, k := range kinds {
 		deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
@@ -130,7 +139,7 @@ func (r *Rig) deal(ctx context.Context, s Schedule, kinds []kind) {
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
 		if sleep(ctx, time.Duration(random.Int64N(int64(2*s.Gap)))); ctx.Err() != nil {
-			return
+			return nil
 		}
 		card, seed := deck[n%len(deck)], random.Uint64()
 		strikes.Go(func() { r.fail(card.strike(r.newStrike(ctx, card.name, seed, s.Pause))) })

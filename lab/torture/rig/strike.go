@@ -18,14 +18,15 @@ type strike struct {
 	long time.Duration
 	// run ends when faults should end. Healing goes on under lasting.
 	run, lasting context.Context
-	// note goes into the history with the fault.
-	note string
+	// These go into the history with the fault.
+	note, repo string
+	backup     *history.Span
 }
 
 // during injects a fault, keeps it for d and heals it, and records that for
 // the victim, or for everyone if the victim is nil.
 func (k *strike) during(victim *server, effect history.Effect, d time.Duration, inject, heal func() error) error {
-	e := &history.Event{Kind: history.Fault, How: k.name, Effect: effect, Start: history.Now()}
+	e := &history.Event{Kind: history.Fault, How: k.name, Effect: effect, Repo: k.repo, Backup: k.backup, Start: history.Now()}
 	if victim != nil {
 		e.Server = victim.url
 		k.note = victim.name + " " + k.note
