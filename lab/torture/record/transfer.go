@@ -19,6 +19,8 @@ const (
 	spooledBytes = 1 << 20
 	// A push of longListRefs refs with names of longNameBytes is so large.
 	longListRefs, longNameBytes = 5000, 180
+	// longLists is how many such pushes go to one repository.
+	longLists = 4
 	// uploadPause is a client's rest before a push's last bytes, while the others lie on the disk.
 	uploadPause = 100 * time.Millisecond
 	// coldTime is long enough for every server to drop its copy.
@@ -85,30 +87,34 @@ func (s *script) transferLongLists() {
 		})
 	})
 	rest(s.ctx, busyTime)
-	tags := map[string]wire.ID{}
-	for batch := range 2 {
+	// A push of unknown outcome is the last, so the tags must be one of two sets.
+	acknowledged, sent := map[string]wire.ID{}, map[string]wire.ID{}
+	for batch, server := range s.URLs[:min(len(s.URLs), longLists)] {
 		var updates []client.Update
 		for i := range longListRefs {
-			updates = append(updates, client.Update{Ref: fmt.Sprintf("refs/tags/%d/%s-%d", batch, strings.Repeat("n", longNameBytes), i), New: c.id})
+			name := fmt.Sprintf("refs/tags/%d/%s-%d", batch, strings.Repeat("n", longNameBytes), i)
+			updates, sent[name] = append(updates, client.Update{Ref: name, New: c.id}), c.id
 		}
-		switch s.ask(s.anyServer(), "long-list", history.Intact, func(to route) error { return push(to, updates, uploadPause) }).Outcome {
-		case history.OK:
-			for _, u := range updates {
-				tags[u.Ref] = u.New
-			}
-		case history.Unknown:
-			return
-		default:
+		e := s.ask(server, "long-list", history.Intact, func(to route) error { return push(to, updates, uploadPause) })
+		if e.Outcome == history.Unknown {
+			break
 		}
+		if e.Outcome == history.OK {
+			maps.Copy(acknowledged, sent)
+		}
+		sent = maps.Clone(acknowledged)
 	}
 	stop()
 	s.expect("list-long", history.Intact, func(to route) error {
 		ctx, cancel := requestContext()
 		defer cancel()
 		listed, err := s.remote(to).Refs(ctx, everything)
+		if notFound(err) { // Every push may have been refused.
+			err = nil
+		}
 		maps.DeleteFunc(listed, func(name string, _ wire.ID) bool { return strings.HasPrefix(name, "refs/heads/b") })
-		if err == nil && !maps.Equal(listed, tags) {
-			return wrong("the %d tags that are listed are not the %d that were acknowledged", len(listed), len(tags))
+		if err == nil && !maps.Equal(listed, acknowledged) && !maps.Equal(listed, sent) {
+			return wrong("the %d tags that are listed are not those that were pushed", len(listed))
 		}
 		return err
 	})
