@@ -57,14 +57,19 @@ func readAdvertisement(r *bufio.Reader, visit func(line []byte) error) error {
 
 // readBands appends the data of a side-band stream to dst.
 func readBands(r *bufio.Reader, dst []byte) ([]byte, error) {
+	var said []byte // Git shows it, and it may explain a broken answer.
 	for {
 		packet, err := wire.ReadPacket(r)
 		switch {
 		case errors.Is(err, wire.ErrFlush):
 			return dst, nil
+		case err != nil && len(said) > 0:
+			return dst, fmt.Errorf("%w, after %q", err, said)
 		case err != nil:
 			return dst, err
-		case len(packet) == 0 || packet[0] == bandProgress:
+		case len(packet) == 0:
+		case packet[0] == bandProgress:
+			said = append(said[:0], packet[1:]...)
 		case packet[0] == bandError || bytes.HasPrefix(packet, []byte("ERR ")):
 			return dst, &RefusedError{Message: string(bytes.Trim(packet, "\x03\n"))}
 		case packet[0] != bandData:
