@@ -35,7 +35,8 @@ var drills = []drill{
 	{name: "restored-bucket", script: (*record.Recorder).RestoreBucket, alone: true, needs: []string{"restore-bucket", "revive-abandoned"}},
 	{name: "skewed-clocks", script: (*record.Recorder).SkewedClocks, needs: []string{"expired", "use-revoked"}},
 	{
-		name: "damaged-spools", script: (*record.Recorder).Transfers, needs: []string{"damage-scratch", "lfs-download", "large", "list-long"},
+		name: "damaged-spools", script: (*record.Recorder).TransfersAndRepairs,
+		needs:  []string{"damage-scratch", "damage-lfs", "lfs-download", "lfs-repaired", "large", "list-long"},
 		faults: &rig.Schedule{Gap: 400 * time.Millisecond, Pause: 10 * time.Second, Only: []string{"damage-scratch"}},
 	},
 	{name: "brief-outages", script: outages(4700 * time.Millisecond), needs: []string{"lfs-download", "large-and-cold"}},

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -18,7 +19,28 @@ func TestPromisesHoldUnderFaults(t *testing.T) { tryFaults(t, 1, 0) }
 
 func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 
+// TestDrills leaves out the outages, whose rules are about speed, and the floods, which need many cores.
+func TestDrills(t *testing.T) {
+	kedge := build(t)
+	for _, name := range []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers"} {
+		t.Run(name, func(t *testing.T) {
+			if name == "damaged-spools" && runtime.GOOS != "linux" {
+				t.Skip("needs /proc")
+			}
+			t.Parallel()
+			trial := newTrial(t, kedge, record.Config{Seed: 1, Teams: 1, Rate: 600})
+			finish(t, trial, trial.Drill(t.Context(), name, 6*time.Second))
+		})
+	}
+}
+
 func tryFaults(t *testing.T, seed uint64, assets float64) {
+	trial := newTrial(t, build(t), record.Config{Seed: seed, Teams: 4, Rate: 300, Bulk: 3, Assets: assets})
+	schedule := rig.Schedule{Seed: seed, Gap: 500 * time.Millisecond, Pause: 3 * time.Second}
+	finish(t, trial, trial.Mixed(t.Context(), schedule, 15*time.Second))
+}
+
+func build(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}
@@ -26,19 +48,27 @@ func tryFaults(t *testing.T, seed uint64, assets float64) {
 	if out, err := exec.Command("go", "build", "-o", kedge, "kedge.dev/kedge/cmd/kedge").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, out)
 	}
+	return kedge
+}
+
+func newTrial(t *testing.T, kedge string, load record.Config) Trial {
 	dir, err := os.MkdirTemp("", "kedge-torture")
 	if err != nil {
 		t.Fatal(err)
 	}
-	trial := Trial{
+	load.Name, load.Repos = "ci", []string{"torture/a", "torture/b"}
+	return Trial{
 		Cluster: rig.Config{Kedge: kedge, Dir: dir, Servers: 4, Tier: "fast", Retain: 3 * time.Second},
-		Load:    record.Config{Name: "ci", Seed: seed, Repos: []string{"torture/a", "torture/b"}, Teams: 4, Rate: 300, Bulk: 3, Assets: assets},
+		Load:    load,
 		Check:   check.Options{SafetyOnly: true},
 		Out:     t.Output(),
 	}
-	schedule := rig.Schedule{Seed: seed, Gap: 500 * time.Millisecond, Pause: 3 * time.Second}
-	if err := trial.Mixed(t.Context(), schedule, 15*time.Second); err != nil {
+}
+
+// finish keeps the folder of a trial that failed.
+func finish(t *testing.T, trial Trial, err error) {
+	if err != nil {
 		t.Fatal(err)
 	}
-	os.RemoveAll(dir)
+	os.RemoveAll(trial.Cluster.Dir)
 }

@@ -23,20 +23,22 @@ func (a *actor) uploadLFS(repo string, content []byte) *history.Event {
 // downloadLFS asks for content whose upload was acknowledged.
 func (a *actor) downloadLFS(repo string, content []byte) *history.Event {
 	to := a.anywhere(repo)
-	return a.call(to, "lfs-download", func() error {
-		link, err := a.linkLFS(to, "download", content)
-		if err != nil {
-			return err
-		}
-		if link == "" {
-			return fmt.Errorf("%w: the object is not offered", errWrong)
-		}
-		got, err := transfer(http.MethodGet, link, a.Token, nil)
-		if err == nil && !bytes.Equal(got, content) {
-			return fmt.Errorf("%w: %d other bytes came", errWrong, len(got))
-		}
+	return a.call(to, "lfs-download", func() error { return a.checkLFS(to, content) })
+}
+
+func (a *actor) checkLFS(to route, content []byte) error {
+	link, err := a.linkLFS(to, "download", content)
+	if err != nil {
 		return err
-	})
+	}
+	if link == "" {
+		return fmt.Errorf("%w: the object is not offered", errWrong)
+	}
+	got, err := transfer(http.MethodGet, link, a.Token, nil)
+	if err == nil && !bytes.Equal(got, content) {
+		return fmt.Errorf("%w: %d other bytes came", errWrong, len(got))
+	}
+	return err
 }
 
 // linkLFS returns where the batch API says to transfer content, if anywhere.

@@ -25,6 +25,7 @@ type Cluster interface {
 	Strand(ctx context.Context, seed uint64, repos []string, send func(server string)) (land func() error, err error)
 	BackUpIndex(ctx context.Context, repo string) (restore func() error, err error)
 	BackUpBucket(ctx context.Context) (restore func() error, err error)
+	DamageLFS(ctx context.Context, repo string) error
 	SkewClocks(ctx context.Context, skews ...time.Duration) error
 	Mint(ctx context.Context, subject, repos string) (string, error)
 }

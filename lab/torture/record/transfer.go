@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/torture/history"
 	"kedge.dev/kedge/lab/wire"
@@ -34,6 +36,31 @@ func (r *Recorder) Transfers(ctx context.Context, _ Cluster, d time.Duration) er
 	all.Go(func() { r.repeat(ctx, d, "large", 600*time.Millisecond, (*script).transferPack) })
 	all.Go(func() { r.repeat(ctx, d, "long", 3*time.Second, (*script).transferLongLists) })
 	all.Wait()
+	return nil
+}
+
+// TransfersAndRepairs adds LFS objects that are damaged in the bucket, and then pushed again.
+func (r *Recorder) TransfersAndRepairs(ctx context.Context, cluster Cluster, d time.Duration) error {
+	var all errgroup.Group
+	all.Go(func() error { return r.Transfers(ctx, cluster, d) })
+	r.repeat(ctx, d, "repair", time.Second, func(s *script) {
+		all.Go(func() error { return s.repairLFS(cluster) })
+	})
+	return all.Wait()
+}
+
+func (s *script) repairLFS(cluster Cluster) error {
+	content := s.newCommit(nil, nil, 1+s.random.IntN(spooledBytes)).large.body()
+	upload := func() *history.Event { return s.uploadLFS(s.repo, content) }
+	if !insist(s.ctx, upload) {
+		return nil
+	}
+	if err := cluster.DamageLFS(s.ctx, s.repo); err != nil {
+		return err
+	}
+	if insist(s.ctx, upload) {
+		s.expect("lfs-repaired", history.Intact, func(to route) error { return s.checkLFS(to, content) })
+	}
 	return nil
 }
 

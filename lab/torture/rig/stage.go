@@ -3,6 +3,7 @@ package rig
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -102,6 +103,29 @@ func (r *Rig) BackUpIndex(ctx context.Context, repo string) (restore func() erro
 		k.repo, k.backup = repo, backup
 		return k.during(nil, history.Impaired, 0, func() error { _, err := askStore(http.MethodPut, url, index); return err }, nothing)
 	}, err
+}
+
+// DamageLFS flips a bit of each LFS object that a repository has in the bucket.
+func (r *Rig) DamageLFS(ctx context.Context, repo string) error {
+	k, bucket := r.newStrike(ctx, "damage-lfs", 0, 0), r.store.url+"/kedge"
+	k.repo = repo
+	listing, err := askStore(http.MethodGet, bucket+"?list-type=2&prefix=data/"+repo+"/lfs/", nil)
+	var stored struct{ Contents []struct{ Key string } }
+	if err := errors.Join(err, xml.Unmarshal(listing, &stored)); err != nil {
+		return err
+	}
+	for _, object := range stored.Contents {
+		damage := func() error {
+			content, err := askStore(http.MethodGet, bucket+"/"+object.Key, nil)
+			if err == nil && len(content) > 0 {
+				content[len(content)/2] ^= 1
+				_, err = askStore(http.MethodPut, bucket+"/"+object.Key, content)
+			}
+			return err
+		}
+		err = errors.Join(err, k.during(nil, history.Impaired, 0, damage, nothing))
+	}
+	return err
 }
 
 func askStore(method, url string, body []byte) ([]byte, error) {
