@@ -8,10 +8,10 @@ Git never retries, so a request should wait out a storage outage of up to 5 s. I
 message within 15 s. Neither held. Six attempts at a call took under a second against a store that refused connections, so
 an outage of 3 s failed pushes. And a fault check had seen 27 requests, under way when storage went, take 16 to 24 s.
 
-The cause of those was that only some waits had a limit: 8 s for a read of the index, 12 s for a verdict. A request that
+One cause was that only some waits had a limit: 8 s for a read of the index, 12 s for a verdict. A request that
 had read the index next waited for its copy to catch up, or for a pack. That work belongs to the copy, not the request,
-and had no deadline. Against a silent store its six attempts waited 1 + 2 + 4 + 8 + 16 + 32 s. This explains why only
-requests under way were late, and why most ended just when storage came back. The histories of those 27 were not read
+and had no deadline. Against a silent store its six attempts waited 1 + 2 + 4 + 8 + 16 + 32 s. That fits the finding that
+requests under way were late, and that most ended just when storage came back. The histories of those 27 were not read
 again; the cause was reproduced by making storage silent just after the index had been read:
 
 | request | before | now |
@@ -47,6 +47,13 @@ buffers small, so that a slow link does not look silent while they drain.
 Four timeouts and the polling that watched long transfers were deleted. One of them gave the request without a token, with
 which Git begins, 2 s before it was told to send one. That failed readers of public repositories in any longer outage. It
 now waits like any other, and is told that storage is unreachable, which ends Git's attempt after one wait and not two.
+
+## A second cause
+
+The history of a fault check of the new code still had requests that took up to 25 s, which no rule judged. All had gone to
+one of two servers that were restarted during the outage. A server listened at once but accepted nothing until it had probed
+storage, so requests lay in the kernel's queue. It now accepts from the start, and holds requests under the same monitor.
+Which of the two causes was behind each of the 27 is not known.
 
 ## Limits
 

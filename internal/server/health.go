@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -16,6 +17,44 @@ const (
 	startPatience = time.Minute
 	watchGap      = time.Second
 )
+
+// A startup holds requests until the server has its routes. Starting needs storage,
+// so in an outage they would otherwise wait unanswered in the listener's queue.
+type startup struct {
+	storage *bucket.Monitor
+	// routes is set before done is closed.
+	routes http.Handler
+	done   chan struct{}
+}
+
+func (s *startup) finish(routes http.Handler) {
+	s.routes = routes
+	close(s.done)
+}
+
+func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := s.await(r.Context()); err != nil {
+		http.Error(w, replica.Explain(err), http.StatusServiceUnavailable)
+		return
+	}
+	s.routes.ServeHTTP(w, r)
+}
+
+func (s *startup) await(ctx context.Context) error {
+	select {
+	case <-s.done:
+		return nil
+	default:
+	}
+	ctx, stop := s.storage.Wait(ctx)
+	defer stop()
+	select {
+	case <-s.done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
 
 // untilStorageAnswers repeats a step of starting up while the bucket is away.
 func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {

@@ -104,21 +104,22 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.bucket = bucket.Monitored(bucket.NewMetered(config.Bucket, s.metrics))
-	stop, err := s.start(ctx)
-	if err != nil {
-		return errors.Join(err, config.Listener.Close())
-	}
-	defer stop()
-
-	web := s.newWeb(s.routes())
+	startup := &startup{storage: s.bucket, done: make(chan struct{})}
+	web := s.newWeb(startup)
 	listener := s.Listener
 	if s.TLS != nil {
 		listener = tls.NewListener(listener, s.TLS)
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- web.Serve(listener) }()
-	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL)
+	stop, err := s.start(ctx)
+	if err != nil {
+		return errors.Join(err, web.Close())
+	}
+	defer stop()
 	defer web.Close()
+	startup.finish(s.routes())
+	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL)
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err
 	}

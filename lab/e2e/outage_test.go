@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -137,6 +138,33 @@ func TestRelayedRequestEndsInALongOutage(t *testing.T) {
 	if client.Wait(); time.Since(begun) > refusalTime {
 		t.Errorf("the push ended after %v", time.Since(begun))
 	}
+}
+
+func TestServerThatStartsInAnOutageSaysSo(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	s.Kill()
+	outage := c.Fault("hang")
+	var client sync.WaitGroup
+	client.Go(func() {
+		defer outage.End()
+		for !listens(s) && t.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		checkRefusedInTime(t, ann, "storage is unreachable", "ls-remote", s.Remote("acme/web"))
+	})
+	s.Start()
+	client.Wait()
+	checkSame(t, c, ann, s.Remote("acme/web"))
+}
+
+func listens(s *server) bool {
+	conn, err := net.Dial("tcp", s.Address)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // beginGet returns the body of an answer whose headers have come.
