@@ -22,6 +22,8 @@ type drill struct {
 	script script
 	// alone leaves out the mixed load.
 	alone bool
+	// open marks a drill that Kedge is known to fail. It runs only if it is named.
+	open bool
 	// faults are dealt at random meanwhile, if there are any.
 	faults *rig.Schedule
 	// needs are requests that must have succeeded and faults that must have
@@ -33,6 +35,8 @@ var drills = []drill{
 	{name: "late-entries", script: (*record.Recorder).LateEntries, needs: []string{"land-late", "delete-repository", "unmarked"}},
 	{name: "restored-index", script: (*record.Recorder).RestoreIndexes, needs: []string{"restore-index", "revive-abandoned"}},
 	{name: "restored-bucket", script: (*record.Recorder).RestoreBucket, alone: true, needs: []string{"restore-bucket", "revive-abandoned"}},
+	{name: "restored-in-mid-push", script: (*record.Recorder).RestoreInMidPush, alone: true, open: true, needs: []string{"restore-bucket"}},
+	{name: "restored-parent", script: (*record.Recorder).RestoreParents, open: true, needs: []string{"restore-index", "fork"}},
 	{name: "skewed-clocks", script: (*record.Recorder).SkewedClocks, needs: []string{"expired", "use-revoked"}},
 	{
 		name: "damaged-spools", script: (*record.Recorder).TransfersAndRepairs,
@@ -48,19 +52,23 @@ var drills = []drill{
 	{name: "floods", script: (*record.Recorder).Floods, needs: []string{"key-after-flood", "revoke-own"}},
 }
 
-// Drills returns the names that Trial.Drill takes.
-func Drills() (names []string) {
+// Drills returns the names that Trial.Drill takes: of the drills that Kedge should pass, and of those that it is known to fail.
+func Drills() (usual, open []string) {
 	for _, d := range drills {
-		names = append(names, d.name)
+		if d.open {
+			open = append(open, d.name)
+		} else {
+			usual = append(usual, d.name)
+		}
 	}
-	return names
+	return usual, open
 }
 
 // Drill runs one drill. It goes on starting rounds for the duration, and finishes the last.
 func (t Trial) Drill(ctx context.Context, name string, duration time.Duration) error {
-	i := slices.Index(Drills(), name)
+	i := slices.IndexFunc(drills, func(d drill) bool { return d.name == name })
 	if i < 0 {
-		return fmt.Errorf("drill %q is not one of %v", name, Drills())
+		return fmt.Errorf("drill %q is not one of %v", name, slices.Concat(Drills()))
 	}
 	d := drills[i]
 	t.Check.Needs = d.needs

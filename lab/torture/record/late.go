@@ -31,7 +31,7 @@ type lateEntry struct {
 
 // LateEntries lets entries of every kind land after their name, or their ref, has been used again.
 func (r *Recorder) LateEntries(ctx context.Context, cluster Cluster, d time.Duration) error {
-	for round, end := 0, time.Now().Add(d); time.Now().Before(end) && ctx.Err() == nil; round++ {
+	return inRounds(ctx, d, func(round int) error {
 		entries, repos := make([]*lateEntry, len(lateKinds)), make([]string, len(lateKinds))
 		var prepared sync.WaitGroup
 		for i, prepare := range lateKinds {
@@ -51,8 +51,8 @@ func (r *Recorder) LateEntries(ctx context.Context, cluster Cluster, d time.Dura
 			return err
 		}
 		together(entries, func(e *lateEntry) { e.observe() })
-	}
-	return nil
+		return nil
+	})
 }
 
 var lateKinds = []func(*script) *lateEntry{

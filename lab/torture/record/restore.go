@@ -18,6 +18,9 @@ import (
 // Each restore strikes idleRestores repositories that nobody is using, and busyRestores that are being pushed to.
 const idleRestores, busyRestores = 12, 2
 
+// pushStep is less than one write to storage takes.
+const pushStep = 15 * time.Millisecond
+
 // RestoreIndexes puts the indexes of some repositories back, under warm copies.
 func (r *Recorder) RestoreIndexes(ctx context.Context, cluster Cluster, d time.Duration) error {
 	return r.keepRestoring(ctx, cluster, d, func(repos []*ledger) (func() error, error) {
@@ -57,23 +60,77 @@ func (r *Recorder) RestoreBucket(ctx context.Context, cluster Cluster, d time.Du
 	})
 }
 
+// RestoreInMidPush puts the bucket back at each step of a repository's first push
+// since the backup. Its index is then as the push found it, but its files are gone.
+func (r *Recorder) RestoreInMidPush(ctx context.Context, cluster Cluster, d time.Duration) error {
+	for _, repo := range r.Repos {
+		r.createMain(ctx, repo)
+	}
+	return inRounds(ctx, d, func(round int) error {
+		repos := r.newLedgers(ctx, round, idleRestores)
+		restore, err := cluster.BackUpBucket(ctx)
+		if err != nil {
+			return err
+		}
+		together(repos, (*ledger).listEverywhere)
+		var pushes sync.WaitGroup
+		for _, l := range repos {
+			pushes.Go(func() { l.createRefs("during", 1) })
+			rest(ctx, pushStep)
+		}
+		err = restore()
+		pushes.Wait()
+		together(repos, func(l *ledger) {
+			l.move(l.anyServer(), topicRef, l.a, l.c)
+			l.collect()
+			l.listEverywhere()
+		})
+		return err
+	})
+}
+
+// RestoreParents puts back the indexes of repositories that have been forked since, and collects them.
+func (r *Recorder) RestoreParents(ctx context.Context, cluster Cluster, d time.Duration) error {
+	return inRounds(ctx, d, func(round int) error {
+		parent := r.newLedgers(ctx, round, 1)[0]
+		restore, err := cluster.BackUpIndex(ctx, parent.repo)
+		if err != nil {
+			return err
+		}
+		parent.moveThrough(topicRef, parent.a, parent.b)
+		p := &proposal{family: newFamily(parent.repo+"-fork", anchorRef, topicRef)}
+		p.setStored("fork", anchorRef, parent.a)
+		p.setStored("fork", topicRef, parent.b)
+		parent.changeRepository(p, func(server string) error {
+			return parent.api(route{server: server, repo: parent.repo}, http.MethodPost, "/forks", fields{"name": p.family.repo}, nil)
+		})
+		if err := restore(); err != nil {
+			return err
+		}
+		parent.moveThrough(topicRef, parent.a, parent.c)
+		parent.collect()
+		rest(ctx, r.Retain+time.Second)
+		parent.collect() // The audit reads the fork.
+		return nil
+	})
+}
+
+func (r *Recorder) newLedgers(ctx context.Context, round, count int) (repos []*ledger) {
+	for i := range count {
+		repos = append(repos, newLedger(r.newScript(ctx, "restored-", round, "-", i)))
+	}
+	return repos
+}
+
 // backUp returns a function that restores the repositories.
 type backUp func([]*ledger) (restore func() error, err error)
 
 func (r *Recorder) keepRestoring(ctx context.Context, cluster Cluster, d time.Duration, backUp backUp) error {
-	for round, end := 0, time.Now().Add(d); time.Now().Before(end) && ctx.Err() == nil; round++ {
-		if err := r.restoreOnce(ctx, cluster, round, backUp); err != nil {
-			return err
-		}
-	}
-	return nil
+	return inRounds(ctx, d, func(round int) error { return r.restoreOnce(ctx, cluster, round, backUp) })
 }
 
 func (r *Recorder) restoreOnce(ctx context.Context, cluster Cluster, round int, backUp backUp) error {
-	var repos []*ledger
-	for i := range idleRestores + busyRestores {
-		repos = append(repos, newLedger(r.newScript(ctx, "restored-", round, "-", i)))
-	}
+	repos := r.newLedgers(ctx, round, idleRestores+busyRestores)
 	busy, stop := context.WithCancel(ctx)
 	var pushers sync.WaitGroup
 	defer pushers.Wait()
@@ -103,6 +160,7 @@ func (r *Recorder) restoreOnce(ctx context.Context, cluster Cluster, round int, 
 func (l *ledger) pushInVain() {
 	l.moveThrough(topicRef, l.a, l.b)
 	l.createRefs("before", l.random.IntN(3))
+	l.uploadLFS(l.repo, l.b.text.body())
 	for _, server := range l.URLs {
 		l.fetch(route{server: server, repo: l.repo}, "just-listed", l.b)
 	}
@@ -125,8 +183,11 @@ func (l *ledger) pushOn() {
 		return mustLack(history.Push, l.remote(to).PushUnlisted(ctx, []client.Update{{Ref: "refs/heads/revived", New: l.b.id}}, writes(pack(nil, nil))))
 	})
 	l.moveThrough(topicRef, l.a, l.c)
+	uploaded := insist(l.ctx, func() *history.Event { return l.uploadLFS(l.repo, l.b.text.body()) })
 	l.collect()
-	l.listEverywhere()
+	if l.listEverywhere(); uploaded {
+		l.downloadLFS(l.repo, l.b.text.body())
+	}
 }
 
 func (l *ledger) createRefs(name string, count int) {

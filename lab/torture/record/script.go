@@ -51,6 +51,14 @@ func (r *Recorder) repeat(ctx context.Context, d time.Duration, name string, gap
 	}
 }
 
+// inRounds runs one round after another until the time is up, or one fails.
+func inRounds(ctx context.Context, d time.Duration, run func(round int) error) (err error) {
+	for round, end := 0, time.Now().Add(d); err == nil && ctx.Err() == nil && time.Now().Before(end); round++ {
+		err = run(round)
+	}
+	return err
+}
+
 // together calls f for all the items at once.
 func together[T any](items []T, f func(T)) {
 	var all sync.WaitGroup
