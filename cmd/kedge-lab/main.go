@@ -20,6 +20,7 @@ type commands struct {
 	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
+	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`
 	Rebuild     rebuildCommand     `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
 	Size        sizeCommand        `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
 	Stats       statsCommand       `cmd:"" help:"Print the statistics of a real or generated history."`

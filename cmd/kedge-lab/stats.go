@@ -15,10 +15,7 @@ type statsCommand struct {
 }
 
 func (c *statsCommand) Run(ctx context.Context) error {
-	if c.Refs == nil {
-		c.Refs = new(uint)
-	}
-	subject := subjectFlags{Target: targetFlags{Dir: c.Dir}, dataFlags: c.dataFlags}
+	subject := c.alone(c.Dir)
 	return subject.prepare(ctx, func(s bench.Subject) error {
 		dir, err := subject.writeStock(ctx, s)
 		if err != nil {

@@ -30,7 +30,7 @@ var scales = map[string]scale{
 type dataFlags struct {
 	Scale   string `group:"Data" enum:"small,reference" default:"small" help:"Preset for the sizes and rates: small or reference."`
 	History string `group:"Data" type:"existingdir" help:"Use the branches and tags of this real repository, and generate only the old refs." placeholder:"PATH"`
-	Shape   string `group:"Data" enum:",linear,real" default:"" help:"What to generate: linear (the default), or real, with merges, renames and new files."`
+	Shape   string `group:"Data" enum:",linear,real" default:"" help:"What to generate: linear, or real, with merges, renames and new files. Default: real for --field, reads and stats."`
 	Seed    uint64 `group:"Data" help:"Seed of the repository. With the same seed and sizes, one that is loaded already is used again. Default: new."`
 	Files   uint   `group:"Data" help:"Files in the tree (1,000 or 100,000)."`
 	Commits uint   `group:"Data" help:"Commits of history (500; 20,000, or 500,000 of real shape)."`
@@ -69,6 +69,13 @@ func (f *dataFlags) open(ctx context.Context, scratch string) (model *gen.Reposi
 		return model, fmt.Sprintf("lab/s%d-f%d-c%d-r%d-b%d", spec.Seed, spec.Files, spec.Commits, spec.Refs, f.BulkMiB), nil
 	}
 	return model, fmt.Sprintf("lab/s%d-%.12s-r%d", spec.Seed, model.Tip().ID, spec.Refs), nil
+}
+
+// alone is for commands that look at a history by itself: one of real shape and
+// without old refs, unless the flags say otherwise.
+func (f dataFlags) alone(dir string) *subjectFlags {
+	f.Shape, f.Refs = cmp.Or(f.Shape, string(gen.Real)), cmp.Or(f.Refs, new(uint))
+	return &subjectFlags{Target: targetFlags{Dir: dir}, dataFlags: f}
 }
 
 // subjectFlags say which history to use, and who is to hold it.
@@ -133,15 +140,7 @@ func (f *subjectFlags) stockRoot() string { return filepath.Join(f.Target.Dir, "
 // writeStock returns stock Git's repository, which it writes if it is not there.
 func (f *subjectFlags) writeStock(ctx context.Context, s bench.Subject) (dir string, err error) {
 	dir = filepath.Join(f.stockRoot(), s.Repository+".git")
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
-		return dir, err
-	}
-	progressOf(stockLabel)("writing " + dir)
-	unfinished := filepath.Join(s.Dir, "bare")
-	if err := s.Model.WriteBare(ctx, unfinished); err != nil {
-		return "", err
-	}
-	return dir, errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), os.Rename(unfinished, dir))
+	return dir, s.Model.KeepBare(ctx, dir, progressOf(stockLabel))
 }
 
 func (f *subjectFlags) withStock(ctx context.Context, s bench.Subject, do func(bench.Subject) error) error {

@@ -8,33 +8,27 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/wire"
 )
 
-// WriteBare writes the repository to dir as git gc leaves one that was pushed a
-// commit at a time: one pack of deltas that Git chose, with bitmaps, a commit
-// graph and packed refs.
+// WriteBare writes the repository to dir as git gc leaves it: one pack with
+// bitmaps, a commit graph and packed refs. A real history keeps the deltas that
+// it came with. For a generated one Git chooses them, as it would have if the
+// commits had been pushed one by one.
 func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 	git, err := client.InitBare(ctx, dir)
 	if err != nil {
 		return err
 	}
 	refs := map[string]wire.ID{}
-	receive := func(p push) error {
+	for p := range r.barePushes {
 		for _, ref := range p.refs {
 			refs[ref.Name] = ref.ID
 		}
-		return git.Feed(ctx, p.writePack, "index-pack", "--stdin", "--fix-thin")
-	}
-	for p := range r.pushes(math.MaxInt) {
-		if err := receive(p); err != nil {
-			return err
-		}
-	}
-	for batch := range r.oldRefBatches() {
-		if err := receive(batch.push()); err != nil {
+		if err := git.Feed(ctx, p.writePack, "index-pack", "--stdin", "--fix-thin"); err != nil {
 			return err
 		}
 	}
@@ -44,14 +38,50 @@ func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 	return r.collect(ctx, git)
 }
 
+// barePushes yields the repository in as few packs as is convenient.
+func (r *Repository) barePushes(yield func(push) bool) {
+	history := r.pushes(math.MaxInt)
+	if original, ok := r.source.(*wire.PackReader); ok {
+		all := push{writePack: original.WritePack}
+		for p := range history {
+			all.refs = append(all.refs, p.refs...)
+		}
+		history = slices.Values([]push{all})
+	}
+	for p := range history {
+		if !yield(p) {
+			return
+		}
+	}
+	for batch := range r.oldRefBatches() {
+		if !yield(batch.push()) {
+			return
+		}
+	}
+}
+
+// KeepBare is WriteBare unless dir exists. An interrupted call leaves no dir.
+func (r *Repository) KeepBare(ctx context.Context, dir string, progress func(string)) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	progress("writing " + dir)
+	unfinished := fmt.Sprint(dir, ".unfinished-", os.Getpid())
+	defer os.RemoveAll(unfinished)
+	if err := r.WriteBare(ctx, unfinished); err != nil {
+		return err
+	}
+	return os.Rename(unfinished, dir)
+}
+
 func (r *Repository) collect(ctx context.Context, git client.Git) error {
-	repack := []string{"repack", "-adbqf"}
+	repack := []string{"repack", "-adbq"}
 	if r.linear != nil {
 		// The deltas are already those that Git would choose; a search adds minutes.
-		repack = []string{"repack", "-adbq", "--window=0"}
+		repack = append(repack, "--window=0")
 	} else if r.History == "" {
-		// Nor is there any delta to find in the bulk.
-		repack = append([]string{"-c", fmt.Sprint("core.bigFileThreshold=", assetMeanBytes/2)}, repack...)
+		// There is no delta to find in the bulk.
+		repack = []string{"-c", fmt.Sprint("core.bigFileThreshold=", assetMeanBytes/2), "repack", "-adbqf"}
 	}
 	for _, command := range [][]string{{"pack-refs", "--all"}, repack, {"commit-graph", "write", "--reachable"}} {
 		if _, err := git.Run(ctx, command...); err != nil {

@@ -54,10 +54,15 @@ func (r *Repository) Check(f Fetch, a Answer) error {
 	if err != nil {
 		return err
 	}
-	// Only large packs repeat each other, and only a fetch may be thin.
-	held, memo := wire.Held(nil), &r.memo
+	var (
+		held wire.Held
+		memo *wire.Memo
+	)
 	if f.Have != nil {
-		held, memo = c.client.read, nil
+		held = c.client.read
+	}
+	if f.Have == nil || f.Depth == InfiniteDepth { // Only such packs repeat each other.
+		memo = &r.memo
 	}
 	if c.received, err = indexPack(a.Pack, held, memo); err != nil {
 		return err

@@ -18,7 +18,7 @@ const (
 	mergeShare = 0.22
 	// Shares of the files that a commit touches. Files are created as the size of
 	// the tree calls for, but createShare of them at most.
-	removeShare, renameShare, createShare = 0.025, 0.025, 0.25
+	removeShare, renameShare, createShare = 0.015, 0.015, 0.25
 	commitsPerTag                         = 150
 	maxRedraws                            = 20
 	// Bulk comes as versions of assetFiles files, of assetMeanBytes give or take half.
@@ -171,8 +171,16 @@ func (g *grower) change(parent version) (version, []edit) {
 			edits = append(edits, g.create(draft))
 			continue
 		}
-		last = g.layout.drawToChange(last)
-		if touched := g.touch(draft, last, edits); touched != nil {
+		does := modify
+		switch draw := g.random.Float64(); {
+		case draw < removeShare && len(g.layout.files) > 1:
+			does, last = remove, pick(g.random, g.layout.files)
+		case draw < removeShare+renameShare:
+			does, last = rename, pick(g.random, g.layout.files)
+		default:
+			last = g.layout.drawToChange(last)
+		}
+		if touched := g.touch(draft, last, does, edits); touched != nil {
 			edits = append(edits, touched...)
 		} else if count < -maxRedraws { // The branch is older than nearly every file.
 			edits = append(edits, g.create(draft))
@@ -196,17 +204,17 @@ func (g *grower) create(draft *wire.Draft) edit {
 
 // touch removes, renames or modifies a file, unless the draft lacks it or it
 // was touched before.
-func (g *grower) touch(draft *wire.Draft, f *file, before []edit) []edit {
+func (g *grower) touch(draft *wire.Draft, f *file, does action, before []edit) []edit {
 	path := f.path()
 	_, was := draft.File(path)
 	if was == (wire.ID{}) || slices.ContainsFunc(before, func(e edit) bool { return e.path == path }) {
 		return nil
 	}
 	edits := []edit{{path: path, was: was}}
-	switch draw := g.random.Float64(); {
-	case draw < removeShare && len(g.layout.files) > 1:
+	switch does {
+	case remove:
 		g.layout.remove(f)
-	case draw < removeShare+renameShare:
+	case rename:
 		g.layout.move(f, g.layout.drawFolder())
 		edits = append(edits, edit{path: f.path(), now: was})
 	default:

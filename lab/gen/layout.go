@@ -14,12 +14,14 @@ const (
 	// large folders larger, or else into a random folder.
 	newFolderShare, besideFileShare = 0.12, 0.55
 	// A new folder lies beside a random one, or else inside it.
-	besideFolderShare = 0.62
-	// A commit starts at one of the recentFiles that were changed last, or else at
-	// the largest of sizeDraws random ones.
-	recentShare, recentFiles, sizeDraws = 0.6, 2000, 6
+	besideFolderShare = 0.58
+	// A commit starts at the file of one of the last recentChanges, or of any
+	// earlier change, which makes busy files busier, or else at the largest of
+	// sizeDraws random files.
+	recentShare, earlierShare = 0.3, 0.45
+	recentChanges, sizeDraws  = 500, 20
 	// Its other files are in the same folder, or else drawn like the first.
-	sameFolderShare = 0.4
+	sameFolderShare = 0.45
 )
 
 // A logNormal is a distribution with a long tail, cut off at most.
@@ -55,7 +57,7 @@ type layout struct {
 	random  *rand.Rand
 	files   []*file
 	folders []*folder
-	recent  []*file
+	changed []*file // by each change so far, but those drawn for their folder
 	named   int
 }
 
@@ -104,11 +106,18 @@ func (l *layout) remove(f *file) {
 // drawToChange returns a file for a commit that has just changed another, which
 // may be nil.
 func (l *layout) drawToChange(after *file) *file {
-	var f *file
 	if after != nil && l.random.Float64() < sameFolderShare {
-		f = pick(l.random, after.folder.files)
-	} else if len(l.recent) > 0 && l.random.Float64() < recentShare {
-		f = pick(l.random, l.recent)
+		if f := pick(l.random, after.folder.files); f.place >= 0 {
+			return f
+		}
+	}
+	var f *file
+	switch draw := l.random.Float64(); {
+	case len(l.changed) == 0:
+	case draw < recentShare:
+		f = pick(l.random, l.changed[max(0, len(l.changed)-recentChanges):])
+	case draw < recentShare+earlierShare:
+		f = pick(l.random, l.changed)
 	}
 	if f == nil || f.place < 0 {
 		f = pick(l.random, l.files)
@@ -118,10 +127,6 @@ func (l *layout) drawToChange(after *file) *file {
 			}
 		}
 	}
-	if len(l.recent) < recentFiles {
-		l.recent = append(l.recent, f)
-	} else {
-		l.recent[l.random.IntN(recentFiles)] = f
-	}
+	l.changed = append(l.changed, f)
 	return f
 }

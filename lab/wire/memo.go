@@ -9,8 +9,8 @@ import (
 const (
 	// memoKeyBytes of a zlib stream, with its inflated size, find it in a Memo.
 	memoKeyBytes = 32
-	// maxMemoEntries keeps a Memo under about 500 MB.
-	maxMemoEntries = 4 << 20
+	// maxMemoEntries holds two packings of 500,000 commits, in about 2 GB.
+	maxMemoEntries = 16 << 20
 )
 
 // A Memo remembers pack entries that were inflated and hashed, so that the

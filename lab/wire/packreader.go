@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"sort"
 )
 
@@ -30,6 +32,13 @@ func NewPackReader(pack, index []byte) (*PackReader, error) {
 	count := int(binary.BigEndian.Uint32(index[indexIDsAt-4:]))
 	idsEnd := indexIDsAt + count*len(ID{}) // Checksums and offsets follow, of 4 bytes each.
 	return &PackReader{pack: pack, ids: index[indexIDsAt:idsEnd], offsets: index[idsEnd+4*count:], overflow: index[idsEnd+8*count:]}, nil
+}
+
+// WritePack writes the pack as it is.
+func (p *PackReader) WritePack(w io.Writer) error {
+	_, err := w.Write(p.pack)
+	runtime.KeepAlive(p) // The pack may be mapped for only as long as p lives.
+	return err
 }
 
 // Read returns an object, whose body must not be changed.

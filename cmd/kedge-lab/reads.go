@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/reads"
+	"kedge.dev/kedge/lab/report"
+)
+
+// quietTime is long enough to tell an idle server by a count in hundredths of a second.
+const quietTime = 400 * time.Millisecond
+
+type readsCommand struct {
+	Start  string   `group:"Target" required:"" help:"Run this kedge binary as 'kedge dev', with one server." placeholder:"BINARY"`
+	DevArg []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev'."`
+	Tier   string   `group:"Target" enum:"reference,fast,slow,none" default:"reference" help:"The stand-in's latency while reading."`
+	Dir    string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
+
+	dataFlags `embed:""`
+	Arrival   reads.Arrival `group:"Data" enum:"imported,pushed,pushed-singly,api" default:"pushed" help:"How the history gets into Kedge: ${enum}."`
+
+	Kind   []string      `group:"Load" help:"Measure only these kinds of read."`
+	Settle time.Duration `group:"Load" default:"10s" help:"How long Kedge must be idle after loading."`
+	JSON   string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`
+}
+
+func (c *readsCommand) Run(ctx context.Context) error {
+	subject := c.alone(c.Dir)
+	return subject.prepare(ctx, func(s bench.Subject) error {
+		rows, err := reads.Run{
+			Binary: c.Start, DevArgs: c.DevArg, Tier: strings.Replace(c.Tier, "reference", "standard", 1),
+			Model: s.Model, Name: s.Repository, Arrival: c.Arrival, Dir: subject.Target.Dir, Scratch: s.Dir,
+			Settle: c.Settle, Quiet: quietTime, Kinds: c.Kind, Progress: progressOf,
+		}.Do(ctx)
+		if len(rows) == 0 {
+			return err
+		}
+		if c.JSON != "" {
+			err = errors.Join(err, report.WriteFile(c.JSON, rows))
+		}
+		return errors.Join(err, reads.Print(os.Stdout, rows))
+	})
+}

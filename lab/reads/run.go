@@ -1,0 +1,160 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/target"
+)
+
+const (
+	restartTimeout = 5 * time.Minute
+	pollInterval   = 50 * time.Millisecond
+)
+
+// An Arrival is a way for a history to get into Kedge.
+type Arrival string
+
+const (
+	// Imported is by kedge import, of stock Git's repository.
+	Imported Arrival = "imported"
+	// Pushed is in thin packs of a few hundred commits, and PushedSingly of one
+	// commit of the default branch with all that it merges.
+	Pushed       Arrival = "pushed"
+	PushedSingly Arrival = "pushed-singly"
+	// Committed is through the API. Stock Git gets the history that comes of that.
+	Committed Arrival = "api"
+)
+
+// A Run compares one build with stock Git on one history.
+type Run struct {
+	Binary  string
+	DevArgs []string
+	Model   *gen.Repository
+	Name    string // OWNER/NAME, different for each history
+	Arrival Arrival
+	// Dir keeps both servers' data. Scratch is on the same disk.
+	Dir, Scratch string
+	// Tier is the store's latency while reading. Loading has none.
+	Tier string
+	// Kedge must have been idle for Settle after loading, and for Quiet around reads.
+	Settle, Quiet time.Duration
+	Kinds         []string // none for all
+	Progress      func(label string) func(string)
+}
+
+// Do loads the history into both servers, and returns what Compare does.
+func (r Run) Do(ctx context.Context) ([]Row, error) {
+	dev := filepath.Join(r.Dir, "kedge")
+	cluster, stop, err := target.StartDev(ctx, r.Binary, dev, 1, r.DevArgs)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	kedge := Server{Cluster: cluster, Repository: fmt.Sprint(r.Name, "-", r.Arrival), Quiet: r.Quiet, Progress: r.Progress("kedge")}
+	kedge.Restart = func(ctx context.Context) error { return restart(ctx, filepath.Join(dev, "cluster.json")) }
+	if err := cluster.SetTier(ctx, "none"); err != nil {
+		return nil, err
+	}
+	if err := r.load(ctx, kedge); err != nil {
+		return nil, fmt.Errorf("load %s: %w", kedge.Repository, err)
+	}
+	if _, err := r.writeStock(ctx); err != nil {
+		return nil, err
+	}
+	kedge.Progress("waiting until it has finished its upkeep")
+	cpu, err := kedge.AwaitQuiet(ctx, r.Settle)
+	if err := errors.Join(err, cluster.SetTier(ctx, r.Tier)); err != nil {
+		return nil, err
+	}
+	kedge.Progress(fmt.Sprintf("loading and upkeep took %.0f s of CPU", cpu))
+	stock := Server{Repository: r.Name, Quiet: r.Quiet, Progress: r.Progress("stock-git")}
+	if stock.Cluster, stop, err = target.StartStock(filepath.Join(r.Dir, "stock")); err != nil {
+		return nil, err
+	}
+	defer stop()
+	return Compare(ctx, r.Model, kedge, stock, r.Kinds)
+}
+
+func (r *Run) writeStock(ctx context.Context) (dir string, err error) {
+	dir = filepath.Join(r.Dir, "stock", r.Name+".git")
+	return dir, r.Model.KeepBare(ctx, dir, r.Progress("stock-git"))
+}
+
+// load may replace the model and its name.
+func (r *Run) load(ctx context.Context, s Server) error {
+	remote := s.Cluster.Remote(0, s.Repository)
+	switch r.Arrival {
+	case Pushed:
+		return r.Model.Load(ctx, remote, s.Progress)
+	case PushedSingly:
+		return r.Model.LoadBy(ctx, remote, 1, s.Progress)
+	case Imported:
+		dir, err := r.writeStock(ctx)
+		if err != nil {
+			return err
+		}
+		s.Progress("importing")
+		cmd := exec.CommandContext(ctx, r.Binary, "import", s.Repository, dir, "--server", s.Cluster.Servers[0].URL, "--work-dir", r.Scratch)
+		cmd.Env = append(client.GitEnv(), "KEDGE_TOKEN="+s.Cluster.Token)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	case Committed:
+		if err := s.commitThroughAPI(ctx, r.Model); err != nil {
+			return err
+		}
+		return r.adopt(ctx, remote)
+	}
+	return fmt.Errorf("no history can arrive as %q", r.Arrival)
+}
+
+// adopt takes the history that the API made for the model. Git checks that it
+// is whole.
+func (r *Run) adopt(ctx context.Context, remote client.Remote) (err error) {
+	clone := filepath.Join(r.Scratch, "committed")
+	defer os.RemoveAll(clone)
+	if _, err := (client.Git{Dir: r.Scratch}).Run(ctx, "clone", "--quiet", "--bare", remote.WithPassword(), clone); err != nil {
+		return err
+	}
+	if r.Model, err = gen.Open(ctx, gen.Spec{History: clone, Seed: r.Model.Seed}, r.Scratch); err == nil {
+		r.Name = fmt.Sprintf("lab/api-%.12s", r.Model.Tip().ID)
+	}
+	return err
+}
+
+// restart stops the server of a kedge dev, and waits until that has started
+// another. Its cache on disk stays.
+func restart(ctx context.Context, description string) error {
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	old, err := target.ReadCluster(description)
+	if err != nil {
+		return err
+	}
+	if old.Servers[0].PID <= 0 {
+		return fmt.Errorf("%s has no process id", description)
+	}
+	if err := syscall.Kill(old.Servers[0].PID, syscall.SIGTERM); err != nil {
+		return err
+	}
+	for {
+		if now, err := target.ReadCluster(description); err != nil || now.Servers[0].PID != old.Servers[0].PID {
+			return err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
