@@ -127,6 +127,23 @@ func TestFieldClientsCatchWrongAnswers(t *testing.T) {
 	}
 }
 
+// Stock Git's view lists only where the default branch is now.
+func TestLateAgentsUploadTheirTreeUnlessTheirBaseIsListed(t *testing.T) {
+	subject, load := serve(t, nil), testLoad
+	uploaded := func(moves int) int64 {
+		load.Field = Field{LateShare: 1, LateMoves: moves}
+		w, err := setUp(t.Context(), subject, load)
+		must(t, err)
+		b := &branch{view: w.late.view, ref: "refs/heads/" + w.late.view + "/task"}
+		o, bytes := w.late.push(t.Context(), w.remote(0, b.view), b, w.Model.Edit(rand.New(rand.NewPCG(1, 1)), w.late.base, 0))
+		must(t, o.err)
+		return bytes
+	}
+	if fresh, late := uploaded(0), uploaded(5); fresh == 0 || late < 5*fresh {
+		t.Errorf("a fresh clone uploaded %d bytes, and an old one %d", fresh, late)
+	}
+}
+
 func TestShardsMeetOnce(t *testing.T) {
 	subject, load := serve(t, nil), testLoad
 	load.Shards, load.Meet = 2, "first"

@@ -29,30 +29,44 @@ type lateAgents struct {
 	named atomic.Int64
 }
 
-// newLateAgents puts the default branch back, clones it, and moves it forward
-// again one commit at a time.
+// newLateAgents puts the default branch back, and moves it forward again one
+// commit at a time. The clone comes some way into those moves, since a server may
+// well remember the first value after a rewind for longer than others.
 func (w *workspace) newLateAgents(ctx context.Context) (*lateAgents, error) {
-	a := &lateAgents{view: w.branches.addView("late"), base: w.Model.Tip()}
+	const mostMovesBefore = 100
 	var moves []*gen.Commit
-	for ; len(moves) < w.load.Field.LateMoves && a.base.Parent != nil; a.base = a.base.Parent {
-		moves = append(moves, a.base)
+	c, count := w.Model.Tip(), w.load.Field.LateMoves+1+rand.IntN(mostMovesBefore)
+	for ; len(moves) < count && c.Parent != nil; c = c.Parent {
+		moves = append(moves, c)
 	}
 	slices.Reverse(moves)
-	w.Progress(fmt.Sprintf("cloning for the late agents, and moving the default branch %d times", len(moves)))
-	if err := w.setMain(ctx, a.base); err != nil {
-		return nil, err
+	before := max(0, len(moves)-w.load.Field.LateMoves)
+	a := &lateAgents{view: w.branches.addView("late"), base: c}
+	if before > 0 {
+		a.base = moves[before-1]
 	}
+	w.Progress(fmt.Sprintf("cloning for the late agents, and then moving the default branch %d times", len(moves)-before))
 	dir, err := os.MkdirTemp(w.Dir, "late")
 	if err != nil {
 		return nil, err
 	}
 	remote := w.remote(0, a.view)
 	a.clone = client.Git{Dir: dir, Trust: remote.Trust}
+	if err := w.setMain(ctx, c); err != nil {
+		return nil, err
+	}
+	if err := w.stepMain(ctx, moves[:before]); err != nil {
+		return nil, err
+	}
 	if _, err := a.clone.Run(ctx, "clone", "--quiet", "--bare", "--template=", "--depth=1", remote.WithPassword(), "."); err != nil {
 		return nil, err
 	}
-	return a, w.Cluster.WithoutLatency(ctx, func() error {
-		for _, c := range moves {
+	return a, w.stepMain(ctx, moves[before:])
+}
+
+func (w *workspace) stepMain(ctx context.Context, commits []*gen.Commit) error {
+	return w.Cluster.WithoutLatency(ctx, func() error {
+		for _, c := range commits {
 			if err := w.pushMain(ctx, c.Parent.ID, c); err != nil {
 				return err
 			}

@@ -38,8 +38,10 @@ func (f Field) Start(ctx context.Context) (c *Cluster, stop func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	secret := "--secret=" + rand.Text()
-	token, err := exec.CommandContext(ctx, f.Binary, "token", secret, "--access=admin", "--ttl=168h").Output()
+	env := []string{"PATH=" + os.Getenv("PATH"), "KEDGE_SECRET=" + rand.Text(), fmt.Sprint("GOMAXPROCS=", f.Cores)}
+	mint := exec.CommandContext(ctx, f.Binary, "token", "--access=admin", "--ttl=168h")
+	mint.Env = env
+	token, err := mint.Output()
 	if err != nil {
 		return nil, nil, fmt.Errorf("mint a token with %s: %w", f.Binary, err)
 	}
@@ -48,7 +50,7 @@ func (f Field) Start(ctx context.Context) (c *Cluster, stop func(), err error) {
 	if err := c.Trust(cert); err != nil {
 		return nil, nil, err
 	}
-	store := &child{log: filepath.Join(f.Dir, "store.log"), argv: []string{
+	store := &child{log: filepath.Join(f.Dir, "store.log"), env: env, argv: []string{
 		f.StoreBinary, "store", "--dir", filepath.Join(f.Dir, "store"), "--listen", fmt.Sprint("127.0.0.1:", port), "--tier=standard",
 	}}
 	store.ready = func(ctx context.Context) bool { return c.answers(ctx, c.Store.URL+"/_standin/health") }
@@ -56,10 +58,10 @@ func (f Field) Start(ctx context.Context) (c *Cluster, stop func(), err error) {
 		address, cache := fmt.Sprint("127.0.0.1:", port+1+i), filepath.Join(f.Dir, fmt.Sprint("cache", i))
 		c.Servers = append(c.Servers, Process{URL: "https://" + address})
 		c.children = append(c.children, &child{
-			log: filepath.Join(f.Dir, fmt.Sprintf("server%d.log", i)), cache: cache, env: []string{fmt.Sprint("GOMAXPROCS=", f.Cores)},
+			log: filepath.Join(f.Dir, fmt.Sprintf("server%d.log", i)), cache: cache, env: env,
 			ready: func(ctx context.Context) bool { return c.Ready(ctx, i) },
 			argv: append([]string{
-				f.Binary, "serve", secret, "--bucket", c.Bucket, "--cache", cache, "--listen", address, "--name", fmt.Sprint("server", i),
+				f.Binary, "serve", "--bucket", c.Bucket, "--cache", cache, "--listen", address, "--name", fmt.Sprint("server", i),
 				"--tls-cert", cert, "--tls-key", key, "--tls-ca", cert, "--dev", "--gossip-loss=0.01", "--drain-grace=2s",
 			}, f.Flags...),
 		})
