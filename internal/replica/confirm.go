@@ -39,6 +39,9 @@ type confirming struct {
 	sent      []*indexRead
 	lastSent  time.Time
 	confirmed time.Time
+	// rolledBack says that the log has not grown since an older index was put back.
+	// Until it does, a head of the abandoned log would pass for a later one.
+	rolledBack bool
 	// seen is the latest head that the bucket has put a time to. Entries carry that
 	// time into the log, where retention is counted from it.
 	seen   commit.Head
@@ -228,10 +231,11 @@ func (c *Copy) heard(known, head commit.Head) {
 	}
 	if head.Version != known.Version && !head.After(known) {
 		// Someone has put an older index back. The bucket is the truth.
-		c.head = head
+		c.head, c.rolledBack = head, true
 		c.diverged()
 		return
 	}
+	c.rolledBack = c.rolledBack && head.Index.Position <= known.Index.Position
 	c.learn(head)
 }
 

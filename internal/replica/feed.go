@@ -154,7 +154,9 @@ func (s *Copies) learn(repo wal.Repo, head commit.Head) {
 	if c := s.peek(repo); c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.learn(head)
+		if !c.rolledBack {
+			c.learn(head)
+		}
 	}
 }
 

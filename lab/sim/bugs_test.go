@@ -148,3 +148,31 @@ var bugs = []bug{
 		[]edit{{"replica/packs.go", "\t\tp.release()\n", ""}},
 	},
 }
+
+// operatorBugs show only in the schedules with operators. Each of them was once real.
+var operatorBugs = []bug{
+	{
+		"late-entry-acts-on-later-repository", regexp.MustCompile(`acts on a later repository`),
+		[]edit{{"log/wal/state.go", "case s.Deleted <= e.Since || ", "case true || "}},
+	},
+	{
+		"late-push-after-its-repeat", regexp.MustCompile(`had changed at`),
+		[]edit{{"log/wal/push.go", "if s.mayHaveChangedSince(", "if false && s.mayHaveChangedSince("}},
+	},
+	{
+		// A position passes for an identity.
+		"splice-restored-log", regexp.MustCompile(`are served as|two states|which no index has had`),
+		[]edit{
+			{"log/wal/fingerprint.go", "return xxhash.Sum64(data)", "return xxhash.Sum64(data) * 0"},
+			{"log/wal/fingerprint.go", "return now.Position < then.Position || ", "return false && "},
+		},
+	},
+	{
+		"expire-by-receivers-clock", regexp.MustCompile(`after it was written`),
+		[]edit{{"repo/maintain/branches.go", "snap.ChangedAt(ref) > horizon", "(horizon > 1<<60 || now.Unix()-ref.Written <= rule.Seconds)"}},
+	},
+	{
+		"any-push-chooses-default-branch", regexp.MustCompile(`the default branch went`),
+		[]edit{{"log/wal/head.go", `s.Head == "" && p.Rights >= MayChooseHead`, `s.Head == ""`}},
+	},
+}

@@ -50,6 +50,11 @@ type attempt struct {
 	acceptedAt, refusedAt wal.Position
 	// denied says that the client was told that the push will never apply.
 	denied bool
+	// ended says that the client has had its answer, or none, when the log was at endedAt.
+	ended   bool
+	endedAt wal.Position
+	// beforeRestore says that the push was made to a log that has been abandoned.
+	beforeRestore bool
 }
 
 // A client makes one request at a time.
@@ -60,7 +65,9 @@ type client struct {
 	pushes int
 }
 
-func (w *world) newClient(name string) *client { return &client{world: w, name: name, d: w.dice(name)} }
+func (w *world) newClient(name string) *client {
+	return &client{world: w, name: name + w.era, d: w.dice(name)}
+}
 
 func (c *client) work(ctx context.Context) {
 	for sleep(ctx, c.think(c.d, c.storm/40, 10*time.Millisecond)) == nil {
@@ -177,6 +184,9 @@ func (c *client) push(s *server, a *attempt) error {
 	before, wasRetained := r.now.state, a.leansOn.IsZero() || r.retains(a.leansOn)
 	r.mu.Unlock()
 	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}}
+	if c.expiry > 0 {
+		request.Rights = pick(c.d, 0, wal.MayChooseHead)
+	}
 	if a.brings != nil {
 		if request.Pack = bytes.NewReader(packOf(a.brings.sent)); c.d.percent(30) {
 			request.Pack = io.MultiReader(request.Pack) // It can be read only once.
@@ -191,6 +201,7 @@ func (c *client) push(s *server, a *attempt) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	a.ended, a.endedAt = true, r.now.state.Position
 	refusal, refused := errors.AsType[*push.Refusal](err)
 	switch {
 	case err == nil:

@@ -5,7 +5,8 @@
 // and network (network_test.go). Clients push and read (client_test.go) and an
 // operator collects while faults come and go (faults_test.go). Then the faults
 // stop, and everything must work again and leave nothing behind
-// (schedule_test.go).
+// (schedule_test.go). Some schedules add an administrator who uses the name again
+// (late_test.go), and a restore of the bucket (restore_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it
 // lands. So it knows the one true order, and can hold each answer against it

@@ -28,6 +28,7 @@ const (
 	linkFlaky  = "on a flaky network"
 	confused   = "ranking backwards"
 	suspects   = "suspicious of"
+	doomed     = "doomed to lose its swaps, and to die once it has announced"
 )
 
 func (w *world) cast(s spell, d time.Duration) {
@@ -85,12 +86,12 @@ var faults = map[string]fault{
 		}
 	},
 	"crash": func(s *server, roll dice, d time.Duration) {
-		s.crash()
-		if roll.percent(50) {
-			os.RemoveAll(s.disk)
-		}
-		time.Sleep(d / 8)
-		s.boot(s.machine)
+		s.restart(func() {
+			if roll.percent(50) {
+				os.RemoveAll(s.disk)
+			}
+			time.Sleep(d / 8)
+		})
 	},
 	"wiped disk": func(s *server, _ dice, _ time.Duration) { os.RemoveAll(s.disk) },
 	"rot":        rot,
@@ -111,6 +112,15 @@ func (w *world) stir(ctx context.Context) {
 		w.logf("fault: %s on %s", name, s.Name)
 		w.count("fault", 1)
 		faults[name](s, d, d.upTo(20*time.Second))
+	}
+}
+
+// restart crashes the server, unless it has crashed, and then boots another.
+func (s *server) restart(meanwhile func()) {
+	if s.restarting.CompareAndSwap(false, true) {
+		s.crash()
+		meanwhile()
+		s.boot(s.machine)
 	}
 }
 

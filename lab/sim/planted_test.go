@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -50,7 +51,7 @@ func TestBugsCanBePlanted(t *testing.T) {
 	if *overlays != "" {
 		dir = must(filepath.Abs(*overlays))
 	}
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, operatorBugs) {
 		t.Run(b.name, func(t *testing.T) { b.plant(t, dir) })
 	}
 }
@@ -59,7 +60,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*thorough {
 		t.Skip("it builds the servers once for each bug; ask for it with -thorough")
 	}
-	for _, b := range bugs {
+	for i, b := range slices.Concat(bugs, operatorBugs) {
+		firstSeed := *first
+		if i >= len(bugs) {
+			firstSeed += firstOperatorSeed
+		}
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -68,7 +73,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			b.hunt(t, binary)
+			b.hunt(t, binary, firstSeed)
 		})
 	}
 }
@@ -78,7 +83,7 @@ var hunting sync.Mutex
 
 // hunt runs schedules until one shows the bug's symptom. With -seeds it runs that
 // many, to tell how often one does.
-func (b bug) hunt(t *testing.T, binary string) {
+func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 	hunting.Lock()
 	defer hunting.Unlock()
 	var (
@@ -90,7 +95,7 @@ func (b bug) hunt(t *testing.T, binary string) {
 	if *seeds > 0 {
 		limit = *seeds
 	}
-	forSeeds(*first, limit, func(seed int) bool {
+	forSeeds(firstSeed, limit, func(seed int) bool {
 		_, err := replay(t.Context(), binary, seed)
 		mu.Lock()
 		defer mu.Unlock()

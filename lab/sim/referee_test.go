@@ -33,24 +33,40 @@ type referee struct {
 	attempts map[string]*attempt
 	// accepted and rejected hold the commits that pushes have brought.
 	accepted, rejected []*change
-	// heldUntil is the last position at which a ref pointed at a commit.
-	heldUntil map[git.ID]wal.Position
+	heldUntil          heldUntil
+	// drafted is the position from which each of an administrator's entries was made.
+	drafted map[string]wal.Position
+	// spared is what a restore has put back, that was garbage until then.
+	spared      map[string]bool
+	sparedUntil time.Duration
+}
+
+// heldUntil is the last position at which a ref pointed at a commit.
+type heldUntil map[git.ID]wal.Position
+
+// A refChange is when a ref last changed.
+type refChange struct {
+	position wal.Position
+	time     time.Duration
 }
 
 // A moment is the repository after a swap.
 type moment struct {
-	state *wal.State
-	refs  map[string]git.ID
+	state   *wal.State
+	refs    map[string]git.ID
+	changes map[string]refChange
+	// deleted is the position at which the repository was last deleted.
+	deleted wal.Position
 	// ended is when the next position replaced it, if one has.
 	ended time.Duration
 }
 
 func newReferee(w *world) *referee {
-	empty := &moment{state: wal.NewState(repo), refs: map[string]git.ID{}}
+	empty := &moment{state: wal.NewState(repo), refs: map[string]git.ID{}, changes: map[string]refChange{}}
 	return &referee{
 		w: w, index: new(wal.Index), now: empty, moments: map[wal.Position]*moment{0: empty},
 		stored: map[string]bool{}, manifest: new(wal.Manifest), logged: map[wal.EntryID]bool{},
-		attempts: map[string]*attempt{}, heldUntil: map[git.ID]wal.Position{},
+		attempts: map[string]*attempt{}, heldUntil: heldUntil{}, drafted: map[string]wal.Position{},
 	}
 }
 
@@ -70,6 +86,9 @@ func (r *referee) checkpoint() wal.Position {
 func (r *referee) watch(call buckettest.Call, apply func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if call.Op == buckettest.Delete && r.spares(call.Key) {
+		return nil
+	}
 	if err := apply(); err != nil {
 		return err
 	}
@@ -111,7 +130,9 @@ func (r *referee) swapped() {
 	}
 	if len(records) > 0 {
 		last := r.now
-		last.ended, r.now = r.w.now(), &moment{state: last.state.Clone(), refs: maps.Clone(last.refs)}
+		last.ended, r.now = r.w.now(), &moment{
+			state: last.state.Clone(), refs: maps.Clone(last.refs), changes: maps.Clone(last.changes), deleted: last.deleted,
+		}
 		r.moments[index.Position] = r.now
 	}
 	for _, record := range records {
@@ -163,6 +184,7 @@ func (r *referee) checkNames(ctx context.Context) {
 func (r *referee) judge(e *wal.Entry) {
 	s := r.now.state
 	wasCondemned, to := s.Condemned()
+	before := s.Facts
 	verdict := must(s.Apply(e))
 	if verdict.Position != s.Position {
 		if e.Revoke == nil {
@@ -171,13 +193,23 @@ func (r *referee) judge(e *wal.Entry) {
 		return
 	}
 	r.w.logf("position %d by %s: %v %s", s.Position, e.Actor, verdict.Code, describe(e))
-	if e.Push != nil {
+	r.checkHead(before, e)
+	switch at, drafted := r.drafted[e.Actor]; {
+	case drafted && verdict.Code == wal.Accepted && r.now.deleted > at:
+		r.w.violation("%s, drafted at %d, acts on a later repository", e.Actor, at)
+	case drafted && r.now.deleted > at:
+		r.w.count("entry for an earlier repository", 1)
+	case e.Push == nil:
+	case e.Push.Revision == 0:
 		r.judgePush(e, verdict)
+	case verdict.Code == wal.Accepted:
+		r.judgeExpiry(e)
 	}
 	switch from, end := s.Condemned(); {
 	case verdict.Code != wal.Accepted:
 	case e.Delete != nil:
 		clear(r.now.refs)
+		r.now.deleted = s.Position
 		r.w.count("deleted repository", 1)
 	case e.Purge != nil:
 		r.w.count("purge", 1)
@@ -198,7 +230,7 @@ func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
 			r.w.violation("push %s was refused though %s had its old value", a.name, u.Name)
 		}
 		a.refusedAt = verdict.Position
-	case wal.Clash:
+	case wal.Clash, wal.DeletesDefault:
 		a.refusedAt = verdict.Position
 	case wal.Accepted:
 		if a.acceptedAt != 0 || a.refusedAt != 0 {
@@ -207,6 +239,7 @@ func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
 		if a.denied {
 			r.w.violation("push %s was applied after its client was told that it had failed", a.name)
 		}
+		r.checkNotLate(a)
 		a.acceptedAt = verdict.Position
 		r.update(a)
 	}
@@ -217,6 +250,9 @@ func (r *referee) update(a *attempt) {
 	for _, u := range a.updates {
 		if refs[u.Name] != u.Old {
 			r.w.violation("push %s was applied though %s did not have its old value", a.name, u.Name)
+		}
+		if u.Old != u.New {
+			r.now.changes[u.Name] = refChange{a.acceptedAt, r.w.now()}
 		}
 		if refs[u.Name], r.heldUntil[u.Old] = u.New, a.acceptedAt-1; u.New.IsZero() {
 			delete(refs, u.Name)

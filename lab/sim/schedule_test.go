@@ -25,9 +25,20 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
+	if w.restores {
+		backup := w.backUpDuringStorm()
+		w.weatherStorm()
+		w.referee.restore(<-backup)
+		w.era = "-restored"
+	}
 	forks := w.weatherStorm()
+	time.Sleep(settleTime)
 	c := w.newClient("calm")
 	c.checkProgress()
+	if w.expiry > 0 {
+		// Else the last collections would make new garbage.
+		c.promptly(calmTime, "an end to expiry", func() error { return c.change(c.anyServer(c.d), configure(0)) })
+	}
 	if w.peerless {
 		c.raceBusyCommitter()
 	}
@@ -52,6 +63,10 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := range 2 {
 		actors.Go(func() { w.newClient(fmt.Sprint("operator", i)).collect(ctx) })
 	}
+	if w.expiry > 0 {
+		actors.Go(func() { w.newClient("administrator").administer(ctx) })
+		actors.Go(func() { w.newClient("waverer").waver(ctx) })
+	}
 	if w.forks {
 		actors.Go(func() { forks = w.newClient("forker").forkAround(ctx) })
 	}
@@ -59,7 +74,6 @@ func (w *world) weatherStorm() (forks []*fork) {
 	w.stormy.Store(false)
 	w.lift()
 	actors.Wait()
-	time.Sleep(settleTime)
 	return forks
 }
 

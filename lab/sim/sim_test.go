@@ -40,6 +40,8 @@ const (
 	// Schedules with freight are slow, so there is one for every freightEvery others.
 	freightEvery    = 8
 	minFreightSeeds = 4
+	// There is one schedule with operators for every operatorEvery others.
+	operatorEvery = 2
 	// A run of thoroughSeeds must meet everything in mustHappen.
 	thoroughSeeds = 1000
 	// maxFailures is how many failing seeds are shown.
@@ -156,6 +158,16 @@ func TestSchedulesWithFreight(t *testing.T) {
 	tally := runSchedules(t, firstFreightSeed+*first, max(minFreightSeeds, seedCount()/freightEvery))
 	if !t.Failed() && tally["hauled byte"] == 0 {
 		t.Error("no copy has hauled anything")
+	}
+}
+
+func TestSchedulesWithOperators(t *testing.T) {
+	count := seedCount() / operatorEvery
+	tally := runSchedules(t, firstOperatorSeed+*first, count)
+	for _, event := range []string{"restored bucket", "expired branch", "entry for an earlier repository", "undone repeat"} {
+		if count >= thoroughSeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
 	}
 }
 

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // stallTime is when the storage client gives up on a call that gets no answer.
@@ -49,6 +51,11 @@ func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func
 		s.logf("%s %s %s %s: %v", s.Name, call.Op, call.Key, m, err)
 		return err
 	})
+	announced := err == nil && call.Op == buckettest.Put && strings.HasPrefix(call.Key, wal.MarkerPrefix)
+	if announced && s.under(spell{doomed, s.Name, ""}) {
+		s.count("death after announcing", 1)
+		s.later(0, func() { s.restart(func() {}) })
+	}
 	if m == pauseAfter && s.stormy.Load() {
 		s.cast(spell{paused, s.Name, ""}, d.upTo(30*time.Second))
 	}
@@ -59,6 +66,8 @@ func (s *server) mishapOf(d dice, call buckettest.Call) mishap {
 	switch {
 	case s.under(spell{storeCut, s.Name, ""}):
 		return pick(d, refused, refused, stalled)
+	case call.Op == buckettest.Swap && s.under(spell{doomed, s.Name, ""}):
+		return conflict
 	case s.under(spell{storeFlaky, s.Name, ""}) && d.percent(30), s.stormy.Load() && d.IntN(200) == 0:
 		m := pick(d, refused, replyLost, replyLost, landsLate, landsLate, conflict, slow, slow, stalled, pauseBefore, pauseAfter)
 		if m != conflict || call.Op == buckettest.Swap {

@@ -40,10 +40,19 @@ type plan struct {
 	forks    bool
 	// fullCopies is zero for the default.
 	fullCopies int
+	// expiry, unless zero, brings an administrator who sets it, and clients who repeat
+	// what has no known outcome.
+	expiry time.Duration
+	// restores has a second storm follow a restore of the bucket.
+	restores bool
 }
 
 // From firstFreightSeed on, many pushes are large, and one copy downloads them.
 const firstFreightSeed = 1 << 30
+
+// From firstOperatorSeed on, names are used again, branches expire, and every other
+// bucket is restored.
+const firstOperatorSeed = 1 << 29
 
 func newPlan(d dice) plan {
 	writeTime := time.Duration(pick(d, 5, 30, 30, 65)) * time.Millisecond
@@ -72,6 +81,8 @@ type world struct {
 	referee *referee
 	// machines is in order of rank.
 	machines []*machine
+	// era is part of each client's name, since a second storm has new ones.
+	era string
 	// stormy says that faults may be about, so that requests may fail.
 	stormy atomic.Bool
 	// stragglers is the messages and writes that outlive their senders.
@@ -92,8 +103,12 @@ func newWorld(t *testing.T, seed uint64) *world {
 		spells: map[spell]time.Duration{}, tally: map[string]int{},
 	}
 	w.plan = newPlan(w.dice("plan"))
-	if seed >= firstFreightSeed {
+	switch {
+	case seed >= firstFreightSeed:
 		w.largePercent, w.fullCopies = 15, 1
+	case seed >= firstOperatorSeed:
+		w.expiry = time.Duration(pick(w.dice("expiry"), 3, 10)) * time.Second
+		w.restores, w.forks = seed%2 == 1, false
 	}
 	w.referee = newReferee(w)
 	w.logf("%+v", w.plan)
@@ -155,7 +170,8 @@ type server struct {
 	upkeep  *maintain.Service
 	metrics *prometheus.Registry
 
-	staggered atomic.Int64
+	staggered  atomic.Int64
+	restarting atomic.Bool
 }
 
 func (w *world) boot(m *machine) {
