@@ -153,7 +153,7 @@ var bugs = []bug{
 var operatorBugs = []bug{
 	{
 		"late-entry-acts-on-later-repository", regexp.MustCompile(`acts on a later repository`),
-		[]edit{{"log/wal/state.go", "case s.Deleted <= e.Since || ", "case true || "}},
+		[]edit{{"log/wal/state.go", "case s.Deleted <= e.Since || ", "case true || "}, {"log/wal/life.go", " && s.Born <= p", ""}},
 	},
 	{
 		"late-push-after-its-repeat", regexp.MustCompile(`had changed at`),

@@ -36,9 +36,7 @@ type referee struct {
 	heldUntil          heldUntil
 	// drafted is the position from which each of an administrator's entries was made.
 	drafted map[string]wal.Position
-	// spared is what a restore has put back, that was garbage until then.
-	spared      map[string]bool
-	sparedUntil time.Duration
+	undeleter
 }
 
 // heldUntil is the last position at which a ref pointed at a commit.
@@ -67,6 +65,7 @@ func newReferee(w *world) *referee {
 		w: w, index: new(wal.Index), now: empty, moments: map[wal.Position]*moment{0: empty},
 		stored: map[string]bool{}, manifest: new(wal.Manifest), logged: map[wal.EntryID]bool{},
 		attempts: map[string]*attempt{}, heldUntil: heldUntil{}, drafted: map[string]wal.Position{},
+		undeleter: undeleter{deleted: map[string][]byte{}},
 	}
 }
 
@@ -86,7 +85,7 @@ func (r *referee) checkpoint() wal.Position {
 func (r *referee) watch(call buckettest.Call, apply func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.Op == buckettest.Delete && r.spares(call.Key) {
+	if call.Op == buckettest.Delete && r.w.restores && !r.mayDelete(call.Key) {
 		return nil
 	}
 	if err := apply(); err != nil {
@@ -195,7 +194,7 @@ func (r *referee) judge(e *wal.Entry) {
 	r.w.logf("position %d by %s: %v %s", s.Position, e.Actor, verdict.Code, describe(e))
 	r.checkHead(before, e)
 	switch at, drafted := r.drafted[e.Actor]; {
-	case drafted && verdict.Code == wal.Accepted && r.now.deleted > at:
+	case drafted && verdict.Code == wal.Accepted && (r.now.deleted > at || (e.Create == nil && before.Born > at)):
 		r.w.violation("%s, drafted at %d, acts on a later repository", e.Actor, at)
 	case drafted && r.now.deleted > at:
 		r.w.count("entry for an earlier repository", 1)

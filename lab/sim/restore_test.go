@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -43,9 +44,13 @@ func (r *referee) restore(b *backup) {
 	if err := r.w.bucket.Delete(ctx, repo.IndexKey()); err != nil {
 		panic(err)
 	}
+	maps.Copy(b.objects, r.deleted)
 	for key, data := range b.objects {
 		must(0, r.w.bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data))))
-		r.stored[key], r.spared[key] = true, !r.named[key]
+		r.stored[key] = true
+	}
+	for key := range r.stored {
+		r.spared[key] = !r.named[key]
 	}
 	r.index, r.manifest, r.now, r.heldUntil, r.rejected = b.index, b.manifest, b.now, b.heldUntil, nil
 	maps.DeleteFunc(r.moments, func(p wal.Position, _ *moment) bool { return p > b.index.Position })
@@ -57,11 +62,25 @@ func (r *referee) restore(b *backup) {
 	r.checkNames(ctx)
 }
 
-// spares reports whether the deletion of a key is lost. No server can call back a
-// deletion that was on its way at a restore, of what was garbage until then. So
-// an operator puts such objects back once more.
-func (r *referee) spares(key string) bool {
-	return r.named[key] && r.spared[key] && r.w.now() < r.sparedUntil
+// An undeleter plays the operator's part in a restore that overlaps a collection. No
+// server can call back a deletion that is on its way, or tell that a file which it
+// has just written was swept by a log that is now abandoned. So the operator puts
+// back what the abandoned log deletes, as docs/operations.md says to.
+type undeleter struct {
+	deleted map[string][]byte
+	// spared is what was garbage at the restore. Its deletion is undone for a while.
+	spared      map[string]bool
+	sparedUntil time.Duration
+}
+
+func (r *referee) mayDelete(key string) bool {
+	if r.spared != nil {
+		return !r.spared[key] || r.w.now() > r.sparedUntil
+	}
+	if data, _, err := r.w.bucket.Get(context.Background(), key, bucket.Absent); err == nil && strings.HasPrefix(key, wal.DataPrefix) {
+		r.deleted[key] = data
+	}
+	return true
 }
 
 // backUpDuringStorm returns a backup from some time in the next storm, when asked.

@@ -63,7 +63,7 @@ type Subscribe struct {
 
 func (u *Subscribe) apply(s *State, e *Entry) (Verdict, error) {
 	switch {
-	case s.Life != Alive:
+	case !s.aliveSince(e.Since):
 		return verdict(NoRepository)
 	case e.Generation != s.Generation:
 		return verdict(Stale)

@@ -37,7 +37,7 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 type Delete struct{}
 
 func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
-	if s.Life != Alive {
+	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
 	s.Life, s.Deleted = Deleted, s.Position
@@ -63,6 +63,10 @@ func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 	s.Purged, s.receipts = s.Position, receipts{}
 	return verdict(Accepted)
 }
+
+// aliveSince reports whether there is a repository, and it is the one that there was
+// at a position.
+func (s *State) aliveSince(p Position) bool { return s.Life == Alive && s.Born <= p }
 
 func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
 

@@ -79,7 +79,7 @@ type Configure struct {
 }
 
 func (c *Configure) apply(s *State, e *Entry) (Verdict, error) {
-	if s.Life != Alive {
+	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
 	if c.Settings.Revision != s.Settings.Revision {

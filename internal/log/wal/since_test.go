@@ -42,6 +42,15 @@ func TestLateEntryNeverActsOnALaterRepository(t *testing.T) {
 	}
 }
 
+func TestEntryForNoRepositoryDoesNotActOnTheNext(t *testing.T) {
+	for _, e := range []Entry{{Delete: &Delete{}}, {Configure: &Configure{}}, {Subscribe: &Subscribe{}}} {
+		s := newStory(t)
+		late := s.prepared(e)
+		s.pushPacks(1)
+		s.lands(late, NoRepository)
+	}
+}
+
 func TestRivalsThatCreateOneNameShareTheRepository(t *testing.T) {
 	s := newStory(t)
 	s.log(Entry{Create: &Create{}}, Accepted)
