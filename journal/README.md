@@ -17,6 +17,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 
 - [Ref tables: our own small format, not pebble's sstable](ref-tables.md)
 - [What a push is shown](push-listing.md)
+- [Listing the refs that a push was refused for](unlisted-refs.md)
 - [Listing 100,000 tags at every fetch](long-listings.md)
 - [Stored packs: an index that rides along, and the depth rule](pack-format.md)
 - [Checking a push in time proportional to its size](ingest.md)
@@ -27,6 +28,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Where the CPU and the heap go](cpu-and-heap.md)
 - [Why pushes stalled in long runs](long-runs.md)
 - [What gives way at ten times the load](overload.md)
+- [A request that waits holds no place](slow-clients.md)
 
 ## Upkeep
 

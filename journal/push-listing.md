@@ -1,5 +1,8 @@
 # What a push is shown
 
+Partly replaced: [a later entry](unlisted-refs.md) lists all branches and tags of most repositories, and changes what
+follows a refusal.
+
 ## The problem
 
 Git's push has no way to ask for the refs that it cares about. The server lists first, and the client uses the list for

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// MaxNoticedPrefixes bounds the prefixes of one [Notice], and MaxPrefixBytes each.
+	// MaxNoticedPrefixes bounds the prefixes of one [Notice], and maxPrefixBytes each.
 	MaxNoticedPrefixes = 256
-	MaxPrefixBytes     = 256
+	maxPrefixBytes     = 256
 	// One actor keeps the prefixes of at least its last two notices, and can take
 	// the room of at most a sixteenth of all.
 	maxActorWidenings = 2 * MaxNoticedPrefixes
@@ -46,7 +46,7 @@ func (r *Recent) widen(e *Entry, prefixes []string) {
 	}
 	var next []widening
 	for _, prefix := range prefixes[:min(len(prefixes), MaxNoticedPrefixes)] {
-		next = append(next, widening{Actor: e.Actor, Prefix: prefix[:min(len(prefix), MaxPrefixBytes)], UnixMillis: e.UnixMillis})
+		next = append(next, widening{Actor: e.Actor, Prefix: prefix[:min(len(prefix), maxPrefixBytes)], UnixMillis: e.UnixMillis})
 	}
 	own := len(next)
 	for _, w := range r.widenings {

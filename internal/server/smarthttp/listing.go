@@ -3,6 +3,7 @@ package smarthttp
 import (
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -68,43 +69,38 @@ func (x *exchange) alwaysListed(s *wal.State) cover {
 
 // trimmedRefs yields the default branch, the covered refs and the recent refs that fit.
 func trimmedRefs(repo shown, covered cover, actor string) iter.Seq2[git.Ref, error] {
+	listed := newCover(append(slices.Clone(covered), repo.Head()+endOfName))
 	recent := repo.snapshot.Recent
 	ownSince, othersSince := recentCutoffs(recent, actor)
 	return func(yield func(git.Ref, error) bool) {
-		// pass reports whether to go on.
-		pass := func(ref git.Ref, err error) bool { return yield(ref, err) && err == nil }
-		lookUp := func(name string) bool {
-			ref, ok, err := repo.Ref(name)
-			if !ok && err == nil {
-				return true
-			}
-			return pass(ref, err)
-		}
-		head := repo.Head()
-		if !lookUp(head) {
-			return
-		}
-		for _, prefix := range covered {
-			if name, exact := strings.CutSuffix(prefix, endOfName); exact {
-				if name != head && !lookUp(name) {
-					return
-				}
-				continue
-			}
-			for ref, err := range repo.Refs(prefix, "") {
-				if ref.Name != head && !pass(ref, err) {
+		for _, prefix := range listed {
+			for ref, err := range coveredRefs(repo, prefix) {
+				if !yield(ref, err) || err != nil {
 					return
 				}
 			}
 		}
 		for ref := range recent.ByName() {
 			fits := ref.Used >= othersSince || (ref.Used >= ownSince && ref.Actor == actor)
-			if !fits || ref.Name == head || covered.has(ref.Name) {
+			if !fits || listed.has(ref.Name) {
 				continue
 			}
 			if !yield(git.Ref{Name: ref.Name, ID: ref.ID}, nil) {
 				return
 			}
+		}
+	}
+}
+
+// coveredRefs yields the refs that one prefix of a cover stands for.
+func coveredRefs(repo shown, prefix string) iter.Seq2[git.Ref, error] {
+	name, exact := strings.CutSuffix(prefix, endOfName)
+	if !exact {
+		return repo.Refs(prefix, "")
+	}
+	return func(yield func(git.Ref, error) bool) {
+		if ref, ok, err := repo.Ref(name); ok || err != nil {
+			yield(ref, err)
 		}
 	}
 }
