@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 const (
