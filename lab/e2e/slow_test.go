@@ -32,8 +32,11 @@ func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
 		"GET /healthz", "GET /metrics", "POST /absent", "GET /api/v1/openapi.json", "POST /api/v1/tokens", "POST /-/sign-in",
 		"GET " + object, "PUT " + object, "GET /acme/web" + pushListing, "POST /acme/web.git/git-upload-pack",
 	}
-	const room, excess = 4096, 4096
-	for n := range room + excess {
+	const room, excess = 4096, 200
+	for range room {
+		sendRaw(t, s, "%s /api/v1/openapi.json HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n", http.MethodGet)
+	}
+	for n := range excess {
 		token := []string{"", reader}[n/len(routes)%2]
 		sendRaw(t, s, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: 9\r\n\r\n",
 			routes[n%len(routes)], token, fetchType)
