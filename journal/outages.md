@@ -53,7 +53,11 @@ now waits like any other, and is told that storage is unreachable, which ends Gi
 The history of a fault check of the new code still had requests that took up to 25 s, which no rule judged. All had gone to
 one of two servers that were restarted during the outage. A server listened at once but accepted nothing until it had probed
 storage, so requests lay in the kernel's queue. It now accepts from the start, and holds requests under the same monitor.
-Which of the two causes was behind each of the 27 is not known.
+Which of the two causes was behind each of the 27 is not known. With the same faults afterwards, the slowest of 31,667
+operations, readers that are slow on purpose aside, took 9.8 s:
+
+    kedge-lab torture --kedge bin/kedge --seed 14 --duration 150s --teams 8 --rate 250 --bulk 1 --assets 1 --gap 5s \
+        --only cut-off,cut-off-committer,cut-off-all,restart-store,flaky-storage-for-all,storage-errors,wipe-stopped
 
 ## Limits
 
