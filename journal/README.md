@@ -11,6 +11,8 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Writing a push's record before the push is submitted](foretelling.md)
 - [Three hundred servers that cannot reach each other](no-peers.md)
 - [A push that a cold server relays](relayed-pushes.md)
+- [Entries that land late](late-entries.md)
+- [Telling a restored log from the one that it replaced](restored-logs.md)
 - [One place that gives up on storage](outages.md)
 
 ## Refs and objects

@@ -108,6 +108,22 @@ func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
+// HoldPrefix is where a copy of each [Hold] is kept outside the log. Restoring the
+// repository's index must not let go of what a fork, which is another repository, needs.
+func (r Repo) HoldPrefix() string { return r.DataPrefix() + "holds/" }
+
+// HoldKey is where the copy of a holder's hold is.
+func (r Repo) HoldKey(h Holder) string { return r.HoldPrefix() + h.Nonce.String() }
+
+// Encode returns the hold as its copy is stored.
+func (h *Hold) Encode() []byte { return seal(magicHold, h) }
+
+// DecodeHold is the inverse of [Hold.Encode].
+func DecodeHold(data []byte) (h Hold, err error) {
+	err = unseal(magicHold, data, &h)
+	return h, err
+}
+
 // Release lets go of all that a holder holds, but for some keys. It never adds
 // one, so it is safe however late it lands.
 type Release struct {

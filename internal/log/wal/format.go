@@ -20,6 +20,7 @@ const (
 	magicPage     = "KPAG"
 	magicManifest = "KMAN"
 	magicMemory   = "KMEM"
+	magicHold     = "KHLD"
 	magicHistory  = "KHIS"
 	magicReceipts = "KRCT"
 )

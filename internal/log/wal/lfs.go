@@ -2,7 +2,6 @@ package wal
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 )
@@ -27,9 +26,10 @@ type Ancestor struct {
 }
 
 // Lineage returns where the repository's LFS objects are, in the order in which to
-// look: first itself, without a limit, and then its ancestors.
+// look: first itself, and then its ancestors. An object whose stamp is beyond the
+// state's position is from a log that a restore has abandoned, and no fork would get it.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: math.MaxUint64}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position}}, s.Ancestors...)
 }
 
 // An LFSKey says where a Git LFS object is. The log does not name such objects:

@@ -208,10 +208,13 @@ func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned
 			j := f.parent.newJob(owner, 1, func(string) {})
 			defer j.close()
 			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-				code, err := j.ask(ctx, snap.State, entry(owned))
+				e := entry(owned)
+				code, err := j.ask(ctx, snap.State, e)
 				switch {
-				case err != nil || code == wal.Accepted:
+				case err != nil:
 					return err
+				case code == wal.Accepted:
+					return j.copyHold(ctx, e.Hold)
 				case code == wal.Full:
 					return ErrTooManyForks
 				}

@@ -140,6 +140,24 @@ func TestForksOutliveTheirAncestors(t *testing.T) {
 	})
 }
 
+func TestForkOutlivesARestoreOfItsParentsIndex(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, 10)))
+		backup, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		main = parent.push("main", main, adding(blob(2, 10), main))
+		fork := parent.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), backup))
+		parent.gc()
+		w.checkFork(child, main)
+		parent.destroy()
+		w.checkFork(child, main)
+		fork.destroy()
+		parent.gc()
+		w.checkNoData()
+	})
+}
+
 func TestForkReleasesWhatItHasReplaced(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()

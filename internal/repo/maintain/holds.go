@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -109,4 +110,53 @@ func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string
 		return err
 	})
 	return keep, err
+}
+
+// copyHold stores a hold, unless it is nil, where a restore of the index leaves it.
+func (j *job) copyHold(ctx context.Context, hold *wal.Hold) error {
+	if hold == nil {
+		return nil
+	}
+	_, err := bucket.Write(ctx, j.config.Bucket, j.repo.HoldKey(hold.Holder), hold.Encode())
+	return err
+}
+
+// honourCopiedHolds goes through the copies of holds that the plan's log does not
+// have. As a rule they have been released, and the sweep may delete them. If the log
+// has been restored to before a fork, it must spare what that fork still uses.
+func (j *job) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
+	logged := make(map[string]bool)
+	for _, share := range plan.state.Holds {
+		for _, holder := range share.Holders {
+			logged[j.repo.HoldKey(holder)] = true
+		}
+	}
+	for page, err := range pages(ctx, j.config.Bucket, j.repo.HoldPrefix(), "") {
+		if err != nil {
+			return err
+		}
+		for _, o := range slices.DeleteFunc(page, func(o bucket.Info) bool { return logged[o.Key] }) {
+			needed, err := j.neededOfCopiedHold(ctx, o.Key)
+			if err != nil {
+				return err
+			}
+			plan.released[o.Key] = len(needed) == 0
+			for _, key := range needed {
+				plan.named[key], plan.heldAt[key] = true, math.MaxUint64
+			}
+		}
+	}
+	return nil
+}
+
+func (j *job) neededOfCopiedHold(ctx context.Context, key string) ([]string, error) {
+	data, _, err := j.config.Bucket.Get(ctx, key, bucket.Absent)
+	if err != nil {
+		return nil, err
+	}
+	hold, err := wal.DecodeHold(data)
+	if err != nil || j.report.DryRun {
+		return hold.Keys, err // Asking the fork may write to its log.
+	}
+	return j.stillNeeded(ctx, hold)
 }

@@ -35,6 +35,8 @@ type sweepPlan struct {
 	born wal.Position
 	// heldAt has the position of the last hold of each key.
 	heldAt map[string]wal.Position
+	// released is the copies of holds that no fork needs.
+	released map[string]bool
 	// now is a time that the bucket's clock had reached, and made is ours.
 	now, made time.Time
 }
@@ -44,7 +46,7 @@ func (p *sweepPlan) dooms(key string) bool {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
 	g, ours := p.repo.GenerationOf(key)
-	return ours && g < p.open && !p.named[key]
+	return p.released[key] || (ours && g < p.open && !p.named[key])
 }
 
 func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
@@ -55,7 +57,7 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 		}
 		plan = &sweepPlan{
 			repo: j.repo, state: snap.State, index: snap.Head.Index,
-			open: snap.Generation, born: snap.Born, named: make(map[string]bool),
+			open: snap.Generation, born: snap.Born, named: make(map[string]bool), released: make(map[string]bool),
 			now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 		}
 		for _, link := range links {
@@ -71,7 +73,7 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 		for _, intent := range snap.Intents {
 			plan.named[intent.Key] = true
 		}
-		return nil
+		return j.honourCopiedHolds(ctx, plan)
 	})
 	return plan, err
 }
