@@ -70,7 +70,7 @@ groups:
           summary: "A repository has {{ $value }} packs: repacking is not keeping up."
 
       - alert: KedgeDiskDamage
-        expr: increase(kedge_copy_repairs_total[1h]) > 0
+        expr: increase(kedge_replica_repairs_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damaged files in its cache, and fetched them again."

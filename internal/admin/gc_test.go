@@ -161,7 +161,7 @@ func TestSweep(t *testing.T) {
 		abandon(t, c)
 		c.Servers[0].Flags = []string{"--retain", "1s"}
 		c.Servers[0].Start()
-		testcluster.Eventually(t, "a sweep to collect", func() bool { return result[maintain.Tour](w, "repo", "sweep").Collected == 1 })
+		testcluster.Eventually(t, "a sweep to collect", func() bool { return result[maintain.SweepReport](w, "repo", "sweep").Collected == 1 })
 		if left := keysUnder(t, c, "data/"); len(left) > 0 {
 			t.Errorf("the sweep left %v", left)
 		}

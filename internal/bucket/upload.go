@@ -26,16 +26,16 @@ const (
 	abortTimeout  = 2 * time.Second
 )
 
-type leisureKey struct{}
+type backgroundKey struct{}
 
-// AtLeisure marks work for which nobody waits. Its uploads go one part at a time,
+// InBackground marks work for which nobody waits. Its uploads go one part at a time,
 // so that they leave the network and the store to the writes that commit pushes.
-func AtLeisure(ctx context.Context) context.Context {
-	return context.WithValue(ctx, leisureKey{}, true)
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
 }
 
-// IsAtLeisure reports whether ctx comes from [AtLeisure].
-func IsAtLeisure(ctx context.Context) bool { return ctx.Value(leisureKey{}) != nil }
+// IsBackground reports whether ctx comes from [InBackground].
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
@@ -106,7 +106,7 @@ func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, siz
 	parts := make([]types.CompletedPart, (size-1)/partBytes+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelParts)
-	if IsAtLeisure(ctx) {
+	if IsBackground(ctx) {
 		group.SetLimit(1)
 	}
 	for i := range parts {

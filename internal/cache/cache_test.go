@@ -149,16 +149,16 @@ func TestDiscardMendsTheBadChunk(t *testing.T) {
 	flipByte(t, old, bucket.ChunkBytes)
 	old.Discard()
 	c.Prune()
-	mended := s.get(t, c, 1)
+	repaired := s.get(t, c, 1)
 	old.Discard()
 	s.get(t, c).Release()
-	if mended == old || !bytes.Equal(old.Bytes()[:100], s.data[:100]) {
+	if repaired == old || !bytes.Equal(old.Bytes()[:100], s.data[:100]) {
 		t.Fatal("the old file must stay mapped beside a new one")
 	}
 	old.Release()
 	expect(t, c, 1, threeChunksBytes)
-	mended.Discard()
-	mended.Release()
+	repaired.Discard()
+	repaired.Release()
 	expect(t, c, 0, 0)
 }
 

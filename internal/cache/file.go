@@ -33,8 +33,8 @@ type File struct {
 	err     error
 	// writing lets writers sleep here, rather than spin on the kernel's lock for
 	// the file, which admits one at a time anyway.
-	writing sync.Mutex
-	mending singleflight.Group
+	writing   sync.Mutex
+	repairing singleflight.Group
 
 	// These need cache.mu.
 	filling bool

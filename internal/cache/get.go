@@ -90,7 +90,7 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if f.link.Size <= mediumFileBytes || bucket.IsAtLeisure(ctx) {
+	if f.link.Size <= mediumFileBytes || bucket.IsBackground(ctx) {
 		group.SetLimit(everydayChunksAtOnce)
 	}
 	for i := range f.chunkReady {
@@ -101,7 +101,7 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 		group.Go(func() error {
 			defer giveBack()
 			if _, end := f.link.Chunk(i); end > info.Size() || !f.hasChunk(disk, i) {
-				if err := fetch(ctx, f.link, i, &fileSink{file: f, disk: disk, chunk: i, steady: bucket.IsAtLeisure(ctx)}); err != nil {
+				if err := fetch(ctx, f.link, i, &fileSink{file: f, disk: disk, chunk: i, steady: bucket.IsBackground(ctx)}); err != nil {
 					return err
 				}
 			}
@@ -112,20 +112,20 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 	return group.Wait()
 }
 
-// Mend fetches the chunks that have rotted and writes them where they were, so
+// Repair fetches the chunks that have rotted and writes them where they were, so
 // that the mapping shows them. Concurrent callers share the work.
-func (f *File) Mend(ctx context.Context, fetch Fetch) error {
-	_, err, _ := f.mending.Do("", func() (any, error) {
+func (f *File) Repair(ctx context.Context, fetch Fetch) error {
+	_, err, _ := f.repairing.Do("", func() (any, error) {
 		disk, err := os.OpenFile(f.space.path, os.O_RDWR, 0)
 		if err != nil {
 			return nil, err
 		}
-		return nil, cmp.Or(f.mendChunks(ctx, disk, fetch), disk.Close())
+		return nil, cmp.Or(f.repairChunks(ctx, disk, fetch), disk.Close())
 	})
 	return err
 }
 
-func (f *File) mendChunks(ctx context.Context, disk *os.File, fetch Fetch) error {
+func (f *File) repairChunks(ctx context.Context, disk *os.File, fetch Fetch) error {
 	giveBack, err := f.cache.budget.take(ctx, f.link.Size)
 	if err != nil {
 		return err

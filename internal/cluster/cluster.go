@@ -162,13 +162,13 @@ func (c *Cluster) Members() []Member { return c.roster.ranking().members }
 // not be changed.
 func (c *Cluster) Rank(repo string) []Member { return c.roster.ranking().order(repo).all }
 
-// Holders returns the ranked servers that say they hold a copy of the
+// WarmPeers returns the ranked servers that say they hold a copy of the
 // repository, in the order of Rank. The slice is shared and must not be changed.
-func (c *Cluster) Holders(repo string) []Member { return c.roster.ranking().order(repo).holders }
+func (c *Cluster) WarmPeers(repo string) []Member { return c.roster.ranking().order(repo).holders }
 
-// Hold tells the peers, soon, whether this server keeps a copy of a repository.
+// SetWarm tells the peers, soon, whether this server keeps a copy of a repository.
 // It is for large or busy ones: peers hear only of the oldest few dozen holds.
-func (c *Cluster) Hold(repo string, held bool) { c.roster.hold(repo, held) }
+func (c *Cluster) SetWarm(repo string, held bool) { c.roster.hold(repo, held) }
 
 // Suspect takes a peer that did not answer out of this server's rankings, until
 // it answers again. A mistake lasts for one round trip.

@@ -39,15 +39,15 @@ func TestServersMeetAndAgreeOnHolders(t *testing.T) {
 	inAllWeathers(t, func(t *testing.T, weather option) {
 		nodes := startNodes(t, buckettest.NewMemory(), 6, weather)
 		for _, n := range nodes[:3] {
-			n.Hold(testRepo, true)
+			n.SetWarm(testRepo, true)
 		}
-		nodes[0].Hold(testRepo, false)
-		nodes[3].Hold("acme/other", true)
+		nodes[0].SetWarm(testRepo, false)
+		nodes[3].SetWarm("acme/other", true)
 		want := slices.DeleteFunc(slices.Clone(nodes[0].Rank(testRepo)), func(m Member) bool {
 			return m != nodes[1].Self() && m != nodes[2].Self()
 		})
 		for _, n := range nodes {
-			eventually(t, "the holders are known", func() bool { return slices.Equal(n.Holders(testRepo), want) })
+			eventually(t, "the holders are known", func() bool { return slices.Equal(n.WarmPeers(testRepo), want) })
 		}
 	})
 }
@@ -111,7 +111,7 @@ func TestSuspectIsBackOnceItAnswers(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	})
 	a.Suspect(b.Self())
-	b.Hold(testRepo, true) // gossip from it is no answer
+	b.SetWarm(testRepo, true) // gossip from it is no answer
 	eventually(t, "it is probed patiently", func() bool {
 		if a.ranks(b) || !a.Isolated() {
 			t.Fatal("a silent peer is ranked")
@@ -186,7 +186,7 @@ func TestHintsReachHolders(t *testing.T) {
 			heard.Store(position)
 		}
 	})
-	b.Hold(testRepo, true)
+	b.SetWarm(testRepo, true)
 	eventually(t, "the hint arrives", func() bool {
 		a.Hint("acme/other", 1)
 		a.Hint(testRepo, 7)

@@ -20,8 +20,8 @@ const (
 	// minPublishPause gathers a burst of changes into one broadcast.
 	minPublishPause = 200 * time.Millisecond
 
-	// minMendPause bounds the exchanges of member lists that pings set off.
-	minMendPause = time.Second
+	// minRepairPause bounds the exchanges of member lists that pings set off.
+	minRepairPause = time.Second
 
 	maxGoodbyeWait = 500 * time.Millisecond
 )
@@ -119,7 +119,7 @@ func (g *gossip) invite(name string) {
 
 // mend joins invited peers until ctx ends.
 func (g *gossip) mend(ctx context.Context) {
-	for clock.Sleep(ctx, minMendPause) {
+	for clock.Sleep(ctx, minRepairPause) {
 		select {
 		case <-ctx.Done():
 		case name := <-g.invited:

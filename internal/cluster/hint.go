@@ -90,7 +90,7 @@ func (c *Cluster) sendRound(ctx context.Context, round map[string]uint64) bool {
 	var pause time.Duration
 	for repo, position := range round {
 		message := encode(hint{Repo: repo, Position: position})
-		for _, holder := range c.Holders(repo) {
+		for _, holder := range c.WarmPeers(repo) {
 			if holder != c.self {
 				peer, _ := c.roster.lookup(holder.Name)
 				c.gossip.send(peer, message)

@@ -21,13 +21,13 @@ const (
 	maxAdvanceAttempts = 5
 )
 
-// advancing is the work of bringing the view up to the head. One goroutine at a
+// advancing is the work of bringing the read state up to the head. One goroutine at a
 // time does it, and only while there is some.
 type advancing struct {
 	// wanted says that someone has asked for a state, and not only for a head.
 	wanted  bool
 	running bool
-	// resets counts the times that the view was thrown away. Work that was
+	// resets counts the times that the read state was thrown away. Work that was
 	// begun before one is thrown away too.
 	resets int
 	rebasing
@@ -55,10 +55,10 @@ func (s *step) keepInline(e *wal.Entry) {
 
 // Preload starts to build the copy, packs included, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
-func (c *Copy) Preload() bool {
+func (c *Replica) Preload() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.head.Version == bucket.Absent || c.view != nil && c.view.state.Life != wal.Alive {
+	if c.head.Version == bucket.Absent || c.current != nil && c.current.state.Life != wal.Alive {
 		return false
 	}
 	c.wanted = true
@@ -67,19 +67,19 @@ func (c *Copy) Preload() bool {
 	return true
 }
 
-func (c *Copy) behind() bool {
-	return c.wanted && c.head.Known() && (c.view == nil || c.head.After(c.view.head) || c.rebase != nil)
+func (c *Replica) behind() bool {
+	return c.wanted && c.head.Known() && (c.current == nil || c.head.After(c.current.head) || c.rebase != nil)
 }
 
 // startAdvance is called, with the lock held, whenever there may be work.
-func (c *Copy) startAdvance() {
+func (c *Replica) startAdvance() {
 	if !c.running && c.behind() {
 		c.running = true
 		c.spawn(c.advance)
 	}
 }
 
-func (c *Copy) advance() {
+func (c *Replica) advance() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer func() { c.running = false }()
@@ -104,7 +104,7 @@ func (c *Copy) advance() {
 
 // worthRetrying reports whether another attempt may fare better. A missing file has
 // been collected, so a newer index will name what replaced it.
-func (c *Copy) worthRetrying(err error) bool {
+func (c *Replica) worthRetrying(err error) bool {
 	if errors.Is(err, bucket.ErrNotFound) {
 		_, err := c.ConfirmHead(c.ctx)
 		return err == nil
@@ -113,17 +113,17 @@ func (c *Copy) worthRetrying(err error) bool {
 }
 
 // advanceOnce is called with the lock held, and lets go of it while it works.
-func (c *Copy) advanceOnce() error {
+func (c *Replica) advanceOnce() error {
 	if c.rebase != nil {
 		c.applyRebase()
 		return nil
 	}
 	var from *wal.State
-	if c.view != nil {
+	if c.current != nil {
 		snapshot := c.snapshot()
 		defer snapshot.Release()
 		from = snapshot.State
-		if c.head.Index.Contradicts(c.view.head.Index) {
+		if c.head.Index.Contradicts(c.current.head.Index) {
 			c.diverged()
 			return nil
 		}
@@ -150,14 +150,14 @@ func (c *Copy) advanceOnce() error {
 
 // diverged starts again from the checkpoint of a head that does not continue the
 // view. The lock is held.
-func (c *Copy) diverged() {
-	c.copies.config.Log.Error("the index does not continue the log that this copy has applied, "+
+func (c *Replica) diverged() {
+	c.set.config.Log.Error("the index does not continue the log that this copy has applied, "+
 		"as after a restore of the bucket; rebuilding the copy", "repo", c.repo)
 	c.reset()
 }
 
 // catchUp computes the state at head, from an earlier one if that will do.
-func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
+func (c *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	checkpoint := head.Index.Checkpoint.Fingerprint()
@@ -171,7 +171,7 @@ func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
 			return next, err
 		}
 	}
-	c.copies.metrics.restores.Inc()
+	c.set.metrics.restores.Inc()
 	next := step{head: head}
 	err := c.replay(ctx, &next, checkpoint, func() error { return c.restore(ctx, &next) })
 	if err != nil {
@@ -181,7 +181,7 @@ func (c *Copy) catchUp(from *wal.State, head commit.Head) (step, error) {
 }
 
 // restore gives next the state of its head's checkpoint.
-func (c *Copy) restore(ctx context.Context, next *step) error {
+func (c *Replica) restore(ctx context.Context, next *step) error {
 	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, c.Fetch)
 	if err != nil {
 		return err
@@ -209,7 +209,7 @@ func (c *Copy) restore(ctx context.Context, next *step) error {
 
 // replay applies the records after a fingerprint to next.state. Prepare, if given,
 // provides that state while the first records are being read.
-func (c *Copy) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
+func (c *Replica) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)

@@ -10,13 +10,13 @@ import (
 // alone is a cluster of one, with no network.
 type alone struct{}
 
-func (alone) Self() cluster.Member            { return cluster.Member{Name: "alone"} }
-func (a alone) Rank(string) []cluster.Member  { return []cluster.Member{a.Self()} }
-func (alone) Holders(string) []cluster.Member { return nil }
-func (alone) Isolated() bool                  { return false }
-func (alone) Suspect(cluster.Member)          {}
-func (alone) Hold(string, bool)               {}
-func (alone) Hint(string, uint64)             {}
+func (alone) Self() cluster.Member              { return cluster.Member{Name: "alone"} }
+func (a alone) Rank(string) []cluster.Member    { return []cluster.Member{a.Self()} }
+func (alone) WarmPeers(string) []cluster.Member { return nil }
+func (alone) Isolated() bool                    { return false }
+func (alone) Suspect(cluster.Member)            {}
+func (alone) SetWarm(string, bool)              {}
+func (alone) Hint(string, uint64)               {}
 
 func (alone) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
 	return nil, cluster.ErrUnreachable

@@ -20,7 +20,7 @@ const (
 	// its connections. The gap then doubles with every read, up to maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
-	// Lately is how old a head [Copy.RecentHead] accepts.
+	// Lately is how old a head [Replica.RecentHead] accepts.
 	Lately = time.Second
 )
 
@@ -56,13 +56,13 @@ type indexRead struct {
 
 // Confirm returns a snapshot that has every push that was acknowledged, by any
 // server, before the call. The caller must Release it.
-func (c *Copy) Confirm(ctx context.Context) (*Snapshot, error) {
+func (c *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 	begun := time.Now()
 	head, err := c.ConfirmHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { c.copies.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
+	defer func() { c.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
 	return c.reach(ctx, head)
 }
 
@@ -70,9 +70,9 @@ func (c *Copy) Confirm(ctx context.Context) (*Snapshot, error) {
 //
 // After a restore, peers can still pass on heads of the abandoned log, which look
 // newer than the bucket's. Another read shows that they are not there.
-func (c *Copy) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
+func (c *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 	for {
-		snapshot, err := c.await(ctx, func(v *view) bool { return !head.After(v.head) || head.After(c.head) })
+		snapshot, err := c.await(ctx, func(v *readState) bool { return !head.After(v.head) || head.After(c.head) })
 		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
 			return snapshot, err
 		}
@@ -85,7 +85,7 @@ func (c *Copy) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 
 // Recent returns a snapshot that was fresh a moment ago. It is for preparing an
 // entry, which the log will judge in any case. The caller must Release it.
-func (c *Copy) Recent(ctx context.Context) (*Snapshot, error) {
+func (c *Replica) Recent(ctx context.Context) (*Snapshot, error) {
 	head, err := c.RecentHead(ctx)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (c *Copy) Recent(ctx context.Context) (*Snapshot, error) {
 }
 
 // RecentHead is Recent for a caller that needs only the index.
-func (c *Copy) RecentHead(ctx context.Context) (commit.Head, error) {
+func (c *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 	c.mu.Lock()
 	head, recent := c.head, time.Since(c.confirmed) < Lately || time.Since(c.lastActivity) < Lately
 	c.mu.Unlock()
@@ -105,32 +105,32 @@ func (c *Copy) RecentHead(ctx context.Context) (commit.Head, error) {
 }
 
 // ConfirmHead is Confirm for a caller that needs only the index.
-func (c *Copy) ConfirmHead(ctx context.Context) (commit.Head, error) {
+func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	c.mu.Lock()
 	read := c.nextRead()
 	c.mu.Unlock()
 	return c.awaitRead(ctx, read)
 }
 
-// Presume is Confirm for a caller who has work to do meanwhile. In a busy
+// ConfirmOptimistically is Confirm for a caller who has work to do meanwhile. In a busy
 // repository it returns the present snapshot at once, and a function that waits
 // for the one that Confirm would have returned. Otherwise that function is nil,
 // and the snapshot is confirmed. The caller must Release each.
 //
 // A presumed snapshot waits for a pack only once it has been confirmed, since
 // without storage that pack may never come.
-func (c *Copy) Presume(ctx context.Context) (s *Snapshot, confirm func() (*Snapshot, error), err error) {
+func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm func() (*Snapshot, error), err error) {
 	c.mu.Lock()
-	if !c.lively() {
+	if !c.busy() {
 		c.mu.Unlock()
 		s, err = c.Confirm(ctx)
 		return s, nil, err
 	}
 	defer c.mu.Unlock()
 	s = c.snapshot()
-	s.presumedOn = c.nextRead()
+	s.confirmation = c.nextRead()
 	return s, func() (*Snapshot, error) {
-		head, err := c.awaitRead(ctx, s.presumedOn)
+		head, err := c.awaitRead(ctx, s.confirmation)
 		if err != nil {
 			return nil, err
 		}
@@ -138,12 +138,12 @@ func (c *Copy) Presume(ctx context.Context) (s *Snapshot, confirm func() (*Snaps
 	}, nil
 }
 
-// lively reports whether the copy is following a stream of commits. The lock is held.
-func (c *Copy) lively() bool {
-	return c.view != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < Lately
+// busy reports whether the copy is following a stream of commits. The lock is held.
+func (c *Replica) busy() bool {
+	return c.current != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < Lately
 }
 
-func (c *Copy) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
+func (c *Replica) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
 	select {
 	case <-read.done:
 		return read.head, read.err
@@ -155,7 +155,7 @@ func (c *Copy) awaitRead(ctx context.Context, read *indexRead) (commit.Head, err
 }
 
 // nextRead returns a read that has not yet been sent. The lock is held.
-func (c *Copy) nextRead() *indexRead {
+func (c *Replica) nextRead() *indexRead {
 	if c.next != nil {
 		return c.next
 	}
@@ -170,7 +170,7 @@ func (c *Copy) nextRead() *indexRead {
 }
 
 // gapBeforeRead returns how to wait until a read may be sent. The lock is held.
-func (c *Copy) gapBeforeRead() (wait func()) {
+func (c *Replica) gapBeforeRead() (wait func()) {
 	if len(c.sent) == 0 {
 		return func() {}
 	}
@@ -187,7 +187,7 @@ func (c *Copy) gapBeforeRead() (wait func()) {
 	}
 }
 
-func (c *Copy) send(read *indexRead) {
+func (c *Replica) send(read *indexRead) {
 	c.mu.Lock()
 	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
 	known, condition := c.head, c.head
@@ -198,7 +198,7 @@ func (c *Copy) send(read *indexRead) {
 	}
 	c.mu.Unlock()
 
-	head, err := commit.ReadHead(c.ctx, c.copies.config.Bucket, c.repo, condition)
+	head, err := commit.ReadHead(c.ctx, c.set.config.Bucket, c.repo, condition)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -224,7 +224,7 @@ func (c *Copy) send(read *indexRead) {
 }
 
 // heard takes in what the bucket answered when known was the latest head.
-func (c *Copy) heard(known, head commit.Head) {
+func (c *Replica) heard(known, head commit.Head) {
 	c.confirmed = time.Now()
 	if !head.Modified.IsZero() && head.Version != c.seen.Version {
 		c.seen, c.seenAt = head, c.confirmed
@@ -240,7 +240,7 @@ func (c *Copy) heard(known, head commit.Head) {
 }
 
 // learn takes in a head from any source. The lock is held.
-func (c *Copy) learn(head commit.Head) {
+func (c *Replica) learn(head commit.Head) {
 	// A head that is no news starts an advance too: the last one may have failed, or
 	// no state was wanted when the head first came.
 	defer c.startAdvance()
@@ -255,14 +255,14 @@ func (c *Copy) learn(head commit.Head) {
 
 // Hinted hears gossip that a repository has reached a position. It can cause a
 // read of the index, and nothing else.
-func (s *Copies) Hinted(repo string, position uint64) {
+func (s *Set) Hinted(repo string, position uint64) {
 	c := s.peek(wal.Repo(repo))
 	if c == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	behind := c.view != nil && uint64(c.head.Index.Position) < position
+	behind := c.current != nil && uint64(c.head.Index.Position) < position
 	if behind && time.Since(c.lastSent) > Lately && time.Since(c.lastActivity) > Lately {
 		c.nextRead()
 	}

@@ -36,12 +36,12 @@ const (
 
 // startDownloads makes the copy fetch its packs, from now on. One that is only
 // asked for refs never does. The lock is held.
-func (c *Copy) startDownloads() {
+func (c *Replica) startDownloads() {
 	c.downloading = true
 	c.downloadPending()
 }
 
-func (c *Copy) downloadPending() {
+func (c *Replica) downloadPending() {
 	long := 0
 	for _, p := range c.pending {
 		if !c.warm && p.link.Size > longDownloadBytes {
@@ -55,11 +55,11 @@ func (c *Copy) downloadPending() {
 	}
 }
 
-func (c *Copy) startDownload(p *localPack) {
+func (c *Replica) startDownload(p *localPack) {
 	var ctx context.Context
 	ctx, p.stopDownload = context.WithCancel(c.ctx)
 	if c.canSpare(p) {
-		ctx = bucket.AtLeisure(ctx)
+		ctx = bucket.InBackground(ctx)
 	}
 	// A pack takes a while to reach the bottom of the tree. It is often wanted at
 	// once, but on one server or two, which take it from the bucket.
@@ -81,22 +81,22 @@ func (c *Copy) startDownload(p *localPack) {
 
 // canSpare reports whether other packs stand in for one that is on its way, so that
 // it may take its time. The lock is held.
-func (c *Copy) canSpare(p *localPack) bool {
+func (c *Replica) canSpare(p *localPack) bool {
 	return c.warm && !p.pushed && (p.staged || len(c.leftovers) > 0)
 }
 
 // stagger returns how long a download should wait, unless it is hurried. Servers
 // that reach no peer all take a repack's output from the bucket, and should not
 // do so at the same moment.
-func (c *Copy) stagger(p *localPack) time.Duration {
-	if !c.canSpare(p) || p.link.Size < minLeisureBytes || !c.copies.config.Peers.Isolated() {
+func (c *Replica) stagger(p *localPack) time.Duration {
+	if !c.canSpare(p) || p.link.Size < minBackgroundBytes || !c.set.config.Peers.Isolated() {
 		return 0
 	}
 	return random.Below(maxStagger)
 }
 
 // download tries until the pack is here or is no longer wanted.
-func (c *Copy) download(ctx context.Context, p *localPack) {
+func (c *Replica) download(ctx context.Context, p *localPack) {
 	for {
 		var file *pack.File
 		local, err := c.loadInTurn(ctx, p.link)
@@ -114,7 +114,7 @@ func (c *Copy) download(ctx context.Context, p *localPack) {
 	}
 }
 
-func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link) (localFile, error) {
+func (c *Replica) loadInTurn(ctx context.Context, link bucket.Link) (localFile, error) {
 	if link.Size <= smallFileBytes {
 		select {
 		case c.smallDownloads <- struct{}{}:
@@ -126,18 +126,18 @@ func (c *Copy) loadInTurn(ctx context.Context, link bucket.Link) (localFile, err
 	return c.load(ctx, link)
 }
 
-// mend repairs a file under a request that is reading it, and may have sent half
-// its answer. If that fails the request does too, and calls [Copy.Repair].
-func (c *Copy) mend(file *cache.File) bool {
-	c.copies.metrics.repairs.Inc()
-	ctx, done := c.copies.storage.Wait(c.ctx)
+// repairInPlace repairs a file under a request that is reading it, and may have sent half
+// its answer. If that fails the request does too, and calls [Replica.Repair].
+func (c *Replica) repairInPlace(file *cache.File) bool {
+	c.set.metrics.repairs.Inc()
+	ctx, done := c.set.storage.Wait(c.ctx)
 	defer done()
-	err := file.Mend(ctx, c.fetchChunk)
-	c.copies.config.Log.Warn("local file is damaged", "repo", c.repo, "mended", err == nil, "error", err)
+	err := file.Repair(ctx, c.fetchChunk)
+	c.set.config.Log.Warn("local file is damaged", "repo", c.repo, "mended", err == nil, "error", err)
 	return err == nil
 }
 
-func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
+func (c *Replica) arrived(p *localPack, local localFile, file *pack.File) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p.dropped {
@@ -155,12 +155,12 @@ func (c *Copy) arrived(p *localPack, local localFile, file *pack.File) {
 	c.republish()
 }
 
-func (c *Copy) failed(p *localPack, err error) {
+func (c *Replica) failed(p *localPack, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p.failingSince.IsZero() {
 		p.failingSince = time.Now()
-		c.copies.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
+		c.set.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
 	lasting := time.Since(p.failingSince) > downloadPatience || errors.Is(err, pack.ErrVersion) || errors.Is(err, bucket.ErrUnavailable)
 	if lasting && !slices.Contains(c.leftovers, p) {
@@ -185,7 +185,7 @@ func (c *Copy) failed(p *localPack, err error) {
 // Anticipate hears of refs that a client is about to fetch. If their objects are not
 // here it sends for them now, two reads of the index before the fetch would. Names
 // that are not refs are ignored.
-func (c *Copy) Anticipate(names []string) {
+func (c *Replica) Anticipate(names []string) {
 	if len(names) == 0 || len(names) > maxAnticipatedNames {
 		return
 	}
@@ -199,7 +199,7 @@ func (c *Copy) Anticipate(names []string) {
 		if !exists {
 			continue
 		}
-		if tip, here, _ := s.view.all.Find(ref.ID); here {
+		if tip, here, _ := s.current.all.Find(ref.ID); here {
 			c.haulAhead(tip)
 		} else {
 			c.mu.Lock()
@@ -209,9 +209,9 @@ func (c *Copy) Anticipate(names []string) {
 	}
 }
 
-// waitForPacks is [Copy.wait] for someone who needs a download to finish. Only
+// waitForPacks is [Replica.wait] for someone who needs a download to finish. Only
 // a failure during the wait counts: a long download may well have begun badly.
-func (c *Copy) waitForPacks(ctx context.Context) error {
+func (c *Replica) waitForPacks(ctx context.Context) error {
 	c.packWaiters.Add(1)
 	defer c.packWaiters.Add(-1)
 	failures, downloadFailures := c.failures, c.downloadFailures
@@ -220,7 +220,7 @@ func (c *Copy) waitForPacks(ctx context.Context) error {
 	if err := c.wait(ctx, func() bool { return true }); err != nil {
 		return err
 	}
-	if c.view == nil && c.failures != failures {
+	if c.current == nil && c.failures != failures {
 		return c.failure
 	}
 	if c.downloadFailures != downloadFailures {

@@ -30,11 +30,11 @@ const (
 	maxQueuedMessages = 256
 	maxMessageBytes   = maxRecentBytes
 
-	// With over crowdCopies, each gets so few requests that following is most of
+	// With over manyReplicas, each gets so few requests that following is most of
 	// its work. It is then sent one head in each headGap, and applies several
 	// records in a step. A request reads the latest head for itself in any case.
-	crowdCopies = 32
-	headGap     = 100 * time.Millisecond
+	manyReplicas = 32
+	headGap      = 100 * time.Millisecond
 )
 
 // feeds is the children that this server feeds.
@@ -126,7 +126,7 @@ func (f *feeds) keepIf(repo wal.Repo, keep func(chan []byte) bool) {
 }
 
 // spreadRecord passes on a record that may soon be committed.
-func (s *Copies) spreadRecord(repo wal.Repo, key string, data []byte) {
+func (s *Set) spreadRecord(repo wal.Repo, key string, data []byte) {
 	if s.recent.put(key, data) {
 		s.feeds.send(repo, func() []byte {
 			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
@@ -135,14 +135,14 @@ func (s *Copies) spreadRecord(repo wal.Repo, key string, data []byte) {
 }
 
 // spreadHead passes on a head that has been committed.
-func (s *Copies) spreadHead(repo wal.Repo, head commit.Head) {
+func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
 	s.feeds.sendHead(repo, head)
 	s.learn(repo, head)
 }
 
 // spreadOwnHead is spreadHead for a head that this server has committed.
-func (s *Copies) spreadOwnHead(repo wal.Repo, head commit.Head) {
-	if s.feeds.fed(repo) && len(s.config.Peers.Holders(string(repo))) > crowdCopies {
+func (s *Set) spreadOwnHead(repo wal.Repo, head commit.Head) {
+	if s.feeds.fed(repo) && len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas {
 		s.feeds.withhold(repo, head)
 	} else {
 		s.feeds.sendHead(repo, head)
@@ -150,7 +150,7 @@ func (s *Copies) spreadOwnHead(repo wal.Repo, head commit.Head) {
 	s.learn(repo, head)
 }
 
-func (s *Copies) learn(repo wal.Repo, head commit.Head) {
+func (s *Set) learn(repo wal.Repo, head commit.Head) {
 	if c := s.peek(repo); c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -160,7 +160,7 @@ func (s *Copies) learn(repo wal.Repo, head commit.Head) {
 	}
 }
 
-func (s *Copies) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
+func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
 	repo, err := wal.ParseRepo(string(body))
 	if err != nil {
 		return err
@@ -185,10 +185,10 @@ func (s *Copies) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w
 }
 
 // StopFeeding ends the streams to peers, which would otherwise never end.
-func (s *Copies) StopFeeding() { s.stopFeeding() }
+func (s *Set) StopFeeding() { s.stopFeeding() }
 
 // readFeed takes in a parent's messages, and passes them on, until it fails.
-func (s *Copies) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member) error {
+func (s *Set) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member) error {
 	stream, err := s.config.Peers.Stream(ctx, parent, feedCall, []byte(repo))
 	if err != nil {
 		return err
@@ -212,7 +212,7 @@ func (s *Copies) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Mem
 	}
 }
 
-func (s *Copies) receive(repo wal.Repo, kind byte, body []byte) error {
+func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 	switch kind {
 	case messageRecord:
 		key, data, err := wal.CutField(body)

@@ -34,11 +34,11 @@ var (
 )
 
 // Fetch returns the bytes of a link, checked. It is a [wal.Fetch].
-func (c *Copy) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
+func (c *Replica) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	if !link.Valid() {
 		return nil, fmt.Errorf("malformed link to %q", link.Key)
 	}
-	if data, ok := c.copies.recent.get(link); ok && len(link.Sums) == 1 && link.CheckChunk(0, data) == nil {
+	if data, ok := c.set.recent.get(link); ok && len(link.Sums) == 1 && link.CheckChunk(0, data) == nil {
 		return data, nil
 	}
 	data := make([]byte, link.Size)
@@ -48,15 +48,15 @@ func (c *Copy) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if link.Offset == 0 && (c.copies.feeds.fed(c.repo) || isLog(link) && c.hasSeed()) {
-		c.copies.recent.put(link.Key, data)
+	if link.Offset == 0 && (c.set.feeds.fed(c.repo) || isLog(link) && c.hasSeed()) {
+		c.set.recent.put(link.Key, data)
 	}
 	return data, nil
 }
 
 // fetchChunk asks a peer, if there is a likely one, and then the bucket.
-func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cache.Sink) error {
-	s := c.copies
+func (c *Replica) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cache.Sink) error {
+	s := c.set
 	start, end := link.Chunk(i)
 	if c.askPeers(ctx, link, i, dst) {
 		s.metrics.fromPeers.Add(float64(end - start))
@@ -78,7 +78,7 @@ func (c *Copy) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cach
 
 // awaitTurn bounds the small packs that a warm copy reads from the bucket at once.
 // After a burst of pushes, every copy may turn to it for dozens of them.
-func (c *Copy) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
+func (c *Replica) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
 	c.mu.Lock()
 	warm := c.warm
 	c.mu.Unlock()
@@ -95,7 +95,7 @@ func (c *Copy) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), e
 
 // askPeers reports whether a peer has filled dst. It tries a second if the first
 // one's failure changes who is likeliest, as when a parent has died.
-func (c *Copy) askPeers(ctx context.Context, link bucket.Link, i int, dst cache.Sink) bool {
+func (c *Replica) askPeers(ctx context.Context, link bucket.Link, i int, dst cache.Sink) bool {
 	first, ok := c.route(link, i)
 	if !ok {
 		return false
@@ -123,7 +123,7 @@ type chunkRequest struct {
 	Pace int64
 }
 
-func (c *Copy) askPeer(ctx context.Context, r route, dst cache.Sink) error {
+func (c *Replica) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	if r.timeout > waitedTimeout {
@@ -136,7 +136,7 @@ func (c *Copy) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 	if err != nil {
 		return err
 	}
-	answer, err := c.copies.config.Peers.Stream(ctx, r.peer, chunkCall, request)
+	answer, err := c.set.config.Peers.Stream(ctx, r.peer, chunkCall, request)
 	if err == nil {
 		defer answer.Close()
 		if err = dst.Stream(answer); err == nil {
@@ -151,7 +151,7 @@ func (c *Copy) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 }
 
 // serveChunk hands a peer a chunk of a file, if it is here or about to be.
-func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error {
+func (s *Set) serveChunk(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error {
 	var r chunkRequest
 	if err := json.Unmarshal(body, &r); err != nil {
 		return err
@@ -194,7 +194,7 @@ func (s *Copies) serveChunk(ctx context.Context, from cluster.Member, body []byt
 }
 
 // smallFile returns a pack or table that the copy keeps in memory, or a skeleton.
-func (c *Copy) smallFile(link bucket.Link) ([]byte, bool) {
+func (c *Replica) smallFile(link bucket.Link) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range slices.Backward(c.listed) {

@@ -34,7 +34,7 @@ type localFile struct {
 	heapBytes *atomic.Int64
 }
 
-func (s *Copies) inHeap(name string, data []byte) localFile {
+func (s *Set) inHeap(name string, data []byte) localFile {
 	f := localFile{name: name, data: data, heapBytes: &s.heapBytes}
 	f.retain()
 	return f
@@ -67,8 +67,8 @@ func (f localFile) discard() {
 }
 
 // load brings the bytes of a link here. The caller must release them.
-func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
-	s := c.copies
+func (c *Replica) load(ctx context.Context, link bucket.Link) (localFile, error) {
+	s := c.set
 	if !link.Valid() {
 		return localFile{}, fmt.Errorf("malformed link to %q", link.Key)
 	}
@@ -93,7 +93,7 @@ func (c *Copy) load(ctx context.Context, link bucket.Link) (localFile, error) {
 
 // Upload stores a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be downloaded again.
-func (c *Copy) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+func (c *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	var (
 		data  = content.Bytes()
 		file  *cache.File
@@ -101,12 +101,12 @@ func (c *Copy) Upload(ctx context.Context, link bucket.Link, content *scratch.Sp
 	)
 	local.Go(func() {
 		if link.Size <= smallFileBytes {
-			c.copies.recent.put(link.Key, bytes.Clone(data))
+			c.set.recent.put(link.Key, bytes.Clone(data))
 			return
 		}
-		file, _ = c.copies.config.Cache.Put(link, data) // Failing costs only a download.
+		file, _ = c.set.config.Cache.Put(link, data) // Failing costs only a download.
 	})
-	err := c.copies.config.Bucket.Put(ctx, link.Key, content, link.Size)
+	err := c.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
 	local.Wait()
 	if err == nil {
 		// The bucket was sent checked bytes, but the caller may have used the mapping too.
@@ -129,14 +129,14 @@ type keptFile struct {
 }
 
 // keepAWhile holds a file for keepTime. The lock is held.
-func (c *Copy) keepAWhile(f localFile) {
+func (c *Replica) keepAWhile(f localFile) {
 	if c.ctx.Err() == nil {
 		f.retain()
 		c.kept = append(c.kept, keptFile{f, time.Now()})
 	}
 }
 
-func (c *Copy) releaseKept(age time.Duration) {
+func (c *Replica) releaseKept(age time.Duration) {
 	c.kept = slices.DeleteFunc(c.kept, func(f keptFile) bool {
 		old := time.Since(f.since) >= age
 		if old {

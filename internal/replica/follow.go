@@ -54,7 +54,7 @@ type following struct {
 }
 
 // noteActivity counts a new head. The lock is held.
-func (c *Copy) noteActivity() {
+func (c *Replica) noteActivity() {
 	if time.Since(c.lastActivity) > quietTime {
 		c.heads = 0
 	}
@@ -65,14 +65,14 @@ func (c *Copy) noteActivity() {
 }
 
 // tendFeed keeps the copy in its place in the tree. The lock is held.
-func (c *Copy) tendFeed() {
-	if c.view == nil {
+func (c *Replica) tendFeed() {
+	if c.current == nil {
 		return
 	}
 	busy := c.heads >= busyHeads && time.Since(c.lastActivity) < quietTime
-	c.warm = c.warm || c.downloading && c.covers(c.view.state.Base+1)
-	c.dear.Store(busy || sizeOf(c.view.state, largeBytes) >= largeBytes)
-	c.setHeld(c.warm && c.dear.Load())
+	c.warm = c.warm || c.downloading && c.covers(c.current.state.Base+1)
+	c.costly.Store(busy || sizeOf(c.current.state, largeBytes) >= largeBytes)
+	c.setHeld(c.warm && c.costly.Load())
 	var parent cluster.Member
 	if busy {
 		parent = c.findParent(feedFanout, c.parent)
@@ -90,8 +90,8 @@ func (c *Copy) tendFeed() {
 	ctx, c.stopFeed = context.WithCancel(c.ctx)
 	c.spawn(func() {
 		for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
-			err := c.copies.readFeed(ctx, c.repo, parent)
-			c.copies.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
+			err := c.set.readFeed(ctx, c.repo, parent)
+			c.set.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
 			c.mu.Lock()
 			c.tendFeed() // A parent that has died has left the ranking by now.
 			c.mu.Unlock()
@@ -114,18 +114,18 @@ func sizeOf(state *wal.State, enough int64) (bytes int64) {
 	return bytes
 }
 
-func (c *Copy) setHeld(held bool) {
+func (c *Replica) setHeld(held bool) {
 	if held != c.held {
 		c.held = held
-		c.copies.config.Peers.Hold(string(c.repo), held)
+		c.set.config.Peers.SetWarm(string(c.repo), held)
 	}
 }
 
 // findParent returns this server's parent, or nothing for the root. A parent
 // outranks its child, unless the child has left its own ranking.
-func (c *Copy) findParent(fanout int, present cluster.Member) cluster.Member {
-	peers := c.copies.config.Peers
-	self, holders := peers.Self(), peers.Holders(string(c.repo))
+func (c *Replica) findParent(fanout int, present cluster.Member) cluster.Member {
+	peers := c.set.config.Peers
+	self, holders := peers.Self(), peers.WarmPeers(string(c.repo))
 	holds := make(map[cluster.Member]bool, len(holders))
 	for _, m := range holders {
 		holds[m] = true

@@ -51,19 +51,19 @@ type hauling struct {
 // leavesFreight reports whether the copy makes do with a pack's skeleton. Servers
 // that reach no peer do too, or each would take every pack from the bucket. The
 // lock is held.
-func (c *Copy) leavesFreight(p *wal.Pack) bool {
+func (c *Replica) leavesFreight(p *wal.Pack) bool {
 	uploadedHere := func(f keptFile) bool { return f.name == p.Link.Name() }
 	if p.Skeleton.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
 		return false
 	}
-	peers, full := c.copies.config.Peers, c.copies.config.FullCopies
-	holders := peers.Holders(string(c.repo))
+	peers, full := c.set.config.Peers, c.set.config.FullCopies
+	holders := peers.WarmPeers(string(c.repo))
 	return len(holders) >= full && !slices.Contains(holders[:full], peers.Self()) ||
 		peers.Isolated() && c.heads >= busyHeads
 }
 
 // haul returns an entry that the skeleton of p lacks.
-func (c *Copy) haul(p *localPack, o pack.Object) (pack.Entry, error) {
+func (c *Replica) haul(p *localPack, o pack.Object) (pack.Entry, error) {
 	if e, ok := c.copyEntry(o); ok {
 		return e, nil
 	}
@@ -78,23 +78,23 @@ func (c *Copy) haul(p *localPack, o pack.Object) (pack.Entry, error) {
 }
 
 // copyEntry finds a blob in the packs that have come since the caller's snapshot.
-func (c *Copy) copyEntry(o pack.Object) (pack.Entry, bool) {
+func (c *Replica) copyEntry(o pack.Object) (pack.Entry, bool) {
 	s, ok := c.present()
 	if !ok {
 		return pack.Entry{}, false
 	}
 	defer s.Release()
-	form, found, _ := s.view.all.FindBelow(o.ID, 1) // The bucket makes up for any damage.
+	form, found, _ := s.current.all.FindBelow(o.ID, 1) // The bucket makes up for any damage.
 	if !found || form.IsAbsent() {
 		return pack.Entry{}, false
 	}
-	e, err := c.copyWhole(s.view.all, form)
+	e, err := c.copyWhole(s.current.all, form)
 	return e, err == nil
 }
 
 // haulFromHeir finds a blob whose pack has been replaced and swept under a slow
 // request. It is still stored somewhere, unless it was garbage.
-func (c *Copy) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
+func (c *Replica) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
 	err = c.findAnew(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
 		if form.File == o.File {
 			return fmt.Errorf("the bucket has lost the pack of %v", o.ID)
@@ -106,7 +106,7 @@ func (c *Copy) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
 }
 
 // findAnew gives use an object as it is stored now.
-func (c *Copy) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) error {
+func (c *Replica) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) error {
 	s, err := c.Confirm(c.ctx)
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func (c *Copy) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) error
 	return use(objects, form)
 }
 
-func (c *Copy) readAnew(id git.ID) (body []byte, err error) {
+func (c *Replica) readAnew(id git.ID) (body []byte, err error) {
 	err = c.findAnew(id, func(objects *pack.Set, form pack.Object) (err error) {
 		body, err = objects.Body(form)
 		return err
@@ -135,11 +135,11 @@ func (c *Copy) readAnew(id git.ID) (body []byte, err error) {
 }
 
 // copyWhole returns an entry that outlives its pack.
-func (c *Copy) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
+func (c *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
 	if o.IsAbsent() {
 		return o.Entry()
 	}
-	_, err = c.copies.hauling.cargo.load(c.ctx, o.Length, func() (_ []byte, err error) {
+	_, err = c.set.hauling.cargo.load(c.ctx, o.Length, func() (_ []byte, err error) {
 		e, err = objects.Whole(o)
 		return e.Raw, err
 	})
@@ -148,8 +148,8 @@ func (c *Copy) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err er
 
 // readEntry returns the bytes of an absent entry. Requests that want it at about
 // the same time share one read.
-func (c *Copy) readEntry(p *localPack, o pack.Object) ([]byte, error) {
-	h := &c.copies.hauling
+func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
+	h := &c.set.hauling
 	name := p.skeleton.whole.Name() + "#" + strconv.Itoa(int(o.Row))
 	raw, err, _ := h.shared.Do(name, func() (any, error) {
 		if raw, ok := h.recent.get(bucket.Link{Key: name, Size: o.Length}); ok {
@@ -174,8 +174,8 @@ func (c *Copy) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 }
 
 // readFromBucket outlasts a brief failure, since half an answer may have been sent.
-func (c *Copy) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
-	s := c.copies
+func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
+	s := c.set
 	ctx, stop := s.storage.Wait(c.ctx)
 	defer stop()
 	select {
@@ -200,7 +200,7 @@ func (c *Copy) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) 
 }
 
 // haulAhead starts on the freight of a push that is about to be fetched.
-func (c *Copy) haulAhead(tip pack.Object) {
+func (c *Replica) haulAhead(tip pack.Object) {
 	if tip.Type != git.TypeCommit {
 		return // It may lie in a gigabyte of freight.
 	}
@@ -221,7 +221,7 @@ func (c *Copy) haulAhead(tip pack.Object) {
 
 // skeletonOf returns the listed pack with the given key, if it is here as a
 // skeleton. The lock is held.
-func (c *Copy) skeletonOf(key string) *localPack {
+func (c *Replica) skeletonOf(key string) *localPack {
 	for _, p := range slices.Backward(c.listed) {
 		if p.skeleton != nil && p.file != nil && p.link.Key == key {
 			return p
@@ -232,7 +232,7 @@ func (c *Copy) skeletonOf(key string) *localPack {
 
 // fillFor downloads a pack for a child that is waiting for it. So a pack that many
 // copies turn out to need comes down the tree, and not from the bucket to each.
-func (c *Copy) fillFor(key string) {
+func (c *Replica) fillFor(key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.skeletonOf(key); p != nil {
@@ -242,16 +242,16 @@ func (c *Copy) fillFor(key string) {
 
 // startFilling downloads the whole of a pack, to take its skeleton's place. Nobody
 // waits for that, so after a failure the hauls are just counted anew. The lock is held.
-func (c *Copy) startFilling(p *localPack) {
+func (c *Replica) startFilling(p *localPack) {
 	if p.skeleton.filling || !slices.Contains(c.listed, p) {
 		return
 	}
 	p.skeleton.filling = true
 	var ctx context.Context
-	ctx, p.stopDownload = context.WithCancel(bucket.AtLeisure(c.ctx))
+	ctx, p.stopDownload = context.WithCancel(bucket.InBackground(c.ctx))
 	c.spawn(func() {
 		whole := &localPack{link: p.skeleton.whole}
-		mapped, err := c.copies.config.Cache.Get(ctx, whole.link, c.fetchChunk)
+		mapped, err := c.set.config.Cache.Get(ctx, whole.link, c.fetchChunk)
 		if err == nil {
 			whole.localFile = onDisk(whole.link, mapped)
 			whole.file, err = c.open(whole, whole.localFile)
@@ -268,7 +268,7 @@ func (c *Copy) startFilling(p *localPack) {
 }
 
 // filled puts a whole pack in the place of its skeleton. The lock is held.
-func (c *Copy) filled(p, whole *localPack) {
+func (c *Replica) filled(p, whole *localPack) {
 	i := slices.Index(c.listed, p)
 	if i < 0 {
 		whole.release()

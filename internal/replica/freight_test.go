@@ -23,10 +23,10 @@ func (outranked) Self() cluster.Member           { return cluster.Member{Name: "
 func (o outranked) Rank(string) []cluster.Member { return []cluster.Member{o.Self()} }
 func (outranked) Isolated() bool                 { return false }
 func (outranked) Suspect(cluster.Member)         {}
-func (outranked) Hold(string, bool)              {}
+func (outranked) SetWarm(string, bool)           {}
 func (outranked) Hint(string, uint64)            {}
 
-func (outranked) Holders(string) []cluster.Member {
+func (outranked) WarmPeers(string) []cluster.Member {
 	return make([]cluster.Member, replica.DefaultFullCopies)
 }
 
@@ -56,7 +56,7 @@ func withSkeletons(t *testing.T, story func(t *testing.T, writer, reader *server
 	})
 }
 
-func (s *server) hauled() int { return s.metric("kedge_copy_hauled_bytes_total") / largeBytes }
+func (s *server) hauled() int { return s.metric("kedge_replica_range_read_bytes_total") / largeBytes }
 
 // hold returns the objects of a snapshot that a slow request is using.
 func (s *server) hold() (*pack.Set, func()) {

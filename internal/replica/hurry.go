@@ -21,13 +21,13 @@ const (
 	giveUpSpread = 2 * time.Second
 )
 
-func (c *Copy) otherCopies() int64 {
-	return int64(max(0, len(c.copies.config.Peers.Holders(string(c.repo)))-1))
+func (c *Replica) otherCopies() int64 {
+	return int64(max(0, len(c.set.config.Peers.WarmPeers(string(c.repo)))-1))
 }
 
 // hurryDownloads has pending packs read from the bucket, the newest first, as far
 // as this copy's share goes. The lock is held.
-func (c *Copy) hurryDownloads() {
+func (c *Replica) hurryDownloads() {
 	for _, p := range slices.Backward(c.pending) {
 		if p.hurry != nil && p.hurried.Err() == nil && c.hurrying.spend(p.link.Size*c.otherCopies()) {
 			p.hurry()
@@ -48,8 +48,8 @@ func (a *allowance) spend(bytes int64) bool {
 }
 
 // patience returns how long a parent may keep a request waiting.
-func (c *Copy) patience() time.Duration {
-	if c.otherCopies() > crowdCopies {
+func (c *Replica) patience() time.Duration {
+	if c.otherCopies() > manyReplicas {
 		return waitedTimeout + random.Below(giveUpSpread)
 	}
 	return waitedTimeout

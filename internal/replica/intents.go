@@ -21,11 +21,11 @@ const (
 //
 // It returns at once, and goes on trying through an outage. What it misses, a
 // collection revokes once it is old.
-func (c *Copy) Withdraw(keys []string) {
+func (c *Replica) Withdraw(keys []string) {
 	if len(keys) == 0 {
 		return
 	}
-	c.copies.Open(c.repo) // The copy must not be evicted meanwhile.
+	c.set.Open(c.repo) // The copy must not be evicted meanwhile.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.spawn(func() {
@@ -40,7 +40,7 @@ func (c *Copy) Withdraw(keys []string) {
 	})
 }
 
-func (c *Copy) revoke(ctx context.Context, keys []string) error {
+func (c *Replica) revoke(ctx context.Context, keys []string) error {
 	snap, err := c.Confirm(ctx)
 	if err != nil {
 		return err

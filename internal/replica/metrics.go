@@ -12,7 +12,7 @@ type metrics struct {
 	confirmSeconds, commit prometheus.Observer
 }
 
-func newMetrics(s *Copies) metrics {
+func newMetrics(s *Set) metrics {
 	with := promauto.With(s.config.Metrics)
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -23,31 +23,31 @@ func newMetrics(s *Copies) metrics {
 	seconds := func(name, help string) prometheus.Observer {
 		return with.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.002, 2, 14)})
 	}
-	gauge("kedge_copies", "Repositories of which this server has a copy.", func() int64 { return int64(len(s.all())) })
-	gauge("kedge_copy_heap_bytes", "Small files that copies keep in memory.", s.heapBytes.Load)
+	gauge("kedge_replicas", "Repositories of which this server has a copy.", func() int64 { return int64(len(s.all())) })
+	gauge("kedge_replica_heap_bytes", "Small files that copies keep in memory.", s.heapBytes.Load)
 	gauge("kedge_cache_bytes", "Files that copies keep on disk.", s.config.Cache.Usage)
-	largest := func(measure func(*view) int) func() int64 {
+	largest := func(measure func(*readState) int) func() int64 {
 		return func() (most int64) {
 			for _, c := range s.all() {
 				c.mu.Lock()
-				if c.view != nil {
-					most = max(most, int64(measure(c.view)))
+				if c.current != nil {
+					most = max(most, int64(measure(c.current)))
 				}
 				c.mu.Unlock()
 			}
 			return most
 		}
 	}
-	gauge("kedge_packs", "Packs of the copy that has most.", largest(func(v *view) int { return len(v.listed) }))
-	gauge("kedge_copy_missing_bytes", "Packs that have yet to arrive, in the copy that lacks most.", largest((*view).missingBytes))
-	gauge("kedge_index_bytes", "Size of the largest index.", largest(func(v *view) int { return v.head.Size() }))
+	gauge("kedge_packs", "Packs of the copy that has most.", largest(func(v *readState) int { return len(v.listed) }))
+	gauge("kedge_replica_missing_bytes", "Packs that have yet to arrive, in the copy that lacks most.", largest((*readState).missingBytes))
+	gauge("kedge_index_bytes", "Size of the largest index.", largest(func(v *readState) int { return v.head.Size() }))
 	fetched := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "kedge_copy_fetched_bytes_total", Help: "Bytes that copies had to ask for, by source.",
+		Name: "kedge_replica_fetched_bytes_total", Help: "Bytes that copies had to ask for, by source.",
 	}, []string{"source"})
 	return metrics{
-		restores:       counter("kedge_copy_restores_total", "Copies built from a checkpoint, or from the start of their log."),
-		repairs:        counter("kedge_copy_repairs_total", "Local files found to be damaged."),
-		hauled:         counter("kedge_copy_hauled_bytes_total", "Large blobs read from the bucket because a request wanted them."),
+		restores:       counter("kedge_replica_restores_total", "Copies built from a checkpoint, or from the start of their log."),
+		repairs:        counter("kedge_replica_repairs_total", "Local files found to be damaged."),
+		hauled:         counter("kedge_replica_range_read_bytes_total", "Large blobs read from the bucket because a request wanted them."),
 		fromPeers:      fetched.WithLabelValues("peer"),
 		fromBucket:     fetched.WithLabelValues("bucket"),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a copy is fresh, catching up included."),

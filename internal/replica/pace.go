@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// leisureBytesPerSecond is what a server spends, over all its children, on
-	// packs for which nobody waits. They leave in pieces of leisurePieceBytes.
-	leisureBytesPerSecond = 96 << 20
-	leisurePieceBytes     = 256 << 10
-	// minLeisureBytes is the size below which a pack is not worth slowing.
-	minLeisureBytes = 1 << 20
+	// backgroundBytesPerSecond is what a server spends, over all its children, on
+	// packs for which nobody waits. They leave in pieces of backgroundPieceBytes.
+	backgroundBytesPerSecond = 96 << 20
+	backgroundPieceBytes     = 256 << 10
+	// minBackgroundBytes is the size below which a pack is not worth slowing.
+	minBackgroundBytes = 1 << 20
 
 	// In a crowd, the last copy's parent sends a repack's output at crowdBytesPerSecond,
 	// or as much faster as will have all that the copy lacks there within maxCrowdLag.
@@ -28,14 +28,14 @@ const (
 // share machines, disks and switches, and together would take it at gigabytes a
 // second. Each level of the tree has twice as many as the one above, so it gets half
 // the pace, and the whole crowd takes the pack in one low, even stream. The lock is held.
-func (c *Copy) sparePace() int64 {
-	peers := c.copies.config.Peers
-	holders := peers.Holders(string(c.repo))
+func (c *Replica) sparePace() int64 {
+	peers := c.set.config.Peers
+	holders := peers.WarmPeers(string(c.repo))
 	place := slices.Index(holders, peers.Self())
-	if len(holders) <= crowdCopies || place <= 0 || c.packWaiters.Load() > 0 {
-		return leisureBytesPerSecond
+	if len(holders) <= manyReplicas || place <= 0 || c.packWaiters.Load() > 0 {
+		return backgroundBytesPerSecond
 	}
-	return min(leisureBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(holders))/int64(place))
+	return min(backgroundBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(holders))/int64(place))
 }
 
 func lastPace(missingBytes int64) int64 {
@@ -44,8 +44,8 @@ func lastPace(missingBytes int64) int64 {
 
 // CrowdLag returns how much longer a repack's output takes to reach every copy, for
 // there being many. The upper levels of the tree take as long in all as the last.
-func (c *Copy) CrowdLag(bytes int64) time.Duration {
-	if c.otherCopies() < crowdCopies {
+func (c *Replica) CrowdLag(bytes int64) time.Duration {
+	if c.otherCopies() < manyReplicas {
 		return 0
 	}
 	return 2 * timeAt(packFanout*bytes, lastPace(bytes))
@@ -65,7 +65,7 @@ type pacer struct {
 }
 
 func (p *pacer) write(ctx context.Context, w io.Writer, data []byte, bytesPerSecond int64) error {
-	for piece := range slices.Chunk(data, leisurePieceBytes) {
+	for piece := range slices.Chunk(data, backgroundPieceBytes) {
 		if !clock.Sleep(ctx, p.reserve(timeAt(int64(len(piece)), bytesPerSecond))) {
 			return ctx.Err()
 		}

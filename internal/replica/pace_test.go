@@ -12,11 +12,11 @@ import (
 // placed is a server that has a place among the copies of every repository.
 type placed struct {
 	alone
-	place, copies int
+	place, set int
 }
 
-func (p placed) Holders(string) []cluster.Member {
-	holders := make([]cluster.Member, p.copies)
+func (p placed) WarmPeers(string) []cluster.Member {
+	holders := make([]cluster.Member, p.set)
 	holders[p.place] = p.Self()
 	return holders
 }
@@ -26,12 +26,12 @@ func TestPaceFallsDownTheTreeAndRisesWithTheBacklog(t *testing.T) {
 		peers                          placed
 		missingMiB, waiters, wantedMiB int64
 	}{
-		{placed{place: 7, copies: 8}, 6, 0, 96},
-		{placed{place: 2, copies: 400}, 6, 0, 96},
-		{placed{place: 100, copies: 400}, 6, 0, 20},
-		{placed{place: 399, copies: 400}, 6, 0, 5},
-		{placed{place: 399, copies: 400}, 300, 0, 30},
-		{placed{place: 399, copies: 400}, 6, 1, 96},
+		{placed{place: 7, set: 8}, 6, 0, 96},
+		{placed{place: 2, set: 400}, 6, 0, 96},
+		{placed{place: 100, set: 400}, 6, 0, 20},
+		{placed{place: 399, set: 400}, 6, 0, 5},
+		{placed{place: 399, set: 400}, 300, 0, 30},
+		{placed{place: 399, set: 400}, 6, 1, 96},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := newCopies(t, buckettest.NewMemory(), test.peers).Open(peerRepo)

@@ -49,7 +49,7 @@ type localPack struct {
 // mayReplace reports whether the pack may hold objects that were stored before.
 func (p *localPack) mayReplace() bool { return p.after == 0 }
 
-// objects is what a view knows of packs.
+// objects is what a read state knows of packs.
 type objects struct {
 	// listed is in step with the state's packs. Pending is those that are not here.
 	listed, pending []*localPack
@@ -101,13 +101,13 @@ type holdings struct {
 	downloadFailures int
 	// added is the live packs that the sets do not have yet.
 	added []*pack.File
-	// filesChanged says that the next view needs a new pin, and setsChanged
+	// filesChanged says that the next read state needs a new pin, and setsChanged
 	// that it needs new sets.
 	filesChanged, setsChanged bool
 }
 
 // listPacks brings the holdings in step with a state. The lock is held.
-func (c *Copy) listPacks(state *wal.State, inline map[string][]byte) {
+func (c *Replica) listPacks(state *wal.State, inline map[string][]byte) {
 	old := c.of
 	c.of = state
 	if old != nil && !state.Continues(old) {
@@ -130,7 +130,7 @@ func (c *Copy) listPacks(state *wal.State, inline map[string][]byte) {
 
 // appendPacks is the path that nearly every batch of pushes takes. Its cost does
 // not depend on how many packs there are.
-func (c *Copy) appendPacks(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
+func (c *Replica) appendPacks(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
 	for _, listed := range packs {
 		p := c.newPack(listed, inline)
 		p.after = after
@@ -144,7 +144,7 @@ func (c *Copy) appendPacks(packs []*wal.Pack, after wal.Position, inline map[str
 }
 
 // relistPacks follows a repack, a collection or a restore.
-func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
+func (c *Replica) relistPacks(old *wal.State, inline map[string][]byte) {
 	var fresh []*localPack
 	held := slices.Concat(c.listed, c.leftovers)
 	unlisted := make(map[string]*localPack, len(held))
@@ -200,7 +200,7 @@ func (c *Copy) relistPacks(old *wal.State, inline map[string][]byte) {
 
 // renewLeftovers carries into a new generation the leftovers whose heirs live on.
 // Else every push would wait for a download whenever a generation closes.
-func (c *Copy) renewLeftovers(from wal.Generation) {
+func (c *Replica) renewLeftovers(from wal.Generation) {
 	lost := func(heir *localPack) bool { return heir.condemned || heir.liveIn != c.of.Generation }
 	for _, p := range c.leftovers {
 		if p.liveIn == from && len(p.heirs) > 0 && !slices.ContainsFunc(p.heirs, lost) {
@@ -209,13 +209,13 @@ func (c *Copy) renewLeftovers(from wal.Generation) {
 	}
 }
 
-func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
+func (c *Replica) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: c.of.Generation}
 	if c.leavesFreight(listed) {
 		p.link, p.skeleton = listed.Skeleton, &skeleton{whole: listed.Link}
 	}
 	if data, ok := inline[p.link.Name()]; ok {
-		local := c.copies.inHeap(p.name, data)
+		local := c.set.inHeap(p.name, data)
 		if file, err := c.open(p, local); err == nil {
 			p.localFile, p.file = local, file
 		}
@@ -224,7 +224,7 @@ func (c *Copy) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 }
 
 // open opens the bytes of a pack's link. If it fails, it releases them.
-func (c *Copy) open(p *localPack, local localFile) (file *pack.File, err error) {
+func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err error) {
 	if p.skeleton != nil {
 		haul := func(o pack.Object) (pack.Entry, error) { return c.haul(p, o) }
 		file, err = pack.OpenSkeleton(local.data, p.skeleton.whole.Size, haul)
@@ -236,16 +236,16 @@ func (c *Copy) open(p *localPack, local localFile) (file *pack.File, err error) 
 		local.discard()
 		local.release()
 	case local.mapped != nil:
-		file.Mend = func() bool { return c.mend(local.mapped) }
+		file.Repair = func() bool { return c.repairInPlace(local.mapped) }
 	}
 	return file, err
 }
 
 // updateSets extends the sets with what was added, or builds them anew.
-func (c *Copy) updateSets() {
+func (c *Replica) updateSets() {
 	all, live := c.added, c.added
 	if c.setsChanged {
-		empty := pack.NewSet(c.copies.objects)
+		empty := pack.NewSet(c.set.objects)
 		c.all, c.live, c.whole, c.wholePacks = empty, empty, empty, 0
 		all, live = c.sortFiles()
 	}
@@ -276,7 +276,7 @@ func extend(set *pack.Set, files []*pack.File) *pack.Set {
 }
 
 // sortFiles returns the packs that are here, and those of them that are live.
-func (c *Copy) sortFiles() (all, live []*pack.File) {
+func (c *Replica) sortFiles() (all, live []*pack.File) {
 	c.allLive = true
 	for _, p := range slices.Concat(c.listed, c.leftovers) {
 		c.allLive = c.allLive && !p.condemned
@@ -292,9 +292,9 @@ func (c *Copy) sortFiles() (all, live []*pack.File) {
 }
 
 // pinFiles returns a pin on every mapped file that the copy holds.
-func (c *Copy) pinFiles() *pin {
-	if c.view != nil && !c.filesChanged {
-		return c.view.pin.retain()
+func (c *Replica) pinFiles() *pin {
+	if c.current != nil && !c.filesChanged {
+		return c.current.pin.retain()
 	}
 	c.filesChanged = false
 	p := new(pin)
@@ -313,7 +313,7 @@ func (c *Copy) pinFiles() *pin {
 	return p.retain()
 }
 
-func (c *Copy) dropPack(p *localPack) {
+func (c *Replica) dropPack(p *localPack) {
 	p.dropped = true
 	if p.stopDownload != nil {
 		p.stopDownload()
@@ -324,9 +324,9 @@ func (c *Copy) dropPack(p *localPack) {
 	c.filesChanged, c.setsChanged = true, true
 }
 
-func (c *Copy) dropLeftovers() { c.dropLeftoversIf(func(*localPack) bool { return true }) }
+func (c *Replica) dropLeftovers() { c.dropLeftoversIf(func(*localPack) bool { return true }) }
 
-func (c *Copy) dropLeftoversIf(should func(*localPack) bool) {
+func (c *Replica) dropLeftoversIf(should func(*localPack) bool) {
 	for _, p := range c.leftovers {
 		if should(p) {
 			c.dropPack(p)
@@ -337,14 +337,14 @@ func (c *Copy) dropLeftoversIf(should func(*localPack) bool) {
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), dropped)
 }
 
-func (c *Copy) dropPacks() {
+func (c *Replica) dropPacks() {
 	c.leftovers = slices.Concat(c.leftovers, c.listed)
 	c.dropLeftovers()
 	c.objects, c.of = objects{}, nil
 }
 
 // repairPack has a damaged pack downloaded again.
-func (c *Copy) repairPack(file *pack.File) {
+func (c *Replica) repairPack(file *pack.File) {
 	damaged := func(p *localPack) bool { return file != nil && p.file == file }
 	if slices.ContainsFunc(c.leftovers, damaged) {
 		c.dropLeftovers()
@@ -361,7 +361,7 @@ func (c *Copy) repairPack(file *pack.File) {
 }
 
 // replacePack has another form of a listed pack take its place.
-func (c *Copy) replacePack(i int, fresh *localPack) {
+func (c *Replica) replacePack(i int, fresh *localPack) {
 	old := c.listed[i]
 	c.dropPack(old)
 	fresh.pushed, fresh.liveIn, fresh.condemned = old.pushed, old.liveIn, old.condemned

@@ -54,7 +54,7 @@ func TestColdCopyTakesHugePacksAFewAtATime(t *testing.T) {
 		if begun := reader.metric("kedge_cache_bytes") / (chunks * bucket.ChunkBytes); begun == 0 || begun > packs/2 {
 			t.Errorf("%d downloads have begun", begun)
 		}
-		if missing := reader.metric("kedge_copy_missing_bytes"); missing != packs*chunks*bucket.ChunkBytes {
+		if missing := reader.metric("kedge_replica_missing_bytes"); missing != packs*chunks*bucket.ChunkBytes {
 			t.Errorf("%d bytes are said to be missing", missing)
 		}
 	})
@@ -90,7 +90,7 @@ func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 		second := writer.push(newBlob(2, 100))
 		writer.gc()
 		reader.serves(first, second)
-		if n := reader.metric("kedge_copy_restores_total"); n != 2 {
+		if n := reader.metric("kedge_replica_restores_total"); n != 2 {
 			t.Fatalf("the copy was built %d times", n)
 		}
 	})
@@ -150,7 +150,7 @@ func TestCollectedObjectIsNotServedFromAReplacedPack(t *testing.T) {
 				defer snap.Release()
 				time.AfterFunc(time.Second, letGo)
 				ctx := t.Context()
-				for _, set := range []*pack.Set{snap.Live(ctx).Or(snap.Spare(ctx)), snap.Objects(ctx)} {
+				for _, set := range []*pack.Set{snap.Live(ctx).Or(snap.Copyable(ctx)), snap.Objects(ctx)} {
 					if err := read(set, secret); !errors.Is(err, pack.ErrMissing) {
 						t.Errorf("got %v", err)
 					}
@@ -199,7 +199,7 @@ func TestPushMayCopyFromAPackThatIsCondemnedBeforeItArrives(t *testing.T) {
 		defer snap.Release()
 		writer.log(wal.Entry{Condemn: &wal.Condemn{Packs: []string{snap.Packs[0].Link.Name()}}})
 		reader.confirm().Release()
-		if err := read(snap.Live(t.Context()).Or(snap.Spare(t.Context())), b); err != nil {
+		if err := read(snap.Live(t.Context()).Or(snap.Copyable(t.Context())), b); err != nil {
 			t.Fatal(err)
 		}
 	})

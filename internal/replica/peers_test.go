@@ -28,7 +28,7 @@ type onePeer struct {
 	answer func(ctx context.Context, body []byte, w io.Writer) error
 }
 
-func (onePeer) Holders(string) []cluster.Member { return []cluster.Member{peer} }
+func (onePeer) WarmPeers(string) []cluster.Member { return []cluster.Member{peer} }
 
 func (onePeer) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) { return nil, nil }
 
@@ -38,7 +38,7 @@ func (p onePeer) Stream(ctx context.Context, _ cluster.Member, _ string, body []
 	return io.NopCloser(&answer), err
 }
 
-func newCopies(t testing.TB, store bucket.Bucket, peers Peers) *Copies {
+func newCopies(t testing.TB, store bucket.Bucket, peers Peers) *Set {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
@@ -197,7 +197,7 @@ func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
 // A crowdedPeer is one of hundreds that hold every repository.
 type crowdedPeer struct{ onePeer }
 
-func (crowdedPeer) Holders(string) []cluster.Member {
+func (crowdedPeer) WarmPeers(string) []cluster.Member {
 	return slices.Repeat([]cluster.Member{peer}, 400)
 }
 

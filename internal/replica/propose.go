@@ -25,8 +25,8 @@ const (
 	maxStamps = 4
 	// agedPositions is how much of its window an entry may use up before it leaves.
 	agedPositions = wal.Window / 16
-	// maxForetoldBytes bounds a push that is sent to the committer twice.
-	maxForetoldBytes = 2 * wal.MaxInlinePackBytes
+	// maxPrewriteBytes bounds a push that is sent to the committer twice.
+	maxPrewriteBytes = 2 * wal.MaxInlinePackBytes
 )
 
 // ErrUnknown means that an entry may or may not have been applied, and that it
@@ -39,7 +39,7 @@ var ErrUnknown = errors.New("the outcome is unknown")
 //
 // The verdict is always read from this copy's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
-func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
+func (c *Replica) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Since = base.Position
 	return c.ProposeAfter(ctx, base, e, nil)
 }
@@ -48,15 +48,15 @@ func (c *Copy) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.V
 // is not nil, succeeds. Its record is written meanwhile. An error of prepare's is
 // returned as it is, and the push will then never be applied. The caller sets
 // the entry's Since, and may set its id.
-func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
+func (c *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
 	begun := time.Now()
-	defer func() { c.copies.metrics.commit.Observe(time.Since(begun).Seconds()) }()
+	defer func() { c.set.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation = base.Generation
 	named := e.ID != wal.EntryID{}
 	for range maxStamps {
 		proposal, err := c.stamp(base, e)
 		if err == nil && prepare != nil {
-			c.foretell(proposal)
+			c.prewrite(proposal)
 			// A long upload can outlast even the memory of its stamp. Nothing has been
 			// submitted, so the entry is free to take another.
 			if err, prepare = prepare(), nil; err == nil && c.hasAged(proposal.ID) {
@@ -78,42 +78,42 @@ func (c *Copy) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, p
 
 // stamp ties an entry to the log of base, and gives it its time, and an id unless
 // it has one.
-func (c *Copy) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
-	e.UnixMillis = c.copies.config.Now().UnixMilli()
+func (c *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
+	e.UnixMillis = c.set.config.Now().UnixMilli()
 	c.mu.Lock()
 	if e.ID == (wal.EntryID{}) {
 		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
 	}
 	// The log forgets old fingerprints, so the newest that is known to follow base
 	// stands for it.
-	if c.view != nil && c.view.state.Continues(base) {
-		base = c.view.state
+	if c.current != nil && c.current.state.Continues(base) {
+		base = c.current.state
 	}
 	seen := c.seen
 	c.mu.Unlock()
 	e.After = base.Fingerprint()
 	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
-		e.Seen = wal.Sighting{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
+		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
 	}
 	return wal.Propose(&e)
 }
 
-func (c *Copy) hasAged(id wal.EntryID) bool {
+func (c *Replica) hasAged(id wal.EntryID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.head.Index.Position > id.Stamp+agedPositions
 }
 
-func (c *Copy) foretell(p wal.Proposal) {
+func (c *Replica) prewrite(p wal.Proposal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lively() && len(p.Bytes) <= maxForetoldBytes {
-		c.spawn(func() { c.copies.commits.Foretell(c.repo, p) })
+	if c.busy() && len(p.Bytes) <= maxPrewriteBytes {
+		c.spawn(func() { c.set.commits.Prewrite(c.repo, p) })
 	}
 }
 
 // decide submits a proposal and watches the log for its verdict.
-func (c *Copy) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
+func (c *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
 	timeout := decideTimeout + time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -131,8 +131,8 @@ func (c *Copy) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) 
 		verdict wal.Verdict
 	)
 	settled := func() bool {
-		if c.view != nil && outcome == wal.Pending {
-			outcome, verdict = c.view.state.Outcome(p.ID)
+		if c.current != nil && outcome == wal.Pending {
+			outcome, verdict = c.current.state.Outcome(p.ID)
 		}
 		return outcome != wal.Pending
 	}
@@ -147,14 +147,14 @@ func (c *Copy) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) 
 	return verdict, nil
 }
 
-func (c *Copy) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
-	head, committer, err := c.copies.commits.Submit(ctx, c.repo, p, known)
+func (c *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
+	head, committer, err := c.set.commits.Submit(ctx, c.repo, p, known)
 	if err != nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if committer != c.copies.config.Peers.Self() {
+	if committer != c.set.config.Peers.Self() {
 		c.committer, c.committerSeen = committer, time.Now()
 	}
 	c.learn(head)
@@ -162,7 +162,7 @@ func (c *Copy) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
 
 // poll reads the index now and then until it is stopped. Both calls are made
 // with the lock held.
-func (c *Copy) poll() (stop func()) {
+func (c *Replica) poll() (stop func()) {
 	var (
 		timer   *time.Timer
 		stopped bool
@@ -190,16 +190,16 @@ func (c *Copy) poll() (stop func()) {
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [ErrUnknown]. That committer is the primary, and writes its own.
-func (c *Copy) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
+func (c *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	c.mu.Lock()
-	applied := c.view
+	applied := c.current
 	c.mu.Unlock()
 	if applied == nil || !applied.state.Continues(base) {
 		return false, nil
 	}
-	head, err := c.copies.commits.Install(ctx, c.repo, checkpoint, applied.head)
+	head, err := c.set.commits.Install(ctx, c.repo, checkpoint, applied.head)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}

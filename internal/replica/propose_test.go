@@ -38,7 +38,7 @@ func TestPresumedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 		defer s.holdBack(func(buckettest.Call) bool { return true })()
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		presumed, confirm, err := s.Presume(ctx)
+		presumed, confirm, err := s.ConfirmOptimistically(ctx)
 		if err != nil || confirm == nil {
 			t.Fatalf("nothing was presumed: %v", err)
 		}

@@ -29,7 +29,7 @@ type recordRead struct {
 
 // readRecords starts to read the records after a fingerprint, many at a time, and
 // yields them in order. The caller must end ctx when it has finished.
-func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Fingerprint, ahead int64) iter.Seq2[*recordRead, error] {
+func (c *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fingerprint, ahead int64) iter.Seq2[*recordRead, error] {
 	var (
 		reads  = make(chan *recordRead, ahead)
 		budget = semaphore.NewWeighted(readAheadBytes)
@@ -65,7 +65,7 @@ func (c *Copy) readRecords(ctx context.Context, index *wal.Index, from wal.Finge
 	}
 }
 
-func (c *Copy) readRecord(ctx context.Context, read *recordRead) {
+func (c *Replica) readRecord(ctx context.Context, read *recordRead) {
 	defer close(read.done)
 	var data []byte
 	if data, read.err = c.Fetch(ctx, read.record.Link(c.repo)); read.err == nil {

@@ -43,9 +43,9 @@ func TestRottenPackIsFetchedAgain(t *testing.T) {
 		if !reader.Repair(err) || reader.Repair(errStore) {
 			t.Fatalf("got %v", err)
 		}
-		mended := reader.confirm()
-		defer mended.Release()
-		if err := read(pack.NewSet(nil, must(mended.Files(t.Context(), mended.Packs))...), b); err != nil {
+		repaired := reader.confirm()
+		defer repaired.Release()
+		if err := read(pack.NewSet(nil, must(repaired.Files(t.Context(), repaired.Packs))...), b); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -64,9 +64,9 @@ func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
 		if !reader.Repair(err) {
 			t.Fatalf("got %v", err)
 		}
-		mended := reader.confirm()
-		defer mended.Release()
-		if must(mended.Files(t.Context(), mended.Packs)); chunks.Load() != 1 || len(reader.files()) != 1 {
+		repaired := reader.confirm()
+		defer repaired.Release()
+		if must(repaired.Files(t.Context(), repaired.Packs)); chunks.Load() != 1 || len(reader.files()) != 1 {
 			t.Errorf("%d chunks were fetched, into %v", chunks.Load(), reader.files())
 		}
 		if err := read(clone.Objects(t.Context()), b); err != nil {
@@ -102,7 +102,7 @@ func TestRottenRefTableIsMendedUnderAListing(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		bulk := writer.pushManyRefs()
 		n, err := reader.list(reader.rot)
-		if repairs := reader.metric("kedge_copy_repairs_total"); err != nil || n != len(bulk.Updates)+1 || repairs != 1 {
+		if repairs := reader.metric("kedge_replica_repairs_total"); err != nil || n != len(bulk.Updates)+1 || repairs != 1 {
 			t.Fatalf("%d refs are listed, with %d repairs: %v", n, repairs, err)
 		}
 	})

@@ -48,7 +48,7 @@ func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
 func isLog(link bucket.Link) bool { return isRecord(link) || is(link, wal.KindPage) }
 
 // route reports false if no peer is likely to have the chunk.
-func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
+func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := route{chunkRequest: chunkRequest{Repo: c.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
@@ -75,7 +75,7 @@ func (c *Copy) route(link bucket.Link, chunk int) (route, bool) {
 
 // urgency returns the pace at which a pack should come, and what may end the wait
 // for it. The lock is held.
-func (c *Copy) urgency(link bucket.Link) (pace int64, hurried context.Context) {
+func (c *Replica) urgency(link bucket.Link) (pace int64, hurried context.Context) {
 	var spare bool
 	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
 		spare, hurried = c.canSpare(c.pending[i]), c.pending[i].hurried
@@ -83,19 +83,19 @@ func (c *Copy) urgency(link bucket.Link) (pace int64, hurried context.Context) {
 		spare = c.skeletonOf(link.Key) != nil
 	}
 	switch {
-	case link.Size < minLeisureBytes:
+	case link.Size < minBackgroundBytes:
 	case spare:
 		pace = c.sparePace()
 	case hurried != nil:
-		pace = leisureBytesPerSecond
+		pace = backgroundBytesPerSecond
 	}
 	return pace, hurried
 }
 
 // source picks the peer that is likeliest to have a file. The lock is held.
-func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
+func (c *Replica) source(link bucket.Link) (peer cluster.Member) {
 	switch {
-	case !c.warm && slices.Contains(c.copies.config.Peers.Holders(string(c.repo)), c.seed):
+	case !c.warm && slices.Contains(c.set.config.Peers.WarmPeers(string(c.repo)), c.seed):
 		return c.seed
 	case isLog(link) && c.parent.Name != "":
 		return c.parent
@@ -113,9 +113,9 @@ func (c *Copy) source(link bucket.Link) (peer cluster.Member) {
 
 // giveUpIfAwaited ends a patient call once it is keeping a request waiting.
 // A peer that is paused or cut off gets no patience at all.
-func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
+func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 	for deadline := time.Now().Add(c.patience()); clock.Sleep(ctx, retryPause); {
-		if c.packWaiters.Load() > 0 && c.forsake(r, !time.Now().Before(deadline) || !c.copies.commits.Answers(r.peer)) {
+		if c.packWaiters.Load() > 0 && c.forsake(r, !time.Now().Before(deadline) || !c.set.commits.Answers(r.peer)) {
 			giveUp()
 		}
 	}
@@ -124,7 +124,7 @@ func (c *Copy) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 // forsake reports whether a call that keeps a request waiting should end. The first
 // that is late sends all packs to the bucket for a while, or the request
 // would wait as long again for each further chunk, and for each new parent.
-func (c *Copy) forsake(r route, late bool) bool {
+func (c *Replica) forsake(r route, late bool) bool {
 	if late {
 		c.tooSlow(r)
 	}
@@ -139,7 +139,7 @@ func (c *Copy) forsake(r route, late bool) bool {
 // tooSlow turns to the bucket for a while, for all that has as little time as r
 // had. Only a peer that is still too slow after that is suspected, because a wrong
 // suspicion moves the committer.
-func (c *Copy) tooSlow(r route) {
+func (c *Replica) tooSlow(r route) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.warm && !r.Seeded {
@@ -150,7 +150,7 @@ func (c *Copy) tooSlow(r route) {
 	}
 	if since := time.Since(c.shunUntil); since > 0 {
 		if since < shunTime {
-			c.copies.config.Peers.Suspect(r.peer)
+			c.set.config.Peers.Suspect(r.peer)
 		}
 		c.shunUntil, c.shunnedAfter = time.Now().Add(shunTime), 0
 	}

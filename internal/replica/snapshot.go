@@ -14,16 +14,16 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A view is a state, the head that it was computed from, and the objects that
+// A readState is a state, the head that it was computed from, and the objects that
 // have arrived. The three are published together, and never change.
-type view struct {
+type readState struct {
 	head  commit.Head
 	state *wal.State
 	objects
 	pin *pin
 }
 
-// A pin keeps files mapped. Views that use the same files share one.
+// A pin keeps files mapped. Read states that use the same files share one.
 type pin struct {
 	holders atomic.Int64
 	files   []*cache.File
@@ -43,26 +43,26 @@ func (p *pin) release() {
 }
 
 // publish makes a step the copy's view. The lock is held.
-func (c *Copy) publish(next step) {
+func (c *Replica) publish(next step) {
 	if next.tables != nil {
 		c.setTables(next.tables)
 	}
 	c.listPacks(next.state, next.inline)
-	c.setView(&view{head: next.head, state: next.state, objects: c.objects, pin: c.pinFiles()})
+	c.setCurrent(&readState{head: next.head, state: next.state, objects: c.objects, pin: c.pinFiles()})
 }
 
 // republish publishes a change in the local files alone. The lock is held.
-func (c *Copy) republish() {
-	if c.view != nil {
-		c.publish(step{head: c.view.head, state: c.view.state})
+func (c *Replica) republish() {
+	if c.current != nil {
+		c.publish(step{head: c.current.head, state: c.current.state})
 	}
 }
 
-func (c *Copy) setView(v *view) {
-	if c.view != nil {
-		c.view.pin.release()
+func (c *Replica) setCurrent(v *readState) {
+	if c.current != nil {
+		c.current.pin.release()
 	}
-	c.view = v
+	c.current = v
 	c.notify()
 }
 
@@ -72,26 +72,26 @@ type Snapshot struct {
 	*wal.State
 	Head commit.Head
 
-	copy *Copy
-	view *view
-	// presumedOn, unless nil, is the read that is to confirm the snapshot.
-	presumedOn *indexRead
+	replica *Replica
+	current *readState
+	// confirmation, unless nil, is the read that is to confirm the snapshot.
+	confirmation *indexRead
 
 	mu   sync.Mutex
 	pins []*pin
 }
 
-// snapshot returns the present view. The lock is held.
-func (c *Copy) snapshot() *Snapshot {
-	v := c.view
-	return &Snapshot{State: v.state, Head: v.head, copy: c, view: v, pins: []*pin{v.pin.retain()}}
+// snapshot returns the present read state. The lock is held.
+func (c *Replica) snapshot() *Snapshot {
+	v := c.current
+	return &Snapshot{State: v.state, Head: v.head, replica: c, current: v, pins: []*pin{v.pin.retain()}}
 }
 
-// present returns the view as it is, if there is one.
-func (c *Copy) present() (*Snapshot, bool) {
+// present returns the read state as it is, if there is one.
+func (c *Replica) present() (*Snapshot, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.view == nil {
+	if c.current == nil {
 		return nil, false
 	}
 	return c.snapshot(), true
@@ -107,8 +107,8 @@ func (s *Snapshot) Release() {
 	s.pins = nil
 }
 
-// keep makes a later view's files part of the snapshot.
-func (s *Snapshot) keep(v *view) {
+// keep makes a later read state's files part of the snapshot.
+func (s *Snapshot) keep(v *readState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !slices.Contains(s.pins, v.pin) {
@@ -117,7 +117,7 @@ func (s *Snapshot) keep(v *view) {
 }
 
 // Complete reports whether all of the snapshot's packs are here.
-func (s *Snapshot) Complete() bool { return len(s.view.pending) == 0 }
+func (s *Snapshot) Complete() bool { return len(s.current.pending) == 0 }
 
 // Bytes returns the size of the snapshot's packs and ref tables.
 func (s *Snapshot) Bytes() int64 { return sizeOf(s.State, math.MaxInt64) }
@@ -128,7 +128,7 @@ func (s *Snapshot) Exceeds(limit int64) bool { return sizeOf(s.State, limit+1) >
 // Objects returns every object that may be served. A lookup that needs a pack
 // which has not arrived waits for it, for as long as ctx allows.
 func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
-	return s.awaiting(ctx, func(v *view) *pack.Set {
+	return s.awaiting(ctx, func(v *readState) *pack.Set {
 		if v.covers(s.Position) {
 			return v.whole
 		}
@@ -138,27 +138,27 @@ func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
 
 // Live returns the objects on which a push may depend.
 func (s *Snapshot) Live(ctx context.Context) *pack.Set {
-	return s.awaiting(ctx, func(v *view) *pack.Set { return v.live })
+	return s.awaiting(ctx, func(v *readState) *pack.Set { return v.live })
 }
 
-// Spare returns objects that a push may copy, if it needs them and they are not
+// Copyable returns objects that a push may copy, if it needs them and they are not
 // live. It is nil unless a collection is under way, or may
 // begin while the push waits for a pack.
-func (s *Snapshot) Spare(ctx context.Context) *pack.Set {
-	if s.view.allLive && s.Complete() {
+func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
+	if s.current.allLive && s.Complete() {
 		return nil
 	}
 	return s.Objects(ctx)
 }
 
-func (s *Snapshot) awaiting(ctx context.Context, set func(*view) *pack.Set) *pack.Set {
+func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set) *pack.Set {
 	if s.Life != wal.Alive {
-		return pack.NewSet(s.copy.copies.objects)
+		return pack.NewSet(s.replica.set.objects)
 	}
 	if s.Complete() {
-		return set(s.view)
+		return set(s.current)
 	}
-	c, seen := s.copy, s.view
+	c, seen := s.replica, s.current
 	c.mu.Lock()
 	c.startDownloads()
 	c.mu.Unlock()
@@ -166,19 +166,19 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*view) *pack.Set) *pac
 		if seen.covers(s.Position) {
 			return nil, nil
 		}
-		if s.presumedOn != nil {
-			if _, err := c.awaitRead(ctx, s.presumedOn); err != nil {
+		if s.confirmation != nil {
+			if _, err := c.awaitRead(ctx, s.confirmation); err != nil {
 				return nil, err
 			}
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		for c.view == nil || c.view.arrivals == seen.arrivals && !c.view.covers(s.Position) {
+		for c.current == nil || c.current.arrivals == seen.arrivals && !c.current.covers(s.Position) {
 			if err := c.waitForPacks(ctx); err != nil {
 				return nil, err
 			}
 		}
-		if seen = c.view; seen.state.Born != s.Born {
+		if seen = c.current; seen.state.Born != s.Born {
 			return nil, fmt.Errorf("%s was deleted", c.repo)
 		}
 		s.keep(seen)
@@ -189,22 +189,22 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*view) *pack.Set) *pac
 // Files returns the given packs of the snapshot, open, in order. If one has been
 // replaced before it ever arrived, Files fails with [ErrSuperseded].
 func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
-	c := s.copy
+	c := s.replica
 	files := make([]*pack.File, len(packs))
-	local := make(map[string]*localPack, len(s.view.listed))
+	local := make(map[string]*localPack, len(s.current.listed))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, p := range s.view.listed {
+	for _, p := range s.current.listed {
 		local[p.name] = p
 	}
 	c.startDownloads()
 	for i, wanted := range packs {
 		p := local[wanted.Link.Name()]
-		if p != nil && !slices.Contains(s.view.pending, p) {
+		if p != nil && !slices.Contains(s.current.pending, p) {
 			files[i] = p.file
 			continue
 		}
-		for c.view == nil || p != nil && p.file == nil && !p.dropped {
+		for c.current == nil || p != nil && p.file == nil && !p.dropped {
 			if err := c.waitForPacks(ctx); err != nil {
 				return nil, err
 			}
@@ -213,7 +213,7 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), ErrSuperseded)
 		}
 		files[i] = p.file
-		s.keep(c.view)
+		s.keep(c.current)
 	}
 	return files, nil
 }

@@ -32,7 +32,7 @@ type Standing struct {
 }
 
 // Standings describes up to limit copies, those that changed or relayed last.
-func (s *Copies) Standings(limit int) []Standing {
+func (s *Set) Standings(limit int) []Standing {
 	var all []Standing
 	for _, c := range s.all() {
 		if standing := c.standing(); standing.Position > 0 || standing.Role != Resting {
@@ -43,13 +43,13 @@ func (s *Copies) Standings(limit int) []Standing {
 	return all[:min(len(all), limit)]
 }
 
-func (c *Copy) standing() Standing {
-	leading := c.copies.Leading(c.repo)
+func (c *Replica) standing() Standing {
+	leading := c.set.Leading(c.repo)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := Standing{Repo: c.repo, Role: Resting, Parent: c.parent.Name, active: c.lastActivity}
-	if c.view != nil {
-		s.Position, s.Known = c.view.state.Position, c.head.Index.Position
+	if c.current != nil {
+		s.Position, s.Known = c.current.state.Position, c.head.Index.Position
 	}
 	switch {
 	case leading:

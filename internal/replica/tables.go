@@ -20,7 +20,7 @@ type localTable struct {
 
 // loadTables opens tables, and uses those that the copy has. The result is not
 // nil, and the caller must release it.
-func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
+func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
 	tables := make([]*localTable, len(links))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, link := range links {
@@ -36,7 +36,7 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 			if tables[i].table, err = refs.OpenTable(file.data); err != nil {
 				file.discard()
 			} else if file.mapped != nil {
-				tables[i].table.Mend = func() bool { return c.mend(file.mapped) }
+				tables[i].table.Repair = func() bool { return c.repairInPlace(file.mapped) }
 			}
 			return err
 		})
@@ -49,7 +49,7 @@ func (c *Copy) loadTables(ctx context.Context, links []bucket.Link) ([]*localTab
 }
 
 // inheritTables gives a state that has just been forked its parent's refs.
-func (c *Copy) inheritTables(ctx context.Context, next *step) (err error) {
+func (c *Replica) inheritTables(ctx context.Context, next *step) (err error) {
 	releaseTables(next.tables)
 	if next.tables, err = c.loadTables(ctx, next.state.Tables); err == nil {
 		next.state.OpenTables(opened(next.tables))
@@ -57,7 +57,7 @@ func (c *Copy) inheritTables(ctx context.Context, next *step) (err error) {
 	return err
 }
 
-func (c *Copy) shareTable(link bucket.Link) *localTable {
+func (c *Replica) shareTable(link bucket.Link) *localTable {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i := slices.IndexFunc(c.tables, func(t *localTable) bool { return t.name == link.Name() })
@@ -84,8 +84,8 @@ func releaseTables(tables []*localTable) {
 	}
 }
 
-// setTables takes over the tables of the next view. The lock is held.
-func (c *Copy) setTables(tables []*localTable) {
+// setTables takes over the tables of the next read state. The lock is held.
+func (c *Replica) setTables(tables []*localTable) {
 	releaseTables(c.tables)
 	c.tables, c.filesChanged = tables, true
 }
@@ -103,10 +103,10 @@ type rebase struct {
 	tables   []*localTable
 }
 
-// startRebase is called, with the lock held, for each new view.
-func (c *Copy) startRebase() {
-	checkpoint := c.view.head.Index.Checkpoint
-	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.view.state.Base {
+// startRebase is called, with the lock held, for each new read state.
+func (c *Replica) startRebase() {
+	checkpoint := c.current.head.Index.Checkpoint
+	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.current.state.Base {
 		return
 	}
 	c.loadingRebase = true
@@ -120,7 +120,7 @@ func (c *Copy) startRebase() {
 			r.tables, err = c.loadTables(c.ctx, r.manifest.Tables)
 		}
 		if err != nil {
-			c.copies.config.Log.Debug("cannot load checkpoint", "repo", c.repo, "error", err)
+			c.set.config.Log.Debug("cannot load checkpoint", "repo", c.repo, "error", err)
 			clock.Sleep(c.ctx, retryPause)
 		}
 		c.mu.Lock()
@@ -132,23 +132,23 @@ func (c *Copy) startRebase() {
 			return
 		}
 		releaseTables(r.tables)
-		if c.view != nil {
+		if c.current != nil {
 			c.nextRead() // A newer checkpoint may have replaced this one.
 			c.startRebase()
 		}
 	})
 }
 
-func (c *Copy) setRebase(r *rebase) {
+func (c *Replica) setRebase(r *rebase) {
 	if c.rebase != nil {
 		releaseTables(c.rebase.tables)
 	}
 	c.rebase = r
 }
 
-func (c *Copy) applyRebase() {
-	if r := c.rebase; r.manifest.Position > c.view.state.Base {
-		next := step{head: c.view.head, state: c.view.state.Clone()}
+func (c *Replica) applyRebase() {
+	if r := c.rebase; r.manifest.Position > c.current.state.Base {
+		next := step{head: c.current.head, state: c.current.state.Clone()}
 		next.state.Rebase(r.manifest, opened(r.tables))
 		if r.manifest.Position >= next.state.Born { // Else the state keeps its own.
 			next.tables, c.rebase = r.tables, nil

@@ -44,7 +44,7 @@ type warming struct {
 
 // Relay returns a peer that should answer a request in this copy's stead, if the
 // copy is cold and the peer's is warm. It is none of those already tried.
-func (c *Copy) Relay(tried ...cluster.Member) (cluster.Member, bool) {
+func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.warm {
@@ -62,7 +62,7 @@ func (c *Copy) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 		c.lastSeek = time.Now()
 		if !c.downloading {
 			c.spawn(func() { c.seek(peer) })
-		} else if c.view == nil {
+		} else if c.current == nil {
 			c.nextRead()
 		}
 	}
@@ -70,14 +70,14 @@ func (c *Copy) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 }
 
 // Watch is [commit.Service.Watch], for a peer to which a request is relayed.
-func (c *Copy) Watch(peer cluster.Member, silent func()) (stop func()) {
-	return c.copies.commits.Watch(peer, silent)
+func (c *Replica) Watch(peer cluster.Member, silent func()) (stop func()) {
+	return c.set.commits.Watch(peer, silent)
 }
 
 // anyHolder returns a warm peer, other than those named, or nothing.
-func (c *Copy) anyHolder(except ...cluster.Member) cluster.Member {
-	peers := c.copies.config.Peers
-	holders := peers.Holders(string(c.repo))
+func (c *Replica) anyHolder(except ...cluster.Member) cluster.Member {
+	peers := c.set.config.Peers
+	holders := peers.WarmPeers(string(c.repo))
 	if len(holders) == 0 {
 		return cluster.Member{}
 	}
@@ -91,17 +91,17 @@ func (c *Copy) anyHolder(except ...cluster.Member) cluster.Member {
 }
 
 // hasSeed reports whether the copy has joined others, and may soon be a seed itself.
-func (c *Copy) hasSeed() bool {
+func (c *Replica) hasSeed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.seed.Name != ""
 }
 
 // seek starts to build the copy, if the peer will be its seed.
-func (c *Copy) seek(peer cluster.Member) {
+func (c *Replica) seek(peer cluster.Member) {
 	ctx, cancel := context.WithTimeout(c.ctx, seekGap)
 	defer cancel()
-	if _, err := c.copies.config.Peers.Call(ctx, peer, seedCall, nil); err != nil {
+	if _, err := c.set.config.Peers.Call(ctx, peer, seedCall, nil); err != nil {
 		return
 	}
 	c.mu.Lock()

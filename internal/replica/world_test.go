@@ -58,7 +58,7 @@ func inWorld(t *testing.T, story func(t *testing.T, writer, reader *server)) {
 
 // A server has its copy of the repository open.
 type server struct {
-	*replica.Copy
+	*replica.Replica
 	t       *testing.T
 	store   *buckettest.Memory
 	dir     string
@@ -71,10 +71,10 @@ func start(t *testing.T, store *buckettest.Memory) *server { return startAmong(t
 func startAmong(t *testing.T, store *buckettest.Memory, peers replica.Peers) *server {
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, 0))
-	copies := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
-	s.Copy, s.upkeep = copies.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Copies: copies, Retain: retain})
+	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
+	s.Replica, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {
-		copies.Close()
+		set.Close()
 		disk.Close()
 	})
 	return s
@@ -86,9 +86,9 @@ func (s *server) checkEviction() {
 	time.Sleep(2 * idleAfter)
 	calls := s.count(func(buckettest.Call) bool { return true })
 	time.Sleep(idleAfter)
-	if n := s.metric("kedge_copies") + s.metric("kedge_copy_heap_bytes") + len(s.files()); n > 0 || calls.Load() > 0 {
+	if n := s.metric("kedge_replicas") + s.metric("kedge_replica_heap_bytes") + len(s.files()); n > 0 || calls.Load() > 0 {
 		s.t.Errorf("an idle server has %d copies, %d bytes, files %v, and made %d calls",
-			s.metric("kedge_copies"), s.metric("kedge_copy_heap_bytes"), s.files(), calls.Load())
+			s.metric("kedge_replicas"), s.metric("kedge_replica_heap_bytes"), s.files(), calls.Load())
 	}
 }
 

@@ -115,7 +115,7 @@ func (s *server) drain(web *http.Server) {
 	defer cancelBrief()
 	s.cluster.Drain(brief)
 	time.Sleep(s.DrainGrace)
-	s.copies.StopFeeding()
+	s.replicas.StopFeeding()
 	s.api.StopWatching()
 	s.console.StopWatching()
 	if err := web.Shutdown(ctx); err != nil {

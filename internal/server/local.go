@@ -70,7 +70,7 @@ func (l *Local) Close() error {
 	l.server.revoked.Close()
 	l.server.upkeep.Close()
 	err = errors.Join(err, l.server.cache.Close())
-	l.server.copies.Close()
+	l.server.replicas.Close()
 	l.server.uploads.Close()
 	return err
 }

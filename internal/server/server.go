@@ -79,20 +79,20 @@ type Config struct {
 // A server is the running parts.
 type server struct {
 	Config
-	metrics *prometheus.Registry
-	bucket  *bucket.Monitor
-	cache   *cache.Cache
-	cluster *cluster.Cluster
-	copies  *replica.Copies
-	upkeep  *maintain.Service
-	hooks   *webhook.Service
-	revoked *revocation.List
-	uploads *upload.Server
-	gate    *access.Gate
-	lanes   *admit.Lanes
-	git     *smarthttp.Handler
-	api     *api.Handler
-	lfs     *lfs.Handler
+	metrics  *prometheus.Registry
+	bucket   *bucket.Monitor
+	cache    *cache.Cache
+	cluster  *cluster.Cluster
+	replicas *replica.Set
+	upkeep   *maintain.Service
+	hooks    *webhook.Service
+	revoked  *revocation.List
+	uploads  *upload.Server
+	gate     *access.Gate
+	lanes    *admit.Lanes
+	git      *smarthttp.Handler
+	api      *api.Handler
+	lfs      *lfs.Handler
 	// console is nil in a [Local] server.
 	console *console.Handler
 
@@ -132,7 +132,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if s.cache, err = cache.Open(s.CacheDir, s.CacheBytes); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
-	var copies atomic.Pointer[replica.Copies]
+	var replicas atomic.Pointer[replica.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
 			return err
@@ -146,7 +146,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
 			OnHint: func(repo string, position uint64) {
-				if c := copies.Load(); c != nil {
+				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)
 				}
 			},
@@ -158,12 +158,12 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	}
 	s.assemble(s.cluster)
 	s.hooks = webhook.New(webhook.Config{
-		Bucket: s.bucket, Copies: s.copies, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
-	copies.Store(s.copies)
+	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
 		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Log: s.Log,
-		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.copies.Standings}),
+		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.replicas.Standings}),
 	})
 	if s.SweepEvery > 0 {
 		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
@@ -183,7 +183,7 @@ type peers interface {
 
 // assemble builds what serves repositories. For a [Local] server, others is nil.
 func (s *server) assemble(others peers) {
-	s.copies = replica.New(replica.Config{
+	s.replicas = replica.New(replica.Config{
 		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullCopies: s.FullCopies,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
@@ -194,15 +194,15 @@ func (s *server) assemble(others peers) {
 			}
 		},
 	})
-	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Copies: s.copies, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
-	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Copies: s.copies, Peers: others})
+	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
+	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others})
 
 	memoBytes := int64(maxMemoBytes)
 	if s.CacheBytes > 0 {
 		memoBytes = min(memoBytes, s.CacheBytes/4)
 	}
 	s.uploads = upload.NewServer(s.cache.TempDir(), memoBytes)
-	s.gate = &access.Gate{Keys: s.Keys, Copies: s.copies, Revoked: s.revoked.Check}
+	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
 	s.lanes = admit.NewLanes(s.metrics)
 	s.git = &smarthttp.Handler{
 		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: others, Limits: s.Limits, Log: s.Log,
@@ -224,6 +224,6 @@ func (s *server) stop() {
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {
 		s.Log.Warn("unclean stop", "error", err)
 	}
-	s.copies.Close()
+	s.replicas.Close()
 	s.uploads.Close()
 }

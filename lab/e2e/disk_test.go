@@ -145,7 +145,7 @@ func TestDamageAheadOfARunningClone(t *testing.T) {
 	if _, err := clone.Try(pack.Bytes(), "index-pack", "--stdin", "--strict"); err != nil {
 		t.Fatal(err)
 	}
-	if clone.Git("rev-list", "--objects", ann.ID("main").String()); s.Metric("kedge_copy_repairs_total") == 0 {
+	if clone.Git("rev-list", "--objects", ann.ID("main").String()); s.Metric("kedge_replica_repairs_total") == 0 {
 		t.Error("the clone did not meet the damage")
 	}
 }
@@ -188,7 +188,7 @@ func TestIdleCopyLeavesNothing(t *testing.T) {
 	c.Clone(t, "--depth=1", c.Servers[0].Remote("acme/web"))
 	for _, s := range c.Servers {
 		testcluster.Eventually(t, s.Name+" holds nothing", func() bool {
-			return len(cachedFiles(s)) == 0 && s.Metric("kedge_copies")+s.Metric("kedge_copy_heap_bytes")+s.Metric("kedge_cache_bytes") == 0
+			return len(cachedFiles(s)) == 0 && s.Metric("kedge_replicas")+s.Metric("kedge_replica_heap_bytes")+s.Metric("kedge_cache_bytes") == 0
 		})
 	}
 	checkSame(t, c, ann, c.Servers[0].Remote("acme/web"))

@@ -11,7 +11,7 @@ import (
 func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
 	c := start(t, config{Servers: 3, Flags: []string{"--full-copies", "1"}})
 	ann := makeBusy(t, c)
-	hauled := func(s *server) bool { return s.Metric("kedge_copy_hauled_bytes_total") > 0 }
+	hauled := func(s *server) bool { return s.Metric("kedge_replica_range_read_bytes_total") > 0 }
 	round := 0
 	testcluster.Eventually(t, "a copy hauls a large file", func() bool {
 		round++

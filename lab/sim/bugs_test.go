@@ -73,7 +73,7 @@ var bugs = []bug{
 			{"replica/propose.go", "c.spawn(func() { c.submit(submitting, p, known) })", `
 				lost := false
 				c.spawn(func() {
-					head, _, err := c.copies.commits.Submit(submitting, c.repo, p, known)
+					head, _, err := c.set.commits.Submit(submitting, c.repo, p, known)
 					c.mu.Lock()
 					defer c.mu.Unlock()
 					lost = errors.Is(err, bucket.ErrConflict)
@@ -89,14 +89,14 @@ var bugs = []bug{
 		},
 	},
 	{
-		// A record is linked whole, with pushes that were only foretold.
-		"link-foretold-push", regexp.MustCompile(`client was told|the bucket lacks`),
-		[]edit{{"log/commit/foretell.go", "b.record.Skip(n)", "_ = n"}},
+		// A record is linked whole, with pushes that were only prewritten.
+		"link-prewritten-push", regexp.MustCompile(`client was told|the bucket lacks`),
+		[]edit{{"log/commit/prewrite.go", "b.record.Skip(n)", "_ = n"}},
 	},
 	{
 		// A push is refused for an object that only a stale copy lacks.
-		"refuse-from-presumed-copy", regexp.MustCompile(`needs only what is retained`),
-		[]edit{{"repo/push/check.go", " || p.stopPresuming()", ""}},
+		"refuse-from-unconfirmed-replica", regexp.MustCompile(`needs only what is retained`),
+		[]edit{{"repo/push/check.go", " || p.useConfirmedSnapshot()", ""}},
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
@@ -173,6 +173,6 @@ var operatorBugs = []bug{
 	},
 	{
 		"any-push-chooses-default-branch", regexp.MustCompile(`the default branch went`),
-		[]edit{{"log/wal/head.go", `s.Head == "" && p.Rights >= MayChooseHead`, `s.Head == ""`}},
+		[]edit{{"log/wal/defaultbranch.go", `s.DefaultBranch == "" && p.Rights >= MayChooseDefault`, `s.DefaultBranch == ""`}},
 	},
 }

@@ -84,7 +84,7 @@ func (c *client) work(ctx context.Context) {
 }
 
 // request runs do against a server's copy. In a storm, some clients hang up.
-func (c *client) request(s *server, do func(context.Context, *replica.Copy) error) error {
+func (c *client) request(s *server, do func(context.Context, *replica.Replica) error) error {
 	ctx, cancel := context.WithCancel(s.alive)
 	defer cancel()
 	if c.stormy.Load() && c.d.percent(3) {
@@ -94,7 +94,7 @@ func (c *client) request(s *server, do func(context.Context, *replica.Copy) erro
 	if err := s.thaw(c.d); err != nil {
 		return err
 	}
-	repository := s.copies.Open(repo)
+	repository := s.replicas.Open(repo)
 	defer repository.Close()
 	err := do(ctx, repository)
 	if err != nil {
@@ -104,7 +104,7 @@ func (c *client) request(s *server, do func(context.Context, *replica.Copy) erro
 }
 
 func (c *client) propose(s *server, e wal.Entry) error {
-	return c.request(s, func(ctx context.Context, repository *replica.Copy) error {
+	return c.request(s, func(ctx context.Context, repository *replica.Replica) error {
 		snap, err := repository.Recent(ctx)
 		if err != nil {
 			return err
@@ -127,7 +127,7 @@ func (c *client) collect(ctx context.Context) {
 
 func (c *client) gc(s *server, repo wal.Repo) error {
 	c.logf("%s collects %s on %s", c.name, repo, s.Name)
-	return c.request(s, func(ctx context.Context, _ *replica.Copy) error {
+	return c.request(s, func(ctx context.Context, _ *replica.Replica) error {
 		_, err := s.upkeep.GC(ctx, repo, maintain.Options{}, func(string) {})
 		return err
 	})
@@ -185,7 +185,7 @@ func (c *client) push(s *server, a *attempt) error {
 	r.mu.Unlock()
 	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}}
 	if c.expiry > 0 {
-		request.Rights = pick(c.d, 0, wal.MayChooseHead)
+		request.Rights = pick(c.d, 0, wal.MayChooseDefault)
 	}
 	if a.brings != nil {
 		if request.Pack = bytes.NewReader(packOf(a.brings.sent)); c.d.percent(30) {
@@ -194,7 +194,7 @@ func (c *client) push(s *server, a *attempt) error {
 	}
 	c.logf("push %s through %s: %.6v on %.6v", a.name, s.Name, a.updates, a.leansOn)
 	var position wal.Position
-	err := c.request(s, func(ctx context.Context, repository *replica.Copy) (err error) {
+	err := c.request(s, func(ctx context.Context, repository *replica.Replica) (err error) {
 		position, err = push.Do(ctx, repository, request)
 		return err
 	})

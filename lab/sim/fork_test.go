@@ -58,7 +58,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 	}
 	c.logf("%s forks %s as %s on %s", c.name, request.Parent, f.repo, s.Name)
 	var result maintain.Forked
-	err := c.request(s, func(ctx context.Context, _ *replica.Copy) (err error) {
+	err := c.request(s, func(ctx context.Context, _ *replica.Replica) (err error) {
 		result, err = s.upkeep.Fork(ctx, request)
 		return err
 	})
@@ -79,8 +79,8 @@ func (c *client) fork(s *server, parent, f *fork) {
 }
 
 func (c *client) readFork(s *server, f *fork) error {
-	return c.request(s, func(ctx context.Context, _ *replica.Copy) error {
-		repository := s.copies.Open(f.repo)
+	return c.request(s, func(ctx context.Context, _ *replica.Replica) error {
+		repository := s.replicas.Open(f.repo)
 		defer repository.Close()
 		for {
 			snap, err := repository.Confirm(ctx)

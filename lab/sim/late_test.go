@@ -44,7 +44,7 @@ func configure(expiry time.Duration) func(*wal.State) wal.Entry {
 
 // change proposes an entry, and tells the referee which repository it is meant for.
 func (c *client) change(s *server, draft func(*wal.State) wal.Entry) error {
-	return c.request(s, func(ctx context.Context, repository *replica.Copy) error {
+	return c.request(s, func(ctx context.Context, repository *replica.Replica) error {
 		snap, err := repository.Confirm(ctx)
 		if err != nil {
 			return err
@@ -128,10 +128,10 @@ func (r *referee) judgeExpiry(e *wal.Entry) {
 func (r *referee) checkHead(before wal.Facts, e *wal.Entry) {
 	now := r.now.state
 	if now.Born != before.Born {
-		before.Head = ""
+		before.DefaultBranch = ""
 	}
-	mayChoose := before.Head == "" && e.Push != nil && e.Push.Rights >= wal.MayChooseHead
-	if now.Head != before.Head && !mayChoose {
-		r.w.violation("the default branch went from %q to %q at %d", before.Head, now.Head, now.Position)
+	mayChoose := before.DefaultBranch == "" && e.Push != nil && e.Push.Rights >= wal.MayChooseDefault
+	if now.DefaultBranch != before.DefaultBranch && !mayChoose {
+		r.w.violation("the default branch went from %q to %q at %d", before.DefaultBranch, now.DefaultBranch, now.Position)
 	}
 }

@@ -52,11 +52,11 @@ func (p *peers) Rank(string) (rank []cluster.Member) {
 	return rank
 }
 
-func (p *peers) Holders(repo string) []cluster.Member {
+func (p *peers) WarmPeers(repo string) []cluster.Member {
 	return slices.DeleteFunc(p.Rank(repo), func(m cluster.Member) bool { return !p.s.serverOf(m).peers.holds.Load() })
 }
 
-func (p *peers) Hold(name string, held bool) {
+func (p *peers) SetWarm(name string, held bool) {
 	if name == string(repo) {
 		p.holds.Store(held)
 	}
@@ -74,7 +74,7 @@ func (p *peers) Hint(repo string, position uint64) {
 			delay, claim = d.upTo(10*time.Second), pick(d, position, 0, position+1000)
 		}
 		if m != s.machine && d.percent(50) && !s.under(spell{linkCut, s.Name, m.Name}) {
-			s.later(delay, func() { m.server.Load().copies.Hinted(repo, claim) })
+			s.later(delay, func() { m.server.Load().replicas.Hinted(repo, claim) })
 		}
 	}
 }

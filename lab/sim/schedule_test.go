@@ -114,7 +114,7 @@ func (c *client) raceBusyCommitter() {
 	for i := range 6 {
 		load.Go(func() {
 			for other := c.newClient(fmt.Sprint("load", i)); sleep(ctx, other.d.between(0, c.writeTime)) == nil; {
-				other.propose(busy, wal.Entry{Notice: &wal.Notice{}})
+				other.propose(busy, wal.Entry{Touch: &wal.Touch{}})
 			}
 		})
 	}
@@ -159,7 +159,7 @@ func (s *server) verify(repo wal.Repo) {
 	}
 }
 
-func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Copy, snap *replica.Snapshot, m *moment) error {
+func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, m *moment) error {
 	objects, err := snap.Objects(ctx).Settled()
 	if err != nil {
 		return err
@@ -177,9 +177,9 @@ func (w *world) checkIdle() {
 	for _, m := range w.machines {
 		s := m.server.Load()
 		files := must(filepath.Glob(filepath.Join(s.disk, "*", "*")))
-		copies, heap, disk := s.metric("kedge_copies"), s.metric("kedge_copy_heap_bytes"), s.cache.Usage()
-		if copies != 0 || heap != 0 || disk != 0 || len(files) > 0 {
-			w.violation("idle %s has %d copies, %d bytes in memory and %d on disk: %v", s.Name, copies, heap, disk, files)
+		replicas, heap, disk := s.metric("kedge_replicas"), s.metric("kedge_replica_heap_bytes"), s.cache.Usage()
+		if replicas != 0 || heap != 0 || disk != 0 || len(files) > 0 {
+			w.violation("idle %s has %d copies, %d bytes in memory and %d on disk: %v", s.Name, replicas, heap, disk, files)
 		}
 	}
 	quiet := w.traced()

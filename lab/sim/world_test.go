@@ -164,11 +164,11 @@ type server struct {
 	alive context.Context
 	kill  context.CancelFunc
 
-	peers   *peers
-	cache   *cache.Cache
-	copies  *replica.Copies
-	upkeep  *maintain.Service
-	metrics *prometheus.Registry
+	peers    *peers
+	cache    *cache.Cache
+	replicas *replica.Set
+	upkeep   *maintain.Service
+	metrics  *prometheus.Registry
 
 	staggered  atomic.Int64
 	restarting atomic.Bool
@@ -183,13 +183,13 @@ func (w *world) boot(m *machine) {
 	log := slog.New(slog.NewTextHandler(s, nil))
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
-	s.copies = replica.New(replica.Config{
+	s.replicas = replica.New(replica.Config{
 		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullCopies: w.fullCopies,
 		Log: log, Metrics: s.metrics,
 		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
 		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },
 	})
-	s.upkeep = maintain.New(maintain.Config{Bucket: store, Copies: s.copies, Retain: w.retain, Log: log})
+	s.upkeep = maintain.New(maintain.Config{Bucket: store, Replicas: s.replicas, Retain: w.retain, Log: log})
 	m.server.Store(s)
 }
 
@@ -203,11 +203,11 @@ func (s *server) crash() {
 	s.kill()
 	s.cache.Close()
 	s.upkeep.Close()
-	s.copies.Close()
+	s.replicas.Close()
 	for event, metric := range map[string]string{
 		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total",
-		"restore": "kedge_copy_restores_total", "repair": "kedge_copy_repairs_total",
-		"hauled byte": "kedge_copy_hauled_bytes_total",
+		"restore": "kedge_replica_restores_total", "repair": "kedge_replica_repairs_total",
+		"hauled byte": "kedge_replica_range_read_bytes_total",
 	} {
 		s.count(event, s.metric(metric))
 	}

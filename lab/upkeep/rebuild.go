@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,12 +94,15 @@ func (r *Rebuild) watch(ctx context.Context, loner *target.Cluster, remote clien
 		if err != nil {
 			return err
 		}
-		r.Bytes = int64(samples[`kedge_copy_fetched_bytes_total{source="bucket"}`])
+		for series, value := range maps.Clone(samples) { // Older builds say copy for replica.
+			samples[strings.Replace(series, "kedge_copy_", "kedge_replica_", 1)] = value
+		}
+		r.Bytes = int64(samples[`kedge_replica_fetched_bytes_total{source="bucket"}`])
 		r.HeapBytes = max(r.HeapBytes, int64(samples["go_memstats_heap_inuse_bytes"]))
-		switch missing, known := samples["kedge_copy_missing_bytes"]; {
+		switch missing, known := samples["kedge_replica_missing_bytes"]; {
 		case !known:
 			return errors.New("the server does not say what it lacks")
-		case samples[`kedge_copy_fetched_bytes_total{source="peer"}`] > 0:
+		case samples[`kedge_replica_fetched_bytes_total{source="peer"}`] > 0:
 			return errors.New("the server was helped by a peer")
 		case r.Bytes >= limitBytes:
 			return errEnough

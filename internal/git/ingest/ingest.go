@@ -49,9 +49,9 @@ type Options struct {
 	// client, ending in a carriage return. Calls do not overlap, and are made
 	// only after the whole pack has been read.
 	Progress func(string)
-	// Mend, if set, is given a failure to check a pack that has been read. If it
+	// Repair, if set, is given a failure to check a pack that has been read. If it
 	// can offer better Sets, as after a repair, the pack is checked against those.
-	Mend func(error) (live, condemned *pack.Set, ok bool)
+	Repair func(error) (live, condemned *pack.Set, ok bool)
 }
 
 // An Error is a fault in what the client sent. Its text is for a person.
@@ -98,14 +98,14 @@ type Result struct {
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
 	result := &Result{options: o, inputSpace: scratch.NewSpace(o.TempDir, o.Limits.PackBytes)}
-	result.options.Live, result.options.Condemned, result.options.Progress, result.options.Mend = nil, nil, nil, nil
+	result.options.Live, result.options.Condemned, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
 	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
 		for again := true; again; {
-			if _, err = result.build(ctx, o); err == nil || o.Mend == nil {
+			if _, err = result.build(ctx, o); err == nil || o.Repair == nil {
 				break
 			}
-			o.Live, o.Condemned, again = o.Mend(err)
+			o.Live, o.Condemned, again = o.Repair(err)
 		}
 	}
 	if err != nil {

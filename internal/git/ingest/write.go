@@ -40,7 +40,7 @@ func (j *job) write(out io.Writer) error {
 func (j *job) writeFreight(w *pack.Writer) error {
 	for _, ref := range j.chosen[:j.ids.Len()] {
 		e := j.entry(ref)
-		if e.typ != git.TypeBlob || e.isDelta || e.end-e.start < pack.MinFreightBytes {
+		if e.typ != git.TypeBlob || e.isDelta || e.end-e.start < pack.MinLargeBlobBytes {
 			continue
 		}
 		if err := cmp.Or(j.step("Storing objects", 0, j.ids.Len()), j.writeEntry(w, e)); err != nil {

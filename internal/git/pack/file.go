@@ -11,10 +11,10 @@ import (
 
 // A File is an open stored pack. It is immutable and safe for concurrent use.
 type File struct {
-	// Mend, if set before the File is used, is called when damage is found. It
+	// Repair, if set before the File is used, is called when damage is found. It
 	// reports whether it has put the bytes right where they lie, and the read
 	// then goes on as if nothing had happened.
-	Mend func() bool
+	Repair func() bool
 
 	data  []byte
 	pack  []byte
@@ -98,11 +98,11 @@ func (f *File) At(n int) (o Object, err error) {
 	return o, err
 }
 
-func (f *File) mended(err error) bool { return err != nil && f.Mend != nil && f.Mend() }
+func (f *File) repaired(err error) bool { return err != nil && f.Repair != nil && f.Repair() }
 
 func (f *File) load(n int, o *Object) error {
 	err := f.loadOnce(n, o)
-	if f.mended(err) {
+	if f.repaired(err) {
 		return f.loadOnce(n, o)
 	}
 	return err
@@ -153,7 +153,7 @@ func (f *File) Find(id git.ID) (Object, bool, error) {
 // find may overwrite o even if it fails.
 func (f *File) find(id *git.ID, o *Object) (bool, error) {
 	found, err := f.findOnce(id, o)
-	if f.mended(err) {
+	if f.repaired(err) {
 		return f.findOnce(id, o)
 	}
 	return found, err
@@ -229,7 +229,7 @@ func (o Object) Entry() (Entry, error) {
 		return o.File.haul(o)
 	}
 	e, err := o.entryOnce()
-	if o.File.mended(err) {
+	if o.File.repaired(err) {
 		return o.entryOnce()
 	}
 	return e, err

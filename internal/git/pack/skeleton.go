@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// MinFreightBytes is the least that the entry of a whole blob takes if it is freight.
-	MinFreightBytes = 256 << 10
+	// MinLargeBlobBytes is the least that the entry of a whole blob takes if it is freight.
+	MinLargeBlobBytes = 256 << 10
 	// maxAbsentBytes bounds an entry that a skeleton lacks, since it is read into memory.
 	maxAbsentBytes = 16 << 20
 )
 
-// IsFreight reports whether o is a large whole blob. Those are most of the bytes
+// IsLargeBlob reports whether o is a large whole blob. Those are most of the bytes
 // that are pushed and next to none of the objects, and no walk reads them.
-func (o Object) IsFreight() bool {
-	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= MinFreightBytes
+func (o Object) IsLargeBlob() bool {
+	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= MinLargeBlobBytes
 }
 
 // Skeleton returns a copy of what follows the freight with which a stored pack
@@ -31,7 +31,7 @@ func (f *File) Skeleton(maxBytes int64) (skeleton []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if !o.IsFreight() || o.Length > maxAbsentBytes {
+		if !o.IsLargeBlob() || o.Length > maxAbsentBytes {
 			break
 		}
 		start = o.Offset + o.Length

@@ -25,7 +25,7 @@ func storeNoise(sizes ...int) *File {
 
 func TestSkeletonReadsLikeItsPackAndHaulsOnlyFreight(t *testing.T) {
 	for _, small := range []int{0, 3, 2 * maxScannedRows} {
-		whole := storeNoise(append([]int{MinFreightBytes, 2 * MinFreightBytes}, slices.Repeat([]int{50}, small)...)...)
+		whole := storeNoise(append([]int{MinLargeBlobBytes, 2 * MinLargeBlobBytes}, slices.Repeat([]int{50}, small)...)...)
 		hauls := 0
 		skeleton := must(OpenSkeleton(must(whole.Skeleton(8<<10)), whole.Size(), func(o Object) (Entry, error) {
 			hauls++
@@ -46,8 +46,8 @@ func TestSkeletonReadsLikeItsPackAndHaulsOnlyFreight(t *testing.T) {
 func TestPacksThatHaveNoSkeleton(t *testing.T) {
 	for name, sizes := range map[string][]int{
 		"no freight":               {50, 50},
-		"freight is not first":     {50, MinFreightBytes},
-		"too much follows":         {MinFreightBytes, 9 << 10},
+		"freight is not first":     {50, MinLargeBlobBytes},
+		"too much follows":         {MinLargeBlobBytes, 9 << 10},
 		"too large for the memory": {maxAbsentBytes},
 	} {
 		if skeleton, err := storeNoise(sizes...).Skeleton(8 << 10); skeleton != nil || err != nil {
@@ -69,7 +69,7 @@ func TestWholeEntryNeedsNoBase(t *testing.T) {
 }
 
 func FuzzSkeleton(f *testing.F) {
-	whole := storeNoise(MinFreightBytes, 50, 50)
+	whole := storeNoise(MinLargeBlobBytes, 50, 50)
 	f.Add(must(whole.Skeleton(8<<10)), whole.Size())
 	f.Fuzz(func(t *testing.T, data []byte, size int64) {
 		file, err := OpenSkeleton(data, size, func(Object) (Entry, error) { return Entry{}, errors.ErrUnsupported })

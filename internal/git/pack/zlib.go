@@ -8,7 +8,7 @@ import (
 
 	"github.com/klauspost/compress/zlib"
 
-	"kedge.dev/kedge/internal/git/spare"
+	"kedge.dev/kedge/internal/git/bufpool"
 )
 
 const (
@@ -109,7 +109,7 @@ func InflateTo(w io.Writer, size int64, src []byte) (int, error) {
 	return z.finish()
 }
 
-var deflaters = spare.Pool[zlib.Writer]{New: func() *zlib.Writer { return zlib.NewWriter(nil) }}
+var deflaters = bufpool.Pool[zlib.Writer]{New: func() *zlib.Writer { return zlib.NewWriter(nil) }}
 
 // Deflate writes data to w as one zlib stream.
 func Deflate(w io.Writer, data []byte) error {

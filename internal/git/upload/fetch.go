@@ -181,7 +181,7 @@ func (f *fetch) excludedCommits() ([]git.ID, error) {
 // expand finds the one ref that a short name can mean.
 func (f *fetch) expand(name string) (git.Ref, error) {
 	if name == "HEAD" {
-		name = f.repo.Head()
+		name = f.repo.DefaultBranch()
 	}
 	var matches []git.Ref
 	for _, prefix := range []string{"", "refs/", "refs/tags/", "refs/heads/", "refs/remotes/"} {

@@ -31,9 +31,9 @@ type snapshot struct {
 	scanned atomic.Int64 // refs yielded
 }
 
-func (s *snapshot) Head() string        { return "refs/heads/main" }
-func (s *snapshot) TagsVersion() uint64 { return s.version }
-func (s *snapshot) Objects() *pack.Set  { return s.objects }
+func (s *snapshot) DefaultBranch() string { return "refs/heads/main" }
+func (s *snapshot) TagsVersion() uint64   { return s.version }
+func (s *snapshot) Objects() *pack.Set    { return s.objects }
 
 func (s *snapshot) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.refs, name, func(r git.Ref, name string) int { return strings.Compare(r.Name, name) })

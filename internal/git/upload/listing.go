@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pktline"
-	"kedge.dev/kedge/internal/git/spare"
 )
 
-var sectionBuffers spare.Pool[[]byte]
+var sectionBuffers bufpool.Pool[[]byte]
 
 // listRefs answers ls-refs.
 func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
@@ -58,13 +58,13 @@ func disjoint(prefixes []string) []string {
 }
 
 func listHead(out *response, repo Repository, req *Request) error {
-	head, born, err := repo.Ref(repo.Head())
+	head, born, err := repo.Ref(repo.DefaultBranch())
 	if err != nil {
 		return err
 	}
 	target := ""
 	if req.symrefs {
-		target = " symref-target:" + repo.Head()
+		target = " symref-target:" + repo.DefaultBranch()
 	}
 	if born {
 		head.Name = "HEAD"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pktline"
-	"kedge.dev/kedge/internal/git/spare"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	noPacket = -1
 )
 
-var buffers spare.Pool[[writeBytes + pktline.MaxPacketBytes]byte]
+var buffers bufpool.Pool[[writeBytes + pktline.MaxPacketBytes]byte]
 
 // A refusal is an error that is the client's own.
 type refusal struct{ error }

@@ -36,8 +36,8 @@ const (
 
 // A Repository is one snapshot, already narrowed to the caller's view.
 type Repository interface {
-	// Head returns the full name of the default branch, which may be unborn.
-	Head() string
+	// DefaultBranch returns the full name of the default branch, which may be unborn.
+	DefaultBranch() string
 	// Ref looks up a ref by its full name.
 	Ref(name string) (git.Ref, bool, error)
 	// Refs yields, in order, the refs whose names start with prefix and do not

@@ -26,7 +26,7 @@ func AdvertiseV0(w io.Writer, repo Repository) error {
 }
 
 func advertiseV0(out *response, repo Repository) error {
-	head, born, err := repo.Ref(repo.Head())
+	head, born, err := repo.Ref(repo.DefaultBranch())
 	if err != nil {
 		return err
 	}

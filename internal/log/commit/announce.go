@@ -65,7 +65,7 @@ func (c *committer) announce() {
 	)
 	add := func(requests []*request) {
 		for _, r := range requests {
-			if r.marker == nil && r.origin != foretold && (len(body) == 0 || len(body)+len(r.proposal.Bytes) <= maxRecordBytes) {
+			if r.marker == nil && r.origin != prewritten && (len(body) == 0 || len(body)+len(r.proposal.Bytes) <= maxRecordBytes) {
 				r.marker, held = &m, append(held, r)
 				m.open++
 				body, stamp = append(body, r.proposal.Bytes...), max(stamp, r.proposal.ID.Stamp)

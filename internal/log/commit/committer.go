@@ -50,8 +50,8 @@ type committer struct {
 	stale, reading bool
 
 	// open has the requests of all stages, or one of them if several share an id.
-	open     map[wal.EntryID]*request
-	foretold int
+	open       map[wal.EntryID]*request
+	prewritten int
 
 	queue        []*request
 	waitingBytes int
@@ -96,8 +96,8 @@ const (
 	local origin = iota
 	forwarded
 	adopted
-	// A foretold request has not been submitted, and may not be linked or announced.
-	foretold
+	// A prewritten request has not been submitted, and may not be linked or announced.
+	prewritten
 )
 
 type result struct {
@@ -137,7 +137,7 @@ func (c *committer) enqueue(r *request) {
 	switch {
 	case r.checkpoint != nil:
 		c.checkpoints = append(c.checkpoints, r)
-	case c.fulfil(r):
+	case c.submitPrewritten(r):
 	case c.waitingBytes+len(r.proposal.Bytes) > maxWaitingBytes:
 		r.finish(result{err: ErrBusy})
 	default:
@@ -154,8 +154,8 @@ func (c *committer) answer(requests []*request, res result) {
 		if c.open[r.proposal.ID] == r {
 			delete(c.open, r.proposal.ID)
 		}
-		if r.origin == foretold {
-			c.foretold--
+		if r.origin == prewritten {
+			c.prewritten--
 		}
 		c.settleMarker(r, res.err == nil)
 		r.finish(res)
@@ -171,7 +171,7 @@ func (c *committer) pump() {
 	}
 	c.dropAbandoned()
 	if !c.swapping {
-		c.skipUnfulfilled()
+		c.skipUnsubmitted()
 	}
 	c.adopt()
 	switch {

@@ -70,8 +70,8 @@ func (c *committer) noAnswer() {
 // arrive notes a new proposal.
 func (c *committer) arrive(r *request) {
 	switch {
-	case r.origin == foretold:
-		c.foretold++
+	case r.origin == prewritten:
+		c.prewritten++
 	case r.origin == forwarded:
 		c.lastForward = time.Now()
 		if time.Since(c.lastLoss) > busyGap {

@@ -60,8 +60,8 @@ type Service struct {
 	config   Config
 	metrics  metrics
 	liveness liveness
-	// foretelling counts the calls of Foretell that are under way.
-	foretelling atomic.Int64
+	// prewriteCalls counts the calls of Foretell that are under way.
+	prewriteCalls atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -76,7 +76,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, metrics: newMetrics(config.Metrics), committers: map[wal.Repo]*committer{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
-	config.Peers.Handle(foretellCall, s.serveForetell)
+	config.Peers.Handle(prewriteCall, s.servePrewrite)
 	config.Peers.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
 	return s
 }

@@ -17,7 +17,7 @@ type block struct {
 
 // load reads a block and stands before its first entry.
 func (b *block) load(t *Table, at extent) (ok bool) {
-	if b.body, ok = t.read(b.body, at); !ok && t.Mend != nil && t.Mend() {
+	if b.body, ok = t.read(b.body, at); !ok && t.Repair != nil && t.Repair() {
 		b.body, ok = t.read(b.body, at)
 	}
 	b.at, b.unread, b.name, b.corrupt = at, 0, b.name[:0], !ok

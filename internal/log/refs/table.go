@@ -54,10 +54,10 @@ func (e *CorruptError) Unwrap() error { return ErrCorrupt }
 
 // A Table is an immutable, sorted set of refs and tombstones.
 type Table struct {
-	// Mend, if set before the Table is used, is called when a block is damaged. It
+	// Repair, if set before the Table is used, is called when a block is damaged. It
 	// reports whether it has put the bytes right where they lie, and the read then
 	// goes on as if nothing had happened.
-	Mend func() bool
+	Repair func() bool
 
 	data    []byte
 	root    extent

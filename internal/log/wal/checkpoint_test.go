@@ -53,7 +53,7 @@ func meaning(s *State) []byte {
 func drawEntry(t *rapid.T, s *State) *Entry {
 	e := &Entry{
 		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
-		Seen: Sighting{Position: s.Position, Unix: int64(s.Position) / 2},
+		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2},
 	}
 	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})
 	name := rapid.SampledFrom([]string{main, topic, topic + "/x", "refs/tags/v1"})
@@ -74,7 +74,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	case 15:
 		e.Intend = &Intend{Key: pack.Link.Key}
 	case 16:
-		e.Notice = &Notice{Names: []string{name.Draw(t, "name")}, Prefixes: []string{name.Draw(t, "prefix")}}
+		e.Touch = &Touch{Names: []string{name.Draw(t, "name")}, Prefixes: []string{name.Draw(t, "prefix")}}
 	case 17:
 		e.Configure = &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: name.Draw(t, "name")}}
 	default:

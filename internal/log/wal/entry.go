@@ -38,7 +38,7 @@ type Entry struct {
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen dates a position of the log that After identifies.
-	Seen Sighting `cbor:"5,keyasint,omitzero"`
+	Seen TimeMark `cbor:"5,keyasint,omitzero"`
 	// Skeletons are those of the packs that the entry links, by the names of their
 	// links. They are in the bucket too, and ride here to save every copy a read.
 	Skeletons map[string][]byte `cbor:"6,keyasint,omitempty"`
@@ -50,7 +50,7 @@ type Entry struct {
 	Since Position `cbor:"8,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
-	Notice    *Notice    `cbor:"11,keyasint,omitempty"`
+	Touch     *Touch     `cbor:"11,keyasint,omitempty"`
 	Create    *Create    `cbor:"12,keyasint,omitempty"`
 	Configure *Configure `cbor:"13,keyasint,omitempty"`
 	Delete    *Delete    `cbor:"14,keyasint,omitempty"`
@@ -81,7 +81,7 @@ type operation interface {
 // operations returns those that are set.
 func (e *Entry) operations() []operation {
 	return slices.Concat(
-		ifSet(e.Push), ifSet(e.Notice), ifSet(e.Refuse),
+		ifSet(e.Push), ifSet(e.Touch), ifSet(e.Refuse),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),

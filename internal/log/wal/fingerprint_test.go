@@ -59,10 +59,10 @@ func TestEntryIsStaleInALogThatItWasNotMadeFor(t *testing.T) {
 		s.EndRecord(recordOf(0, 1, 1))
 	}
 	late := abandoned.prepared(pushOf(set(topic, none, valueA)))
-	late.Seen = Sighting{Position: 2, Unix: 1}
+	late.Seen = TimeMark{Position: 2, Unix: 1}
 	restored.lands(late, Stale)
 	restored.lands(early, Accepted)
-	if restored.Timeline.Latest != (Sighting{}) {
+	if restored.Timeline.Latest != (TimeMark{}) {
 		t.Error("the time of the abandoned log was taken for the restored one's")
 	}
 }

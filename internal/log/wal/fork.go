@@ -22,11 +22,11 @@ const (
 // Applying it leaves the refs empty, since their tables have to be read. Whoever
 // finds that Forked is the state's position must call [State.OpenTables].
 type Fork struct {
-	Ancestors []Ancestor    `cbor:"1,keyasint"`
-	Packs     []*Pack       `cbor:"2,keyasint,omitempty"`
-	Tables    []bucket.Link `cbor:"3,keyasint,omitempty"`
-	RefCount  int64         `cbor:"4,keyasint,omitempty"`
-	Head      string        `cbor:"5,keyasint,omitempty"`
+	Ancestors     []Ancestor    `cbor:"1,keyasint"`
+	Packs         []*Pack       `cbor:"2,keyasint,omitempty"`
+	Tables        []bucket.Link `cbor:"3,keyasint,omitempty"`
+	RefCount      int64         `cbor:"4,keyasint,omitempty"`
+	DefaultBranch string        `cbor:"5,keyasint,omitempty"`
 	// BranchesAndTags is as in [Facts].
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 	// Version is the highest that a ref in the tables can have.
@@ -52,7 +52,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version
 	s.changeTags(e)
-	s.configure(Settings{DefaultBranch: f.Head})
+	s.configure(Settings{DefaultBranch: f.DefaultBranch})
 	s.record(e, Event{Kind: EventFork})
 	return verdict(Accepted)
 }

@@ -20,7 +20,7 @@ func sample() []byte {
 	inline.Inline = []byte("an inline pack")
 	var proposals []Proposal
 	for _, e := range []Entry{
-		{Create: &Create{}}, inline, pushOfPack(p), {Notice: &Notice{Names: []string{main}}},
+		{Create: &Create{}}, inline, pushOfPack(p), {Touch: &Touch{Names: []string{main}}},
 		{Configure: &Configure{Settings: Settings{Revision: 1, Protections: []Protection{{Pattern: "refs/*", NoForce: true}}}}},
 		{Intend: &Intend{Key: p.Link.Key}}, {Revoke: &Revoke{Keys: []string{p.Link.Key}}},
 		repackOf([]*Pack{p}, p), condemnOf(p), {Delete: &Delete{}}, {Purge: &Purge{}},

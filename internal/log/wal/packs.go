@@ -21,9 +21,9 @@ type Pack struct {
 	// Newest is, for a repack's output, a position by which all of its objects
 	// had been pushed. It tells the collector where garbage is likely.
 	Newest Position `cbor:"4,keyasint,omitempty"`
-	// Freight packs hold only whole blobs. They need no other pack, so the list
+	// LargeBlobs packs hold only whole blobs. They need no other pack, so the list
 	// stays closed when they move towards its front.
-	Freight bool `cbor:"5,keyasint,omitempty"`
+	LargeBlobs bool `cbor:"5,keyasint,omitempty"`
 	// Skeleton, unless zero, is the end of the pack: all but its large blobs. A copy
 	// may hold just that, and read the rest from the bucket when it is asked for.
 	Skeleton bucket.Link `cbor:"6,keyasint,omitzero"`
@@ -67,9 +67,9 @@ type Repack struct {
 	// Forked is that of the state from which the outputs were worked out. A later
 	// fork can bring the inputs' names back, with other refs that need them.
 	Forked Position `cbor:"4,keyasint,omitempty"`
-	// KeepFreight leaves the freight packs of a live run as they are, ahead of the
+	// KeepLargeBlobs leaves the freight packs of a live run as they are, ahead of the
 	// outputs, which need hold only the objects of the others.
-	KeepFreight bool `cbor:"5,keyasint,omitempty"`
+	KeepLargeBlobs bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
@@ -80,15 +80,15 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	if !ok || r.Forked != s.Forked {
 		return verdict(Outdated)
 	}
-	if from, to := s.Condemned(); start < to && from < end && (r.Stage || r.KeepFreight || start != from || end != to) {
+	if from, to := s.Condemned(); start < to && from < end && (r.Stage || r.KeepLargeBlobs || start != from || end != to) {
 		return verdict(Outdated)
 	}
 	if r.Stage {
 		end = start
 	}
-	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.Freight || !r.KeepFreight })
+	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.LargeBlobs || !r.KeepLargeBlobs })
 	s.Packs = slices.Concat(s.Packs[:start], kept, r.Outputs, s.Packs[end:])
-	s.fulfil(r.Outputs...)
+	s.dropIntents(r.Outputs...)
 	return verdict(Accepted)
 }
 
@@ -215,8 +215,8 @@ func (s *State) Intends(key string) bool {
 	return slices.ContainsFunc(s.Intents, func(i Intent) bool { return i.Key == key })
 }
 
-// fulfil drops the intents of packs that are now linked.
-func (s *State) fulfil(packs ...*Pack) {
+// dropIntents drops the intents of packs that are now linked.
+func (s *State) dropIntents(packs ...*Pack) {
 	for _, p := range packs {
 		s.dropIntent(p.Link.Key)
 	}

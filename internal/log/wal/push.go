@@ -20,7 +20,7 @@ type Push struct {
 	// Revision, unless zero, is that of the settings which called for the push.
 	Revision Position `cbor:"9,keyasint,omitempty"`
 	// Rights says what the pusher may do to the default branch.
-	Rights HeadRights `cbor:"16,keyasint,omitempty"`
+	Rights DefaultBranchRights `cbor:"16,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -70,13 +70,13 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	}
 	if p.Pack != nil {
 		s.Packs = append(s.Packs, p.Pack)
-		s.fulfil(p.Pack)
+		s.dropIntents(p.Pack)
 	}
 	for _, u := range p.Updates {
 		s.update(u, e)
 	}
 	s.noteDeletions(p.Updates)
-	s.updateHead(p)
+	s.updateDefaultBranch(p)
 	s.Recent.notePush(s, e)
 	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 	return verdict(Accepted)
@@ -99,7 +99,7 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
 		}
-		if s.deletesHead(u) && p.Rights < MayChangeHead {
+		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
 			return refuse(i, DeletesDefault)
 		}
 		if u.ForwardOnly && u.needsForce() {

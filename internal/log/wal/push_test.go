@@ -89,7 +89,7 @@ func TestNoticeListsARefAndChangesNone(t *testing.T) {
 		bulk = append(bulk, set("refs/heads/"+NewNonce().String(), none, valueA))
 	}
 	s.log(pushOf(bulk...), Accepted)
-	s.log(Entry{Notice: &Notice{Names: []string{bulk[7].Name, "refs/heads/absent"}}}, Accepted)
+	s.log(Entry{Touch: &Touch{Names: []string{bulk[7].Name, "refs/heads/absent"}}}, Accepted)
 	if ref, ok := s.Recent.Get(bulk[7].Name); !ok || ref.ID != valueA || s.Recent.Len() != 1 || s.Changed != 1 {
 		t.Fatalf("%d refs are recent, and the last change is at %d", s.Recent.Len(), s.Changed)
 	}

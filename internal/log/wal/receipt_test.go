@@ -67,7 +67,7 @@ func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
 	s.log(Entry{Create: &Create{}}, Accepted)
 	at := func(bucketSeconds int64, e Entry, want Code) {
 		t.Helper()
-		e.Seen = Sighting{Position: s.Position, Unix: bucketSeconds}
+		e.Seen = TimeMark{Position: s.Position, Unix: bucketSeconds}
 		e.UnixMillis = int64(s.Position) << 40 // The servers' clocks gain years.
 		s.log(e, want)
 	}
@@ -79,7 +79,7 @@ func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
 	at(start+hour, push, Repeated)
 	before := s.State
 	s.State = s.Clone()
-	at(start+hour+1, Entry{Notice: &Notice{}}, Accepted)
+	at(start+hour+1, Entry{Touch: &Touch{}}, Accepted)
 	if s.receipts != (receipts{}) {
 		t.Error("an old key is still remembered, or charged for")
 	}

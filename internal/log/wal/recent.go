@@ -61,15 +61,15 @@ type RecentRef struct {
 	Used  Position
 }
 
-// A Notice adds to push listings. It changes no ref.
-type Notice struct {
+// A Touch adds to push listings. It changes no ref.
+type Touch struct {
 	// Names become recent refs, for everyone.
 	Names []string `cbor:"1,keyasint"`
 	// Prefixes are listed for the entry's actor alone.
 	Prefixes []string `cbor:"2,keyasint,omitempty"`
 }
 
-func (n *Notice) apply(s *State, e *Entry) (Verdict, error) {
+func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
 	for _, name := range n.Names[:min(len(n.Names), maxNotedUpdates)] {
 		ref, _, err := s.Refs.Get(name)
 		if err != nil {
@@ -129,7 +129,7 @@ func (r *Recent) notePush(s *State, e *Entry) {
 			r.note(&RecentRef{Name: u.Name, ID: u.New, Actor: e.Actor, Used: s.Position})
 		}
 		switch {
-		case u.Name != s.Head:
+		case u.Name != s.DefaultBranch:
 		case u.Forced || u.Old.IsZero() || u.New.IsZero():
 			r.Trunk = nil
 		default:

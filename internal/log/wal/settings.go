@@ -94,6 +94,6 @@ func (s *State) configure(settings Settings) {
 	settings.Revision = s.Position
 	s.Settings = settings
 	if settings.DefaultBranch != "" {
-		s.setHead(settings.DefaultBranch)
+		s.setDefaultBranch(settings.DefaultBranch)
 	}
 }

@@ -13,7 +13,7 @@ func (s story) lateEntries() []Entry {
 	pack := s.pushPacks(1)
 	s.log(Entry{Subscribe: &Subscribe{Hook: Hook{ID: "hook"}}}, Accepted)
 	return []Entry{
-		pushOf(set(topic, none, valueA)), {Notice: &Notice{Names: []string{main}}},
+		pushOf(set(topic, none, valueA)), {Touch: &Touch{Names: []string{main}}},
 		{Create: &Create{}}, {Configure: &Configure{Settings: Settings{PublicRead: true}}}, {Delete: &Delete{}}, {Purge: &Purge{}},
 		repackOf(pack, s.newPack()), {Condemn: &Condemn{Expire: 1 << 20}}, {Intend: &Intend{Key: s.newPack().Link.Key}},
 		{Fork: &Fork{Ancestors: []Ancestor{{Incarnation: Incarnation{Repo: "acme/parent"}}}}},
@@ -114,8 +114,8 @@ func TestDefaultBranchIsChosenOnce(t *testing.T) {
 	const master, trunk = "refs/heads/master", "refs/heads/trunk"
 	s := newStory(t)
 	want := func(head string) {
-		if t.Helper(); s.Head != head {
-			t.Fatalf("the default branch is %q; want %q", s.Head, head)
+		if t.Helper(); s.DefaultBranch != head {
+			t.Fatalf("the default branch is %q; want %q", s.DefaultBranch, head)
 		}
 	}
 	s.log(Entry{Push: &Push{Updates: []Update{set("refs/heads/agent/1", none, valueA)}}}, Accepted)
@@ -124,7 +124,7 @@ func TestDefaultBranchIsChosenOnce(t *testing.T) {
 	s.log(pushOf(set(topic, none, valueA), set(master, none, valueA), set(trunk, none, valueA)), Accepted)
 	want(master)
 	s.log(pushOf(set(main, none, valueA)), Accepted)
-	s.log(Entry{Push: &Push{Updates: []Update{set(master, valueA, none)}, Rights: MayChooseHead}}, DeletesDefault)
+	s.log(Entry{Push: &Push{Updates: []Update{set(master, valueA, none)}, Rights: MayChooseDefault}}, DeletesDefault)
 	s.log(pushOf(set(master, valueA, none)), Accepted)
 	s.log(pushOf(set(main, valueA, valueB)), Accepted)
 	s.log(Entry{Configure: &Configure{Settings: Settings{PublicRead: true}}}, Accepted)

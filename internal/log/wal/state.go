@@ -59,9 +59,9 @@ type Facts struct {
 	// TagsVersion takes a random value whenever refs/tags/ changes.
 	TagsVersion uint64 `cbor:"5,keyasint,omitempty"`
 	RefCount    int64  `cbor:"6,keyasint,omitempty"`
-	// Head is the full name of the default branch, or empty before there is one.
-	Head     string   `cbor:"7,keyasint,omitempty"`
-	Settings Settings `cbor:"8,keyasint,omitzero"`
+	// DefaultBranch is the full name of the default branch, or empty before there is one.
+	DefaultBranch string   `cbor:"7,keyasint,omitempty"`
+	Settings      Settings `cbor:"8,keyasint,omitzero"`
 	// Packs holds every object. Each prefix of the list is closed: whatever its
 	// objects name, and their delta bases, is in that prefix.
 	Packs   []*Pack  `cbor:"9,keyasint,omitempty"`

@@ -93,7 +93,7 @@ func (s story) pushPacks(n int) (packs []*Pack) {
 func set(name string, from, to git.ID) Update { return Update{Name: name, Old: from, New: to} }
 
 func pushOf(updates ...Update) Entry {
-	return Entry{Push: &Push{Updates: updates, Rights: MayChangeHead}}
+	return Entry{Push: &Push{Updates: updates, Rights: MayChangeDefault}}
 }
 
 func pushOfPack(p *Pack) Entry {

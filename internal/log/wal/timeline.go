@@ -7,16 +7,16 @@ import (
 )
 
 const (
-	// maxSightings bounds a timeline. A century thins out to fewer.
-	maxSightings = 1024
+	// maxTimeMarks bounds a timeline. A century thins out to fewer.
+	maxTimeMarks = 1024
 	// Thinning makes a position seem younger by at most 1/timelineGrain of its
 	// age.
 	timelineGrain = 16
 )
 
-// A Sighting is a position of the index with the time at which the bucket says
+// A TimeMark is a position of the index with the time at which the bucket says
 // that version was written, rounded down to a second.
-type Sighting struct {
+type TimeMark struct {
 	_        struct{} `cbor:",toarray"`
 	Position Position
 	Unix     int64
@@ -28,8 +28,8 @@ type Sighting struct {
 type Timeline struct {
 	// Older then Latest rise in both position and time. Older is shared between
 	// states, so it is replaced and never edited.
-	Older  []Sighting `cbor:"1,keyasint,omitempty"`
-	Latest Sighting   `cbor:"2,keyasint,omitzero"`
+	Older  []TimeMark `cbor:"1,keyasint,omitempty"`
+	Latest TimeMark   `cbor:"2,keyasint,omitzero"`
 }
 
 // Reached returns a position that the log had certainly reached by the given
@@ -45,22 +45,22 @@ func (t Timeline) Reached(by time.Time) Position {
 	return t.Older[n-1].Position
 }
 
-func (t *Timeline) note(seen Sighting) {
+func (t *Timeline) note(seen TimeMark) {
 	if seen.Position <= t.Latest.Position {
 		return
 	}
 	if seen.Unix > t.Latest.Unix && t.Latest.Position > 0 {
 		t.Older = append(slices.Clip(t.Older), t.Latest)
 	}
-	t.Latest = Sighting{Position: seen.Position, Unix: max(seen.Unix, t.Latest.Unix)}
-	if len(t.Older) >= maxSightings {
+	t.Latest = TimeMark{Position: seen.Position, Unix: max(seen.Unix, t.Latest.Unix)}
+	if len(t.Older) >= maxTimeMarks {
 		t.thin()
 	}
 }
 
 // thin drops each sighting whose neighbours are close, for their age.
 func (t *Timeline) thin() {
-	kept := []Sighting{t.Older[0]}
+	kept := []TimeMark{t.Older[0]}
 	for i := 1; i < len(t.Older)-1; i++ {
 		previous, next := kept[len(kept)-1], t.Older[i+1]
 		if (next.Unix-previous.Unix)*timelineGrain > t.Latest.Unix-next.Unix {

@@ -14,10 +14,10 @@ func TestTimelineIsNeverEarlyAndNeverMuchLate(t *testing.T) {
 		if now += r.Int64N(3); r.IntN(5000) == 0 {
 			now += 100_000
 		}
-		line.note(Sighting{Position: Position(len(written)), Unix: now})
+		line.note(TimeMark{Position: Position(len(written)), Unix: now})
 		written = append(written, now)
 	}
-	if len(line.Older) > maxSightings {
+	if len(line.Older) > maxTimeMarks {
 		t.Fatalf("%d sightings are kept", len(line.Older))
 	}
 	now := line.Latest.Unix

@@ -6,12 +6,12 @@ import (
 )
 
 const (
-	// MaxNoticedPrefixes bounds the prefixes of one [Notice], and maxPrefixBytes each.
-	MaxNoticedPrefixes = 256
+	// MaxTouchedPrefixes bounds the prefixes of one [Notice], and maxPrefixBytes each.
+	MaxTouchedPrefixes = 256
 	maxPrefixBytes     = 256
 	// One actor keeps the prefixes of at least its last two notices, and can take
 	// the room of at most a sixteenth of all.
-	maxActorWidenings = 2 * MaxNoticedPrefixes
+	maxActorWidenings = 2 * MaxTouchedPrefixes
 	maxWidenings      = 16 * maxActorWidenings
 	// wideningTime is how long after a refusal the push may be tried again.
 	wideningTime = time.Hour
@@ -45,7 +45,7 @@ func (r *Recent) widen(e *Entry, prefixes []string) {
 		return
 	}
 	var next []widening
-	for _, prefix := range prefixes[:min(len(prefixes), MaxNoticedPrefixes)] {
+	for _, prefix := range prefixes[:min(len(prefixes), MaxTouchedPrefixes)] {
 		next = append(next, widening{Actor: e.Actor, Prefix: prefix[:min(len(prefix), maxPrefixBytes)], UnixMillis: e.UnixMillis})
 	}
 	own := len(next)

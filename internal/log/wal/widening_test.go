@@ -11,7 +11,7 @@ func TestWideningsAreBoundedAndPrivate(t *testing.T) {
 	r, begun := newRecent(), time.UnixMilli(0)
 	flood := func(actor string, round int) {
 		var prefixes []string
-		for i := range 2 * MaxNoticedPrefixes {
+		for i := range 2 * MaxTouchedPrefixes {
 			prefixes = append(prefixes, fmt.Sprint("refs/", round, "/", i))
 		}
 		r.widen(&Entry{Actor: actor}, prefixes)

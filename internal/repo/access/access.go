@@ -27,15 +27,15 @@ var ErrNotFound = &Denial{http.StatusNotFound, "repository not found"}
 
 // A Gate admits callers.
 type Gate struct {
-	Keys   *auth.Keys
-	Copies *replica.Copies
+	Keys     *auth.Keys
+	Replicas *replica.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
 }
 
 // A Caller has been admitted to one repository, and holds its copy open.
 type Caller struct {
-	*replica.Copy
+	*replica.Replica
 	// Grant is nil for someone who is there only because the repository is public.
 	Grant *auth.Grant
 	// denial is what such a caller is told if it turns out not to be.
@@ -66,14 +66,14 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 	grant, denial := g.Identify(r)
 	if denial == nil {
 		if grant.Allows(string(repo), need) {
-			return &Caller{Copy: g.Copies.Open(repo), Grant: grant}, nil
+			return &Caller{Replica: g.Replicas.Open(repo), Grant: grant}, nil
 		}
 		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 	}
 	if need != auth.Read || grant == nil && auth.FromRequest(r) != "" {
 		return nil, denial
 	}
-	caller := &Caller{Copy: g.Copies.Open(repo), denial: denial}
+	caller := &Caller{Replica: g.Replicas.Open(repo), denial: denial}
 	if err := caller.checkPublic(r.Context()); err != nil {
 		caller.Close()
 		return nil, err
@@ -168,15 +168,15 @@ func (c *Caller) Actor() string {
 	return c.Grant.Subject
 }
 
-// HeadRights returns what the caller's pushes may do to the default branch.
-func (c *Caller) HeadRights() wal.HeadRights {
+// DefaultBranchRights returns what the caller's pushes may do to the default branch.
+func (c *Caller) DefaultBranchRights() wal.DefaultBranchRights {
 	switch {
 	case c.Grant == nil || len(c.Grant.RefPrefixes) > 0:
 		return 0
 	case c.Grant.Allows(string(c.Repo()), auth.Admin):
-		return wal.MayChangeHead
+		return wal.MayChangeDefault
 	}
-	return wal.MayChooseHead
+	return wal.MayChooseDefault
 }
 
 // Account is [AccountOf] the caller's grant.

@@ -87,7 +87,7 @@ func read(ctx context.Context, caller *access.Caller, take func(context.Context)
 			return err
 		}
 		if swept {
-			if err := AwaitCheckpoint(ctx, caller.Copy); err != nil {
+			if err := AwaitCheckpoint(ctx, caller.Replica); err != nil {
 				return err
 			}
 		}
@@ -96,7 +96,7 @@ func read(ctx context.Context, caller *access.Caller, take func(context.Context)
 
 // AwaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
 // even a fresh snapshot names the segments of history that the one before had.
-func AwaitCheckpoint(ctx context.Context, c *replica.Copy) error {
+func AwaitCheckpoint(ctx context.Context, c *replica.Replica) error {
 	head, err := c.ConfirmHead(ctx)
 	if err != nil {
 		return err

@@ -32,12 +32,14 @@ func (q RefQuery) matches(name string) bool {
 	return name > q.After && strings.HasPrefix(name, q.Prefix) && strings.Contains(name, q.Search)
 }
 
-// Head returns the full name of the present default branch. It may not exist.
-func (r *Repository) Head() string { return cmp.Or(r.Now.Facts.Head, git.DefaultBranch) }
+// DefaultBranch returns the full name of the present default branch. It may not exist.
+func (r *Repository) DefaultBranch() string {
+	return cmp.Or(r.Now.Facts.DefaultBranch, git.DefaultBranch)
+}
 
 // shows reports whether a ref is in the caller's view.
 func (r *Repository) shows(name string) bool {
-	return name == r.Head() || strings.HasPrefix(name, r.view)
+	return name == r.DefaultBranch() || strings.HasPrefix(name, r.view)
 }
 
 // Refs returns a page of refs in order of name, and whether there are more. A
@@ -71,8 +73,8 @@ func (r *Repository) scan(q RefQuery, apart map[string]git.ID) (page []refs.Ref,
 			}
 		}
 	}
-	if !strings.HasPrefix(r.Head(), r.view) {
-		head, ok, err := r.Now.Refs.Get(r.Head())
+	if !strings.HasPrefix(r.DefaultBranch(), r.view) {
+		head, ok, err := r.Now.Refs.Get(r.DefaultBranch())
 		if err != nil {
 			return nil, err
 		} else if ok {
@@ -132,7 +134,7 @@ func (r *Repository) pastRef(name string, id git.ID) (refs.Ref, error) {
 // The empty name and HEAD mean the default branch.
 func (r *Repository) Ref(name string) (refs.Ref, error) {
 	if name == "" || name == "HEAD" {
-		name = r.Head()
+		name = r.DefaultBranch()
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
 	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })

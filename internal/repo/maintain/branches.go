@@ -33,7 +33,7 @@ func (j *job) expireBranches(ctx context.Context, now time.Time) error {
 				}
 				deletion := wal.Update{Name: ref.Name, Old: ref.ID}
 				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule ||
-					ref.Name == cmp.Or(snap.Facts.Head, git.DefaultBranch) || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+					ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch) || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue
 				}
 				if batch = append(batch, deletion); len(batch) == expiryBatch {
@@ -53,7 +53,7 @@ func (j *job) deleteBranches(ctx context.Context, s *wal.State, batch []wal.Upda
 		return nil
 	}
 	j.say("Deleting %d expired branches", len(batch))
-	_, err := push.Do(ctx, j.copy, push.Request{
+	_, err := push.Do(ctx, j.replica, push.Request{
 		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
 		Since: s.Position, Untouched: true,
 	})

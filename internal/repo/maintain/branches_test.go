@@ -22,7 +22,7 @@ var expiring = wal.Settings{
 func (s *server) checkBranches(want ...string) {
 	s.Helper()
 	var got []string
-	s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 		for ref := range snap.Refs.Scan("", "") {
 			got = append(got, strings.TrimPrefix(ref.Name, "refs/heads/"))
 		}

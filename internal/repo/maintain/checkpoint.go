@@ -31,7 +31,7 @@ func (j *job) checkpoint(ctx context.Context) error {
 		if last >= goal {
 			return nil
 		}
-		snap, err := j.copy.Await(ctx, func(s *wal.State) bool { return s.Base >= last })
+		snap, err := j.replica.Await(ctx, func(s *wal.State) bool { return s.Base >= last })
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	if m.Tables, err = j.flushRefs(ctx, s); err != nil {
 		return err
 	}
-	if m.History, err = flushEvents(ctx, s, j.copy.Fetch, write); err != nil {
+	if m.History, err = flushEvents(ctx, s, j.replica.Fetch, write); err != nil {
 		return err
 	}
 	if m.Receipts, err = flushReceipts(s, write); err != nil {
@@ -66,7 +66,7 @@ func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := j.copy.Install(ctx, s, c)
+	installed, err := j.replica.Install(ctx, s, c)
 	if err == nil && !installed {
 		err = errOvertaken
 	}

@@ -27,7 +27,7 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 			binary.BigEndian.PutUint64(once.Key[:], uint64(s.Position))
 			v, err := s.Apply(&wal.Entry{
 				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Refuse: &wal.Refuse{Once: once},
-				Seen: wal.Sighting{Position: s.Position, Unix: 60*minute + 60*i/keysEach},
+				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach},
 			})
 			if err != nil || v.Code != wal.Accepted {
 				t.Fatal(v, err)

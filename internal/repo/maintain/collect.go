@@ -140,7 +140,7 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Durati
 		}
 		return err
 	}
-	freight, err := rest.Only(pack.Object.IsFreight)
+	freight, err := rest.Only(pack.Object.IsLargeBlob)
 	if err != nil {
 		return 0, err
 	}
@@ -156,7 +156,7 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Durati
 		return 0, err
 	}
 	pause := time.Duration(r.bytes()/(downloadBytesPerSecond/1000)) * time.Millisecond
-	return pause + j.copy.CrowdLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
+	return pause + j.replica.CrowdLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues
@@ -173,7 +173,7 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	}
 	before, source := pack.NewSet(nil, files[:start]...), newSource(files)
 	marker := prune.NewMarker(before, files[start:end], source)
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.copy.Fetch, history.Oldest(snap.State))); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.Fetch, history.Oldest(snap.State))); err != nil {
 		return err
 	}
 	if err := marker.Support(ctx, files[end:]); err != nil {

@@ -55,7 +55,7 @@ type Forked struct {
 func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
 	f := &forker{ForkRequest: r, parent: s.newJob(r.Parent, forkAttempts, func(string) {})}
 	defer f.parent.close()
-	child := s.config.Copies.Open(r.Child)
+	child := s.config.Replicas.Open(r.Child)
 	defer child.Close()
 	var first *wal.State
 	for range forkAttempts {
@@ -83,7 +83,7 @@ type forker struct {
 	began, goal wal.Position
 }
 
-func (f *forker) attempt(ctx context.Context, child *replica.Copy, base *wal.State) (result Forked, err error) {
+func (f *forker) attempt(ctx context.Context, child *replica.Replica, base *wal.State) (result Forked, err error) {
 	holder := wal.Holder{Repo: f.Child, Generation: base.Generation, Nonce: wal.NewNonce()}
 	fork, from, err := f.prepare(ctx)
 	if err != nil {
@@ -131,18 +131,18 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
 			return cmp.Or(j.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
 		}
-		m, err := checkpoint.Manifest(ctx, j.copy.Fetch)
+		m, err := checkpoint.Manifest(ctx, j.replica.Fetch)
 		if err != nil {
 			return err
 		}
 		// Between the goal and where the fork began, every position has the same refs.
 		from, fork = max(m.Position, f.began), &wal.Fork{
 			Ancestors: slices.Concat([]wal.Ancestor{{Incarnation: snap.Incarnation(), Through: snap.Position}}, snap.Ancestors),
-			Tables:    m.Tables, RefCount: m.Facts.RefCount, Head: m.Facts.Head, Version: m.Facts.Version(m.Position),
+			Tables:    m.Tables, RefCount: m.Facts.RefCount, DefaultBranch: m.Facts.DefaultBranch, Version: m.Facts.Version(m.Position),
 			BranchesAndTags: m.Facts.BranchesAndTags,
 		}
 		for _, p := range snap.Packs {
-			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, Freight: p.Freight, Skeleton: p.Skeleton})
+			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Skeleton: p.Skeleton})
 		}
 		return nil
 	})
@@ -174,7 +174,7 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced bool, err error) {
 	var seen wal.Position
 	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
-		snap, err := j.copy.Confirm(ctx)
+		snap, err := j.replica.Confirm(ctx)
 		if err != nil {
 			return false, err
 		}

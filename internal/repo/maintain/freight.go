@@ -18,10 +18,10 @@ const (
 	crowdedFreightPacks = 1024
 )
 
-func isOrdinary(o pack.Object) bool { return !o.IsFreight() }
+func isOrdinary(o pack.Object) bool { return !o.IsLargeBlob() }
 
 func withoutFreight(packs []*wal.Pack) []*wal.Pack {
-	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.Freight })
+	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.LargeBlobs })
 }
 
 // divide returns, for each pack that a merge is to write, what that pack leaves out.
@@ -37,7 +37,7 @@ func (r *repack) divide(ctx context.Context, files []*pack.File, space *scratch.
 		switch {
 		case err != nil:
 			return nil, err
-		case o.IsFreight():
+		case o.IsLargeBlob():
 			freightBytes += o.Length
 		default:
 			others++
@@ -49,7 +49,7 @@ func (r *repack) divide(ctx context.Context, files []*pack.File, space *scratch.
 	r.freight = 1
 	omissions = append(omissions, isOrdinary)
 	if others > 0 {
-		omissions = append(omissions, pack.Object.IsFreight)
+		omissions = append(omissions, pack.Object.IsLargeBlob)
 	}
 	return omissions, nil
 }

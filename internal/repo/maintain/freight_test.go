@@ -16,7 +16,7 @@ import (
 )
 
 func freightOf(s *wal.State) []string {
-	return names(slices.DeleteFunc(slices.Clone(s.Packs), func(p *wal.Pack) bool { return !p.Freight }))
+	return names(slices.DeleteFunc(slices.Clone(s.Packs), func(p *wal.Pack) bool { return !p.LargeBlobs }))
 }
 
 // ship pushes enough freight for a pack, with a delta on it, and folds that.
@@ -36,7 +36,7 @@ func TestMergesGoAroundFreight(t *testing.T) {
 		s := w.start()
 		tips := []git.ID{s.ship("a", 1), s.ship("b", 2), s.ship("c", 3)}
 		freight := freightOf(s.state())
-		if report := s.gc(); report.WrittenBytes >= pack.MinFreightBytes {
+		if report := s.gc(); report.WrittenBytes >= pack.MinLargeBlobBytes {
 			t.Errorf("merging wrote %d bytes", report.WrittenBytes)
 		}
 		if state := s.state(); len(freight) != 3 || !slices.Equal(freightOf(state), freight) || len(state.Packs) != 4 {
@@ -54,7 +54,7 @@ func TestCollectionKeepsFreightApart(t *testing.T) {
 		w.outliveRetention()
 		s.gc()
 		state := s.state()
-		if len(state.Packs) != 2 || !state.Packs[0].Freight || state.Packs[1].Freight || state.Packs[1].Link.Size >= pack.MinFreightBytes {
+		if len(state.Packs) != 2 || !state.Packs[0].LargeBlobs || state.Packs[1].LargeBlobs || state.Packs[1].Link.Size >= pack.MinLargeBlobBytes {
 			t.Errorf("packs of sizes %v are left, of which %v are freight", sizes(state.Packs), freightOf(state))
 		}
 		w.check(tip)
@@ -67,9 +67,9 @@ func TestFreightIsMergedOnlyInACrowd(t *testing.T) {
 		if planMerge(packs) != nil {
 			t.Fatalf("%d freight packs would be merged", i)
 		}
-		packs = append(packs, &wal.Pack{Link: bucket.Link{Key: fmt.Sprint(i), Size: minFreightPackBytes}, Freight: true})
+		packs = append(packs, &wal.Pack{Link: bucket.Link{Key: fmt.Sprint(i), Size: minFreightPackBytes}, LargeBlobs: true})
 	}
-	if r := planMerge(packs); r == nil || r.keepFreight || sum(sizes(r.inputs)) != maxPackBytes {
+	if r := planMerge(packs); r == nil || r.keepLargeBlobs || sum(sizes(r.inputs)) != maxPackBytes {
 		t.Errorf("a crowd is merged by %+v", r)
 	}
 }
@@ -82,7 +82,7 @@ func (s *server) foldApart() {
 		r, space := &repack{inputs: snap.Packs[len(settled(snap.State)):], freight: 1}, j.newSpace()
 		defer space.Close()
 		files := must(snap.Files(ctx, r.inputs))
-		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsFreight} {
+		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsLargeBlob} {
 			must(r.add(space, func(w io.Writer, work *scratch.Space) error {
 				return must(pack.NewMerger(ctx, files, work)).Write(ctx, w, omit)
 			}))

@@ -59,7 +59,7 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
 	j.report.DryRun = o.DryRun
-	if head, err := j.copy.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
+	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return j.report, cmp.Or(err, ErrNoRepository)
 	}
 	err := s.inHeavyLane(ctx, repo, func() error {

@@ -119,7 +119,7 @@ func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
 		l := s.litter()
 		l.main = s.push("main", l.main, adding(blob(9, trunkPackBytes), l.main))
 		s.gc()
-		s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
 			if err := read(first, l.main); err != nil || read(first, side) == nil {
 				w.Errorf("the first pack is not just the default branch: %v", err)
@@ -269,7 +269,7 @@ func TestTourIsResumableAndLeavesTidyRepositoriesAlone(t *testing.T) {
 		}
 
 		w.outliveRetention()
-		if again := must(s.SweepAll(w.Context(), 10, func(string) {})); again != (Tour{Visited: 6}) {
+		if again := must(s.SweepAll(w.Context(), 10, func(string) {})); again != (SweepReport{Visited: 6}) {
 			w.Errorf("the next tour did %+v", again)
 		}
 	})

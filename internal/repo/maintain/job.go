@@ -34,7 +34,7 @@ var errOvertaken = errors.New("overtaken by other maintenance")
 type job struct {
 	*Service
 	repo     wal.Repo
-	copy     *replica.Copy
+	replica  *replica.Replica
 	attempts int
 	progress func(string)
 	// task is the step under way.
@@ -46,12 +46,12 @@ type job struct {
 
 func (s *Service) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 	return &job{
-		Service: s, repo: repo, copy: s.config.Copies.Open(repo),
+		Service: s, repo: repo, replica: s.config.Replicas.Open(repo),
 		attempts: attempts, progress: progress, report: Report{Repo: repo},
 	}
 }
 
-func (j *job) close() { j.copy.Close() }
+func (j *job) close() { j.replica.Close() }
 
 func (j *job) say(format string, args ...any) { j.progress(fmt.Sprintf(format, args...)) }
 
@@ -76,7 +76,7 @@ func (j *job) step(ctx context.Context, t task, fn func(context.Context, *replic
 }
 
 func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.Snapshot) error) error {
-	snap, err := j.copy.Confirm(ctx)
+	snap, err := j.replica.Confirm(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (j *job) passing(err error) bool {
 	}
 	return errors.Is(err, errOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) ||
 		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrCollected) ||
-		errors.Is(err, replica.ErrSuperseded) || j.copy.Repair(err)
+		errors.Is(err, replica.ErrSuperseded) || j.replica.Repair(err)
 }
 
 // propose logs an entry that was prepared from base. A refusal is errOvertaken.
@@ -107,7 +107,7 @@ func (j *job) propose(ctx context.Context, base *wal.State, e wal.Entry) error {
 
 func (j *job) ask(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
 	e.Actor = actor
-	verdict, err := j.copy.Propose(ctx, base, e)
+	verdict, err := j.replica.Propose(ctx, base, e)
 	return verdict.Code, err
 }
 

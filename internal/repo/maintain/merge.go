@@ -84,7 +84,7 @@ func planMerge(packs []*wal.Pack) *repack {
 	ordinary := withoutFreight(packs)
 	if start, end := chooseMerge(sizes(ordinary)); start < end {
 		run := packs[slices.Index(packs, ordinary[start]) : slices.Index(packs, ordinary[end-1])+1]
-		return &repack{inputs: run, keepFreight: true}
+		return &repack{inputs: run, keepLargeBlobs: true}
 	}
 	if len(packs)-len(ordinary) > crowdedFreightPacks {
 		if start, end := longestRun(sizes(packs), mergeGrowth, 0); start < end {
@@ -96,7 +96,7 @@ func planMerge(packs []*wal.Pack) *repack {
 
 func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
 	rewritten := r.inputs
-	if r.keepFreight {
+	if r.keepLargeBlobs {
 		rewritten = withoutFreight(r.inputs)
 	}
 	j.say("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))

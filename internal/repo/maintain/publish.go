@@ -25,7 +25,9 @@ const (
 	publishAttempts = 16
 )
 
-func (j *job) newSpace() *scratch.Space { return scratch.NewSpace(j.copy.TempDir(), maxScratchBytes) }
+func (j *job) newSpace() *scratch.Space {
+	return scratch.NewSpace(j.replica.TempDir(), maxScratchBytes)
+}
 
 // A draft is a pack on its way to the bucket, valid while its Space is.
 type draft struct {
@@ -39,7 +41,7 @@ func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (b
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	if err := j.copy.Upload(ctx, link, content); err != nil {
+	if err := j.replica.Upload(ctx, link, content); err != nil {
 		return bucket.Link{}, err
 	}
 	j.report.WrittenBytes += link.Size
@@ -53,8 +55,8 @@ type repack struct {
 	drafts []draft
 	// freight is how many of the drafts, from the first, are freight packs.
 	freight int
-	// keepFreight leaves the freight among the inputs as it is.
-	keepFreight bool
+	// keepLargeBlobs leaves the freight among the inputs as it is.
+	keepLargeBlobs bool
 	// stage keeps the inputs, behind the drafts.
 	stage bool
 	// beneath is the packs that must stay live, and as they are, until the
@@ -109,9 +111,9 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 	r.forked = base.Forked
 	outputs := make([]*wal.Pack, len(r.drafts))
 	for i := range outputs {
-		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), Freight: i < r.freight}
+		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), LargeBlobs: i < r.freight}
 	}
-	defer func() { j.copy.Withdraw(r.intended) }()
+	defer func() { j.replica.Withdraw(r.intended) }()
 	code := wal.Stale
 	for attempt := 0; code == wal.Stale && attempt < publishAttempts && err == nil; attempt++ {
 		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
@@ -151,7 +153,7 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 		out.Link = link
 	}
 	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepFreight: r.keepFreight, Forked: r.forked,
+		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepLargeBlobs: r.keepLargeBlobs, Forked: r.forked,
 	}}
 	for i, out := range outputs[:r.freight] {
 		e.Carry(out, r.drafts[i].skeleton)

@@ -85,7 +85,7 @@ func TestPushPausedForAWholeCollection(t *testing.T) {
 				c, kept := makeChange(l), []git.ID{l.main}
 				reached := paused.pauseAt(n, isWrite, func() {
 					primary.gc()
-					primary.copies.Close() // Or it might adopt the push, in a record of its own.
+					primary.replicas.Close() // Or it might adopt the push, in a record of its own.
 				})
 				err := paused.tryPush("late", git.ID{}, c.id, c.objects...)
 				if err == nil {
@@ -177,7 +177,7 @@ func TestSlowCloneOutlastsACollection(t *testing.T) {
 		primary, reader := w.start(), w.start()
 		first := primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
 		reader.stores(first)
-		reader.with(func(_ *replica.Copy, clone *replica.Snapshot) {
+		reader.with(func(_ *replica.Replica, clone *replica.Snapshot) {
 			second := primary.push("main", first, adding(blob(2, litterBytes)))
 			w.outliveRetention()
 			primary.gc()
@@ -245,7 +245,7 @@ func TestColdRebuildRacesACollectionAtEveryRead(t *testing.T) {
 		primary, cold := w.start(), w.start()
 		l := primary.halfMaintained()
 		reached := cold.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		cold.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+		cold.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 			head, _, _ := snap.Refs.Get("refs/heads/main")
 			if err := read(snap.Objects(w.Context()), head.ID); err != nil {
 				w.Error(err)
@@ -264,7 +264,7 @@ func TestWarmCopyDownloadsWhileACollectionSweeps(t *testing.T) {
 		l.main = primary.push("main", l.main, adding(blob(11, litterBytes), l.main))
 		pushed := l.main
 		reached := follower.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		follower.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+		follower.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 			if err := read(snap.Objects(w.Context()), pushed); err != nil {
 				w.Error(err)
 			}
@@ -282,7 +282,7 @@ func TestOlderPositionIsReadWhileACollectionRuns(t *testing.T) {
 		at := primary.state().Position
 		primary.push("topic", want, adding(blob(12, 100), l.main))
 		reached := exporter.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		exporter.with(func(c *replica.Copy, snap *replica.Snapshot) {
+		exporter.with(func(c *replica.Replica, snap *replica.Snapshot) {
 			got := must(history.Undo(w.Context(), snap.State, c.Fetch, at))["refs/heads/topic"]
 			if err := read(snap.Objects(w.Context()), got); got != want || err != nil {
 				w.Errorf("topic was %v, not %v: %v", got, want, err)

@@ -140,7 +140,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *tending) (wanted, urgent bool) {
 	s.mu.Lock()
 	b := t.backlog
 	s.mu.Unlock()
-	wanted = b.due() && (b.overdue() || s.config.Copies.Leading(repo))
+	wanted = b.due() && (b.overdue() || s.config.Replicas.Leading(repo))
 	return wanted, wanted && b.urgent()
 }
 
@@ -168,7 +168,7 @@ func (s *Service) awaitRound(repo wal.Repo, t *tending) (wanted bool) {
 func (s *Service) background(repo wal.Repo, work func(context.Context, *job) error) {
 	j := s.newJob(repo, backgroundAttempts, func(string) {})
 	defer j.close()
-	if err := work(bucket.AtLeisure(s.ctx), j); err != nil && s.ctx.Err() == nil {
+	if err := work(bucket.InBackground(s.ctx), j); err != nil && s.ctx.Err() == nil {
 		s.config.Log.Warn("maintenance is put off", "repo", repo, "error", err)
 	}
 }

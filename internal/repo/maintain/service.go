@@ -24,8 +24,8 @@ const (
 
 // Config is what a Service depends on. Log and Metrics may be nil.
 type Config struct {
-	Bucket bucket.Bucket
-	Copies *replica.Copies
+	Bucket   bucket.Bucket
+	Replicas *replica.Set
 	// Retain is how long, by the bucket's clock, a position can still be read
 	// after the refs have moved on.
 	Retain  time.Duration

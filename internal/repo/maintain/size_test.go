@@ -77,7 +77,7 @@ func draftOfCommit(repo *gittest.Repo, parent, final git.ID) git.ID {
 }
 
 func (s *server) pushPack(branch string, from, to git.ID, data []byte) {
-	c := s.copies.Open(s.repo)
+	c := s.replicas.Open(s.repo)
 	defer c.Close()
 	updates := []wal.Update{{Name: "refs/heads/" + branch, Old: from, New: to}}
 	must(push.Do(s.Context(), c, push.Request{Updates: updates, Pack: bytes.NewReader(data)}))

@@ -52,7 +52,7 @@ func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int
 		return nil, err
 	}
 	v.trunk = marker.Marked()
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.copy.Fetch, horizon)); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.Fetch, horizon)); err != nil {
 		return nil, err
 	}
 	v.live = marker.Marked()
@@ -74,7 +74,7 @@ func trunkValues(s *wal.State) iter.Seq2[git.ID, error] {
 				return
 			}
 		}
-		if head, ok, err := s.Refs.Get(s.Head); ok || err != nil {
+		if head, ok, err := s.Refs.Get(s.DefaultBranch); ok || err != nil {
 			yield(head.ID, err)
 		}
 	}
@@ -94,8 +94,8 @@ func (v *survey) mostlyGarbage() (start, end int) {
 		if gain <= 0 {
 			from, gain, freighted = i, 0, false
 		}
-		freighted = freighted || p.Freight
-		mayEnd := !freighted || i+1 == len(v.packs) || !p.Freight && v.packs[i+1].Freight
+		freighted = freighted || p.LargeBlobs
+		mayEnd := !freighted || i+1 == len(v.packs) || !p.LargeBlobs && v.packs[i+1].LargeBlobs
 		if gain += v.garbageBytes(i) - v.liveBytes[i]; gain > best && mayEnd {
 			start, end, best = from, i+1, gain
 		}

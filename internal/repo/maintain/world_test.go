@@ -63,8 +63,8 @@ func (w *world) outliveRetention() { time.Sleep(w.retain + 2*time.Second) }
 
 type server struct {
 	*world
-	client *buckettest.Memory
-	copies *replica.Copies
+	client   *buckettest.Memory
+	replicas *replica.Set
 	*Service
 	repo wal.Repo
 }
@@ -84,11 +84,11 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	s := &server{world: w, client: w.bucket.Client(), repo: testRepo}
 	config := replica.Config{Bucket: s.client, Cache: disk}
 	adjust(s, &config)
-	s.copies = replica.New(config)
-	s.Service = New(Config{Bucket: s.client, Copies: s.copies, Retain: w.retain})
+	s.replicas = replica.New(config)
+	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain})
 	w.Cleanup(func() {
 		s.Close()
-		s.copies.Close()
+		s.replicas.Close()
 		_ = disk.Close()
 		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
@@ -102,8 +102,8 @@ func (s *server) on(repo wal.Repo) *server {
 	return &other
 }
 
-func (s *server) with(fn func(*replica.Copy, *replica.Snapshot)) {
-	c := s.copies.Open(s.repo)
+func (s *server) with(fn func(*replica.Replica, *replica.Snapshot)) {
+	c := s.replicas.Open(s.repo)
 	defer c.Close()
 	snap := must(c.Confirm(s.Context()))
 	defer snap.Release()
@@ -112,7 +112,7 @@ func (s *server) with(fn func(*replica.Copy, *replica.Snapshot)) {
 
 // state is for looking at facts: its refs may no longer be readable.
 func (s *server) state() (state *wal.State) {
-	s.with(func(_ *replica.Copy, snap *replica.Snapshot) { state = snap.State })
+	s.with(func(_ *replica.Replica, snap *replica.Snapshot) { state = snap.State })
 	return state
 }
 
@@ -122,14 +122,16 @@ func (s *server) lfsKey(oid string) string {
 }
 
 func (s *server) log(e wal.Entry) (code wal.Code) {
-	s.with(func(c *replica.Copy, snap *replica.Snapshot) { code = must(c.Propose(s.Context(), snap.State, e)).Code })
+	s.with(func(c *replica.Replica, snap *replica.Snapshot) {
+		code = must(c.Propose(s.Context(), snap.State, e)).Code
+	})
 	return code
 }
 
 func (s *server) tryPush(branch string, from, to git.ID, objects ...object) error {
-	c := s.copies.Open(s.repo)
+	c := s.replicas.Open(s.repo)
 	defer c.Close()
-	request := push.Request{Actor: "tester", Rights: wal.MayChangeHead, Updates: []wal.Update{{Name: "refs/heads/" + branch, Old: from, New: to}}}
+	request := push.Request{Actor: "tester", Rights: wal.MayChangeDefault, Updates: []wal.Update{{Name: "refs/heads/" + branch, Old: from, New: to}}}
 	if len(objects) > 0 {
 		request.Pack = bytes.NewReader(packOf(objects))
 	}
@@ -157,7 +159,7 @@ func (s *server) gc() Report {
 }
 
 func (s *server) stores(id git.ID) (found bool) {
-	s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 		_, found, _ = pack.NewSet(nil, must(snap.Files(s.Context(), snap.Packs))...).Find(id)
 	})
 	return found
@@ -188,7 +190,7 @@ func (w *world) check(commits ...git.ID) {
 	if _, err := s.Verify(w.Context(), testRepo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
-	s.with(func(_ *replica.Copy, snap *replica.Snapshot) {
+	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 		for _, id := range commits {
 			if err := read(snap.Objects(w.Context()), id); err != nil {
 				w.Fatalf("commit %v: %v", id, err)

@@ -28,13 +28,13 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		tips[i] = u.New
 	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Spare(ctx), Tips: tips,
-		TempDir: p.copy.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
-		Mend: func(err error) (live, condemned *pack.Set, ok bool) {
-			if again := p.mend(ctx, err) || p.stopPresuming(); !again {
+		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Copyable(ctx), Tips: tips,
+		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
+		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
+			if again := p.mend(ctx, err) || p.useConfirmedSnapshot(); !again {
 				return nil, nil, false
 			}
-			return p.snapshot.Live(ctx), p.snapshot.Spare(ctx), true
+			return p.snapshot.Live(ctx), p.snapshot.Copyable(ctx), true
 		},
 	})
 	if err != nil {
@@ -74,12 +74,12 @@ func (p *pusher) begin(ctx context.Context) (err error) {
 	if p.ID != (wal.EntryID{}) {
 		// Whoever named the push confirmed its stamp, which may be newer than the copy.
 		p.Since, p.Untouched = p.ID.Stamp, true
-		p.snapshot, err = p.copy.Confirm(ctx)
+		p.snapshot, err = p.replica.Confirm(ctx)
 		return err
 	}
-	p.snapshot, p.confirm, err = p.copy.Presume(ctx)
+	p.snapshot, p.confirm, err = p.replica.ConfirmOptimistically(ctx)
 	if err == nil && p.Since == 0 {
-		p.Since, p.sincePresumed = p.snapshot.Position, p.confirm != nil
+		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil
 	}
 	return err
 }
@@ -97,15 +97,15 @@ func (p *pusher) confirmed() (*replica.Snapshot, error) {
 		p.confirm = func() (*replica.Snapshot, error) { return nil, err }
 		return nil, err
 	}
-	if p.sincePresumed {
-		p.Since, p.sincePresumed = snapshot.Position, false
+	if p.sinceUnconfirmed {
+		p.Since, p.sinceUnconfirmed = snapshot.Position, false
 	}
 	return snapshot, nil
 }
 
-// stopPresuming reports whether a presumed snapshot has been replaced by a
+// useConfirmedSnapshot reports whether a presumed snapshot has been replaced by a
 // confirmed one, against which the push has yet to be checked.
-func (p *pusher) stopPresuming() bool {
+func (p *pusher) useConfirmedSnapshot() bool {
 	if p.confirm == nil {
 		return false
 	}
@@ -136,10 +136,10 @@ func (p *pusher) awaitConfirmation() error {
 // been replaced by one that will have it afresh. The new one is of the same
 // generation, so whatever was checked against the old still holds.
 func (p *pusher) mend(ctx context.Context, err error) bool {
-	if p.repairs++; !p.copy.Repair(err) || p.repairs > maxRepairs {
+	if p.repairs++; !p.replica.Repair(err) || p.repairs > maxRepairs {
 		return false
 	}
-	snapshot, err := p.copy.Recent(ctx)
+	snapshot, err := p.replica.Recent(ctx)
 	if err != nil {
 		return false
 	}
@@ -166,7 +166,7 @@ func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
 }
 
 func (p *pusher) renewSnapshot(ctx context.Context) error {
-	snapshot, err := p.copy.Recent(ctx)
+	snapshot, err := p.replica.Recent(ctx)
 	if err == nil {
 		p.snapshot.Release()
 		p.snapshot = snapshot
@@ -180,14 +180,14 @@ func (p *pusher) recheck(ctx context.Context) error {
 		return err
 	}
 	if err := p.advanceSince(); err != nil {
-		p.copy.Repair(err)
+		p.replica.Repair(err)
 		return err
 	}
-	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Spare(ctx))
+	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
 	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key)) {
 		p.uploaded = nil
 	}
-	p.copy.Repair(err)
+	p.replica.Repair(err)
 	return err
 }
 

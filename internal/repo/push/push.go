@@ -54,7 +54,7 @@ type Request struct {
 	// Untouched also refuses it if one of its refs has changed since, even back to
 	// the old value. A push with an ID is always so, as its client may be gone.
 	Untouched bool
-	Rights    wal.HeadRights
+	Rights    wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
@@ -67,11 +67,11 @@ type Request struct {
 // If the error wraps [replica.ErrUnknown], the push may have been applied, or
 // may yet be. After any other error it has not been and never will be. A
 // [*Refusal] is the client's doing, and the rest are ours.
-func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
+func Do(ctx context.Context, c *replica.Replica, r Request) (wal.Position, error) {
 	if err := checkForm(r); err != nil {
 		return 0, err
 	}
-	p := &pusher{Request: r, copy: c}
+	p := &pusher{Request: r, replica: c}
 	defer p.close()
 	if r.ID != (wal.EntryID{}) {
 		p.shared = &sharedID{r.ID}
@@ -84,7 +84,7 @@ func Do(ctx context.Context, c *replica.Copy, r Request) (wal.Position, error) {
 }
 
 func (p *pusher) do(ctx context.Context) (wal.Position, error) {
-	if err := p.shared.keepUp(ctx, p.copy, func() error { return p.receive(ctx) }); err != nil {
+	if err := p.shared.keepUp(ctx, p.replica, func() error { return p.receive(ctx) }); err != nil {
 		return 0, explain(err)
 	}
 	for attempt := range maxAttempts {
@@ -129,7 +129,7 @@ func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, 
 // A pusher is one push in progress.
 type pusher struct {
 	Request
-	copy *replica.Copy
+	replica *replica.Replica
 	// shared is nil unless the request has an id.
 	shared *sharedID
 	// result has been checked against snapshot.
@@ -139,8 +139,8 @@ type pusher struct {
 	limits ingest.Limits
 	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
 	confirm func() (*replica.Snapshot, error)
-	// sincePresumed says that Since is the presumed snapshot's position.
-	sincePresumed bool
+	// sinceUnconfirmed says that Since is the presumed snapshot's position.
+	sinceUnconfirmed bool
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
 	// intended is the keys for which an intent may have been logged.
@@ -149,7 +149,7 @@ type pusher struct {
 }
 
 func (p *pusher) close() {
-	p.copy.Withdraw(p.intended)
+	p.replica.Withdraw(p.intended)
 	if p.result != nil {
 		p.result.Close()
 		p.result = nil
@@ -173,7 +173,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		e.Push.Pack = p.uploaded
 		return p.decide(ctx, e, nil)
 	}
-	key := p.copy.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
+	key := p.replica.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
 	if overtaken || len(data) >= intentBytes {
 		if stale, err := p.intend(ctx, key); stale || err != nil {
 			return wal.Verdict{Code: wal.Stale}, err
@@ -193,7 +193,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		e.Carry(e.Push.Pack, skeleton)
 	}
 	return p.decide(ctx, e, func() error {
-		if err := p.copy.Upload(ctx, link, stored); err != nil {
+		if err := p.replica.Upload(ctx, link, stored); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.uploaded = e.Push.Pack
@@ -207,7 +207,7 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 		return false, err
 	}
 	p.intended = append(p.intended, key)
-	verdict, err := p.copy.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
+	verdict, err := p.replica.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
 	if err != nil {
 		// Only the intent's outcome is unknown, so this must not wrap.
 		return false, replica.ErrUnconfirmed
@@ -230,5 +230,5 @@ func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (
 			return cmp.Or(p.awaitConfirmation(), err)
 		}
 	}
-	return p.copy.ProposeAfter(ctx, p.snapshot.State, e, prepare)
+	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, prepare)
 }

@@ -15,18 +15,18 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-func openCopy(t *testing.T) *replica.Copy { return openCopyOf(t, buckettest.NewMemory()) }
+func openCopy(t *testing.T) *replica.Replica { return openCopyOf(t, buckettest.NewMemory()) }
 
-func openCopyOf(t *testing.T, store *buckettest.Memory) *replica.Copy {
+func openCopyOf(t *testing.T, store *buckettest.Memory) *replica.Replica {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := replica.New(replica.Config{Bucket: store, Cache: disk})
-	c := copies.Open("team/app")
+	replicas := replica.New(replica.Config{Bucket: store, Cache: disk})
+	c := replicas.Open("team/app")
 	t.Cleanup(func() {
 		c.Close()
-		copies.Close()
+		replicas.Close()
 		disk.Close()
 	})
 	return c

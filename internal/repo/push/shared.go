@@ -28,7 +28,7 @@ func (id *sharedID) next(code wal.Code) bool {
 
 // keepUp moves the id on with the log while slow work runs. Afterwards the log might
 // no longer remember whether another server had used it.
-func (id *sharedID) keepUp(ctx context.Context, c *replica.Copy, work func() error) error {
+func (id *sharedID) keepUp(ctx context.Context, c *replica.Replica, work func() error) error {
 	if id == nil {
 		return work()
 	}
@@ -50,7 +50,7 @@ func (id *sharedID) keepUp(ctx context.Context, c *replica.Copy, work func() err
 	return work()
 }
 
-func (id *sharedID) await(ctx context.Context, c *replica.Copy) (_ wal.Code, decided bool) {
+func (id *sharedID) await(ctx context.Context, c *replica.Replica) (_ wal.Code, decided bool) {
 	awaited := id.EntryID
 	s, err := c.Await(ctx, func(s *wal.State) bool {
 		outcome, _ := s.Outcome(awaited)
@@ -71,13 +71,13 @@ func (p *pusher) decideShared(ctx context.Context, e wal.Entry, upload func() er
 		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
 	}
 	if upload != nil {
-		if err := p.shared.keepUp(ctx, p.copy, upload); err != nil {
+		if err := p.shared.keepUp(ctx, p.replica, upload); err != nil {
 			return wal.Verdict{}, err
 		}
 	}
 	for {
 		e.ID = p.shared.EntryID
-		verdict, err := p.copy.ProposeAfter(ctx, p.snapshot.State, e, nil)
+		verdict, err := p.replica.ProposeAfter(ctx, p.snapshot.State, e, nil)
 		if err != nil {
 			return verdict, err
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 // passWindows has others log as many entries as make an id void, n times over.
-func passWindows(t *testing.T, c *replica.Copy, n int) {
+func passWindows(t *testing.T, c *replica.Replica, n int) {
 	for range 8 * n {
 		var entries sync.WaitGroup
 		for range wal.Window / 8 {

@@ -53,7 +53,7 @@ func (x *exchange) bundle() error {
 		if !x.caller.Repair(err) && !overtaken || x.w.Begun() || restarts == maxBundleRestarts {
 			return err
 		}
-		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Copy); err != nil {
+		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Replica); err != nil {
 			return err
 		}
 	}
@@ -72,10 +72,10 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 		return err
 	}
 	x.setPosition(at)
-	x.w.Header().Set(DefaultBranchHeader, s.Facts.Head)
+	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
 	x.w.Stream("application/x-git-bundle")
 	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
-	tips, err := writeBundleRefs(out, history.Refs(s.State, undone), s.Facts.Head)
+	tips, err := writeBundleRefs(out, history.Refs(s.State, undone), s.Facts.DefaultBranch)
 	if err != nil {
 		return err
 	}

@@ -138,8 +138,8 @@ func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
 			return receipt, err
 		}
 		request.Actor, request.Limits, request.Once = x.caller.Actor(), x.Limits, once
-		request.Rights = x.caller.HeadRights()
-		position, err := push.Do(x.ctx, x.caller.Copy, request)
+		request.Rights = x.caller.DefaultBranchRights()
+		position, err := push.Do(x.ctx, x.caller.Replica, request)
 		refused, isRefusal := errors.AsType[*push.Refusal](err)
 		switch {
 		case err == nil:

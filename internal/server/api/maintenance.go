@@ -124,7 +124,7 @@ func (x *exchange) sweep() error {
 			return invalid("rate must be a positive number of repositories a second")
 		}
 	}
-	runJob(x, func(progress func(string)) (maintain.Tour, error) {
+	runJob(x, func(progress func(string)) (maintain.SweepReport, error) {
 		return x.Maintain.SweepAll(x.ctx, float64(rate), progress)
 	})
 	return nil

@@ -101,7 +101,7 @@ var bodies = map[string]any{
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[maintain.Verification]{},
-	"TourLine": JobLine[maintain.Tour]{},
+	"SweepReportLine": JobLine[maintain.SweepReport]{},
 }
 
 func TestOpenAPISchemasAreTheTypes(t *testing.T) {

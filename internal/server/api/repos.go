@@ -39,7 +39,7 @@ type Logged struct {
 func (x *exchange) describeRepo() error {
 	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
 		repo := Repo{
-			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.Head(),
+			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings),
 		}
 		// The parent's name is no secret only from those who may read it.

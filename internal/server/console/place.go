@@ -17,13 +17,13 @@ type place struct {
 	Ref string
 
 	// The rest is known once the repository has been read.
-	Head     string
-	Position wal.Position
-	Public   bool
+	DefaultBranch string
+	Position      wal.Position
+	Public        bool
 }
 
 func (p *place) describe(r *browse.Repository) {
-	p.Head, p.Position, p.Public = r.Head(), r.Position, r.Now.Settings.PublicRead
+	p.DefaultBranch, p.Position, p.Public = r.DefaultBranch(), r.Position, r.Now.Settings.PublicRead
 }
 
 // URL returns a page of the repository. Its parameters are names and values in
@@ -46,7 +46,7 @@ func (p place) Revision() string {
 	if id, err := git.ParseID(p.Ref); err == nil {
 		return shortID(id)
 	}
-	return shortRef(cmp.Or(p.Ref, p.Head))
+	return shortRef(cmp.Or(p.Ref, p.DefaultBranch))
 }
 
 // A crumb is one step of a path.

@@ -55,8 +55,8 @@ type Peers interface {
 
 // Config is what a List depends on.
 type Config struct {
-	Bucket bucket.Bucket
-	Copies *replica.Copies
+	Bucket   bucket.Bucket
+	Replicas *replica.Set
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
 }
@@ -158,7 +158,7 @@ func (l *List) read(ctx context.Context) (err error) {
 		return err
 	}
 	if next.head.Version != last.head.Version {
-		c := l.config.Copies.Open(logRepo)
+		c := l.config.Replicas.Open(logRepo)
 		defer c.Close()
 		err = confirmed(ctx, c, func(s *wal.State) error {
 			entries, err := entriesOf(s)
@@ -172,7 +172,7 @@ func (l *List) read(ctx context.Context) (err error) {
 	return err
 }
 
-func confirmed(ctx context.Context, c *replica.Copy, fn func(*wal.State) error) error {
+func confirmed(ctx context.Context, c *replica.Replica, fn func(*wal.State) error) error {
 	snapshot, err := c.Confirm(ctx)
 	if err != nil {
 		return err

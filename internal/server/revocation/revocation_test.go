@@ -29,11 +29,11 @@ func start(t *testing.T, b *buckettest.Memory) *List {
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := replica.New(replica.Config{Bucket: b, Cache: disk})
-	l := New(Config{Bucket: b, Copies: copies})
+	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	l := New(Config{Bucket: b, Replicas: replicas})
 	t.Cleanup(func() {
 		l.Close()
-		copies.Close()
+		replicas.Close()
 		disk.Close()
 		time.Sleep(time.Minute) // Lets the last timers fire.
 	})

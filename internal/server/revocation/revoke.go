@@ -57,7 +57,7 @@ func Unlimited(g *auth.Grant) bool {
 // Revoke logs a revocation, and tells every server. It may be repeated, and is never
 // refused for lack of room.
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
-	c := l.config.Copies.Open(logRepo)
+	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
 	e := entry{line: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
 
@@ -82,7 +82,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 }
 
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.
-func change(ctx context.Context, c *replica.Copy, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
+func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
 	var objects compose.Pack
 	if _, err := objects.Add(git.TypeBlob, nil); err != nil {
 		return 0, err

@@ -69,7 +69,7 @@ func (x *exchange) alwaysListed(s *wal.State) cover {
 
 // trimmedRefs yields the default branch, the covered refs and the recent refs that fit.
 func trimmedRefs(repo shown, covered cover, actor string) iter.Seq2[git.Ref, error] {
-	listed := newCover(append(slices.Clone(covered), repo.Head()+endOfName))
+	listed := newCover(append(slices.Clone(covered), repo.DefaultBranch()+endOfName))
 	recent := repo.snapshot.Recent
 	ownSince, othersSince := recentCutoffs(recent, actor)
 	return func(yield func(git.Ref, error) bool) {

@@ -90,11 +90,11 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	}
 	report.keepAlive()
 	grant := x.caller.Grant
-	_, err = push.Do(x.ctx, x.caller.Copy, push.Request{
+	_, err = push.Do(x.ctx, x.caller.Replica, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
 		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
 		MayAdmit: grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
-		Rights:   x.caller.HeadRights(),
+		Rights:   x.caller.DefaultBranchRights(),
 		Pack:     body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err

@@ -17,8 +17,8 @@ import (
 // names start with the prefix. The empty view is no view, and shows all refs.
 type view string
 
-// headOnly is a prefix that no ref has.
-const headOnly view = "\x00"
+// defaultBranchOnly is a prefix that no ref has.
+const defaultBranchOnly view = "\x00"
 
 // newView combines the view in a URL with the one in a token.
 func newView(inURL string, grant *auth.Grant) view {
@@ -32,7 +32,7 @@ func newView(inURL string, grant *auth.Grant) view {
 	if prefix, ok := overlap(a, b); ok {
 		return view(prefix)
 	}
-	return headOnly
+	return defaultBranchOnly
 }
 
 // overlap returns the prefix of the names that have both prefixes, if any do.
@@ -52,17 +52,17 @@ type shown struct {
 
 func (x *exchange) show(s *replica.Snapshot) shown { return shown{x.ctx, s, x.view} }
 
-func (s shown) Head() string {
-	if s.snapshot.Facts.Head == "" {
+func (s shown) DefaultBranch() string {
+	if s.snapshot.Facts.DefaultBranch == "" {
 		return "refs/heads/main"
 	}
-	return s.snapshot.Facts.Head
+	return s.snapshot.Facts.DefaultBranch
 }
 
 func (s shown) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
 
 func (s shown) Ref(name string) (git.Ref, bool, error) {
-	if name != s.Head() && !strings.HasPrefix(name, string(s.view)) {
+	if name != s.DefaultBranch() && !strings.HasPrefix(name, string(s.view)) {
 		return git.Ref{}, false, nil
 	}
 	ref, ok, err := s.snapshot.Refs.Get(name)
@@ -73,7 +73,7 @@ func (s shown) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
 		both, some := overlap(prefix, string(s.view))
 		// The default branch is not among the others, so it is before or after all.
-		head := s.Head()
+		head := s.DefaultBranch()
 		apart := head >= first && strings.HasPrefix(head, prefix) && !strings.HasPrefix(head, string(s.view))
 		yieldHead := func() bool {
 			ref, ok, err := s.Ref(head)
@@ -96,7 +96,7 @@ func (s shown) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 }
 
 func (s shown) Stamp(first, end string) ([]byte, bool, error) {
-	return s.snapshot.Refs.AppendStamp(fmt.Appendf(nil, "%q %q", s.view, s.Head()), first, end)
+	return s.snapshot.Refs.AppendStamp(fmt.Appendf(nil, "%q %q", s.view, s.DefaultBranch()), first, end)
 }
 
 func (s shown) TagsVersion() uint64 {

@@ -72,7 +72,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 		return false, err
 	}
 	defer leave()
-	err = s.confirmed(repo, func(c *replica.Copy, state *wal.State) error {
+	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) error {
 		hook, ok := state.Hook(id)
 		if sent = ok && hook.Cursor < state.Changed; !sent {
 			return nil

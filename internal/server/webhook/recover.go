@@ -76,7 +76,7 @@ func (s *Service) search() error {
 // check starts a hook's sender if it is behind, or deletes the marker of a hook
 // that is not in the log and no longer can be.
 func (s *Service) check(repo wal.Repo, id string) error {
-	return s.confirmed(repo, func(_ *replica.Copy, state *wal.State) error {
+	return s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
 		hook, exists := state.Hook(id)
 		digits, _, _ := strings.Cut(id, "-")
 		generation, _ := strconv.ParseUint(digits, 10, 64)

@@ -59,9 +59,9 @@ type Peers interface {
 
 // Config is what a Service depends on.
 type Config struct {
-	Bucket bucket.Bucket
-	Copies *replica.Copies
-	Peers  Peers
+	Bucket   bucket.Bucket
+	Replicas *replica.Set
+	Peers    Peers
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
 	Now          func() time.Time
@@ -154,7 +154,7 @@ func (s *Service) handOver(repo wal.Repo) bool {
 
 // dispatch starts a sender for each hook that is behind.
 func (s *Service) dispatch(repo wal.Repo) error {
-	return s.confirmed(repo, func(_ *replica.Copy, state *wal.State) error {
+	return s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
 		for _, hook := range state.Hooks {
 			if hook.Cursor < state.Changed {
 				s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
@@ -164,8 +164,8 @@ func (s *Service) dispatch(repo wal.Repo) error {
 	})
 }
 
-func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Copy, *wal.State) error) error {
-	c := s.config.Copies.Open(repo)
+func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Replica, *wal.State) error) error {
+	c := s.config.Replicas.Open(repo)
 	defer c.Close()
 	snapshot, err := c.Confirm(s.ctx)
 	if err != nil {

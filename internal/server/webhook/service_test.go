@@ -60,12 +60,12 @@ func (s *server) run(b *buckettest.Memory) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	copies := replica.New(replica.Config{Bucket: b, Cache: disk})
-	s.Service = New(Config{Bucket: b, Copies: copies, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
+	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	s.Service = New(Config{Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
 	s.client.Transport = s
 	s.t.Cleanup(func() {
 		s.Close()
-		copies.Close()
+		replicas.Close()
 		disk.Close()
 		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
@@ -73,7 +73,7 @@ func (s *server) run(b *buckettest.Memory) {
 
 // fallBehind gives a repository hooks, and an event for them to deliver.
 func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
-	c := s.config.Copies.Open(repo)
+	c := s.config.Replicas.Open(repo)
 	defer c.Close()
 	log := func(e wal.Entry) {
 		base, err := c.Confirm(s.t.Context())

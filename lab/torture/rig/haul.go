@@ -11,7 +11,7 @@ import (
 // haulSample is the time between looks at a server. What it counts after the last one dies with it.
 const haulSample = 2 * time.Second
 
-var hauledMetric = regexp.MustCompile(`(?m)^kedge_copy_hauled_bytes_total\S* (\S+)$`)
+var hauledMetric = regexp.MustCompile(`(?m)^kedge_replica_range_read_bytes_total\S* (\S+)$`)
 
 // WatchHauling says, when the context ends, how much the servers have read of
 // blobs that their copies had left in the bucket. No client can tell, so this is

@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/spare"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
@@ -17,7 +17,7 @@ const (
 	maxPooledBytes = 1 << 20
 )
 
-var buffers spare.Pool[[]byte]
+var buffers bufpool.Pool[[]byte]
 
 func returnBuffer(buffer *[]byte) {
 	if cap(*buffer) <= maxPooledBytes {

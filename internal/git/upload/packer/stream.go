@@ -7,15 +7,15 @@ import (
 	"io"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/spare"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
 // hashBytes is how much is gathered for SHA-1, which is slow on small pieces.
 const hashBytes = 32 << 10
 
-var hashBuffers = spare.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
+var hashBuffers = bufpool.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
 
 // writePack frames the count entries that write produces as a pack.
 func writePack(w io.Writer, count int, write func(*stream) error) error {

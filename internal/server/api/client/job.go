@@ -24,8 +24,8 @@ func (c *Client) Verify(ctx context.Context, repo string, progress func(string))
 }
 
 // Sweep collects the idle repositories, visiting perSecond of them a second.
-func (c *Client) Sweep(ctx context.Context, perSecond int, progress func(string)) (maintain.Tour, error) {
-	return runJob[maintain.Tour](ctx, c, "sweep", url.Values{"rate": {strconv.Itoa(perSecond)}}, progress)
+func (c *Client) Sweep(ctx context.Context, perSecond int, progress func(string)) (maintain.SweepReport, error) {
+	return runJob[maintain.SweepReport](ctx, c, "sweep", url.Values{"rate": {strconv.Itoa(perSecond)}}, progress)
 }
 
 func runJob[Report any](ctx context.Context, c *Client, path string, query url.Values, progress func(string)) (none Report, err error) {

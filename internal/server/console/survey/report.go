@@ -36,7 +36,7 @@ type Repo struct {
 	Name wal.Repo `json:"name"`
 	// Position is the furthest that any server knows of.
 	Position wal.Position `json:"position"`
-	Copies   []Copy       `json:"copies"`
+	Replicas []Copy       `json:"copies"`
 
 	working int
 }
@@ -97,6 +97,6 @@ func (r *Repo) add(server string, s replica.Standing) (lag wal.Position) {
 			lag = r.Position - s.Position
 		}
 	}
-	r.Copies = append(r.Copies, Copy{Server: server, Role: s.Role, Parent: s.Parent, Lag: lag})
+	r.Replicas = append(r.Replicas, Copy{Server: server, Role: s.Role, Parent: s.Parent, Lag: lag})
 	return lag
 }

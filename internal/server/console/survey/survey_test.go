@@ -61,7 +61,7 @@ func TestLagIsBehindTheFurthestKnownPosition(t *testing.T) {
 		"s3": {Repo: "a/b", Role: replica.Resting, Position: 1, Known: 1},
 	}}, prometheus.NewRegistry()).Report()
 	want := []Copy{{"s1", replica.Primary, "", 1}, {"s2", replica.Follower, "s1", 3}, {"s3", replica.Resting, "", 0}}
-	if got := report.Repos[0]; got.Position != 10 || !reflect.DeepEqual(got.Copies, want) || report.Servers[2].Lag != 3 {
+	if got := report.Repos[0]; got.Position != 10 || !reflect.DeepEqual(got.Replicas, want) || report.Servers[2].Lag != 3 {
 		t.Errorf("%+v\n%+v", got, report.Servers)
 	}
 }

@@ -46,7 +46,7 @@ var sources = map[string][]source{
 	"kedge_storage_errors_total":    {{name: "storageErrors"}},
 	"kedge_commit_entries_total":    {{name: "entries"}},
 	"kedge_commit_swaps_total":      {{name: "swaps"}},
-	"kedge_copies":                  {{name: "copies"}},
+	"kedge_replicas":                {{name: "copies"}},
 	"kedge_cache_bytes":             {{name: "cacheBytes"}},
 	"go_memstats_heap_inuse_bytes":  {{name: "heapBytes"}},
 	"process_cpu_seconds_total":     {{name: "cpuSeconds"}},

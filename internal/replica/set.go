@@ -36,8 +36,8 @@ import (
 
 const (
 	// Idle copies are dropped early, oldest first, while there are more than
-	// maxCopies or they hold more than maxHeapBytes of small files.
-	maxCopies    = 4096
+	// maxReplicas or they hold more than maxHeapBytes of small files.
+	maxReplicas  = 4096
 	maxHeapBytes = 96 << 20
 	// objectCacheBytes bounds the inflated objects of all copies together.
 	objectCacheBytes = 32 << 20
@@ -47,9 +47,9 @@ const (
 // Peers is what copies need of a [cluster.Cluster].
 type Peers interface {
 	commit.Peers
-	Holders(repo string) []cluster.Member
+	WarmPeers(repo string) []cluster.Member
 	Isolated() bool
-	Hold(repo string, held bool)
+	SetWarm(repo string, held bool)
 	Hint(repo string, position uint64)
 	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)
 	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
@@ -74,8 +74,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Copies is all the copies on one server.
-type Copies struct {
+// Set is all the copies on one server.
+type Set struct {
 	config Config
 	// storage is config.Bucket.
 	storage *bucket.Monitor
@@ -95,14 +95,14 @@ type Copies struct {
 	work              sync.WaitGroup
 
 	mu     sync.Mutex
-	byRepo map[wal.Repo]*Copy
+	byRepo map[wal.Repo]*Replica
 	// The copies that nobody has open, the longest idle first. Dear ones stand
 	// apart, so that a flood of small repositories cannot push them out.
-	idle, idleDear list.List
+	idle, idleCostly list.List
 }
 
 // New returns an empty set of copies, which answers its peers' calls.
-func New(config Config) *Copies {
+func New(config Config) *Set {
 	if config.Peers == nil {
 		config.Peers = alone{}
 	}
@@ -120,7 +120,7 @@ func New(config Config) *Copies {
 	}
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
-	s := &Copies{config: config, storage: storage, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Copy{}}
+	s := &Set{config: config, storage: storage, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Replica{}}
 	s.hauling.turns = make(chan struct{}, maxHauls)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
@@ -137,7 +137,7 @@ func New(config Config) *Copies {
 }
 
 // Close stops all background work and drops every copy.
-func (s *Copies) Close() {
+func (s *Set) Close() {
 	s.stop()
 	s.commits.Close()
 	for _, c := range s.all() {
@@ -147,57 +147,57 @@ func (s *Copies) Close() {
 }
 
 // Leading reports whether this server is the repository's primary.
-func (s *Copies) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
+func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
 // Open returns the copy of a repository, which may be empty and of a repository
 // that does not exist. It does no I/O. The caller must Close it.
-func (s *Copies) Open(repo wal.Repo) *Copy {
+func (s *Set) Open(repo wal.Repo) *Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.byRepo[repo]
 	switch {
 	case c == nil:
-		c = newCopy(s, repo)
+		c = newReplica(s, repo)
 		s.byRepo[repo] = c
 	case c.users == 0:
 		s.idle.Remove(c.idleElement)
-		s.idleDear.Remove(c.idleElement)
+		s.idleCostly.Remove(c.idleElement)
 	}
 	c.users++
 	return c
 }
 
 // Close ends a use of the copy.
-func (c *Copy) Close() {
-	s := c.copies
+func (c *Replica) Close() {
+	s := c.set
 	s.mu.Lock()
 	if c.users--; c.users == 0 {
 		idle := &s.idle
-		if c.dear.Load() {
-			idle = &s.idleDear
+		if c.costly.Load() {
+			idle = &s.idleCostly
 		}
 		c.idleSince, c.idleElement = time.Now(), idle.PushBack(c)
 	}
 	s.mu.Unlock()
-	s.evict(&s.idle, func(oldest *Copy) bool {
-		return len(s.byRepo) > maxCopies || oldest != c && s.heapBytes.Load() > maxHeapBytes
+	s.evict(&s.idle, func(oldest *Replica) bool {
+		return len(s.byRepo) > maxReplicas || oldest != c && s.heapBytes.Load() > maxHeapBytes
 	})
 }
 
 // evict drops idle copies, oldest first, for as long as should says so. Should
 // runs with the lock held.
-func (s *Copies) evict(idle *list.List, should func(oldest *Copy) bool) {
+func (s *Set) evict(idle *list.List, should func(oldest *Replica) bool) {
 	for {
 		s.mu.Lock()
 		front := idle.Front()
-		if front == nil || !should(front.Value.(*Copy)) {
+		if front == nil || !should(front.Value.(*Replica)) {
 			s.mu.Unlock()
 			return
 		}
-		c := idle.Remove(front).(*Copy)
+		c := idle.Remove(front).(*Replica)
 		delete(s.byRepo, c.repo)
 		if len(s.byRepo) == 0 {
-			s.byRepo = map[wal.Repo]*Copy{} // A map never shrinks by itself.
+			s.byRepo = map[wal.Repo]*Replica{} // A map never shrinks by itself.
 		}
 		s.mu.Unlock()
 		c.drop()
@@ -206,36 +206,36 @@ func (s *Copies) evict(idle *list.List, should func(oldest *Copy) bool) {
 
 // evictOldest makes room on the disk, and reports whether there was an idle
 // copy other than keep to take it from.
-func (s *Copies) evictOldest(keep *Copy) (evicted bool) {
-	first := func(oldest *Copy) bool {
+func (s *Set) evictOldest(keep *Replica) (evicted bool) {
+	first := func(oldest *Replica) bool {
 		should := !evicted && oldest != keep
 		evicted = evicted || should
 		return should
 	}
 	s.evict(&s.idle, first)
-	s.evict(&s.idleDear, first)
+	s.evict(&s.idleCostly, first)
 	return evicted
 }
 
 // peek returns the copy of a repository if there is one, without using it.
-func (s *Copies) peek(repo wal.Repo) *Copy {
+func (s *Set) peek(repo wal.Repo) *Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.byRepo[repo]
 }
 
-func (s *Copies) all() []*Copy {
+func (s *Set) all() []*Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	copies := make([]*Copy, 0, len(s.byRepo))
+	set := make([]*Replica, 0, len(s.byRepo))
 	for _, c := range s.byRepo {
-		copies = append(copies, c)
+		set = append(set, c)
 	}
-	return copies
+	return set
 }
 
 // tend is the one goroutine and timer that all copies share.
-func (s *Copies) tend() {
+func (s *Set) tend() {
 	ticker := time.NewTicker(tendInterval)
 	defer ticker.Stop()
 	lastPrune := time.Now()
@@ -245,16 +245,16 @@ func (s *Copies) tend() {
 			return
 		case <-ticker.C:
 		}
-		expired := func(oldest *Copy) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
+		expired := func(oldest *Replica) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
 		s.evict(&s.idle, expired)
-		s.evict(&s.idleDear, expired)
+		s.evict(&s.idleCostly, expired)
 		s.recent.expire()
 		s.hauling.recent.expire()
-		copies := s.all()
-		for _, c := range copies {
+		set := s.all()
+		for _, c := range set {
 			c.tend()
 		}
-		if len(copies) == 0 {
+		if len(set) == 0 {
 			s.objects.Clear()
 		}
 		if time.Since(lastPrune) >= s.config.IdleAfter {
@@ -265,7 +265,7 @@ func (s *Copies) tend() {
 }
 
 // committed hears of a swap that this server has won.
-func (s *Copies) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
+func (s *Set) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
 	s.spreadOwnHead(repo, head)
 	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
 	if s.config.OnCommit != nil {

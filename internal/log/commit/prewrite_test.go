@@ -37,16 +37,16 @@ func TestForetoldPushHasItsRecordWrittenWhileItWaits(t *testing.T) {
 			a, b := w.servers[0], w.servers[1]
 			defer a.keepBusy()()
 			plain := timeSubmit(b, func(wal.Proposal) { time.Sleep(wait) })
-			foretold := timeSubmit(b, func(p wal.Proposal) {
-				b.Foretell(testRepo, p)
+			prewritten := timeSubmit(b, func(p wal.Proposal) {
+				b.Prewrite(testRepo, p)
 				time.Sleep(wait)
 			})
 			saved := min(wait, writeTime)
-			if wait > foretoldWrites*writeTime {
+			if wait > maxPrewriteRecords*writeTime {
 				saved = 0
 			}
-			if foretold > plain-saved+writeTime/5 {
-				w.Errorf("foretold by %v, a push took %v against %v", wait, foretold, plain)
+			if prewritten > plain-saved+writeTime/5 {
+				w.Errorf("foretold by %v, a push took %v against %v", wait, prewritten, plain)
 			}
 		})
 	}
@@ -56,12 +56,12 @@ func TestPushThatIsOnlyForetoldIsNeverLogged(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		stop := a.keepBusy()
-		foretold, other := proposalOf(pushTo("x")), pushTo("y")
-		other.ID = foretold.ID
-		b.Foretell(testRepo, foretold)
+		prewritten, other := proposalOf(pushTo("x")), pushTo("y")
+		other.ID = prewritten.ID
+		b.Prewrite(testRepo, prewritten)
 		b.submit(must(wal.Propose(&other)))
-		for range 2 * maxForetold {
-			b.Foretell(testRepo, proposalOf(pushTo("x")))
+		for range 2 * maxPrewritten {
+			b.Prewrite(testRepo, proposalOf(pushTo("x")))
 		}
 		time.Sleep(time.Second)
 		stop()

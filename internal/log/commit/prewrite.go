@@ -19,44 +19,44 @@ import (
 // Only a submitted proposal ever enters the log. So a push that was merely
 // foretold can still be refused, and foretelling may fail in any way.
 const (
-	foretellCall = "commit-foretell"
+	prewriteCall = "commit-prewrite"
 
-	// A server has at most maxForetellCalls under way. They take longer when it or
+	// A server has at most maxPrewriteCalls under way. They take longer when it or
 	// the committer is overloaded, and then most pushes go without.
-	maxForetellCalls = 4
-	// A committer holds at most maxForetold, which bounds a record's place in the
-	// index, and writes each into at most foretoldWrites records.
-	maxForetold    = 256
-	foretoldWrites = 3
+	maxPrewriteCalls = 4
+	// A committer holds at most maxPrewritten, which bounds a record's place in the
+	// index, and writes each into at most maxPrewriteRecords records.
+	maxPrewritten      = 256
+	maxPrewriteRecords = 3
 )
 
-// Foretell tells the committer of a push that is about to be submitted.
-func (s *Service) Foretell(repo wal.Repo, p wal.Proposal) {
+// Prewrite tells the committer of a push that is about to be submitted.
+func (s *Service) Prewrite(repo wal.Repo, p wal.Proposal) {
 	to := s.nextCommitter(repo, nil)
 	if to == s.config.Peers.Self() {
-		s.foresee(repo, p)
+		s.acceptPrewrite(repo, p)
 		return
 	}
-	defer s.foretelling.Add(-1)
-	if s.foretelling.Add(1) > maxForetellCalls {
+	defer s.prewriteCalls.Add(-1)
+	if s.prewriteCalls.Add(1) > maxPrewriteCalls {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pingTimeout)
 	defer cancel()
-	_, _ = s.config.Peers.Call(ctx, to, foretellCall, commitCallOf(repo, Head{}, p))
+	_, _ = s.config.Peers.Call(ctx, to, prewriteCall, commitCallOf(repo, Head{}, p))
 }
 
-func (s *Service) serveForetell(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+func (s *Service) servePrewrite(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 	repo, _, p, err := parseCommitCall(body)
 	if err != nil {
 		return nil, fmt.Errorf("malformed foretelling: %w", err)
 	}
-	s.foresee(repo, p)
+	s.acceptPrewrite(repo, p)
 	return nil, nil
 }
 
-// foresee takes a push on trust if records are being written anyway.
-func (s *Service) foresee(repo wal.Repo, p wal.Proposal) {
+// acceptPrewrite takes a push on trust if records are being written anyway.
+func (s *Service) acceptPrewrite(repo wal.Repo, p wal.Proposal) {
 	c := s.peek(repo)
 	if c == nil || !p.IsPush() {
 		return
@@ -64,39 +64,39 @@ func (s *Service) foresee(repo wal.Repo, p wal.Proposal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	underWay := c.busy() && (c.swapping || c.writing > 0)
-	if !underWay || c.retired.Load() || c.foretold >= maxForetold || c.open[p.ID] != nil {
+	if !underWay || c.retired.Load() || c.prewritten >= maxPrewritten || c.open[p.ID] != nil {
 		return
 	}
-	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: foretold, finish: func(result) {}})
+	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: prewritten, finish: func(result) {}})
 	c.pump()
 }
 
-// fulfil reports whether r was foretold, and has taken the place that was kept
+// submitPrewritten reports whether r was foretold, and has taken the place that was kept
 // for it. Servers that share a push's id may differ in its bytes.
-func (c *committer) fulfil(r *request) bool {
+func (c *committer) submitPrewritten(r *request) bool {
 	kept := c.open[r.proposal.ID]
-	if kept == nil || kept.origin != foretold || !bytes.Equal(kept.proposal.Bytes, r.proposal.Bytes) {
+	if kept == nil || kept.origin != prewritten || !bytes.Equal(kept.proposal.Bytes, r.proposal.Bytes) {
 		return false
 	}
-	c.foretold--
-	c.metrics.fulfilled.Inc()
+	c.prewritten--
+	c.metrics.prewritten.Inc()
 	c.arrive(r)
 	*kept = *r
 	return true
 }
 
-// skipUnfulfilled readies durable records for a swap, by taking out the pushes that
+// skipUnsubmitted readies durable records for a swap, by taking out the pushes that
 // have not been submitted. Those may try for the next record.
-func (c *committer) skipUnfulfilled() {
+func (c *committer) skipUnsubmitted() {
 	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
 		submitted := b.requests[:0]
 		for n, r := range b.requests {
-			if r.origin != foretold {
+			if r.origin != prewritten {
 				submitted = append(submitted, r)
 				continue
 			}
 			b.record.Skip(n)
-			if r.skips++; r.skips < foretoldWrites {
+			if r.skips++; r.skips < maxPrewriteRecords {
 				c.queue = append(c.queue, r)
 			} else {
 				c.answer([]*request{r}, result{err: context.Canceled})

@@ -1,10 +1,10 @@
-// Package spare keeps large working buffers between uses.
+// Package bufpool keeps large working buffers between uses.
 //
 // A sync.Pool holds a value for each processor and drops it after two garbage
 // collections. That suits what is used all the time. A buffer of a megabyte that
 // is used a few times a second is instead made anew at most uses, which brings on
 // the next collection.
-package spare
+package bufpool
 
 import "sync"
 

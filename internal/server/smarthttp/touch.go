@@ -52,7 +52,7 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	wants = slices.Clone(wants)
 	trunk := s.Recent.Trunk[max(0, len(s.Recent.Trunk)-freshTrunkValues):]
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(trunk, id) })
-	head, _, err := s.Refs.Get(s.Head)
+	head, _, err := s.Refs.Get(s.DefaultBranch)
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == head.ID })
 	for ref := range freshRefs(s) {
 		if len(wants) == 0 {
@@ -89,7 +89,7 @@ func freshRefs(s *wal.State) iter.Seq[*wal.RecentRef] {
 
 // isListedForAll reports whether everyone is shown a ref, and will be for a good while.
 func isListedForAll(s *wal.State, name string) bool {
-	if name == s.Head || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
+	if name == s.DefaultBranch || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
 		return true
 	}
 	if wanted, ok := s.Recent.Get(name); ok {
@@ -124,7 +124,7 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 	if len(unlisted) == 0 {
 		return nil
 	}
-	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Notice: &wal.Notice{Names: unlisted}}); err != nil {
+	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Touch: &wal.Touch{Names: unlisted}}); err != nil {
 		// The worst that follows is one refused push, which says what to do.
 		x.Log.WarnContext(x.ctx, "cannot log a notice", "repo", x.repo, "error", err)
 	}
@@ -151,7 +151,7 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened boo
 	if !widened {
 		return false, nil
 	}
-	notice := &wal.Notice{Prefixes: coverOf(names, wal.MaxNoticedPrefixes)}
-	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Notice: notice})
+	notice := &wal.Touch{Prefixes: coverOf(names, wal.MaxTouchedPrefixes)}
+	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Touch: notice})
 	return err == nil, err
 }

@@ -22,8 +22,8 @@ const (
 	cursorRepos = 256
 )
 
-// A Tour says what [Service.SweepAll] did.
-type Tour struct {
+// A SweepReport says what [Service.SweepAll] did.
+type SweepReport struct {
 	Visited      int   `json:"visited"`
 	Collected    int   `json:"collected"`
 	Failed       int   `json:"failed"`
@@ -56,7 +56,7 @@ func (h *holding) add(o bucket.Info) {
 // the bucket, so the next call carries on where an interrupted one stopped.
 //
 // A repository with nothing to collect costs one read, and a tombstone none.
-func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (t Tour, err error) {
+func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (t SweepReport, err error) {
 	after, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return t, fmt.Errorf("read cursor: %w", err)
@@ -138,7 +138,7 @@ func ownerOf(key string) wal.Repo {
 	return repo
 }
 
-func (s *Service) visit(ctx context.Context, h holding, now time.Time, t *Tour) (collected bool, err error) {
+func (s *Service) visit(ctx context.Context, h holding, now time.Time, t *SweepReport) (collected bool, err error) {
 	if now.Sub(h.newest) <= s.config.Retain+time.Second {
 		return false, nil
 	}

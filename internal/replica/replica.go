@@ -16,10 +16,10 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A Copy is one repository on this server.
-type Copy struct {
-	copies *Copies
-	repo   wal.Repo
+// A Replica is one repository on this server.
+type Replica struct {
+	set  *Set
+	repo wal.Repo
 	// ctx ends when the copy is dropped.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -34,15 +34,15 @@ type Copy struct {
 	users       int
 	idleSince   time.Time
 	idleElement *list.Element
-	// dear says that the copy is large or busy, and costly to build again.
-	dear atomic.Bool
+	// costly says that the copy is large or busy, and costly to build again.
+	costly atomic.Bool
 
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.
 	head commit.Head
-	// view is the copy's content, or nil before it is built. Its head is never
+	// current is the copy's content, or nil before it is built. Its head is never
 	// later than head.
-	view *view
+	current *readState
 	// waiters are looked at whenever view or failure changes.
 	waiters []*waiter
 	// failure is why the copy last could not advance. Failures counts them.
@@ -56,26 +56,26 @@ type Copy struct {
 	warming
 }
 
-func newCopy(s *Copies, repo wal.Repo) *Copy {
-	c := &Copy{copies: s, repo: repo}
+func newReplica(s *Set, repo wal.Repo) *Replica {
+	c := &Replica{set: s, repo: repo}
 	c.packReads, c.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
 }
 
 // Repo returns the name of the repository.
-func (c *Copy) Repo() wal.Repo { return c.repo }
+func (c *Replica) Repo() wal.Repo { return c.repo }
 
 // Served returns the cache that belongs with fetches from this copy.
-func (c *Copy) Served() *upload.Cache { return &c.served }
+func (c *Replica) Served() *upload.Cache { return &c.served }
 
 // TempDir returns a folder for scratch files.
-func (c *Copy) TempDir() string { return c.copies.config.Cache.TempDir() }
+func (c *Replica) TempDir() string { return c.set.config.Cache.TempDir() }
 
 // spawn runs background work, unless the copy has been dropped. The lock is held.
-func (c *Copy) spawn(work func()) {
+func (c *Replica) spawn(work func()) {
 	if c.ctx.Err() == nil {
-		c.copies.work.Go(work)
+		c.set.work.Go(work)
 	}
 }
 
@@ -88,7 +88,7 @@ type waiter struct {
 
 // notify wakes those whose wait is over. Under load thousands are waiting, and if
 // each woke to see for itself, the lock would pass too slowly. The lock is held.
-func (c *Copy) notify() {
+func (c *Replica) notify() {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
 		if !w.gone && !w.done() {
 			return false
@@ -101,7 +101,7 @@ func (c *Copy) notify() {
 // wait lets go of the lock until a change at which done is true, though it may no
 // longer be by the time wait returns. Done is called with the lock held. Every
 // change comes from storage in the end, so wait fails if that is down.
-func (c *Copy) wait(ctx context.Context, done func() bool) error {
+func (c *Replica) wait(ctx context.Context, done func() bool) error {
 	w := &waiter{done: done, woken: make(chan struct{})}
 	c.waiters = append(c.waiters, w)
 	c.mu.Unlock()
@@ -109,7 +109,7 @@ func (c *Copy) wait(ctx context.Context, done func() bool) error {
 		c.mu.Lock()
 		w.gone = true
 	}()
-	ctx, stop := c.copies.storage.Wait(ctx)
+	ctx, stop := c.set.storage.Wait(ctx)
 	defer stop()
 	select {
 	case <-w.woken:
@@ -123,17 +123,17 @@ func (c *Copy) wait(ctx context.Context, done func() bool) error {
 
 // Await returns a snapshot whose state satisfies ready, as soon as the copy has
 // one. It does not confirm that the snapshot is fresh. Ready must be quick.
-func (c *Copy) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
-	return c.await(ctx, func(v *view) bool { return ready(v.state) })
+func (c *Replica) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
+	return c.await(ctx, func(v *readState) bool { return ready(v.state) })
 }
 
-func (c *Copy) await(ctx context.Context, ready func(*view) bool) (*Snapshot, error) {
+func (c *Replica) await(ctx context.Context, ready func(*readState) bool) (*Snapshot, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wanted = true
 	c.startAdvance()
 	failures := c.failures
-	arrived := func() bool { return c.view != nil && ready(c.view) }
+	arrived := func() bool { return c.current != nil && ready(c.current) }
 	for !arrived() {
 		if c.failures != failures {
 			return nil, c.failure
@@ -147,12 +147,12 @@ func (c *Copy) await(ctx context.Context, ready func(*view) bool) (*Snapshot, er
 
 // Repair reports whether err means that local bytes are damaged. If so, they
 // are thrown away, and a new snapshot will have them afresh.
-func (c *Copy) Repair(err error) bool {
+func (c *Replica) Repair(err error) bool {
 	if !errors.Is(err, pack.ErrCorrupt) && !errors.Is(err, refs.ErrCorrupt) {
 		return false
 	}
-	c.copies.metrics.repairs.Inc()
-	c.copies.config.Log.Warn("local file is damaged, and will be fetched again", "repo", c.repo, "error", err)
+	c.set.metrics.repairs.Inc()
+	c.set.config.Log.Warn("local file is damaged, and will be fetched again", "repo", c.repo, "error", err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if damage, ok := errors.AsType[*pack.CorruptError](err); ok {
@@ -171,16 +171,16 @@ func (c *Copy) Repair(err error) bool {
 
 // reset forgets the state, so that it is built again from the checkpoint. Packs
 // are kept, to be used if the new state names them. The lock is held.
-func (c *Copy) reset() {
+func (c *Replica) reset() {
 	c.resets++
 	c.setTables(nil)
 	c.setRebase(nil)
-	c.setView(nil)
+	c.setCurrent(nil)
 	c.startAdvance()
 }
 
 // tend does what is due at most once a second.
-func (c *Copy) tend() {
+func (c *Replica) tend() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w.gone })
@@ -189,7 +189,7 @@ func (c *Copy) tend() {
 }
 
 // drop frees all that the copy holds. Snapshots keep their own files.
-func (c *Copy) drop() {
+func (c *Replica) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cancel()

@@ -1,0 +1,66 @@
+package wal
+
+import (
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// DefaultBranchRights says what a push may do to the default branch, which Git calls HEAD.
+// The zero value, of a token that is limited to some refs, allows nothing.
+type DefaultBranchRights uint8
+
+// The rights are stored, so their values are fixed. Each includes those before it.
+const (
+	// MayChooseDefault lets a push choose the default branch if there has never been one.
+	MayChooseDefault DefaultBranchRights = iota + 1
+	// MayChangeDefault lets it delete or rename the default branch.
+	MayChangeDefault
+)
+
+func (s *State) deletesDefaultBranch(u Update) bool {
+	return u.Name == s.DefaultBranch && u.New.IsZero() && !u.Old.IsZero()
+}
+
+// updateDefaultBranch follows an accepted push. A default branch that is deleted keeps its
+// place, so nobody else can take it, unless the same push gives it a new name.
+func (s *State) updateDefaultBranch(p *Push) {
+	if s.DefaultBranch == "" && p.Rights >= MayChooseDefault {
+		s.setDefaultBranch(chooseDefaultBranch(p.Updates))
+		return
+	}
+	deleted := slices.IndexFunc(p.Updates, s.deletesDefaultBranch)
+	if deleted < 0 {
+		return
+	}
+	renames := slices.DeleteFunc(slices.Clone(p.Updates), func(u Update) bool {
+		return !u.Old.IsZero() || u.New != p.Updates[deleted].Old
+	})
+	if name := chooseDefaultBranch(renames); name != "" {
+		settings := s.Settings
+		settings.DefaultBranch = name
+		s.configure(settings)
+	}
+}
+
+// chooseDefaultBranch returns main if it is written, or else master, or else the first branch
+// that is, if any.
+func chooseDefaultBranch(updates []Update) (head string) {
+	for _, u := range updates {
+		switch {
+		case u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"):
+		case u.Name == git.DefaultBranch:
+			return u.Name
+		case head == "" || u.Name == "refs/heads/master":
+			head = u.Name
+		}
+	}
+	return head
+}
+
+func (s *State) setDefaultBranch(name string) {
+	if name != s.DefaultBranch {
+		s.DefaultBranch, s.Recent.Trunk = name, nil
+	}
+}
