@@ -262,7 +262,7 @@ func checkOmissions(t *testing.T, model *Repository, git client.Git, everything 
 			t.Errorf("without %s, which is needed: %v, got %v", sent[i], needed, err)
 		}
 	}
-	if err := check(append(entries, entries[0])); err == nil || !strings.Contains(err.Error(), "twice") {
+	if err := check(slices.Concat(entries, entries[:1])); err == nil || !strings.Contains(err.Error(), "twice") {
 		t.Errorf("with a duplicate: %v", err)
 	}
 }
@@ -337,4 +337,31 @@ func BenchmarkEdit(b *testing.B) {
 		packed += pack.Len()
 	}
 	b.ReportMetric(float64(packed)/float64(b.N), "bytes/push")
+}
+
+// BenchmarkFullSize generates the largest history, or a twentieth of it with -short,
+// and packs it as for loading.
+func BenchmarkFullSize(b *testing.B) {
+	spec := Spec{Seed: 1, Shape: Real, Files: 100_000, Commits: 500_000, BulkBytes: 28 << 30}
+	if testing.Short() {
+		spec.Commits, spec.BulkBytes = spec.Commits/20, spec.BulkBytes/20
+	}
+	for b.Loop() {
+		start := time.Now()
+		model := open(b, spec)
+		b.ReportMetric(time.Since(start).Seconds(), "s/generating")
+		var packed byteCounter
+		for p := range model.pushes(thinPushCommits) {
+			must(b, p.writePack(&packed))
+		}
+		b.ReportMetric(float64(packed)/1e9, "GB")
+		b.ReportMetric(float64(len(model.objects)), "objects")
+	}
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(p []byte) (int, error) {
+	*c += byteCounter(len(p))
+	return len(p), nil
 }

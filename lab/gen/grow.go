@@ -77,7 +77,14 @@ func grow(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
 	if err := cmp.Or(objects.err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("generate the history: %w", err)
 	}
-	return newRepository(spec, objects, g.tip().commit, g.tags)
+	r, err := newRepository(spec, objects, g.tip().commit, g.tags)
+	if err != nil {
+		return nil, err
+	}
+	for id := range objects.noise {
+		r.objects[r.numbers[id]].base = -1 // That spares the search for a delta.
+	}
+	return r, nil
 }
 
 func (g *grower) tip() version { return g.mainline[len(g.mainline)-1] }

@@ -13,8 +13,9 @@ const (
 	// A new file goes into a new folder, or beside a random file, which makes
 	// large folders larger, or else into a random folder.
 	newFolderShare, besideFileShare = 0.12, 0.55
-	// A new folder lies beside a random one, or else inside it.
-	besideFolderShare = 0.58
+	// A new folder lies beside a random one, or else inside it. Every commit
+	// rewrites the top folders, and people keep those small.
+	besideFolderShare, maxSubfolders = 0.65, 40
 	// A commit starts at the file of one of the last recentChanges, or of any
 	// earlier change, which makes busy files busier, or else at the largest of
 	// sizeDraws random files.
@@ -44,9 +45,10 @@ type file struct {
 }
 
 type folder struct {
-	path   string // with a slash at the end, unless it is the root
-	parent *folder
-	files  []*file // some may have been deleted or moved
+	path       string // with a slash at the end, unless it is the root
+	parent     *folder
+	subfolders int
+	files      []*file // some may have been deleted or moved
 }
 
 func (f *file) path() string { return f.folder.path + f.name }
@@ -74,12 +76,16 @@ func (l *layout) drawFolder() *folder {
 		l.folders = append(l.folders, &folder{})
 	case draw < newFolderShare:
 		parent := pick(l.random, l.folders)
-		if parent.parent != nil && l.random.Float64() < besideFolderShare {
-			parent = parent.parent
+		if above := parent.parent; above != nil && above.subfolders < maxSubfolders && l.random.Float64() < besideFolderShare {
+			parent = above
 		}
+		parent.subfolders++
 		l.folders = append(l.folders, &folder{path: parent.path + l.newName("/"), parent: parent})
 	case draw < newFolderShare+besideFileShare:
-		return pick(l.random, l.files).folder
+		if beside := pick(l.random, l.files).folder; beside.subfolders < maxSubfolders {
+			return beside
+		}
+		fallthrough
 	default:
 		return pick(l.random, l.folders)
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress"
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/lab/client"
@@ -104,7 +103,7 @@ func (x *index) writeRange(out io.Writer, start, end int) error {
 
 func (x *index) writeEntry(dst *bytes.Buffer, o indexed, mayBeDelta bool) {
 	body := x.body(o.id)
-	if mayBeDelta && !looksRandom(body) {
+	if mayBeDelta {
 		base := x.objects[o.base].id
 		if delta := wire.SearchDelta(nil, x.body(base), body); worthwhile(delta, body) {
 			wire.WriteEntry(dst, o.kind, base, delta)
@@ -112,12 +111,6 @@ func (x *index) writeEntry(dst *bytes.Buffer, o indexed, mayBeDelta bool) {
 		}
 	}
 	wire.WriteEntry(dst, o.kind, wire.ID{}, body)
-}
-
-// looksRandom spares the search for a delta in gigabytes of bulk.
-func looksRandom(body []byte) bool {
-	const sampleBytes = 256 << 10
-	return len(body) > sampleBytes && compress.Estimate(body[len(body)-sampleBytes:]) < 0.01
 }
 
 // inOrder yields do(0) to do(count-1), which it works out on every core.

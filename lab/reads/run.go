@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/target"
@@ -26,9 +28,9 @@ type Arrival string
 const (
 	// Imported is by kedge import, of stock Git's repository.
 	Imported Arrival = "imported"
-	// Pushed is in thin packs of a few hundred commits, and PushedSingly of one
-	// commit of the default branch with all that it merges.
-	Pushed       Arrival = "pushed"
+	// Pushed is in thin packs of a few hundred commits.
+	Pushed Arrival = "pushed"
+	// PushedSingly is a commit of the default branch at a time, with all that it merges.
 	PushedSingly Arrival = "pushed-singly"
 	// Committed is through the API. Stock Git gets the history that comes of that.
 	Committed Arrival = "api"
@@ -67,9 +69,6 @@ func (r Run) Do(ctx context.Context) ([]Row, error) {
 	if err := r.load(ctx, kedge); err != nil {
 		return nil, fmt.Errorf("load %s: %w", kedge.Repository, err)
 	}
-	if _, err := r.writeStock(ctx); err != nil {
-		return nil, err
-	}
 	kedge.Progress("waiting until it has finished its upkeep")
 	cpu, err := kedge.AwaitQuiet(ctx, r.Settle)
 	if err := errors.Join(err, cluster.SetTier(ctx, r.Tier)); err != nil {
@@ -84,26 +83,32 @@ func (r Run) Do(ctx context.Context) ([]Row, error) {
 	return Compare(ctx, r.Model, kedge, stock, r.Kinds)
 }
 
-func (r *Run) writeStock(ctx context.Context) (dir string, err error) {
-	dir = filepath.Join(r.Dir, "stock", r.Name+".git")
-	return dir, r.Model.KeepBare(ctx, dir, r.Progress("stock-git"))
+func (r *Run) stockDir() string { return filepath.Join(r.Dir, "stock", r.Name+".git") }
+
+func (r *Run) writeStock(ctx context.Context) error {
+	return r.Model.KeepBare(ctx, r.stockDir(), r.Progress("stock-git"))
 }
 
-// load may replace the model and its name.
+// load fills both servers. It may replace the model and its name.
 func (r *Run) load(ctx context.Context, s Server) error {
 	remote := s.Cluster.Remote(0, s.Repository)
 	switch r.Arrival {
-	case Pushed:
-		return r.Model.Load(ctx, remote, s.Progress)
-	case PushedSingly:
-		return r.Model.LoadBy(ctx, remote, 1, s.Progress)
+	case Pushed, PushedSingly:
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return r.writeStock(ctx) })
+		group.Go(func() error {
+			if r.Arrival == PushedSingly {
+				return r.Model.LoadBy(ctx, remote, 1, s.Progress)
+			}
+			return r.Model.Load(ctx, remote, s.Progress)
+		})
+		return group.Wait()
 	case Imported:
-		dir, err := r.writeStock(ctx)
-		if err != nil {
+		if err := r.writeStock(ctx); err != nil {
 			return err
 		}
 		s.Progress("importing")
-		cmd := exec.CommandContext(ctx, r.Binary, "import", s.Repository, dir, "--server", s.Cluster.Servers[0].URL, "--work-dir", r.Scratch)
+		cmd := exec.CommandContext(ctx, r.Binary, "import", s.Repository, r.stockDir(), "--server", s.Cluster.Servers[0].URL, "--work-dir", r.Scratch)
 		cmd.Env = append(client.GitEnv(), "KEDGE_TOKEN="+s.Cluster.Token)
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
@@ -126,10 +131,11 @@ func (r *Run) adopt(ctx context.Context, remote client.Remote) (err error) {
 	if _, err := (client.Git{Dir: r.Scratch}).Run(ctx, "clone", "--quiet", "--bare", remote.WithPassword(), clone); err != nil {
 		return err
 	}
-	if r.Model, err = gen.Open(ctx, gen.Spec{History: clone, Seed: r.Model.Seed}, r.Scratch); err == nil {
-		r.Name = fmt.Sprintf("lab/api-%.12s", r.Model.Tip().ID)
+	if r.Model, err = gen.Open(ctx, gen.Spec{History: clone, Seed: r.Model.Seed}, r.Scratch); err != nil {
+		return err
 	}
-	return err
+	r.Name = fmt.Sprintf("lab/api-%.12s", r.Model.Tip().ID)
+	return r.writeStock(ctx)
 }
 
 // restart stops the server of a kedge dev, and waits until that has started

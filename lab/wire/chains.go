@@ -15,6 +15,10 @@ type Stored struct {
 // Chains resolves chains of deltas, and keeps the objects that were used last.
 // Objects are known by their offsets in some file. The zero Chains is ready.
 type Chains struct {
+	// KeepBases also keeps the objects on the way to the one that is asked for.
+	// That pays if older versions are deltas against newer ones, and are read first.
+	KeepBases bool
+
 	mu sync.Mutex
 	// When young is full it becomes old, and what was not used again is dropped.
 	young, old map[int64]Stored
@@ -26,13 +30,24 @@ func (c *Chains) Resolve(offset int64, read func(offset int64) (Stored, error)) 
 	if s, ok := c.find(offset); ok {
 		return s, nil
 	}
+	var chain []Stored // the deltas, the wanted one first
 	s, err := read(offset)
-	if err == nil && s.Type == 0 {
-		var base Stored
-		if base, err = c.Resolve(s.Base, read); err == nil {
-			s.Type = base.Type
-			s.Data, err = ApplyDelta(base.Data, s.Data)
+	for err == nil && s.Type == 0 {
+		chain = append(chain, s)
+		if base, ok := c.find(s.Base); ok {
+			s = base
+		} else {
+			s, err = read(s.Base)
 		}
+	}
+	var scratch [2][]byte
+	for i := len(chain) - 1; i >= 0 && err == nil; i-- {
+		if c.KeepBases {
+			c.Keep(chain[i].Base, s)
+			scratch[i%2] = nil
+		}
+		scratch[i%2], err = applyDelta(scratch[i%2], s.Data, chain[i].Data)
+		s.Data = scratch[i%2]
 	}
 	if err == nil {
 		c.Keep(offset, s)
@@ -56,7 +71,9 @@ func (c *Chains) find(offset int64) (Stored, bool) {
 func (c *Chains) Keep(offset int64, s Stored) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keepLocked(offset, s)
+	if _, ok := c.young[offset]; !ok {
+		c.keepLocked(offset, s)
+	}
 }
 
 func (c *Chains) keepLocked(offset int64, s Stored) {

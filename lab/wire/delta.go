@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 const (
@@ -64,7 +65,10 @@ func appendCopy(dst []byte, offset, length int) []byte {
 }
 
 // ApplyDelta returns what delta makes of base.
-func ApplyDelta(base, delta []byte) ([]byte, error) {
+func ApplyDelta(base, delta []byte) ([]byte, error) { return applyDelta(nil, base, delta) }
+
+// applyDelta reuses the memory of scratch, if that is large enough.
+func applyDelta(scratch, base, delta []byte) ([]byte, error) {
 	baseSize, n := binary.Uvarint(delta)
 	if n <= 0 || baseSize != uint64(len(base)) {
 		return nil, errBadDelta
@@ -73,7 +77,7 @@ func ApplyDelta(base, delta []byte) ([]byte, error) {
 	if m <= 0 || size > maxObjectBytes {
 		return nil, errBadDelta
 	}
-	out := make([]byte, 0, size)
+	out := slices.Grow(scratch[:0], int(size))
 	for delta = delta[n+m:]; len(delta) > 0; {
 		var part []byte
 		if part, delta = nextPart(base, delta); part == nil || len(out)+len(part) > int(size) {

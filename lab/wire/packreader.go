@@ -31,7 +31,10 @@ func NewPackReader(pack, index []byte) (*PackReader, error) {
 	}
 	count := int(binary.BigEndian.Uint32(index[indexIDsAt-4:]))
 	idsEnd := indexIDsAt + count*len(ID{}) // Checksums and offsets follow, of 4 bytes each.
-	return &PackReader{pack: pack, ids: index[indexIDsAt:idsEnd], offsets: index[idsEnd+4*count:], overflow: index[idsEnd+8*count:]}, nil
+	return &PackReader{
+		pack: pack, ids: index[indexIDsAt:idsEnd], offsets: index[idsEnd+4*count:], overflow: index[idsEnd+8*count:],
+		chains: Chains{KeepBases: true},
+	}, nil
 }
 
 // WritePack writes the pack as it is.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -65,6 +66,10 @@ func (t *blockTable) slot(data []byte) *int32 {
 
 func commonPrefix(a, b []byte) int {
 	n, limit := 0, min(len(a), len(b))
+	const stride = 256
+	for n+stride <= limit && a[n] == b[n] && bytes.Equal(a[n:n+stride], b[n:n+stride]) {
+		n += stride
+	}
 	for n+8 <= limit && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
 		n += 8
 	}
