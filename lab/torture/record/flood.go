@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// These are more keys, and more revocations, than a subject has room for.
-	floodKeys, floodRevocations = 17_000, 12_000
+	// These are more revocations than one root token has room for, and more keys than a repository once remembered.
+	floodKeys, floodRevocations = 17_000, 18_000
 	// Revocations come from so many clients that a limit is overshot if it is checked before it is acted on.
 	keyFlooders, revocationFlooders = 300, 1500
 )

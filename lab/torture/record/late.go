@@ -2,8 +2,6 @@ package record
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -59,16 +57,15 @@ var lateKinds = []func(*script) *lateEntry{
 	// The repository is deleted, and its name used again for the same commits.
 	lateChange(func(l *ledger, server string) { l.deleteRepository(server) }, (*ledger).reuseName),
 	lateChange(func(l *ledger, server string) { l.move(server, topicRef, l.a, l.b) }, (*ledger).reuseName),
+	lateChange(func(l *ledger, server string) {
+		l.ask(server, "stranded", "", func(to route) error { return l.api(to, http.MethodPatch, "/settings", lateSettings, nil) })
+	}, (*ledger).reuseName),
 	// The ref goes away and comes back.
 	lateChange(func(l *ledger, server string) { l.move(server, topicRef, l.a, l.b) }, func(l *ledger) { l.moveThrough(topicRef, l.a, l.c, l.a) }),
 	lateChange(func(l *ledger, server string) { l.move(server, topicRef, l.a, nil) }, func(l *ledger) { l.moveThrough(topicRef, l.a, nil, l.a) }),
 	// The push is repeated, as its answer advises, and then undone.
 	lateChange(func(l *ledger, server string) { l.move(server, topicRef+"2", nil, l.b) }, func(l *ledger) { l.moveThrough(topicRef+"2", nil, l.b, nil) }),
 
-	lateMark(func(s *script) func(route) error {
-		s.send(http.MethodPut, "", fields{}, nil)
-		return func(to route) error { return s.api(to, http.MethodPatch, "/settings", lateSettings, nil) }
-	}),
 	lateMark(func(s *script) func(route) error {
 		return func(to route) error { return s.api(to, http.MethodPut, "", fields{"settings": lateSettings}, nil) }
 	}),
@@ -173,7 +170,7 @@ func pusher(s *script) (turn func()) {
 	}
 }
 
-// lateChange strands a change of refs. The rule linearizable judges it.
+// lateChange strands a change to a repository that exists. The rule linearizable judges its refs.
 func lateChange(send func(l *ledger, server string), overtake func(*ledger)) func(*script) *lateEntry {
 	return func(s *script) *lateEntry {
 		l := newLedger(s)
@@ -182,14 +179,15 @@ func lateChange(send func(l *ledger, server string), overtake func(*ledger)) fun
 			defer cancel()
 			s.keepBusy(ctx, pusher)
 			l.listEverywhere()
+			s.expect("unmarked", history.Incarnation, s.unmarked("/settings"))
 		}}
 	}
 }
 
 var lateSettings = fields{"protections": []fields{{"pattern": "late", "no_delete": true}}}
 
-// lateMark strands a request that would leave a protection or a ref, in a
-// repository that is then created and deleted over and over, and gets neither.
+// lateMark strands a request that would create a repository with a protection or
+// a ref. The name is then created and deleted over and over, and must get neither.
 func lateMark(prepare func(*script) func(route) error) func(*script) *lateEntry {
 	return func(s *script) *lateEntry {
 		request, overtaken := prepare(s), false
@@ -212,7 +210,7 @@ func lateMark(prepare func(*script) func(route) error) func(*script) *lateEntry 
 					}
 				})
 			})
-			for overtaken && ctx.Err() == nil && s.expect("unmarked", history.Incarnation, s.unmarked) {
+			for overtaken && ctx.Err() == nil && s.expect("unmarked", history.Incarnation, s.unmarked("/settings", "/refs")) {
 				change(s, http.MethodDelete, "", nil)
 				rest(ctx, time.Duration(s.random.Int64N(int64(busyTime/10))))
 				change(s, http.MethodPut, "", fields{})
@@ -222,11 +220,18 @@ func lateMark(prepare func(*script) func(route) error) func(*script) *lateEntry 
 	}
 }
 
-func (s *script) unmarked(to route) error {
-	var marks struct{ Protections, Refs []fields }
-	err := errors.Join(s.api(to, http.MethodGet, "/settings", nil, &marks), s.api(to, http.MethodGet, "/refs", nil, &marks))
-	if len(marks.Protections)+len(marks.Refs) > 0 {
-		return fmt.Errorf("%w: a request to an earlier repository of this name has left %v", errWrong, marks)
+// unmarked fails if the answers at these paths hold a protection or a ref.
+func (s *script) unmarked(paths ...string) func(route) error {
+	return func(to route) error {
+		for _, path := range paths {
+			var marks struct{ Protections, Refs []fields }
+			if err := s.api(to, http.MethodGet, path, nil, &marks); err != nil {
+				return mayReject(err)
+			}
+			if len(marks.Protections)+len(marks.Refs) > 0 {
+				return wrong("a request from before the name was used again has left %v", marks)
+			}
+		}
+		return nil
 	}
-	return mayReject(err)
 }
