@@ -72,6 +72,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 
 - [A load generator that checks everything and stays out of the way](load-generator.md)
 - [The fault check](fault-check.md)
+- [Why the fault check missed a dozen faults, and the drills that find them](drills.md)
 - [A simulation of the servers, and what it found](simulation.md)
 - [Testing the server from outside](end-to-end.md)
 - [A security review of every route](security-review.md)

@@ -36,7 +36,7 @@ var drills = []drill{
 	{name: "restored-index", script: (*record.Recorder).RestoreIndexes, needs: []string{"restore-index", "revive-abandoned"}},
 	{name: "restored-bucket", script: (*record.Recorder).RestoreBucket, alone: true, needs: []string{"restore-bucket", "revive-abandoned"}},
 	{name: "restored-in-mid-push", script: (*record.Recorder).RestoreInMidPush, alone: true, open: true, needs: []string{"restore-bucket"}},
-	{name: "restored-parent", script: (*record.Recorder).RestoreParents, open: true, needs: []string{"restore-index", "fork"}},
+	{name: "restored-parent", script: (*record.Recorder).RestoreParents, needs: []string{"restore-index", "fork"}},
 	{name: "skewed-clocks", script: (*record.Recorder).SkewedClocks, needs: []string{"expired", "use-revoked"}},
 	{
 		name: "damaged-spools", script: (*record.Recorder).TransfersAndRepairs,
