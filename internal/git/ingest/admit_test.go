@@ -155,22 +155,22 @@ func noise(size int) object {
 
 func TestLimitsCountWhatIsStored(t *testing.T) {
 	// Each 0x80 copies the whole base, which is too long for zlib to see repeat.
-	base, replicas := noise(1<<16), 1200
+	base, copies := noise(1<<16), 1200
 	repeated := func(n int) []byte {
 		sizes := binary.AppendUvarint(binary.AppendUvarint(nil, 1<<16), uint64(n)<<16)
 		return seal(2, base.entry(), deltaEntry(base, append(sizes, bytes.Repeat([]byte{0x80}, n)...)))
 	}
-	data := repeated(replicas)
+	data := repeated(copies)
 	checkRefused(t, data, admitting(t, nil), "largeExpansion", "to store")
 
 	o := admitting(t, nil, "largeExpansion")
-	if file := receive(t, data, o).File; file.Size() < int64(replicas)<<16 {
+	if file := receive(t, data, o).File; file.Size() < int64(copies)<<16 {
 		t.Errorf("stored only %d bytes", file.Size())
 	}
 	o.Limits.PackBytes = 100_000
 	checkRefused(t, data, o, "as it would be stored, the pack is over the limit")
 	o.Admitted = git.Admission{}
-	checkRefused(t, repeated(4*replicas), o, "expands to")
+	checkRefused(t, repeated(4*copies), o, "expands to")
 }
 
 func TestSmallEditOfALargeFileIsStored(t *testing.T) {
