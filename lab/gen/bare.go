@@ -8,16 +8,15 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/wire"
 )
 
-// WriteBare writes the repository to dir as git gc leaves it: one pack with
-// bitmaps, a commit graph and packed refs. A real history keeps the deltas that
-// it came with. For a generated one Git chooses them, as it would have if the
-// commits had been pushed one by one.
+// WriteBare writes the repository to dir as git gc leaves one that was pushed a
+// commit at a time: one pack of deltas that Git chose, with bitmaps, a commit
+// graph and packed refs. A real history does not keep the deltas that it came
+// with, which can make it twice as large.
 func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 	git, err := client.InitBare(ctx, dir)
 	if err != nil {
@@ -40,15 +39,7 @@ func (r *Repository) WriteBare(ctx context.Context, dir string) error {
 
 // barePushes yields the repository in as few packs as is convenient.
 func (r *Repository) barePushes(yield func(push) bool) {
-	history := r.pushes(math.MaxInt)
-	if original, ok := r.source.(*wire.PackReader); ok {
-		all := push{writePack: original.WritePack}
-		for p := range history {
-			all.refs = append(all.refs, p.refs...)
-		}
-		history = slices.Values([]push{all})
-	}
-	for p := range history {
+	for p := range r.pushes(math.MaxInt) {
 		if !yield(p) {
 			return
 		}
@@ -75,13 +66,13 @@ func (r *Repository) KeepBare(ctx context.Context, dir string, progress func(str
 }
 
 func (r *Repository) collect(ctx context.Context, git client.Git) error {
-	repack := []string{"repack", "-adbq"}
+	repack := []string{"repack", "-adbqf"}
 	if r.linear != nil {
 		// The deltas are already those that Git would choose; a search adds minutes.
-		repack = append(repack, "--window=0")
+		repack = []string{"repack", "-adbq", "--window=0"}
 	} else if r.History == "" {
-		// There is no delta to find in the bulk.
-		repack = []string{"-c", fmt.Sprint("core.bigFileThreshold=", assetMeanBytes/2), "repack", "-adbqf"}
+		// Nor is there any delta to find in the bulk.
+		repack = append([]string{"-c", fmt.Sprint("core.bigFileThreshold=", assetMeanBytes/2)}, repack...)
 	}
 	for _, command := range [][]string{{"pack-refs", "--all"}, repack, {"commit-graph", "write", "--reachable"}} {
 		if _, err := git.Run(ctx, command...); err != nil {

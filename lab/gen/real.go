@@ -81,7 +81,7 @@ func packOwnRefs(ctx context.Context, git client.Git, scratch string, refs []Ref
 		}
 		return nil
 	}
-	if err := git.Feed(ctx, wants, "pack-objects", "--revs", "--delta-base-offset", "--quiet", "all"); err != nil {
+	if err := git.Feed(ctx, wants, "pack-objects", "--revs", "--delta-base-offset", "--window=1", "--quiet", "all"); err != nil {
 		return nil, err
 	}
 	names, _ := filepath.Glob(filepath.Join(dir, "all-*.pack"))

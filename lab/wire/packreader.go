@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"runtime"
 	"sort"
 )
 
@@ -35,13 +33,6 @@ func NewPackReader(pack, index []byte) (*PackReader, error) {
 		pack: pack, ids: index[indexIDsAt:idsEnd], offsets: index[idsEnd+4*count:], overflow: index[idsEnd+8*count:],
 		chains: Chains{KeepBases: true},
 	}, nil
-}
-
-// WritePack writes the pack as it is.
-func (p *PackReader) WritePack(w io.Writer) error {
-	_, err := w.Write(p.pack)
-	runtime.KeepAlive(p) // The pack may be mapped for only as long as p lives.
-	return err
 }
 
 // Read returns an object, whose body must not be changed.
