@@ -62,8 +62,8 @@ func (c *Replica) leavesFreight(p *wal.Pack) bool {
 		peers.Isolated() && c.heads >= busyHeads
 }
 
-// haul returns an entry that the skeleton of p lacks.
-func (c *Replica) haul(p *localPack, o pack.Object) (pack.Entry, error) {
+// readAbsent returns an entry that the skeleton of p lacks.
+func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
 	if e, ok := c.copyEntry(o); ok {
 		return e, nil
 	}
@@ -112,7 +112,7 @@ func (c *Replica) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) er
 		return err
 	}
 	defer s.Release()
-	objects, err := s.Objects(c.ctx).Settled()
+	objects, err := s.Objects(c.ctx).Complete()
 	if err != nil {
 		return err
 	}
@@ -121,12 +121,12 @@ func (c *Replica) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) er
 	case err != nil:
 		return err
 	case !found:
-		return &pack.CollectedError{ID: id, ReadAnew: c.readAnew}
+		return &pack.CollectedError{ID: id, Reread: c.reread}
 	}
 	return use(objects, form)
 }
 
-func (c *Replica) readAnew(id git.ID) (body []byte, err error) {
+func (c *Replica) reread(id git.ID) (body []byte, err error) {
 	err = c.findAnew(id, func(objects *pack.Set, form pack.Object) (err error) {
 		body, err = objects.Body(form)
 		return err

@@ -226,8 +226,8 @@ func (c *Replica) newPack(listed *wal.Pack, inline map[string][]byte) *localPack
 // open opens the bytes of a pack's link. If it fails, it releases them.
 func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err error) {
 	if p.skeleton != nil {
-		haul := func(o pack.Object) (pack.Entry, error) { return c.haul(p, o) }
-		file, err = pack.OpenSkeleton(local.data, p.skeleton.whole.Size, haul)
+		readAbsent := func(o pack.Object) (pack.Entry, error) { return c.readAbsent(p, o) }
+		file, err = pack.OpenPartial(local.data, p.skeleton.whole.Size, readAbsent)
 	} else {
 		file, err = pack.Open(local.data)
 	}

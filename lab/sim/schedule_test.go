@@ -160,7 +160,7 @@ func (s *server) verify(repo wal.Repo) {
 }
 
 func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, m *moment) error {
-	objects, err := snap.Objects(ctx).Settled()
+	objects, err := snap.Objects(ctx).Complete()
 	if err != nil {
 		return err
 	}

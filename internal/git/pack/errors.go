@@ -14,16 +14,17 @@ var (
 	ErrCollected = fmt.Errorf("%w that has been collected", ErrMissing)
 	// ErrCorrupt matches every *CorruptError.
 	ErrCorrupt = errors.New("corrupt pack")
-	// ErrVersion means that a stored pack is sound, and of a later format.
+	// ErrVersion means that a stored pack is intact but has a later format.
 	ErrVersion = errors.New("unknown stored pack version")
 )
 
-// A CollectedError means that a skeleton's freight is no longer stored anywhere.
+// A CollectedError means that a large blob which a partial pack lacks has been
+// removed by garbage collection.
 type CollectedError struct {
 	ID git.ID
-	// ReadAnew returns the body of an object as it is stored now. A delta on what was
-	// collected may well live on, in another form.
-	ReadAnew func(git.ID) ([]byte, error)
+	// Reread returns the body of an object as it is stored now. An object that was a
+	// delta on the collected blob may still be stored in another form.
+	Reread func(git.ID) ([]byte, error)
 }
 
 func (e *CollectedError) Error() string { return fmt.Sprintf("%v: %v", ErrCollected, e.ID) }

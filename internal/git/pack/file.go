@@ -12,8 +12,8 @@ import (
 // A File is an open stored pack. It is immutable and safe for concurrent use.
 type File struct {
 	// Repair, if set before the File is used, is called when damage is found. It
-	// reports whether it has put the bytes right where they lie, and the read
-	// then goes on as if nothing had happened.
+	// reports whether it has repaired the bytes in place, and if so the read is
+	// retried.
 	Repair func() bool
 
 	data  []byte
@@ -22,9 +22,10 @@ type File struct {
 	table table
 	count int
 
-	// In a skeleton, data and pack lack their first absentBytes.
+	// In a partial pack, data and pack lack their first absentBytes, and readAbsent
+	// fetches the entries that lay there.
 	absentBytes int64
-	haul        func(Object) (Entry, error)
+	readAbsent  func(Object) (Entry, error)
 }
 
 // Open reads only the footer of a stored pack. The File aliases data.
@@ -63,7 +64,7 @@ func (f *File) Len() int { return f.count }
 // Size returns the length of the whole stored pack.
 func (f *File) Size() int64 { return f.absentBytes + int64(len(f.data)) }
 
-// Bytes returns the stored pack, or its skeleton, unchecked.
+// Bytes returns the stored pack, or the partial pack, unchecked.
 func (f *File) Bytes() []byte { return f.data }
 
 // GitPack returns Bytes without the index.
@@ -98,18 +99,19 @@ func (f *File) At(n int) (o Object, err error) {
 	return o, err
 }
 
-func (f *File) repaired(err error) bool { return err != nil && f.Repair != nil && f.Repair() }
+// tryRepair reports whether a read failed with err and is worth retrying after a repair.
+func (f *File) tryRepair(err error) bool { return err != nil && f.Repair != nil && f.Repair() }
 
 func (f *File) load(n int, o *Object) error {
 	err := f.loadOnce(n, o)
-	if f.repaired(err) {
+	if f.tryRepair(err) {
 		return f.loadOnce(n, o)
 	}
 	return err
 }
 
 func (f *File) loadOnce(n int, o *Object) (err error) {
-	defer f.survive(debug.SetPanicOnFault(true), &err)
+	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
 	}
@@ -153,14 +155,14 @@ func (f *File) Find(id git.ID) (Object, bool, error) {
 // find may overwrite o even if it fails.
 func (f *File) find(id *git.ID, o *Object) (bool, error) {
 	found, err := f.findOnce(id, o)
-	if f.repaired(err) {
+	if f.tryRepair(err) {
 		return f.findOnce(id, o)
 	}
 	return found, err
 }
 
 func (f *File) findOnce(id *git.ID, o *Object) (found bool, err error) {
-	defer f.survive(debug.SetPanicOnFault(true), &err)
+	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	t := &f.table
 	if t.len() == 0 {
 		return f.scan(id, o)
@@ -226,17 +228,17 @@ type Entry struct {
 // Entry checks the object's bytes and returns them, inflating nothing.
 func (o Object) Entry() (Entry, error) {
 	if o.IsAbsent() {
-		return o.File.haul(o)
+		return o.File.readAbsent(o)
 	}
 	e, err := o.entryOnce()
-	if o.File.repaired(err) {
+	if o.File.tryRepair(err) {
 		return o.entryOnce()
 	}
 	return e, err
 }
 
 func (o Object) entryOnce() (e Entry, err error) {
-	defer o.File.survive(debug.SetPanicOnFault(true), &err)
+	defer o.File.recoverFault(debug.SetPanicOnFault(true), &err)
 	return o.Parse(o.File.pack[o.Offset-o.File.absentBytes:][:o.Length])
 }
 

@@ -71,7 +71,7 @@ func TestFindInFilesOfManySizes(t *testing.T) {
 		f := store(t, wholes(0, count)...)
 		for n := range count + 100 {
 			o, ok, err := f.Find(blobID(n))
-			if err != nil || ok != (n < count) || ok && (int(o.Row) != n || o.Size != int64(len(content(n)))) {
+			if err != nil || ok != (n < count) || (ok && (int(o.Row) != n || o.Size != int64(len(content(n))))) {
 				t.Fatalf("among %d: Find(blob %d) = %+v, %v, %v", count, n, o, ok, err)
 			}
 		}
@@ -95,8 +95,8 @@ func TestWriterRefusesMisuse(t *testing.T) {
 	}
 }
 
-// TestRotNeverMisleads damages each byte in turn, before and after opening.
-func TestRotNeverMisleads(t *testing.T) {
+// TestCorruptionNeverGivesAWrongAnswer damages each byte in turn, before and after opening.
+func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 	outside := store(t, form{n: 1000})
 	for _, count := range []int{5, 24} {
 		forms := append(wholes(0, count-3), form{count - 3, 0, 1}, form{count - 2, count - 3, 2}, form{count - 1, 1000, 1})

@@ -95,7 +95,7 @@ func (g *group) find(id *git.ID, below int, o *Object) (bool, error) {
 			continue
 		}
 		err := g.files[uint32(key)>>keyRowBits].load(int(key&maxGroupedRows)-1, o)
-		if err != nil || o.ID == *id && o.Depth < below {
+		if err != nil || (o.ID == *id && o.Depth < below) {
 			return err == nil, err
 		}
 	}

@@ -34,7 +34,7 @@ const (
 )
 
 // A bucket is one cache line: 15 slots, filled from the first, and their CRC.
-// A slot holds a row's number plus one, and in its spare high bits a tag taken
+// A slot holds a row's number plus one, and in its unused high bits a tag taken
 // from the id, so that a miss seldom reads a row. A full bucket overflows into
 // the next.
 const (
@@ -96,7 +96,7 @@ func layoutOf(packBytes int64, count int) layout {
 type table struct {
 	buckets []byte
 	// salt comes from the pack's trailer, so that no one can choose objects
-	// that crowd one bucket.
+	// that all fall in one bucket.
 	salt    uint64
 	rowMask uint32
 }

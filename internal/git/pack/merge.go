@@ -14,7 +14,7 @@ import (
 type Merger struct {
 	inputs []*File
 	space  *scratch.Space
-	// best is in step with ids.
+	// best has the shallowest form of each of ids, by its number.
 	ids  *scratch.IDs
 	best []formPlace
 }
@@ -79,8 +79,9 @@ func (m *Merger) All() iter.Seq2[Object, error] {
 // be nothing that the others need.
 //
 // It looks at no other pack. A delta whose base is elsewhere keeps its depth
-// even if a shallower base exists, so the result asks nothing of the other
-// packs that the inputs did not, whatever becomes of those meanwhile.
+// even if a shallower base exists. So the result depends on no form in another
+// pack that the inputs did not depend on, and stays valid if those packs are
+// replaced meanwhile.
 func (m *Merger) Write(ctx context.Context, out io.Writer, omit func(Object) bool) (err error) {
 	if omit == nil {
 		omit = func(Object) bool { return false }

@@ -34,7 +34,7 @@ func (s *Set) Body(o Object) ([]byte, error) {
 		body, err = inflateEntry(o, e)
 	}
 	if errors.Is(err, ErrMissing) {
-		body, err = s.readAnew(o.ID, err)
+		body, err = s.reread(o.ID, err)
 	}
 	if err != nil {
 		return nil, err
@@ -43,12 +43,12 @@ func (s *Set) Body(o Object) ([]byte, error) {
 	return body, nil
 }
 
-// readAnew is for a delta whose base is not here. The base may have been
-// collected meanwhile, and then the packs that did arrive hold the object in a
-// form that does without it.
-func (s *Set) readAnew(id git.ID, failure error) (body []byte, err error) {
+// reread handles a delta whose base is missing. The base may have been collected
+// meanwhile, in which case newer packs hold the object in a form that does not
+// need it.
+func (s *Set) reread(id git.ID, failure error) (body []byte, err error) {
 	if collected, ok := errors.AsType[*CollectedError](failure); ok {
-		return collected.ReadAnew(id)
+		return collected.Reread(id)
 	}
 	err = failure
 	for part := s; part != nil && errors.Is(err, ErrMissing); part = part.fallback {

@@ -93,14 +93,15 @@ func (s *Set) Or(other *Set) *Set {
 		return s
 	}
 	next := *s
-	if next.fallback = other; s.fallback != nil {
+	next.fallback = other
+	if s.fallback != nil {
 		next.fallback = s.fallback.Or(other)
 	}
 	return &next
 }
 
-// Awaiting returns a Set for one request to a copy whose packs are still
-// arriving. When something that must exist is missing it calls more, which
+// Awaiting returns a Set for one request to a replica that is still downloading
+// its packs. When an object that must exist is missing, the Set calls more, which
 // blocks and returns a fuller Set, or returns nil once nothing is pending.
 // Calls to more do not overlap.
 func (s *Set) Awaiting(more func() (*Set, error)) *Set {
@@ -109,8 +110,8 @@ func (s *Set) Awaiting(more func() (*Set, error)) *Set {
 	return &next
 }
 
-// Settled waits until no pack is still arriving, and returns the fullest Set.
-func (s *Set) Settled() (*Set, error) {
+// Complete waits until every pack has been downloaded, and returns a Set of them all.
+func (s *Set) Complete() (*Set, error) {
 	for s.pending != nil {
 		seen := s.pending.fuller.Load()
 		switch grew, err := s.pending.wait(seen); {
@@ -131,7 +132,7 @@ type pending struct {
 	fuller atomic.Pointer[Set]
 }
 
-// wait reports whether there is, at last, a fuller Set than seen.
+// wait blocks until there is a fuller Set than seen, or reports that none will come.
 func (p *pending) wait(seen *Set) (bool, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -249,7 +250,7 @@ func (s *Set) find(id *git.ID, below int, o *Object) (bool, error) {
 		}
 	}
 	for _, f := range s.single {
-		if ok, err := f.find(id, o); ok && o.Depth < below || err != nil {
+		if ok, err := f.find(id, o); (ok && o.Depth < below) || err != nil {
 			return ok, err
 		}
 	}

@@ -101,7 +101,7 @@ func (w *Writer) AddCompressed(o Object, size int64, stream []byte) error {
 
 // AddDelta stores o as a delta, from a zlib stream that inflates to size bytes.
 // The base is the object base.ID of this pack if that has been added, and is no
-// deeper than base.Depth. Otherwise the caller vouches that a pack before this
+// deeper than base.Depth. Otherwise the caller guarantees that a pack before this
 // one holds it at base.Depth or less. Neither may exceed MaxDeltaBytes.
 func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
 	h := Header{Kind: KindRefDelta, Size: size, BaseID: base.ID}

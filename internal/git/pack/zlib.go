@@ -60,7 +60,8 @@ func (z *inflater) finish() (int, error) {
 func (z *inflater) fill(dst []byte) error {
 	for len(dst) > 0 {
 		n, err := z.zlib.Read(dst)
-		if dst = dst[n:]; errors.Is(err, io.EOF) {
+		dst = dst[n:]
+		if errors.Is(err, io.EOF) {
 			if len(dst) > 0 {
 				return errStreamSize
 			}
@@ -115,7 +116,7 @@ var deflaters = bufpool.Pool[zlib.Writer]{New: func() *zlib.Writer { return zlib
 func Deflate(w io.Writer, data []byte) error {
 	z := deflaters.Get()
 	defer deflaters.Put(z)
-	defer z.Reset(nil) // A spare deflater must not keep w alive.
+	defer z.Reset(nil) // A pooled deflater must not keep w alive.
 	z.Reset(w)
 	if _, err := z.Write(data); err != nil {
 		return err

@@ -40,7 +40,7 @@ func (f *fetch) blameWants(err error) error {
 	if !errors.Is(err, pack.ErrMissing) {
 		return err
 	}
-	settled, errSettled := f.objects.Settled()
+	settled, errSettled := f.objects.Complete()
 	if errSettled != nil {
 		return errSettled
 	}

@@ -79,7 +79,7 @@ func (r *repack) add(space *scratch.Space, write func(io.Writer, *scratch.Space)
 	if err != nil {
 		return nil, err
 	}
-	skeleton, err := file.Skeleton(wal.MaxInlinePackBytes)
+	skeleton, err := file.Partial(wal.MaxInlinePackBytes)
 	r.drafts = append(r.drafts, draft{content, skeleton})
 	return file, err
 }

@@ -186,7 +186,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 	}
 	e.Push.Pack = &wal.Pack{Link: link}
 	if len(data) < bulkBytes {
-		skeleton, err := p.result.File.Skeleton(wal.MaxInlinePackBytes)
+		skeleton, err := p.result.File.Partial(wal.MaxInlinePackBytes)
 		if err != nil {
 			return wal.Verdict{}, scratch.ErrDamaged
 		}

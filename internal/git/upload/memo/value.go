@@ -76,13 +76,13 @@ func (v Value) Cut(n int) (head, tail Value) {
 // WriteTo passes the bytes to w in one call. If the file was cut short or its
 // disk fails, touching them raises a signal, which becomes an error here.
 func (v Value) WriteTo(w io.Writer) (written int64, err error) {
-	defer survive(debug.SetPanicOnFault(true), &err)
+	defer recoverFault(debug.SetPanicOnFault(true), &err)
 	defer runtime.KeepAlive(v.in)
 	n, err := w.Write(v.in.data[v.offset:][:v.length])
 	return int64(n), err
 }
 
-func survive(wasSet bool, err *error) {
+func recoverFault(wasSet bool, err *error) {
 	debug.SetPanicOnFault(wasSet)
 	switch cause := recover().(type) {
 	case nil:

@@ -16,7 +16,7 @@ type sweep struct {
 
 func (j *job) sweep() (*sweep, error) {
 	var err error
-	if j.Objects, err = j.Objects.Settled(); err != nil {
+	if j.Objects, err = j.Objects.Complete(); err != nil {
 		return nil, err
 	}
 	shelf := newShelf(j.Objects)

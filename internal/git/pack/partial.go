@@ -9,23 +9,23 @@ import (
 )
 
 const (
-	// MinLargeBlobBytes is the least that the entry of a whole blob takes if it is freight.
+	// MinLargeBlobBytes is the entry length from which a whole blob counts as large.
 	MinLargeBlobBytes = 256 << 10
-	// maxAbsentBytes bounds an entry that a skeleton lacks, since it is read into memory.
+	// maxAbsentBytes bounds an entry that a partial pack lacks, since it is read into memory.
 	maxAbsentBytes = 16 << 20
 )
 
 // IsLargeBlob reports whether o is a large whole blob. Those are most of the bytes
-// that are pushed and next to none of the objects, and no walk reads them.
+// that are pushed but very few of the objects, and no walk reads them.
 func (o Object) IsLargeBlob() bool {
 	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= MinLargeBlobBytes
 }
 
-// Skeleton returns a copy of what follows the freight with which a stored pack
-// begins: its other entries and its index. It returns nil if the pack begins with
-// none, or if that would be over maxBytes.
-func (f *File) Skeleton(maxBytes int64) (skeleton []byte, err error) {
-	defer f.survive(debug.SetPanicOnFault(true), &err)
+// Partial returns the partial pack: a copy of all that follows the large blobs at
+// the start of f, which is the other entries and the index. It returns nil if f
+// starts with no large blob, or if the result would be over maxBytes.
+func (f *File) Partial(maxBytes int64) (partial []byte, err error) {
+	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	var start int64
 	for o, err := range f.All() {
 		if err != nil {
@@ -42,18 +42,18 @@ func (f *File) Skeleton(maxBytes int64) (skeleton []byte, err error) {
 	return bytes.Clone(f.data[start-f.absentBytes:]), nil
 }
 
-// OpenSkeleton opens a stored pack of sizeBytes from its skeleton alone. The File
-// finds all that the whole pack would, and calls haul for each entry that is absent.
-// Haul may return any whole form of the object.
-func OpenSkeleton(skeleton []byte, sizeBytes int64, haul func(Object) (Entry, error)) (*File, error) {
-	f, err := open(skeleton, sizeBytes-int64(len(skeleton)))
+// OpenPartial opens a stored pack of sizeBytes from its partial pack alone. The File
+// finds every object that the whole pack would. For an entry that is absent it calls
+// readAbsent, which may return any whole form of the object.
+func OpenPartial(partial []byte, sizeBytes int64, readAbsent func(Object) (Entry, error)) (*File, error) {
+	f, err := open(partial, sizeBytes-int64(len(partial)))
 	if err == nil {
-		f.haul = haul
+		f.readAbsent = readAbsent
 	}
 	return f, err
 }
 
-// IsAbsent reports whether o's File is a skeleton that lacks its entry.
+// IsAbsent reports whether o's File is a partial pack that lacks its entry.
 func (o Object) IsAbsent() bool { return o.Offset < o.File.absentBytes }
 
 // Absent yields the objects whose entries f lacks, as far as it can read their rows.

@@ -23,35 +23,35 @@ func storeNoise(sizes ...int) *File {
 	return must(Open(out.Bytes()))
 }
 
-func TestSkeletonReadsLikeItsPackAndHaulsOnlyFreight(t *testing.T) {
+func TestPartialPackReadsLikeTheWholeAndFetchesOnlyLargeBlobs(t *testing.T) {
 	for _, small := range []int{0, 3, 2 * maxScannedRows} {
 		whole := storeNoise(append([]int{MinLargeBlobBytes, 2 * MinLargeBlobBytes}, slices.Repeat([]int{50}, small)...)...)
-		hauls := 0
-		skeleton := must(OpenSkeleton(must(whole.Skeleton(8<<10)), whole.Size(), func(o Object) (Entry, error) {
-			hauls++
+		rangeReads := 0
+		partial := must(OpenPartial(must(whole.Partial(8<<10)), whole.Size(), func(o Object) (Entry, error) {
+			rangeReads++
 			return o.Parse(whole.Bytes()[o.Offset:][:o.Length])
 		}))
 		for o := range whole.All() {
 			_, want, _ := NewSet(nil, whole).Read(o.ID)
-			if _, got, err := NewSet(nil, skeleton).Read(o.ID); err != nil || !bytes.Equal(got, want) {
+			if _, got, err := NewSet(nil, partial).Read(o.ID); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("row %d of %d: %v", o.Row, whole.Len(), err)
 			}
 		}
-		if absent := slices.Collect(skeleton.Absent()); hauls != 2 || len(absent) != 2 || skeleton.Size() != whole.Size() {
-			t.Errorf("%d hauls for %d absent entries, in a pack of %d bytes", hauls, len(absent), skeleton.Size())
+		if absent := slices.Collect(partial.Absent()); rangeReads != 2 || len(absent) != 2 || partial.Size() != whole.Size() {
+			t.Errorf("%d range reads for %d absent entries, in a pack of %d bytes", rangeReads, len(absent), partial.Size())
 		}
 	}
 }
 
-func TestPacksThatHaveNoSkeleton(t *testing.T) {
+func TestPacksThatHaveNoPartialPack(t *testing.T) {
 	for name, sizes := range map[string][]int{
-		"no freight":               {50, 50},
-		"freight is not first":     {50, MinLargeBlobBytes},
+		"no large blob":            {50, 50},
+		"large blob is not first":  {50, MinLargeBlobBytes},
 		"too much follows":         {MinLargeBlobBytes, 9 << 10},
 		"too large for the memory": {maxAbsentBytes},
 	} {
-		if skeleton, err := storeNoise(sizes...).Skeleton(8 << 10); skeleton != nil || err != nil {
-			t.Errorf("%s: %d bytes, %v", name, len(skeleton), err)
+		if partial, err := storeNoise(sizes...).Partial(8 << 10); partial != nil || err != nil {
+			t.Errorf("%s: %d bytes, %v", name, len(partial), err)
 		}
 	}
 }
@@ -68,11 +68,11 @@ func TestWholeEntryNeedsNoBase(t *testing.T) {
 	}
 }
 
-func FuzzSkeleton(f *testing.F) {
+func FuzzPartialPack(f *testing.F) {
 	whole := storeNoise(MinLargeBlobBytes, 50, 50)
-	f.Add(must(whole.Skeleton(8<<10)), whole.Size())
+	f.Add(must(whole.Partial(8<<10)), whole.Size())
 	f.Fuzz(func(t *testing.T, data []byte, size int64) {
-		file, err := OpenSkeleton(data, size, func(Object) (Entry, error) { return Entry{}, errors.ErrUnsupported })
+		file, err := OpenPartial(data, size, func(Object) (Entry, error) { return Entry{}, errors.ErrUnsupported })
 		if err != nil {
 			return
 		}
