@@ -50,7 +50,7 @@ func (s *step) keepInline(e *wal.Entry) {
 	if len(e.Inline) > 0 {
 		s.inline[e.Push.Pack.Link.Name()] = e.Inline
 	}
-	maps.Copy(s.inline, e.Skeletons)
+	maps.Copy(s.inline, e.PartialPacks)
 }
 
 // Preload starts to build the copy, packs included, if its index is known to
@@ -62,20 +62,20 @@ func (c *Replica) Preload() bool {
 		return false
 	}
 	c.wanted = true
-	c.startAdvance()
-	c.startDownloads()
+	c.startAdvanceLocked()
+	c.startDownloadsLocked()
 	return true
 }
 
-func (c *Replica) behind() bool {
+func (c *Replica) behindLocked() bool {
 	return c.wanted && c.head.Known() && (c.current == nil || c.head.After(c.current.head) || c.rebase != nil)
 }
 
-// startAdvance is called, with the lock held, whenever there may be work.
-func (c *Replica) startAdvance() {
-	if !c.running && c.behind() {
+// startAdvanceLocked is called, with the lock held, whenever there may be work.
+func (c *Replica) startAdvanceLocked() {
+	if !c.running && c.behindLocked() {
 		c.running = true
-		c.spawn(c.advance)
+		c.spawnLocked(c.advance)
 	}
 }
 
@@ -83,8 +83,8 @@ func (c *Replica) advance() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer func() { c.running = false }()
-	for attempts := 0; c.behind() && c.ctx.Err() == nil; {
-		err := c.advanceOnce()
+	for attempts := 0; c.behindLocked() && c.ctx.Err() == nil; {
+		err := c.advanceOnceLocked()
 		if err == nil {
 			attempts = 0
 			continue
@@ -96,7 +96,7 @@ func (c *Replica) advance() {
 		if !again {
 			c.failure = fmt.Errorf("follow the log of %s: %w", c.repo, err)
 			c.failures++
-			c.notify()
+			c.notifyLocked()
 			return
 		}
 	}
@@ -112,19 +112,19 @@ func (c *Replica) worthRetrying(err error) bool {
 	return c.Repair(err)
 }
 
-// advanceOnce is called with the lock held, and lets go of it while it works.
-func (c *Replica) advanceOnce() error {
+// advanceOnceLocked is called with the lock held, and lets go of it while it works.
+func (c *Replica) advanceOnceLocked() error {
 	if c.rebase != nil {
-		c.applyRebase()
+		c.applyRebaseLocked()
 		return nil
 	}
 	var from *wal.State
 	if c.current != nil {
-		snapshot := c.snapshot()
+		snapshot := c.snapshotLocked()
 		defer snapshot.Release()
 		from = snapshot.State
 		if c.head.Index.Contradicts(c.current.head.Index) {
-			c.diverged()
+			c.restartDivergedLocked()
 			return nil
 		}
 	}
@@ -133,7 +133,7 @@ func (c *Replica) advanceOnce() error {
 	next, err := c.catchUp(from, head)
 	c.mu.Lock()
 	if from != nil && errors.Is(err, wal.ErrDiverged) {
-		c.diverged()
+		c.restartDivergedLocked()
 		return nil
 	}
 	if err != nil {
@@ -143,17 +143,17 @@ func (c *Replica) advanceOnce() error {
 		releaseTables(next.tables)
 		return nil
 	}
-	c.publish(next)
-	c.startRebase()
+	c.publishLocked(next)
+	c.startRebaseLocked()
 	return nil
 }
 
-// diverged starts again from the checkpoint of a head that does not continue the
-// view. The lock is held.
-func (c *Replica) diverged() {
+// restartDivergedLocked starts again from the checkpoint of a head that does not continue the
+// view.
+func (c *Replica) restartDivergedLocked() {
 	c.set.config.Log.Error("the index does not continue the log that this copy has applied, "+
 		"as after a restore of the bucket; rebuilding the copy", "repo", c.repo)
-	c.reset()
+	c.resetLocked()
 }
 
 // catchUp computes the state at head, from an earlier one if that will do.

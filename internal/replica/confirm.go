@@ -20,8 +20,8 @@ const (
 	// its connections. The gap then doubles with every read, up to maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
-	// Lately is how old a head [Replica.RecentHead] accepts.
-	Lately = time.Second
+	// RecentAge is how old a head [Replica.RecentHead] accepts.
+	RecentAge = time.Second
 )
 
 // ErrUnconfirmed means that the bucket did not say what the present state is.
@@ -96,7 +96,7 @@ func (c *Replica) Recent(ctx context.Context) (*Snapshot, error) {
 // RecentHead is Recent for a caller that needs only the index.
 func (c *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 	c.mu.Lock()
-	head, recent := c.head, time.Since(c.confirmed) < Lately || time.Since(c.lastActivity) < Lately
+	head, recent := c.head, time.Since(c.confirmed) < RecentAge || time.Since(c.lastActivity) < RecentAge
 	c.mu.Unlock()
 	if recent {
 		return head, nil
@@ -107,7 +107,7 @@ func (c *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 // ConfirmHead is Confirm for a caller that needs only the index.
 func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	c.mu.Lock()
-	read := c.nextRead()
+	read := c.nextReadLocked()
 	c.mu.Unlock()
 	return c.awaitRead(ctx, read)
 }
@@ -121,14 +121,14 @@ func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 // without storage that pack may never come.
 func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm func() (*Snapshot, error), err error) {
 	c.mu.Lock()
-	if !c.busy() {
+	if !c.busyLocked() {
 		c.mu.Unlock()
 		s, err = c.Confirm(ctx)
 		return s, nil, err
 	}
 	defer c.mu.Unlock()
-	s = c.snapshot()
-	s.confirmation = c.nextRead()
+	s = c.snapshotLocked()
+	s.confirmation = c.nextReadLocked()
 	return s, func() (*Snapshot, error) {
 		head, err := c.awaitRead(ctx, s.confirmation)
 		if err != nil {
@@ -138,9 +138,9 @@ func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confi
 	}, nil
 }
 
-// busy reports whether the copy is following a stream of commits. The lock is held.
-func (c *Replica) busy() bool {
-	return c.current != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < Lately
+// busyLocked reports whether the copy is following a stream of commits.
+func (c *Replica) busyLocked() bool {
+	return c.current != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < RecentAge
 }
 
 func (c *Replica) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
@@ -154,23 +154,23 @@ func (c *Replica) awaitRead(ctx context.Context, read *indexRead) (commit.Head, 
 	}
 }
 
-// nextRead returns a read that has not yet been sent. The lock is held.
-func (c *Replica) nextRead() *indexRead {
+// nextReadLocked returns a read that has not yet been sent.
+func (c *Replica) nextReadLocked() *indexRead {
 	if c.next != nil {
 		return c.next
 	}
 	read := &indexRead{done: make(chan struct{})}
-	wait := c.gapBeforeRead()
+	wait := c.gapBeforeReadLocked()
 	c.next = read
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		wait()
 		c.send(read)
 	})
 	return read
 }
 
-// gapBeforeRead returns how to wait until a read may be sent. The lock is held.
-func (c *Replica) gapBeforeRead() (wait func()) {
+// gapBeforeReadLocked returns how to wait until a read may be sent.
+func (c *Replica) gapBeforeReadLocked() (wait func()) {
 	if len(c.sent) == 0 {
 		return func() {}
 	}
@@ -192,7 +192,7 @@ func (c *Replica) send(read *indexRead) {
 	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
 	known, condition := c.head, c.head
 	dated := c.seen.Known() && c.seen.Index.Fingerprint() == known.Index.Fingerprint()
-	if known.Known() && !dated && time.Since(c.seenAt) > Lately {
+	if known.Known() && !dated && time.Since(c.seenAt) > RecentAge {
 		// Only a full answer has a time, and the next swap will erase it.
 		condition, c.seenAt = commit.Head{}, time.Now()
 	}
@@ -212,7 +212,7 @@ func (c *Replica) send(read *indexRead) {
 		close(read.done)
 		c.sent = slices.Delete(c.sent, i, i+1)
 	default:
-		c.heard(known, head)
+		c.applyIndexReadLocked(known, head)
 		// This read was sent after all that came before it, so it serves their
 		// requests too. One slow read thus delays nobody on a busy server.
 		for _, earlier := range c.sent[:i+1] {
@@ -223,8 +223,8 @@ func (c *Replica) send(read *indexRead) {
 	}
 }
 
-// heard takes in what the bucket answered when known was the latest head.
-func (c *Replica) heard(known, head commit.Head) {
+// applyIndexReadLocked takes in what the bucket answered when known was the latest head.
+func (c *Replica) applyIndexReadLocked(known, head commit.Head) {
 	c.confirmed = time.Now()
 	if !head.Modified.IsZero() && head.Version != c.seen.Version {
 		c.seen, c.seenAt = head, c.confirmed
@@ -232,23 +232,23 @@ func (c *Replica) heard(known, head commit.Head) {
 	if head.Version != known.Version && !head.After(known) {
 		// Someone has put an older index back. The bucket is the truth.
 		c.head, c.rolledBack = head, true
-		c.diverged()
+		c.restartDivergedLocked()
 		return
 	}
 	c.rolledBack = c.rolledBack && head.Index.Position <= known.Index.Position
-	c.learn(head)
+	c.learnLocked(head)
 }
 
-// learn takes in a head from any source. The lock is held.
-func (c *Replica) learn(head commit.Head) {
+// learnLocked takes in a head from any source.
+func (c *Replica) learnLocked(head commit.Head) {
 	// A head that is no news starts an advance too: the last one may have failed, or
 	// no state was wanted when the head first came.
-	defer c.startAdvance()
+	defer c.startAdvanceLocked()
 	if !head.After(c.head) {
 		return
 	}
 	if c.head.Known() {
-		c.noteActivity()
+		c.noteActivityLocked()
 	}
 	c.head = head
 }
@@ -263,7 +263,7 @@ func (s *Set) Hinted(repo string, position uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	behind := c.current != nil && uint64(c.head.Index.Position) < position
-	if behind && time.Since(c.lastSent) > Lately && time.Since(c.lastActivity) > Lately {
-		c.nextRead()
+	if behind && time.Since(c.lastSent) > RecentAge && time.Since(c.lastActivity) > RecentAge {
+		c.nextReadLocked()
 	}
 }

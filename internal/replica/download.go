@@ -16,11 +16,11 @@ import (
 
 const (
 	retryPause = 500 * time.Millisecond
-	// maxAnticipatedNames covers the forms in which Git asks for a few refs.
-	maxAnticipatedNames = 32
-	// downloadPatience is how long a download may keep failing before those who
+	// maxPrefetchNames covers the forms in which Git asks for a few refs.
+	maxPrefetchNames = 32
+	// downloadFailureGrace is how long a download may keep failing before those who
 	// wait for it are told.
-	downloadPatience = 8 * time.Second
+	downloadFailureGrace = 8 * time.Second
 	// A cold copy takes packs of over longDownloadBytes a few at a time, oldest
 	// first. If all shared the line, none would be of use until the very end.
 	longDownloadBytes = 128 << 20
@@ -28,20 +28,20 @@ const (
 	// A checkpoint lists the hundreds of small packs that were pushed during its
 	// fold. Each download needs a connection, so only so many run at once.
 	maxSmallDownloads = 8
-	// maxHurriedBytes covers a push that is not a bulk one, and a fold.
-	maxHurriedBytes = 16 << 20
+	// maxForegroundBytes covers a push that is not a bulk one, and a fold.
+	maxForegroundBytes = 16 << 20
 	// maxStagger bounds how long an isolated copy puts off a download.
 	maxStagger = 6 * time.Second
 )
 
-// startDownloads makes the copy fetch its packs, from now on. One that is only
-// asked for refs never does. The lock is held.
-func (c *Replica) startDownloads() {
+// startDownloadsLocked makes the copy fetch its packs, from now on. One that is only
+// asked for refs never does.
+func (c *Replica) startDownloadsLocked() {
 	c.downloading = true
-	c.downloadPending()
+	c.downloadPendingLocked()
 }
 
-func (c *Replica) downloadPending() {
+func (c *Replica) downloadPendingLocked() {
 	long := 0
 	for _, p := range c.pending {
 		if !c.warm && p.link.Size > longDownloadBytes {
@@ -50,28 +50,28 @@ func (c *Replica) downloadPending() {
 			}
 		}
 		if p.stopDownload == nil {
-			c.startDownload(p)
+			c.startDownloadLocked(p)
 		}
 	}
 }
 
-func (c *Replica) startDownload(p *localPack) {
+func (c *Replica) startDownloadLocked(p *localPack) {
 	var ctx context.Context
 	ctx, p.stopDownload = context.WithCancel(c.ctx)
-	if c.canSpare(p) {
+	if c.isBackgroundLocked(p) {
 		ctx = bucket.InBackground(ctx)
 	}
 	// A pack takes a while to reach the bottom of the tree. It is often wanted at
 	// once, but on one server or two, which take it from the bucket.
-	delay := c.stagger(p)
-	if delay > 0 || c.warm && p.link.Size <= maxHurriedBytes {
-		p.hurried, p.hurry = context.WithCancel(context.Background())
+	delay := c.staggerLocked(p)
+	if delay > 0 || c.warm && p.link.Size <= maxForegroundBytes {
+		p.promoted, p.promote = context.WithCancel(context.Background())
 	}
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		if delay > 0 {
 			select {
 			case <-time.After(delay):
-			case <-p.hurried.Done():
+			case <-p.promoted.Done():
 			case <-ctx.Done():
 			}
 		}
@@ -79,17 +79,17 @@ func (c *Replica) startDownload(p *localPack) {
 	})
 }
 
-// canSpare reports whether other packs stand in for one that is on its way, so that
-// it may take its time. The lock is held.
-func (c *Replica) canSpare(p *localPack) bool {
-	return c.warm && !p.pushed && (p.staged || len(c.leftovers) > 0)
+// isBackgroundLocked reports whether other packs stand in for one that is on its way, so that
+// it may take its time.
+func (c *Replica) isBackgroundLocked(p *localPack) bool {
+	return c.warm && !p.pushed && (p.staged || len(c.superseded) > 0)
 }
 
-// stagger returns how long a download should wait, unless it is hurried. Servers
+// staggerLocked returns how long a download should wait, unless it is hurried. Servers
 // that reach no peer all take a repack's output from the bucket, and should not
 // do so at the same moment.
-func (c *Replica) stagger(p *localPack) time.Duration {
-	if !c.canSpare(p) || p.link.Size < minBackgroundBytes || !c.set.config.Peers.Isolated() {
+func (c *Replica) staggerLocked(p *localPack) time.Duration {
+	if !c.isBackgroundLocked(p) || p.link.Size < minBackgroundBytes || !c.set.config.Peers.Isolated() {
 		return 0
 	}
 	return random.Below(maxStagger)
@@ -152,7 +152,7 @@ func (c *Replica) arrived(p *localPack, local localFile, file *pack.File) {
 	c.filesChanged = c.filesChanged || local.mapped != nil
 	c.setsChanged = c.setsChanged || p.mayReplace() && !p.pushed || p.condemned
 	c.added = append(c.added, file)
-	c.republish()
+	c.republishLocked()
 }
 
 func (c *Replica) failed(p *localPack, err error) {
@@ -162,31 +162,31 @@ func (c *Replica) failed(p *localPack, err error) {
 		p.failingSince = time.Now()
 		c.set.config.Log.Info("cannot download a pack yet", "repo", c.repo, "error", err)
 	}
-	lasting := time.Since(p.failingSince) > downloadPatience || errors.Is(err, pack.ErrVersion) || errors.Is(err, bucket.ErrUnavailable)
-	if lasting && !slices.Contains(c.leftovers, p) {
+	lasting := time.Since(p.failingSince) > downloadFailureGrace || errors.Is(err, pack.ErrVersion) || errors.Is(err, bucket.ErrUnavailable)
+	if lasting && !slices.Contains(c.superseded, p) {
 		c.downloadFailure = fmt.Errorf("download a pack of %s: %w", c.repo, err)
 		c.downloadFailures++
 	}
 	switch {
-	case errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.leftovers, p):
+	case errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.superseded, p):
 		// It was swept before it arrived. Its objects will come with what replaced it.
-		c.dropLeftoversIf(func(other *localPack) bool { return other == p })
-		c.republish()
+		c.dropSupersededIfLocked(func(other *localPack) bool { return other == p })
+		c.republishLocked()
 	case errors.Is(err, bucket.ErrNotFound):
-		c.nextRead() // A newer index names what replaced it.
+		c.nextReadLocked() // A newer index names what replaced it.
 	case errors.Is(err, cache.ErrFull):
-		c.dropLeftovers()
-		c.releaseKept(0)
-		c.republish()
+		c.dropSupersededLocked()
+		c.releaseKeptLocked(0)
+		c.republishLocked()
 	}
-	c.notify()
+	c.notifyLocked()
 }
 
-// Anticipate hears of refs that a client is about to fetch. If their objects are not
+// Prefetch hears of refs that a client is about to fetch. If their objects are not
 // here it sends for them now, two reads of the index before the fetch would. Names
 // that are not refs are ignored.
-func (c *Replica) Anticipate(names []string) {
-	if len(names) == 0 || len(names) > maxAnticipatedNames {
+func (c *Replica) Prefetch(names []string) {
+	if len(names) == 0 || len(names) > maxPrefetchNames {
 		return
 	}
 	s, ok := c.present()
@@ -200,24 +200,24 @@ func (c *Replica) Anticipate(names []string) {
 			continue
 		}
 		if tip, here, _ := s.current.all.Find(ref.ID); here {
-			c.haulAhead(tip)
+			c.prefetchLargeBlobs(tip)
 		} else {
 			c.mu.Lock()
-			c.hurryDownloads()
+			c.promoteDownloadsLocked()
 			c.mu.Unlock()
 		}
 	}
 }
 
-// waitForPacks is [Replica.wait] for someone who needs a download to finish. Only
+// waitForPacksLocked is [Replica.wait] for someone who needs a download to finish. Only
 // a failure during the wait counts: a long download may well have begun badly.
-func (c *Replica) waitForPacks(ctx context.Context) error {
+func (c *Replica) waitForPacksLocked(ctx context.Context) error {
 	c.packWaiters.Add(1)
 	defer c.packWaiters.Add(-1)
 	failures, downloadFailures := c.failures, c.downloadFailures
-	c.startAdvance()
-	c.hurryDownloads()
-	if err := c.wait(ctx, func() bool { return true }); err != nil {
+	c.startAdvanceLocked()
+	c.promoteDownloadsLocked()
+	if err := c.waitLocked(ctx, func() bool { return true }); err != nil {
 		return err
 	}
 	if c.current == nil && c.failures != failures {

@@ -95,7 +95,7 @@ func (f *feeds) join(repo wal.Repo) chan []byte {
 func (f *feeds) leave(repo wal.Repo, child chan []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.keepIf(repo, func(other chan []byte) bool { return other != child })
+	f.keepIfLocked(repo, func(other chan []byte) bool { return other != child })
 }
 
 // send never blocks. It calls build only if there is someone to send to.
@@ -106,7 +106,7 @@ func (f *feeds) send(repo wal.Repo, build func() []byte) {
 		return
 	}
 	message := wal.AppendField(nil, build())
-	f.keepIf(repo, func(child chan []byte) bool {
+	f.keepIfLocked(repo, func(child chan []byte) bool {
 		select {
 		case child <- message:
 			return true
@@ -117,7 +117,7 @@ func (f *feeds) send(repo wal.Repo, build func() []byte) {
 	})
 }
 
-func (f *feeds) keepIf(repo wal.Repo, keep func(chan []byte) bool) {
+func (f *feeds) keepIfLocked(repo wal.Repo, keep func(chan []byte) bool) {
 	f.children[repo] = slices.DeleteFunc(f.children[repo], func(child chan []byte) bool { return !keep(child) })
 	if len(f.children[repo]) == 0 {
 		delete(f.children, repo)
@@ -155,7 +155,7 @@ func (s *Set) learn(repo wal.Repo, head commit.Head) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if !c.rolledBack {
-			c.learn(head)
+			c.learnLocked(head)
 		}
 	}
 }

@@ -129,8 +129,8 @@ func (c *Replica) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 	if r.timeout > waitedTimeout {
 		go c.giveUpIfAwaited(ctx, r, cancel)
 	}
-	if r.hurried != nil {
-		defer context.AfterFunc(r.hurried, cancel)()
+	if r.promoted != nil {
+		defer context.AfterFunc(r.promoted, cancel)()
 	}
 	request, err := json.Marshal(r.chunkRequest)
 	if err != nil {
@@ -179,7 +179,7 @@ func (s *Set) serveChunk(ctx context.Context, from cluster.Member, body []byte, 
 		if data, release, ok := s.config.Cache.Chunk(ctx, r.Key, r.Offset, r.Chunk); ok {
 			defer release()
 			if r.Pace != 0 {
-				return s.pacer.write(ctx, w, data, max(r.Pace, crowdBytesPerSecond))
+				return s.pacer.write(ctx, w, data, max(r.Pace, minPaceBytesPerSecond))
 			}
 			_, err := w.Write(data)
 			return err

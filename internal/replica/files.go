@@ -117,7 +117,7 @@ func (c *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err == nil {
-			c.keepAWhile(onDisk(link, file))
+			c.keepAWhileLocked(onDisk(link, file))
 		}
 	}
 	return err
@@ -128,15 +128,15 @@ type keptFile struct {
 	since time.Time
 }
 
-// keepAWhile holds a file for keepTime. The lock is held.
-func (c *Replica) keepAWhile(f localFile) {
+// keepAWhileLocked holds a file for keepTime.
+func (c *Replica) keepAWhileLocked(f localFile) {
 	if c.ctx.Err() == nil {
 		f.retain()
 		c.kept = append(c.kept, keptFile{f, time.Now()})
 	}
 }
 
-func (c *Replica) releaseKept(age time.Duration) {
+func (c *Replica) releaseKeptLocked(age time.Duration) {
 	c.kept = slices.DeleteFunc(c.kept, func(f keptFile) bool {
 		old := time.Since(f.since) >= age
 		if old {

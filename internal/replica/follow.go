@@ -36,9 +36,9 @@ const (
 type following struct {
 	heads        int
 	lastActivity time.Time
-	// warm says that all packs have been here at some time, and held that the
+	// warm says that all packs have been here at some time, and advertised that the
 	// peers have been told.
-	warm, held bool
+	warm, advertised bool
 
 	// parent feeds this copy. It is zero if nobody does.
 	parent   cluster.Member
@@ -46,33 +46,33 @@ type following struct {
 	// committer is the peer that last committed for this copy.
 	committer     cluster.Member
 	committerSeen time.Time
-	// Until shunUntil, no peer is asked for what must come within shunnedAfter.
-	shunUntil    time.Time
-	shunnedAfter time.Duration
-	// Until forsakenUntil, no peer is asked while a request is waiting for a pack.
-	forsakenUntil time.Time
+	// Until backOffUntil, no peer is asked for what must come within backOffWithin.
+	backOffUntil  time.Time
+	backOffWithin time.Duration
+	// Until packBackOffUntil, no peer is asked while a request is waiting for a pack.
+	packBackOffUntil time.Time
 }
 
-// noteActivity counts a new head. The lock is held.
-func (c *Replica) noteActivity() {
+// noteActivityLocked counts a new head.
+func (c *Replica) noteActivityLocked() {
 	if time.Since(c.lastActivity) > quietTime {
 		c.heads = 0
 	}
 	c.lastActivity = time.Now()
 	if c.heads++; c.heads == busyHeads {
-		c.tendFeed()
+		c.updateFeedLocked()
 	}
 }
 
-// tendFeed keeps the copy in its place in the tree. The lock is held.
-func (c *Replica) tendFeed() {
+// updateFeedLocked keeps the copy in its place in the tree.
+func (c *Replica) updateFeedLocked() {
 	if c.current == nil {
 		return
 	}
 	busy := c.heads >= busyHeads && time.Since(c.lastActivity) < quietTime
 	c.warm = c.warm || c.downloading && c.covers(c.current.state.Base+1)
 	c.costly.Store(busy || sizeOf(c.current.state, largeBytes) >= largeBytes)
-	c.setHeld(c.warm && c.costly.Load())
+	c.advertiseLocked(c.warm && c.costly.Load())
 	var parent cluster.Member
 	if busy {
 		parent = c.findParent(feedFanout, c.parent)
@@ -88,12 +88,12 @@ func (c *Replica) tendFeed() {
 	}
 	var ctx context.Context
 	ctx, c.stopFeed = context.WithCancel(c.ctx)
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
 			err := c.set.readFeed(ctx, c.repo, parent)
 			c.set.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
 			c.mu.Lock()
-			c.tendFeed() // A parent that has died has left the ranking by now.
+			c.updateFeedLocked() // A parent that has died has left the ranking by now.
 			c.mu.Unlock()
 		}
 	})
@@ -114,10 +114,10 @@ func sizeOf(state *wal.State, enough int64) (bytes int64) {
 	return bytes
 }
 
-func (c *Replica) setHeld(held bool) {
-	if held != c.held {
-		c.held = held
-		c.set.config.Peers.SetWarm(string(c.repo), held)
+func (c *Replica) advertiseLocked(advertised bool) {
+	if advertised != c.advertised {
+		c.advertised = advertised
+		c.set.config.Peers.SetWarm(string(c.repo), advertised)
 	}
 }
 
@@ -125,17 +125,17 @@ func (c *Replica) setHeld(held bool) {
 // outranks its child, unless the child has left its own ranking.
 func (c *Replica) findParent(fanout int, present cluster.Member) cluster.Member {
 	peers := c.set.config.Peers
-	self, holders := peers.Self(), peers.WarmPeers(string(c.repo))
-	holds := make(map[cluster.Member]bool, len(holders))
-	for _, m := range holders {
-		holds[m] = true
+	self, warmPeers := peers.Self(), peers.WarmPeers(string(c.repo))
+	isWarm := make(map[cluster.Member]bool, len(warmPeers))
+	for _, m := range warmPeers {
+		isWarm[m] = true
 	}
 	var above []cluster.Member
 	for i, m := range peers.Rank(string(c.repo)) {
 		if m == self {
 			break
 		}
-		if i == 0 || holds[m] {
+		if i == 0 || isWarm[m] {
 			above = append(above, m)
 		}
 	}

@@ -28,7 +28,7 @@ func (c *Replica) Withdraw(keys []string) {
 	c.set.Open(c.repo) // The copy must not be evicted meanwhile.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(c.ctx, withdrawTimeout)
 		defer cancel()

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	restores, repairs      prometheus.Counter
 	fromPeers, fromBucket  prometheus.Counter
-	hauled                 prometheus.Counter
+	rangeReadBytes         prometheus.Counter
 	confirmSeconds, commit prometheus.Observer
 }
 
@@ -47,7 +47,7 @@ func newMetrics(s *Set) metrics {
 	return metrics{
 		restores:       counter("kedge_replica_restores_total", "Copies built from a checkpoint, or from the start of their log."),
 		repairs:        counter("kedge_replica_repairs_total", "Local files found to be damaged."),
-		hauled:         counter("kedge_replica_range_read_bytes_total", "Large blobs read from the bucket because a request wanted them."),
+		rangeReadBytes: counter("kedge_replica_range_read_bytes_total", "Large blobs read from the bucket because a request wanted them."),
 		fromPeers:      fetched.WithLabelValues("peer"),
 		fromBucket:     fetched.WithLabelValues("bucket"),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a copy is fresh, catching up included."),

@@ -18,34 +18,34 @@ const (
 	// minBackgroundBytes is the size below which a pack is not worth slowing.
 	minBackgroundBytes = 1 << 20
 
-	// In a crowd, the last copy's parent sends a repack's output at crowdBytesPerSecond,
-	// or as much faster as will have all that the copy lacks there within maxCrowdLag.
-	crowdBytesPerSecond = 5 << 20
-	maxCrowdLag         = 20 * time.Second
+	// In a crowd, the last copy's parent sends a repack's output at minPaceBytesPerSecond,
+	// or as much faster as will have all that the copy lacks there within maxDistributionLag.
+	minPaceBytesPerSecond = 5 << 20
+	maxDistributionLag    = 20 * time.Second
 )
 
-// sparePace returns the pace for a pack that others stand in for. Hundreds of copies
+// backgroundPaceLocked returns the pace for a pack that others stand in for. Hundreds of copies
 // share machines, disks and switches, and together would take it at gigabytes a
 // second. Each level of the tree has twice as many as the one above, so it gets half
-// the pace, and the whole crowd takes the pack in one low, even stream. The lock is held.
-func (c *Replica) sparePace() int64 {
+// the pace, and the whole crowd takes the pack in one low, even stream.
+func (c *Replica) backgroundPaceLocked() int64 {
 	peers := c.set.config.Peers
-	holders := peers.WarmPeers(string(c.repo))
-	place := slices.Index(holders, peers.Self())
-	if len(holders) <= manyReplicas || place <= 0 || c.packWaiters.Load() > 0 {
+	warmPeers := peers.WarmPeers(string(c.repo))
+	place := slices.Index(warmPeers, peers.Self())
+	if len(warmPeers) <= manyReplicas || place <= 0 || c.packWaiters.Load() > 0 {
 		return backgroundBytesPerSecond
 	}
-	return min(backgroundBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(holders))/int64(place))
+	return min(backgroundBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(warmPeers))/int64(place))
 }
 
 func lastPace(missingBytes int64) int64 {
-	return max(crowdBytesPerSecond, packFanout*missingBytes/int64(maxCrowdLag/time.Second))
+	return max(minPaceBytesPerSecond, packFanout*missingBytes/int64(maxDistributionLag/time.Second))
 }
 
-// CrowdLag returns how much longer a repack's output takes to reach every copy, for
+// DistributionLag returns how much longer a repack's output takes to reach every copy, for
 // there being many. The upper levels of the tree take as long in all as the last.
-func (c *Replica) CrowdLag(bytes int64) time.Duration {
-	if c.otherCopies() < manyReplicas {
+func (c *Replica) DistributionLag(bytes int64) time.Duration {
+	if c.otherReplicas() < manyReplicas {
 		return 0
 	}
 	return 2 * timeAt(packFanout*bytes, lastPace(bytes))

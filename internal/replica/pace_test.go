@@ -16,9 +16,9 @@ type placed struct {
 }
 
 func (p placed) WarmPeers(string) []cluster.Member {
-	holders := make([]cluster.Member, p.set)
-	holders[p.place] = p.Self()
-	return holders
+	warmPeers := make([]cluster.Member, p.set)
+	warmPeers[p.place] = p.Self()
+	return warmPeers
 }
 
 func TestPaceFallsDownTheTreeAndRisesWithTheBacklog(t *testing.T) {
@@ -39,7 +39,7 @@ func TestPaceFallsDownTheTreeAndRisesWithTheBacklog(t *testing.T) {
 			defer c.mu.Unlock()
 			c.pending = []*localPack{{link: bucket.Link{Size: test.missingMiB << 20}}}
 			c.packWaiters.Store(test.waiters)
-			if pace := c.sparePace() >> 20; pace != test.wantedMiB {
+			if pace := c.backgroundPaceLocked() >> 20; pace != test.wantedMiB {
 				t.Errorf("%d MiB a second", pace)
 			}
 		})

@@ -21,9 +21,9 @@ var ErrSuperseded = errors.New("pack has been replaced")
 type localPack struct {
 	localFile
 	// link is what the copy holds: the pack, or only its skeleton, if that is set.
-	link     bucket.Link
-	skeleton *skeleton
-	file     *pack.File
+	link    bucket.Link
+	partial *partial
+	file    *pack.File
 	// pushed says that the pack is as a client sent it, and not a repack's.
 	pushed bool
 	// staged says that it came beside the packs whose objects it holds, and that
@@ -34,14 +34,14 @@ type localPack struct {
 	// liveIn is the generation in which the pack was last seen live.
 	liveIn    wal.Generation
 	condemned bool
-	// heirs, for a leftover, is live packs that together took over its objects.
-	heirs []*localPack
+	// successors, for a leftover, is live packs that together took over its objects.
+	successors []*localPack
 
 	stopDownload context.CancelFunc
-	// hurried ends once a request is waiting for the pack. It is nil if that
+	// promoted ends once a request is waiting for the pack. It is nil if that
 	// would change nothing, as for a pack too large to take from the bucket.
-	hurried      context.Context
-	hurry        context.CancelFunc
+	promoted     context.Context
+	promote      context.CancelFunc
 	dropped      bool
 	failingSince time.Time
 }
@@ -77,23 +77,23 @@ func (o *objects) missingBytes() (total int) {
 	return total
 }
 
-// holdings is the files that a copy holds.
+// localFiles is the files that a copy holds.
 //
 // A repack must never make a request wait, so the packs that it replaces stay on
 // as leftovers until its outputs have arrived. But only the listed packs say that an
 // object exists, so a leftover stays only while all of its objects are sure to be in
 // live ones. Within a generation they are, unless it was condemned. Once the
 // generation closes, they are only if all of its heirs are still live.
-type holdings struct {
+type localFiles struct {
 	objects
 	// of is the state for which objects was computed.
-	of        *wal.State
-	leftovers []*localPack
-	tables    []*localTable
-	kept      []keptFile
+	of         *wal.State
+	superseded []*localPack
+	tables     []*localTable
+	kept       []keptFile
 
 	downloading bool
-	hurrying    allowance
+	foreground  foregroundBudget
 	// packWaiters counts the requests that are waiting for a download.
 	packWaiters atomic.Int64
 	// downloadFailure is the last that came after [downloadPatience] had run out.
@@ -106,8 +106,8 @@ type holdings struct {
 	filesChanged, setsChanged bool
 }
 
-// listPacks brings the holdings in step with a state. The lock is held.
-func (c *Replica) listPacks(state *wal.State, inline map[string][]byte) {
+// listPacksLocked brings the holdings in step with a state.
+func (c *Replica) listPacksLocked(state *wal.State, inline map[string][]byte) {
 	old := c.of
 	c.of = state
 	if old != nil && !state.Continues(old) {
@@ -115,24 +115,24 @@ func (c *Replica) listPacks(state *wal.State, inline map[string][]byte) {
 	}
 	if old != nil && old.Generation == state.Generation && old.Born == state.Born &&
 		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
-		c.appendPacks(state.Packs[len(old.Packs):], old.Position, inline)
+		c.appendPacksLocked(state.Packs[len(old.Packs):], old.Position, inline)
 	} else {
-		c.relistPacks(old, inline)
+		c.relistPacksLocked(old, inline)
 	}
-	if len(c.leftovers) > 0 && !slices.ContainsFunc(c.pending, (*localPack).mayReplace) {
-		c.dropLeftovers()
+	if len(c.superseded) > 0 && !slices.ContainsFunc(c.pending, (*localPack).mayReplace) {
+		c.dropSupersededLocked()
 	}
-	c.updateSets()
+	c.updateSetsLocked()
 	if c.downloading {
-		c.downloadPending()
+		c.downloadPendingLocked()
 	}
 }
 
-// appendPacks is the path that nearly every batch of pushes takes. Its cost does
+// appendPacksLocked is the path that nearly every batch of pushes takes. Its cost does
 // not depend on how many packs there are.
-func (c *Replica) appendPacks(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
+func (c *Replica) appendPacksLocked(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
 	for _, listed := range packs {
-		p := c.newPack(listed, inline)
+		p := c.newPackLocked(listed, inline)
 		p.after = after
 		c.listed = append(c.listed, p)
 		if p.file != nil {
@@ -143,20 +143,20 @@ func (c *Replica) appendPacks(packs []*wal.Pack, after wal.Position, inline map[
 	}
 }
 
-// relistPacks follows a repack, a collection or a restore.
-func (c *Replica) relistPacks(old *wal.State, inline map[string][]byte) {
+// relistPacksLocked follows a repack, a collection or a restore.
+func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 	var fresh []*localPack
-	held := slices.Concat(c.listed, c.leftovers)
-	unlisted := make(map[string]*localPack, len(held))
-	for _, p := range held {
+	local := slices.Concat(c.listed, c.superseded)
+	unlisted := make(map[string]*localPack, len(local))
+	for _, p := range local {
 		unlisted[p.name] = p
 	}
-	c.listed, c.pending, c.leftovers = nil, nil, nil
+	c.listed, c.pending, c.superseded = nil, nil, nil
 	for _, listed := range c.of.Packs {
 		name := listed.Link.Name()
 		p := unlisted[name]
 		if delete(unlisted, name); p == nil {
-			p = c.newPack(listed, inline)
+			p = c.newPackLocked(listed, inline)
 			fresh = append(fresh, p)
 		}
 		if old == nil {
@@ -168,24 +168,24 @@ func (c *Replica) relistPacks(old *wal.State, inline map[string][]byte) {
 			c.pending = append(c.pending, p)
 		}
 	}
-	for _, p := range held {
+	for _, p := range local {
 		switch {
 		case unlisted[p.name] == nil:
-		case p.file == nil && (p.hurry == nil || !p.pushed) || old == nil || old.Born != c.of.Born:
-			c.dropPack(p)
+		case p.file == nil && (p.promote == nil || !p.pushed) || old == nil || old.Born != c.of.Born:
+			c.dropPackLocked(p)
 		default:
-			c.leftovers = append(c.leftovers, p)
+			c.superseded = append(c.superseded, p)
 			if p.file == nil {
 				// A push that is nearly here will come long before what replaces it.
 				c.pending = append(c.pending, p)
 			}
-			if p.heirs == nil && old.Generation == c.of.Generation {
-				p.heirs = fresh
+			if p.successors == nil && old.Generation == c.of.Generation {
+				p.successors = fresh
 			}
 		}
 	}
 	if old != nil && old.Generation != c.of.Generation {
-		c.renewLeftovers(old.Generation)
+		c.renewSupersededLocked(old.Generation)
 		for _, p := range c.pending {
 			p.staged = false
 		}
@@ -194,25 +194,25 @@ func (c *Replica) relistPacks(old *wal.State, inline map[string][]byte) {
 			p.staged = !p.pushed
 		}
 	}
-	c.dropLeftoversIf(func(p *localPack) bool { return p.condemned || p.liveIn != c.of.Generation })
+	c.dropSupersededIfLocked(func(p *localPack) bool { return p.condemned || p.liveIn != c.of.Generation })
 	c.setsChanged = true
 }
 
-// renewLeftovers carries into a new generation the leftovers whose heirs live on.
+// renewSupersededLocked carries into a new generation the leftovers whose heirs live on.
 // Else every push would wait for a download whenever a generation closes.
-func (c *Replica) renewLeftovers(from wal.Generation) {
-	lost := func(heir *localPack) bool { return heir.condemned || heir.liveIn != c.of.Generation }
-	for _, p := range c.leftovers {
-		if p.liveIn == from && len(p.heirs) > 0 && !slices.ContainsFunc(p.heirs, lost) {
+func (c *Replica) renewSupersededLocked(from wal.Generation) {
+	lost := func(successor *localPack) bool { return successor.condemned || successor.liveIn != c.of.Generation }
+	for _, p := range c.superseded {
+		if p.liveIn == from && len(p.successors) > 0 && !slices.ContainsFunc(p.successors, lost) {
 			p.liveIn = c.of.Generation
 		}
 	}
 }
 
-func (c *Replica) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
+func (c *Replica) newPackLocked(listed *wal.Pack, inline map[string][]byte) *localPack {
 	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: c.of.Generation}
-	if c.leavesFreight(listed) {
-		p.link, p.skeleton = listed.Skeleton, &skeleton{whole: listed.Link}
+	if c.skipsLargeBlobsLocked(listed) {
+		p.link, p.partial = listed.Partial, &partial{whole: listed.Link}
 	}
 	if data, ok := inline[p.link.Name()]; ok {
 		local := c.set.inHeap(p.name, data)
@@ -225,9 +225,9 @@ func (c *Replica) newPack(listed *wal.Pack, inline map[string][]byte) *localPack
 
 // open opens the bytes of a pack's link. If it fails, it releases them.
 func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err error) {
-	if p.skeleton != nil {
+	if p.partial != nil {
 		readAbsent := func(o pack.Object) (pack.Entry, error) { return c.readAbsent(p, o) }
-		file, err = pack.OpenPartial(local.data, p.skeleton.whole.Size, readAbsent)
+		file, err = pack.OpenPartial(local.data, p.partial.whole.Size, readAbsent)
 	} else {
 		file, err = pack.Open(local.data)
 	}
@@ -241,13 +241,13 @@ func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err erro
 	return file, err
 }
 
-// updateSets extends the sets with what was added, or builds them anew.
-func (c *Replica) updateSets() {
+// updateSetsLocked extends the sets with what was added, or builds them anew.
+func (c *Replica) updateSetsLocked() {
 	all, live := c.added, c.added
 	if c.setsChanged {
 		empty := pack.NewSet(c.set.objects)
 		c.all, c.live, c.whole, c.wholePacks = empty, empty, empty, 0
-		all, live = c.sortFiles()
+		all, live = c.sortFilesLocked()
 	}
 	c.added, c.setsChanged = nil, false
 
@@ -275,10 +275,10 @@ func extend(set *pack.Set, files []*pack.File) *pack.Set {
 	return set.With(files...)
 }
 
-// sortFiles returns the packs that are here, and those of them that are live.
-func (c *Replica) sortFiles() (all, live []*pack.File) {
+// sortFilesLocked returns the packs that are here, and those of them that are live.
+func (c *Replica) sortFilesLocked() (all, live []*pack.File) {
 	c.allLive = true
-	for _, p := range slices.Concat(c.listed, c.leftovers) {
+	for _, p := range slices.Concat(c.listed, c.superseded) {
 		c.allLive = c.allLive && !p.condemned
 		if p.file == nil {
 			continue
@@ -291,8 +291,8 @@ func (c *Replica) sortFiles() (all, live []*pack.File) {
 	return all, live
 }
 
-// pinFiles returns a pin on every mapped file that the copy holds.
-func (c *Replica) pinFiles() *pin {
+// pinFilesLocked returns a pin on every mapped file that the copy holds.
+func (c *Replica) pinFilesLocked() *pin {
 	if c.current != nil && !c.filesChanged {
 		return c.current.pin.retain()
 	}
@@ -304,8 +304,8 @@ func (c *Replica) pinFiles() *pin {
 			p.files = append(p.files, f)
 		}
 	}
-	for _, held := range slices.Concat(c.listed, c.leftovers) {
-		add(held.mapped)
+	for _, local := range slices.Concat(c.listed, c.superseded) {
+		add(local.mapped)
 	}
 	for _, t := range c.tables {
 		add(t.mapped)
@@ -313,7 +313,7 @@ func (c *Replica) pinFiles() *pin {
 	return p.retain()
 }
 
-func (c *Replica) dropPack(p *localPack) {
+func (c *Replica) dropPackLocked(p *localPack) {
 	p.dropped = true
 	if p.stopDownload != nil {
 		p.stopDownload()
@@ -324,52 +324,54 @@ func (c *Replica) dropPack(p *localPack) {
 	c.filesChanged, c.setsChanged = true, true
 }
 
-func (c *Replica) dropLeftovers() { c.dropLeftoversIf(func(*localPack) bool { return true }) }
+func (c *Replica) dropSupersededLocked() {
+	c.dropSupersededIfLocked(func(*localPack) bool { return true })
+}
 
-func (c *Replica) dropLeftoversIf(should func(*localPack) bool) {
-	for _, p := range c.leftovers {
+func (c *Replica) dropSupersededIfLocked(should func(*localPack) bool) {
+	for _, p := range c.superseded {
 		if should(p) {
-			c.dropPack(p)
+			c.dropPackLocked(p)
 		}
 	}
 	dropped := func(p *localPack) bool { return p.dropped }
-	c.leftovers = slices.DeleteFunc(slices.Clone(c.leftovers), dropped)
+	c.superseded = slices.DeleteFunc(slices.Clone(c.superseded), dropped)
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), dropped)
 }
 
-func (c *Replica) dropPacks() {
-	c.leftovers = slices.Concat(c.leftovers, c.listed)
-	c.dropLeftovers()
+func (c *Replica) dropPacksLocked() {
+	c.superseded = slices.Concat(c.superseded, c.listed)
+	c.dropSupersededLocked()
 	c.objects, c.of = objects{}, nil
 }
 
-// repairPack has a damaged pack downloaded again.
-func (c *Replica) repairPack(file *pack.File) {
+// repairPackLocked has a damaged pack downloaded again.
+func (c *Replica) repairPackLocked(file *pack.File) {
 	damaged := func(p *localPack) bool { return file != nil && p.file == file }
-	if slices.ContainsFunc(c.leftovers, damaged) {
-		c.dropLeftovers()
+	if slices.ContainsFunc(c.superseded, damaged) {
+		c.dropSupersededLocked()
 	}
 	if i := slices.IndexFunc(c.listed, damaged); i >= 0 {
 		old := c.listed[i]
 		old.discard()
-		c.keepAWhile(old.localFile) // So that only its bad chunks are fetched.
-		fresh := c.newPack(c.of.Packs[i], nil)
-		c.replacePack(i, fresh)
+		c.keepAWhileLocked(old.localFile) // So that only its bad chunks are fetched.
+		fresh := c.newPackLocked(c.of.Packs[i], nil)
+		c.replacePackLocked(i, fresh)
 		c.pending = append(slices.Clip(c.pending), fresh)
 	}
-	c.republish()
+	c.republishLocked()
 }
 
-// replacePack has another form of a listed pack take its place.
-func (c *Replica) replacePack(i int, fresh *localPack) {
+// replacePackLocked has another form of a listed pack take its place.
+func (c *Replica) replacePackLocked(i int, fresh *localPack) {
 	old := c.listed[i]
-	c.dropPack(old)
+	c.dropPackLocked(old)
 	fresh.pushed, fresh.liveIn, fresh.condemned = old.pushed, old.liveIn, old.condemned
 	c.listed = slices.Clone(c.listed)
 	c.listed[i] = fresh
-	for _, p := range c.leftovers {
-		if k := slices.Index(p.heirs, old); k >= 0 {
-			p.heirs[k] = fresh
+	for _, p := range c.superseded {
+		if k := slices.Index(p.successors, old); k >= 0 {
+			p.successors[k] = fresh
 		}
 	}
 }

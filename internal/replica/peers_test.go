@@ -206,7 +206,7 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
 		store := buckettest.NewMemory()
 		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 3*bucket.ChunkBytes))
 		store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			time.Sleep(shunTime + time.Millisecond)
+			time.Sleep(backOffTime + time.Millisecond)
 			return apply()
 		})
 		stuck := func(ctx context.Context, _ []byte, _ io.Writer) error {
@@ -264,7 +264,7 @@ func TestCopyThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
 			if _, err := c.Fetch(t.Context(), link); err != nil || asked != 1 {
 				t.Fatalf("peers were asked %d times: %v", asked, err)
 			}
-			time.Sleep(2 * shunTime)
+			time.Sleep(2 * backOffTime)
 		}
 	})
 }

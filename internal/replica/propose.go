@@ -107,8 +107,8 @@ func (c *Replica) hasAged(id wal.EntryID) bool {
 func (c *Replica) prewrite(p wal.Proposal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.busy() && len(p.Bytes) <= maxPrewriteBytes {
-		c.spawn(func() { c.set.commits.Prewrite(c.repo, p) })
+	if c.busyLocked() && len(p.Bytes) <= maxPrewriteBytes {
+		c.spawnLocked(func() { c.set.commits.Prewrite(c.repo, p) })
 	}
 }
 
@@ -123,21 +123,21 @@ func (c *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	known := c.head
-	c.spawn(func() { c.submit(submitting, p, known) })
-	stopPolling := c.poll()
+	c.spawnLocked(func() { c.submit(submitting, p, known) })
+	stopPolling := c.pollLocked()
 	defer stopPolling()
 	var (
 		outcome wal.Outcome
 		verdict wal.Verdict
 	)
-	settled := func() bool {
+	decided := func() bool {
 		if c.current != nil && outcome == wal.Pending {
 			outcome, verdict = c.current.state.Outcome(p.ID)
 		}
 		return outcome != wal.Pending
 	}
-	if !settled() {
-		if err := c.wait(ctx, settled); err != nil {
+	if !decided() {
+		if err := c.waitLocked(ctx, decided); err != nil {
 			return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 		}
 	}
@@ -157,12 +157,12 @@ func (c *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head)
 	if committer != c.set.config.Peers.Self() {
 		c.committer, c.committerSeen = committer, time.Now()
 	}
-	c.learn(head)
+	c.learnLocked(head)
 }
 
-// poll reads the index now and then until it is stopped. Both calls are made
+// pollLocked reads the index now and then until it is stopped. Both calls are made
 // with the lock held.
-func (c *Replica) poll() (stop func()) {
+func (c *Replica) pollLocked() (stop func()) {
 	var (
 		timer   *time.Timer
 		stopped bool
@@ -174,9 +174,9 @@ func (c *Replica) poll() (stop func()) {
 			return
 		}
 		if time.Since(c.lastSent) >= pollGap/2 {
-			c.nextRead()
+			c.nextReadLocked()
 		}
-		c.startAdvance()
+		c.startAdvanceLocked()
 		timer.Reset(pollGap)
 	})
 	return func() {
@@ -205,6 +205,6 @@ func (c *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.C
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.learn(head)
+	c.learnLocked(head)
 	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
 }

@@ -40,7 +40,7 @@ func (r *recentFiles) put(key string, data []byte) bool {
 	}
 	r.byKey[key], r.order = data, append(r.order, recentFile{key, time.Now()})
 	for r.bytes += len(data); r.bytes > maxRecentBytes; {
-		r.dropOldest()
+		r.dropOldestLocked()
 	}
 	return true
 }
@@ -60,14 +60,14 @@ func (r *recentFiles) expire() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(r.order) > 0 && time.Since(r.order[0].since) > recentTime {
-		r.dropOldest()
+		r.dropOldestLocked()
 	}
 	if len(r.order) == 0 {
 		r.byKey, r.order = nil, nil
 	}
 }
 
-func (r *recentFiles) dropOldest() {
+func (r *recentFiles) dropOldestLocked() {
 	key := r.order[0].key
 	r.bytes -= len(r.byKey[key])
 	delete(r.byKey, key)

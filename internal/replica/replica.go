@@ -51,7 +51,7 @@ type Replica struct {
 
 	confirming
 	advancing
-	holdings
+	localFiles
 	following
 	warming
 }
@@ -72,8 +72,8 @@ func (c *Replica) Served() *upload.Cache { return &c.served }
 // TempDir returns a folder for scratch files.
 func (c *Replica) TempDir() string { return c.set.config.Cache.TempDir() }
 
-// spawn runs background work, unless the copy has been dropped. The lock is held.
-func (c *Replica) spawn(work func()) {
+// spawnLocked runs background work, unless the copy has been dropped.
+func (c *Replica) spawnLocked(work func()) {
 	if c.ctx.Err() == nil {
 		c.set.work.Go(work)
 	}
@@ -86,9 +86,9 @@ type waiter struct {
 	gone  bool
 }
 
-// notify wakes those whose wait is over. Under load thousands are waiting, and if
-// each woke to see for itself, the lock would pass too slowly. The lock is held.
-func (c *Replica) notify() {
+// notifyLocked wakes those whose wait is over. Under load thousands are waiting, and if
+// each woke to see for itself, the lock would pass too slowly.
+func (c *Replica) notifyLocked() {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
 		if !w.gone && !w.done() {
 			return false
@@ -98,10 +98,10 @@ func (c *Replica) notify() {
 	})
 }
 
-// wait lets go of the lock until a change at which done is true, though it may no
+// waitLocked lets go of the lock until a change at which done is true, though it may no
 // longer be by the time wait returns. Done is called with the lock held. Every
 // change comes from storage in the end, so wait fails if that is down.
-func (c *Replica) wait(ctx context.Context, done func() bool) error {
+func (c *Replica) waitLocked(ctx context.Context, done func() bool) error {
 	w := &waiter{done: done, woken: make(chan struct{})}
 	c.waiters = append(c.waiters, w)
 	c.mu.Unlock()
@@ -131,18 +131,18 @@ func (c *Replica) await(ctx context.Context, ready func(*readState) bool) (*Snap
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wanted = true
-	c.startAdvance()
+	c.startAdvanceLocked()
 	failures := c.failures
 	arrived := func() bool { return c.current != nil && ready(c.current) }
 	for !arrived() {
 		if c.failures != failures {
 			return nil, c.failure
 		}
-		if err := c.wait(ctx, func() bool { return arrived() || c.failures != failures }); err != nil {
+		if err := c.waitLocked(ctx, func() bool { return arrived() || c.failures != failures }); err != nil {
 			return nil, err
 		}
 	}
-	return c.snapshot(), nil
+	return c.snapshotLocked(), nil
 }
 
 // Repair reports whether err means that local bytes are damaged. If so, they
@@ -156,36 +156,36 @@ func (c *Replica) Repair(err error) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if damage, ok := errors.AsType[*pack.CorruptError](err); ok {
-		c.repairPack(damage.File)
+		c.repairPackLocked(damage.File)
 	}
 	if damage, ok := errors.AsType[*refs.CorruptError](err); ok {
 		for _, t := range c.tables {
 			if t.table == damage.Table {
 				t.discard()
-				c.reset()
+				c.resetLocked()
 			}
 		}
 	}
 	return true
 }
 
-// reset forgets the state, so that it is built again from the checkpoint. Packs
-// are kept, to be used if the new state names them. The lock is held.
-func (c *Replica) reset() {
+// resetLocked forgets the state, so that it is built again from the checkpoint. Packs
+// are kept, to be used if the new state names them.
+func (c *Replica) resetLocked() {
 	c.resets++
-	c.setTables(nil)
-	c.setRebase(nil)
-	c.setCurrent(nil)
-	c.startAdvance()
+	c.setTablesLocked(nil)
+	c.setRebaseLocked(nil)
+	c.setCurrentLocked(nil)
+	c.startAdvanceLocked()
 }
 
-// tend does what is due at most once a second.
-func (c *Replica) tend() {
+// tick does what is due at most once a second.
+func (c *Replica) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w.gone })
-	c.releaseKept(keepTime)
-	c.tendFeed()
+	c.releaseKeptLocked(keepTime)
+	c.updateFeedLocked()
 }
 
 // drop frees all that the copy holds. Snapshots keep their own files.
@@ -193,8 +193,8 @@ func (c *Replica) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cancel()
-	c.reset()
-	c.dropPacks()
-	c.releaseKept(0)
-	c.setHeld(false)
+	c.resetLocked()
+	c.dropPacksLocked()
+	c.releaseKeptLocked(0)
+	c.advertiseLocked(false)
 }

@@ -23,10 +23,10 @@ const (
 	// waitedTimeout cuts that short while a request is waiting for packs. The peer
 	// may be paused, or be waiting itself on storage that it cannot reach.
 	waitedTimeout = 3 * time.Second
-	// shunTime is how long a copy leaves peers alone after one was too slow.
-	shunTime = time.Second
-	// forsakeTime is the same for a peer that kept a request waiting for a pack.
-	forsakeTime = 10 * time.Second
+	// backOffTime is how long a copy leaves peers alone after one was too slow.
+	backOffTime = time.Second
+	// longBackOffTime is the same for a peer that kept a request waiting for a pack.
+	longBackOffTime = 10 * time.Second
 )
 
 // A route says whom to ask for a chunk, how, and when to ask the bucket instead.
@@ -36,8 +36,8 @@ type route struct {
 	chunkRequest
 	peer    cluster.Member
 	timeout time.Duration
-	// hurried, unless nil, ends when the peer should be given up at once.
-	hurried context.Context
+	// promoted, unless nil, ends when the peer should be given up at once.
+	promoted context.Context
 }
 
 func is(link bucket.Link, kind wal.Kind) bool { return strings.HasSuffix(link.Key, string(kind)) }
@@ -52,13 +52,13 @@ func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := route{chunkRequest: chunkRequest{Repo: c.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
-	r.peer = c.source(link)
+	r.peer = c.sourceLocked(link)
 	r.Seeded = !c.warm && r.peer == c.seed
 	// A parent has no use for the pages, memory and history that a cold copy reads,
 	// and a wait for each of those in turn would add seconds to a cold start.
 	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
 	if is(link, wal.KindPack) {
-		r.Pace, r.hurried = c.urgency(link)
+		r.Pace, r.promoted = c.urgencyLocked(link)
 	}
 	switch {
 	case r.Pace != 0 || len(link.Sums) > 1:
@@ -68,32 +68,32 @@ func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
 	default:
 		r.timeout = fileTimeout
 	}
-	shunned := time.Now().Before(c.shunUntil) && r.timeout <= c.shunnedAfter ||
-		time.Now().Before(c.forsakenUntil) && c.packWaiters.Load() > 0
-	return r, r.peer.Name != "" && !shunned
+	backingOff := time.Now().Before(c.backOffUntil) && r.timeout <= c.backOffWithin ||
+		time.Now().Before(c.packBackOffUntil) && c.packWaiters.Load() > 0
+	return r, r.peer.Name != "" && !backingOff
 }
 
-// urgency returns the pace at which a pack should come, and what may end the wait
-// for it. The lock is held.
-func (c *Replica) urgency(link bucket.Link) (pace int64, hurried context.Context) {
-	var spare bool
+// urgencyLocked returns the pace at which a pack should come, and what may end the wait
+// for it.
+func (c *Replica) urgencyLocked(link bucket.Link) (pace int64, promoted context.Context) {
+	var background bool
 	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
-		spare, hurried = c.canSpare(c.pending[i]), c.pending[i].hurried
+		background, promoted = c.isBackgroundLocked(c.pending[i]), c.pending[i].promoted
 	} else {
-		spare = c.skeletonOf(link.Key) != nil
+		background = c.partialPackLocked(link.Key) != nil
 	}
 	switch {
 	case link.Size < minBackgroundBytes:
-	case spare:
-		pace = c.sparePace()
-	case hurried != nil:
+	case background:
+		pace = c.backgroundPaceLocked()
+	case promoted != nil:
 		pace = backgroundBytesPerSecond
 	}
-	return pace, hurried
+	return pace, promoted
 }
 
-// source picks the peer that is likeliest to have a file. The lock is held.
-func (c *Replica) source(link bucket.Link) (peer cluster.Member) {
+// sourceLocked picks the peer that is likeliest to have a file.
+func (c *Replica) sourceLocked(link bucket.Link) (peer cluster.Member) {
 	switch {
 	case !c.warm && slices.Contains(c.set.config.Peers.WarmPeers(string(c.repo)), c.seed):
 		return c.seed
@@ -104,8 +104,8 @@ func (c *Replica) source(link bucket.Link) (peer cluster.Member) {
 			return c.committer
 		}
 	case !c.warm:
-		return c.anyHolder()
-	case c.held:
+		return c.anyWarmPeer()
+	case c.advertised:
 		return c.findParent(packFanout, peer) // Packs go down a tree even when there is no feed.
 	}
 	return peer
@@ -114,26 +114,26 @@ func (c *Replica) source(link bucket.Link) (peer cluster.Member) {
 // giveUpIfAwaited ends a patient call once it is keeping a request waiting.
 // A peer that is paused or cut off gets no patience at all.
 func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
-	for deadline := time.Now().Add(c.patience()); clock.Sleep(ctx, retryPause); {
-		if c.packWaiters.Load() > 0 && c.forsake(r, !time.Now().Before(deadline) || !c.set.commits.Answers(r.peer)) {
+	for deadline := time.Now().Add(c.parentTimeout()); clock.Sleep(ctx, retryPause); {
+		if c.packWaiters.Load() > 0 && c.backOffForPacks(r, !time.Now().Before(deadline) || !c.set.commits.Answers(r.peer)) {
 			giveUp()
 		}
 	}
 }
 
-// forsake reports whether a call that keeps a request waiting should end. The first
+// backOffForPacks reports whether a call that keeps a request waiting should end. The first
 // that is late sends all packs to the bucket for a while, or the request
 // would wait as long again for each further chunk, and for each new parent.
-func (c *Replica) forsake(r route, late bool) bool {
+func (c *Replica) backOffForPacks(r route, late bool) bool {
 	if late {
 		c.tooSlow(r)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if late {
-		c.forsakenUntil = time.Now().Add(forsakeTime)
+		c.packBackOffUntil = time.Now().Add(longBackOffTime)
 	}
-	return time.Now().Before(c.forsakenUntil)
+	return time.Now().Before(c.packBackOffUntil)
 }
 
 // tooSlow turns to the bucket for a while, for all that has as little time as r
@@ -145,14 +145,14 @@ func (c *Replica) tooSlow(r route) {
 	if !c.warm && !r.Seeded {
 		// The copy is being built for a request that could not be relayed. It asks
 		// peers at random, and in a partition each file might meet another bad one.
-		c.shunUntil, c.shunnedAfter = time.Now().Add(forsakeTime), longChunkTimeout
+		c.backOffUntil, c.backOffWithin = time.Now().Add(longBackOffTime), longChunkTimeout
 		return
 	}
-	if since := time.Since(c.shunUntil); since > 0 {
-		if since < shunTime {
+	if since := time.Since(c.backOffUntil); since > 0 {
+		if since < backOffTime {
 			c.set.config.Peers.Suspect(r.peer)
 		}
-		c.shunUntil, c.shunnedAfter = time.Now().Add(shunTime), 0
+		c.backOffUntil, c.backOffWithin = time.Now().Add(backOffTime), 0
 	}
-	c.shunnedAfter = max(c.shunnedAfter, r.timeout)
+	c.backOffWithin = max(c.backOffWithin, r.timeout)
 }

@@ -41,7 +41,7 @@ const (
 	maxHeapBytes = 96 << 20
 	// objectCacheBytes bounds the inflated objects of all copies together.
 	objectCacheBytes = 32 << 20
-	tendInterval     = time.Second
+	tickInterval     = time.Second
 )
 
 // Peers is what copies need of a [cluster.Cluster].
@@ -49,7 +49,7 @@ type Peers interface {
 	commit.Peers
 	WarmPeers(repo string) []cluster.Member
 	Isolated() bool
-	SetWarm(repo string, held bool)
+	SetWarm(repo string, warm bool)
 	Hint(repo string, position uint64)
 	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)
 	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
@@ -63,9 +63,9 @@ type Config struct {
 	Peers Peers
 	// IdleAfter is how long an unused copy is kept. The default is ten minutes.
 	IdleAfter time.Duration
-	// FullCopies is how many of a repository's copies download its large blobs
-	// unasked. The default is [DefaultFullCopies].
-	FullCopies int
+	// FullReplicas is how many of a repository's copies download its large blobs
+	// unasked. The default is [DefaultFullReplicas].
+	FullReplicas int
 	// OnCommit hears of each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, recordBytes int64)
 	// Now dates entries.
@@ -78,15 +78,15 @@ type Config struct {
 type Set struct {
 	config Config
 	// storage is config.Bucket.
-	storage *bucket.Monitor
-	commits *commit.Service
-	objects *pack.Cache
-	recent  recentFiles
-	hauling hauling
-	feeds   feeds
-	pacer   pacer
-	seeded  seeded
-	metrics metrics
+	storage    *bucket.Monitor
+	commits    *commit.Service
+	objects    *pack.Cache
+	recent     recentFiles
+	rangeReads rangeReads
+	feeds      feeds
+	pacer      pacer
+	seeded     seeded
+	metrics    metrics
 	// heapBytes is the size of the files that copies keep in memory.
 	heapBytes atomic.Int64
 
@@ -109,8 +109,8 @@ func New(config Config) *Set {
 	if config.IdleAfter == 0 {
 		config.IdleAfter = 10 * time.Minute
 	}
-	if config.FullCopies == 0 {
-		config.FullCopies = DefaultFullCopies
+	if config.FullReplicas == 0 {
+		config.FullReplicas = DefaultFullReplicas
 	}
 	if config.Now == nil {
 		config.Now = time.Now
@@ -121,7 +121,7 @@ func New(config Config) *Set {
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Replica{}}
-	s.hauling.turns = make(chan struct{}, maxHauls)
+	s.rangeReads.turns = make(chan struct{}, maxRangeReads)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
 	s.metrics = newMetrics(s)
@@ -132,7 +132,7 @@ func New(config Config) *Set {
 	config.Peers.HandleStream(feedCall, s.serveFeed)
 	config.Peers.HandleStream(chunkCall, s.serveChunk)
 	config.Peers.Handle(seedCall, s.seeded.admit)
-	s.work.Go(s.tend)
+	s.work.Go(s.tick)
 	return s
 }
 
@@ -234,9 +234,9 @@ func (s *Set) all() []*Replica {
 	return set
 }
 
-// tend is the one goroutine and timer that all copies share.
-func (s *Set) tend() {
-	ticker := time.NewTicker(tendInterval)
+// tick is the one goroutine and timer that all copies share.
+func (s *Set) tick() {
+	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	lastPrune := time.Now()
 	for {
@@ -249,10 +249,10 @@ func (s *Set) tend() {
 		s.evict(&s.idle, expired)
 		s.evict(&s.idleCostly, expired)
 		s.recent.expire()
-		s.hauling.recent.expire()
+		s.rangeReads.recent.expire()
 		set := s.all()
 		for _, c := range set {
-			c.tend()
+			c.tick()
 		}
 		if len(set) == 0 {
 			s.objects.Clear()

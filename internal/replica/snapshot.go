@@ -25,45 +25,45 @@ type readState struct {
 
 // A pin keeps files mapped. Read states that use the same files share one.
 type pin struct {
-	holders atomic.Int64
-	files   []*cache.File
+	refs  atomic.Int64
+	files []*cache.File
 }
 
 func (p *pin) retain() *pin {
-	p.holders.Add(1)
+	p.refs.Add(1)
 	return p
 }
 
 func (p *pin) release() {
-	if p.holders.Add(-1) == 0 {
+	if p.refs.Add(-1) == 0 {
 		for _, f := range p.files {
 			f.Release()
 		}
 	}
 }
 
-// publish makes a step the copy's view. The lock is held.
-func (c *Replica) publish(next step) {
+// publishLocked makes a step the copy's view.
+func (c *Replica) publishLocked(next step) {
 	if next.tables != nil {
-		c.setTables(next.tables)
+		c.setTablesLocked(next.tables)
 	}
-	c.listPacks(next.state, next.inline)
-	c.setCurrent(&readState{head: next.head, state: next.state, objects: c.objects, pin: c.pinFiles()})
+	c.listPacksLocked(next.state, next.inline)
+	c.setCurrentLocked(&readState{head: next.head, state: next.state, objects: c.objects, pin: c.pinFilesLocked()})
 }
 
-// republish publishes a change in the local files alone. The lock is held.
-func (c *Replica) republish() {
+// republishLocked publishes a change in the local files alone.
+func (c *Replica) republishLocked() {
 	if c.current != nil {
-		c.publish(step{head: c.current.head, state: c.current.state})
+		c.publishLocked(step{head: c.current.head, state: c.current.state})
 	}
 }
 
-func (c *Replica) setCurrent(v *readState) {
+func (c *Replica) setCurrentLocked(v *readState) {
 	if c.current != nil {
 		c.current.pin.release()
 	}
 	c.current = v
-	c.notify()
+	c.notifyLocked()
 }
 
 // A Snapshot is a repository at one position. Nothing that happens to the copy
@@ -81,8 +81,8 @@ type Snapshot struct {
 	pins []*pin
 }
 
-// snapshot returns the present read state. The lock is held.
-func (c *Replica) snapshot() *Snapshot {
+// snapshotLocked returns the present read state.
+func (c *Replica) snapshotLocked() *Snapshot {
 	v := c.current
 	return &Snapshot{State: v.state, Head: v.head, replica: c, current: v, pins: []*pin{v.pin.retain()}}
 }
@@ -94,7 +94,7 @@ func (c *Replica) present() (*Snapshot, bool) {
 	if c.current == nil {
 		return nil, false
 	}
-	return c.snapshot(), true
+	return c.snapshotLocked(), true
 }
 
 // Release ends the use of the snapshot, and of all that came from it.
@@ -160,7 +160,7 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 	}
 	c, seen := s.replica, s.current
 	c.mu.Lock()
-	c.startDownloads()
+	c.startDownloadsLocked()
 	c.mu.Unlock()
 	return set(seen).Awaiting(func() (*pack.Set, error) {
 		if seen.covers(s.Position) {
@@ -174,7 +174,7 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for c.current == nil || c.current.arrivals == seen.arrivals && !c.current.covers(s.Position) {
-			if err := c.waitForPacks(ctx); err != nil {
+			if err := c.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -197,7 +197,7 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 	for _, p := range s.current.listed {
 		local[p.name] = p
 	}
-	c.startDownloads()
+	c.startDownloadsLocked()
 	for i, wanted := range packs {
 		p := local[wanted.Link.Name()]
 		if p != nil && !slices.Contains(s.current.pending, p) {
@@ -205,7 +205,7 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 			continue
 		}
 		for c.current == nil || p != nil && p.file == nil && !p.dropped {
-			if err := c.waitForPacks(ctx); err != nil {
+			if err := c.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}
 		}

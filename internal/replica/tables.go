@@ -84,8 +84,8 @@ func releaseTables(tables []*localTable) {
 	}
 }
 
-// setTables takes over the tables of the next read state. The lock is held.
-func (c *Replica) setTables(tables []*localTable) {
+// setTablesLocked takes over the tables of the next read state.
+func (c *Replica) setTablesLocked(tables []*localTable) {
 	releaseTables(c.tables)
 	c.tables, c.filesChanged = tables, true
 }
@@ -103,15 +103,15 @@ type rebase struct {
 	tables   []*localTable
 }
 
-// startRebase is called, with the lock held, for each new read state.
-func (c *Replica) startRebase() {
+// startRebaseLocked is called, with the lock held, for each new read state.
+func (c *Replica) startRebaseLocked() {
 	checkpoint := c.current.head.Index.Checkpoint
 	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.current.state.Base {
 		return
 	}
 	c.loadingRebase = true
 	resets := c.resets
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		var (
 			r   rebase
 			err error
@@ -127,34 +127,34 @@ func (c *Replica) startRebase() {
 		defer c.mu.Unlock()
 		c.loadingRebase = false
 		if err == nil && c.resets == resets {
-			c.setRebase(&r)
-			c.startAdvance()
+			c.setRebaseLocked(&r)
+			c.startAdvanceLocked()
 			return
 		}
 		releaseTables(r.tables)
 		if c.current != nil {
-			c.nextRead() // A newer checkpoint may have replaced this one.
-			c.startRebase()
+			c.nextReadLocked() // A newer checkpoint may have replaced this one.
+			c.startRebaseLocked()
 		}
 	})
 }
 
-func (c *Replica) setRebase(r *rebase) {
+func (c *Replica) setRebaseLocked(r *rebase) {
 	if c.rebase != nil {
 		releaseTables(c.rebase.tables)
 	}
 	c.rebase = r
 }
 
-func (c *Replica) applyRebase() {
+func (c *Replica) applyRebaseLocked() {
 	if r := c.rebase; r.manifest.Position > c.current.state.Base {
 		next := step{head: c.current.head, state: c.current.state.Clone()}
 		next.state.Rebase(r.manifest, opened(r.tables))
 		if r.manifest.Position >= next.state.Born { // Else the state keeps its own.
 			next.tables, c.rebase = r.tables, nil
 		}
-		c.publish(next)
+		c.publishLocked(next)
 	}
-	c.setRebase(nil)
-	c.startRebase()
+	c.setRebaseLocked(nil)
+	c.startRebaseLocked()
 }

@@ -50,7 +50,7 @@ func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	if c.warm {
 		return cluster.Member{}, false
 	}
-	peer := c.anyHolder(tried...)
+	peer := c.anyWarmPeer(tried...)
 	if peer.Name == "" {
 		return cluster.Member{}, false
 	}
@@ -61,9 +61,9 @@ func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	if c.relayed++; c.relayed >= warmRequests && time.Since(c.lastSeek) > seekGap {
 		c.lastSeek = time.Now()
 		if !c.downloading {
-			c.spawn(func() { c.seek(peer) })
+			c.spawnLocked(func() { c.seek(peer) })
 		} else if c.current == nil {
-			c.nextRead()
+			c.nextReadLocked()
 		}
 	}
 	return peer, true
@@ -74,16 +74,16 @@ func (c *Replica) Watch(peer cluster.Member, silent func()) (stop func()) {
 	return c.set.commits.Watch(peer, silent)
 }
 
-// anyHolder returns a warm peer, other than those named, or nothing.
-func (c *Replica) anyHolder(except ...cluster.Member) cluster.Member {
+// anyWarmPeer returns a warm peer, other than those named, or nothing.
+func (c *Replica) anyWarmPeer(except ...cluster.Member) cluster.Member {
 	peers := c.set.config.Peers
-	holders := peers.WarmPeers(string(c.repo))
-	if len(holders) == 0 {
+	warmPeers := peers.WarmPeers(string(c.repo))
+	if len(warmPeers) == 0 {
 		return cluster.Member{}
 	}
-	first := random.Below(len(holders))
-	for i := range holders {
-		if peer := holders[(first+i)%len(holders)]; peer != peers.Self() && !slices.Contains(except, peer) {
+	first := random.Below(len(warmPeers))
+	for i := range warmPeers {
+		if peer := warmPeers[(first+i)%len(warmPeers)]; peer != peers.Self() && !slices.Contains(except, peer) {
 			return peer
 		}
 	}
@@ -107,8 +107,8 @@ func (c *Replica) seek(peer cluster.Member) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seed, c.wanted = peer, true
-	c.startDownloads()
-	c.nextRead()
+	c.startDownloadsLocked()
+	c.nextReadLocked()
 }
 
 // seeded is the cold copies that download from this server, with the time at

@@ -163,7 +163,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
 		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Log: s.Log,
-		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.replicas.Standings}),
+		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.replicas.Statuses}),
 	})
 	if s.SweepEvery > 0 {
 		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
@@ -184,7 +184,7 @@ type peers interface {
 // assemble builds what serves repositories. For a [Local] server, others is nil.
 func (s *server) assemble(others peers) {
 	s.replicas = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullCopies: s.FullCopies,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullReplicas: s.FullCopies,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
 		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {

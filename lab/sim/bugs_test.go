@@ -30,12 +30,12 @@ var bugs = []bug{
 	{
 		// A copy that has lately had news from its peers does not ask the bucket.
 		"trust-gossip", regexp.MustCompile(`stale position`),
-		[]edit{{"replica/confirm.go", "\tread := c.nextRead()\n", `
+		[]edit{{"replica/confirm.go", "\tread := c.nextReadLocked()\n", `
 			if head := c.head; head.Known() && time.Since(c.lastActivity) < time.Second {
 				c.mu.Unlock()
 				return head, nil
 			}
-			read := c.nextRead()
+			read := c.nextReadLocked()
 		`}},
 	},
 	{
@@ -70,15 +70,15 @@ var bugs = []bug{
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"replica/propose.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"replica/propose.go", "c.spawn(func() { c.submit(submitting, p, known) })", `
+			{"replica/propose.go", "c.spawnLocked(func() { c.submit(submitting, p, known) })", `
 				lost := false
-				c.spawn(func() {
+				c.spawnLocked(func() {
 					head, _, err := c.set.commits.Submit(submitting, c.repo, p, known)
 					c.mu.Lock()
 					defer c.mu.Unlock()
 					lost = errors.Is(err, bucket.ErrConflict)
-					c.learn(head)
-					c.notify()
+					c.learnLocked(head)
+					c.notifyLocked()
 				})`},
 			{"replica/propose.go", "\t\treturn outcome != wal.Pending\n", `
 				if lost && outcome == wal.Pending {

@@ -184,7 +184,7 @@ func (w *world) boot(m *machine) {
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.replicas = replica.New(replica.Config{
-		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullCopies: w.fullCopies,
+		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullReplicas: w.fullCopies,
 		Log: log, Metrics: s.metrics,
 		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
 		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },

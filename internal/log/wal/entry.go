@@ -39,9 +39,9 @@ type Entry struct {
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen dates a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
-	// Skeletons are those of the packs that the entry links, by the names of their
+	// PartialPacks are those of the packs that the entry links, by the names of their
 	// links. They are in the bucket too, and ride here to save every copy a read.
-	Skeletons map[string][]byte `cbor:"6,keyasint,omitempty"`
+	PartialPacks map[string][]byte `cbor:"6,keyasint,omitempty"`
 	// After is the log that the proposer had applied. The entry is stale in any
 	// log that does not continue it.
 	After Fingerprint `cbor:"7,keyasint,omitzero"`

@@ -24,32 +24,32 @@ type Pack struct {
 	// LargeBlobs packs hold only whole blobs. They need no other pack, so the list
 	// stays closed when they move towards its front.
 	LargeBlobs bool `cbor:"5,keyasint,omitempty"`
-	// Skeleton, unless zero, is the end of the pack: all but its large blobs. A copy
+	// Partial, unless zero, is the end of the pack: all but its large blobs. A copy
 	// may hold just that, and read the rest from the bucket when it is asked for.
-	Skeleton bucket.Link `cbor:"6,keyasint,omitzero"`
+	Partial bucket.Link `cbor:"6,keyasint,omitzero"`
 }
 
 func (p *Pack) valid() bool {
 	if p == nil || !p.Link.Valid() || p.Condemned {
 		return false
 	}
-	s := p.Skeleton
+	s := p.Partial
 	return s.IsZero() || s.Valid() && s.Key == p.Link.Key && s.Size <= min(p.Link.Size-1, MaxInlinePackBytes) &&
 		s.Offset+s.Size == p.Link.Offset+p.Link.Size
 }
 
 // Carry has the skeleton of one of the entry's packs ride in it. The skeleton
 // may be nil, and must not be over [MaxInlinePackBytes].
-func (e *Entry) Carry(p *Pack, skeleton []byte) {
-	if skeleton == nil {
+func (e *Entry) Carry(p *Pack, partial []byte) {
+	if partial == nil {
 		return
 	}
-	p.Skeleton = bucket.NewLink(p.Link.Key, skeleton)
-	p.Skeleton.Offset = p.Link.Offset + p.Link.Size - p.Skeleton.Size
-	if e.Skeletons == nil {
-		e.Skeletons = map[string][]byte{}
+	p.Partial = bucket.NewLink(p.Link.Key, partial)
+	p.Partial.Offset = p.Link.Offset + p.Link.Size - p.Partial.Size
+	if e.PartialPacks == nil {
+		e.PartialPacks = map[string][]byte{}
 	}
-	e.Skeletons[p.Skeleton.Name()] = skeleton
+	e.PartialPacks[p.Partial.Name()] = partial
 }
 
 // Repack puts new packs in the place of a run of packs.

@@ -156,7 +156,7 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Durati
 		return 0, err
 	}
 	pause := time.Duration(r.bytes()/(downloadBytesPerSecond/1000)) * time.Millisecond
-	return pause + j.replica.CrowdLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
+	return pause + j.replica.DistributionLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues

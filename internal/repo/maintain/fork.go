@@ -142,7 +142,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 			BranchesAndTags: m.Facts.BranchesAndTags,
 		}
 		for _, p := range snap.Packs {
-			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Skeleton: p.Skeleton})
+			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Partial: p.Partial})
 		}
 		return nil
 	})

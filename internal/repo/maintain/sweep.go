@@ -96,8 +96,8 @@ func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link,
 		links = append(links, record.Link(j.repo))
 	}
 	for _, p := range snap.Packs {
-		if links = append(links, p.Link); !p.Skeleton.IsZero() {
-			links = append(links, p.Skeleton)
+		if links = append(links, p.Link); !p.Partial.IsZero() {
+			links = append(links, p.Partial)
 		}
 	}
 	return links, nil

@@ -165,7 +165,7 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 // index from before the settings made the repository public.
 func awaitPublic(settings wal.Settings) {
 	if settings.PublicRead {
-		time.Sleep(replica.Lately)
+		time.Sleep(replica.RecentAge)
 	}
 }
 

@@ -111,7 +111,7 @@ func TestExpiredRevocationsAreDropped(t *testing.T) {
 			// The log learns the bucket's time from the entry after a write.
 			for range 3 {
 				revoke(t, l, rand.Text())
-				time.Sleep(2 * replica.Lately)
+				time.Sleep(2 * replica.RecentAge)
 			}
 			return l.known.Load().set.revokes(&auth.Grant{ID: "old"})
 		}

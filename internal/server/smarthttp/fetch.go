@@ -70,7 +70,7 @@ func (x *exchange) fetch() error {
 		return nil
 	}
 	request.Account = x.seat
-	x.caller.Anticipate(request.Prefixes)
+	x.caller.Prefetch(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Preload()
 		repo := x.show(s)

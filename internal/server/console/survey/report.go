@@ -90,7 +90,7 @@ func reposOf(answers []*answer) map[wal.Repo]*Repo {
 	return repos
 }
 
-func (r *Repo) add(server string, s replica.Standing) (lag wal.Position) {
+func (r *Repo) add(server string, s replica.Status) (lag wal.Position) {
 	if s.Role == replica.Primary || s.Role == replica.Follower {
 		r.working++
 		if s.Position > 0 { // A server can commit without a copy.

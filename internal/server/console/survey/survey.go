@@ -40,7 +40,7 @@ type Peers interface {
 type Config struct {
 	Peers     Peers
 	Metrics   prometheus.Gatherer
-	Standings func(limit int) []replica.Standing
+	Standings func(limit int) []replica.Status
 }
 
 // A Surveyor takes surveys, and answers those of its peers.

@@ -21,7 +21,7 @@ import (
 // Those that have none hang.
 type fakePeers struct {
 	size        int
-	standings   map[string]replica.Standing
+	standings   map[string]replica.Status
 	calls, open atomic.Int64
 	tooMany     atomic.Bool
 }
@@ -44,18 +44,18 @@ func (p *fakePeers) Call(ctx context.Context, to cluster.Member, _ string, _ []b
 	}
 	defer p.open.Add(-1)
 	if standing, ok := p.standings[to.Name]; ok {
-		return json.Marshal(answer{Standings: []replica.Standing{standing}})
+		return json.Marshal(answer{Standings: []replica.Status{standing}})
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func newSurveyor(peers *fakePeers, metrics *prometheus.Registry) *Surveyor {
-	return New(Config{Peers: peers, Metrics: metrics, Standings: func(int) []replica.Standing { return nil }})
+	return New(Config{Peers: peers, Metrics: metrics, Standings: func(int) []replica.Status { return nil }})
 }
 
 func TestLagIsBehindTheFurthestKnownPosition(t *testing.T) {
-	report := newSurveyor(&fakePeers{size: 4, standings: map[string]replica.Standing{
+	report := newSurveyor(&fakePeers{size: 4, standings: map[string]replica.Status{
 		"s1": {Repo: "a/b", Role: replica.Primary, Position: 9, Known: 10},
 		"s2": {Repo: "a/b", Role: replica.Follower, Position: 7, Known: 7, Parent: "s1"},
 		"s3": {Repo: "a/b", Role: replica.Resting, Position: 1, Known: 1},

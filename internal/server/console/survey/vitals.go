@@ -27,7 +27,7 @@ type Bucket [2]float64
 // An answer is what a server says of itself.
 type answer struct {
 	Vitals    Vitals
-	Standings []replica.Standing
+	Standings []replica.Status
 }
 
 // A source adds up the series of a metric: all, or those with one of some labels.

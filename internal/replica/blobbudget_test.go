@@ -9,15 +9,15 @@ import (
 
 func TestCargoIsBoundedUntilItIsLetGo(t *testing.T) {
 	var (
-		c    cargo
+		c    blobBudget
 		held []byte
 	)
 	load := func(t *testing.T) ([]byte, error) {
-		return c.load(t.Context(), maxCargoBytes/2+1, func() ([]byte, error) { return make([]byte, 1<<10), nil })
+		return c.load(t.Context(), maxBlobBudgetBytes/2+1, func() ([]byte, error) { return make([]byte, 1<<10), nil })
 	}
 	synctest.Test(t, func(t *testing.T) {
 		held, _ = load(t)
-		if _, err := load(t); held == nil || !errors.Is(err, errCargoFull) {
+		if _, err := load(t); held == nil || !errors.Is(err, errBlobBudgetFull) {
 			t.Errorf("a second blob: %v", err)
 		}
 	})

@@ -23,42 +23,41 @@ import (
 // each pack, which rides in the log and answers every lookup, and haul a blob from
 // the bucket when a request reads it.
 const (
-	// DefaultFullCopies covers the primary, which repacks, and its next two heirs.
-	DefaultFullCopies = 3
-	// A copy downloads a pack after all once it has hauled haulsPerDownload times its
+	// DefaultFullReplicas covers the primary, which repacks, and its next two heirs.
+	DefaultFullReplicas = 3
+	// A copy downloads a pack after all once it has hauled passesBeforeDownload times its
 	// size. One pass over a pack, as by a clone or a collection, is not enough.
-	haulsPerDownload = 2
-	// maxHauls bounds the blobs that one server reads from the bucket at once.
-	maxHauls = 16
+	passesBeforeDownload = 2
+	// maxRangeReads bounds the blobs that one server reads from the bucket at once.
+	maxRangeReads = 16
 )
 
-// A skeleton is a pack that a copy holds without its freight.
-type skeleton struct {
-	whole       bucket.Link
-	hauledBytes atomic.Int64
+// A partial is a pack that a copy holds without its freight.
+type partial struct {
+	whole          bucket.Link
+	rangeReadBytes atomic.Int64
 	// filling says that the whole pack is on its way. It belongs to the copy's lock.
 	filling bool
 }
 
-// hauling is the blobs that a server is reading from the bucket, or has just read.
-type hauling struct {
-	turns  chan struct{}
-	shared singleflight.Group
-	recent recentFiles
-	cargo  cargo
+// rangeReads is the blobs that a server is reading from the bucket, or has just read.
+type rangeReads struct {
+	turns      chan struct{}
+	shared     singleflight.Group
+	recent     recentFiles
+	blobBudget blobBudget
 }
 
-// leavesFreight reports whether the copy makes do with a pack's skeleton. Servers
-// that reach no peer do too, or each would take every pack from the bucket. The
-// lock is held.
-func (c *Replica) leavesFreight(p *wal.Pack) bool {
+// skipsLargeBlobsLocked reports whether the copy makes do with a pack's skeleton. Servers
+// that reach no peer do too, or each would take every pack from the bucket.
+func (c *Replica) skipsLargeBlobsLocked(p *wal.Pack) bool {
 	uploadedHere := func(f keptFile) bool { return f.name == p.Link.Name() }
-	if p.Skeleton.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
+	if p.Partial.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
 		return false
 	}
-	peers, full := c.set.config.Peers, c.set.config.FullCopies
-	holders := peers.WarmPeers(string(c.repo))
-	return len(holders) >= full && !slices.Contains(holders[:full], peers.Self()) ||
+	peers, full := c.set.config.Peers, c.set.config.FullReplicas
+	warmPeers := peers.WarmPeers(string(c.repo))
+	return len(warmPeers) >= full && !slices.Contains(warmPeers[:full], peers.Self()) ||
 		peers.Isolated() && c.heads >= busyHeads
 }
 
@@ -69,7 +68,7 @@ func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
 	}
 	raw, err := c.readEntry(p, o)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return c.haulFromHeir(o)
+		return c.readFromSuccessor(o)
 	}
 	if err != nil {
 		return pack.Entry{}, err
@@ -92,10 +91,10 @@ func (c *Replica) copyEntry(o pack.Object) (pack.Entry, bool) {
 	return e, err == nil
 }
 
-// haulFromHeir finds a blob whose pack has been replaced and swept under a slow
+// readFromSuccessor finds a blob whose pack has been replaced and swept under a slow
 // request. It is still stored somewhere, unless it was garbage.
-func (c *Replica) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
-	err = c.findAnew(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
+func (c *Replica) readFromSuccessor(o pack.Object) (e pack.Entry, err error) {
+	err = c.findCurrent(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
 		if form.File == o.File {
 			return fmt.Errorf("the bucket has lost the pack of %v", o.ID)
 		}
@@ -105,8 +104,8 @@ func (c *Replica) haulFromHeir(o pack.Object) (e pack.Entry, err error) {
 	return e, err
 }
 
-// findAnew gives use an object as it is stored now.
-func (c *Replica) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) error {
+// findCurrent gives use an object as it is stored now.
+func (c *Replica) findCurrent(id git.ID, use func(*pack.Set, pack.Object) error) error {
 	s, err := c.Confirm(c.ctx)
 	if err != nil {
 		return err
@@ -127,7 +126,7 @@ func (c *Replica) findAnew(id git.ID, use func(*pack.Set, pack.Object) error) er
 }
 
 func (c *Replica) reread(id git.ID) (body []byte, err error) {
-	err = c.findAnew(id, func(objects *pack.Set, form pack.Object) (err error) {
+	err = c.findCurrent(id, func(objects *pack.Set, form pack.Object) (err error) {
 		body, err = objects.Body(form)
 		return err
 	})
@@ -139,7 +138,7 @@ func (c *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err
 	if o.IsAbsent() {
 		return o.Entry()
 	}
-	_, err = c.set.hauling.cargo.load(c.ctx, o.Length, func() (_ []byte, err error) {
+	_, err = c.set.rangeReads.blobBudget.load(c.ctx, o.Length, func() (_ []byte, err error) {
 		e, err = objects.Whole(o)
 		return e.Raw, err
 	})
@@ -149,13 +148,13 @@ func (c *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err
 // readEntry returns the bytes of an absent entry. Requests that want it at about
 // the same time share one read.
 func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
-	h := &c.set.hauling
-	name := p.skeleton.whole.Name() + "#" + strconv.Itoa(int(o.Row))
+	h := &c.set.rangeReads
+	name := p.partial.whole.Name() + "#" + strconv.Itoa(int(o.Row))
 	raw, err, _ := h.shared.Do(name, func() (any, error) {
 		if raw, ok := h.recent.get(bucket.Link{Key: name, Size: o.Length}); ok {
 			return raw, nil
 		}
-		raw, err := h.cargo.load(c.ctx, o.Length, func() ([]byte, error) { return c.readFromBucket(p.skeleton.whole, o) })
+		raw, err := h.blobBudget.load(c.ctx, o.Length, func() ([]byte, error) { return c.readFromBucket(p.partial.whole, o) })
 		if err != nil {
 			return raw, fmt.Errorf("read blob %v: %w", o.ID, err)
 		}
@@ -163,10 +162,10 @@ func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 			return raw, fmt.Errorf("%s: %w", name, bucket.ErrMismatch)
 		}
 		h.recent.put(name, raw)
-		if p.skeleton.hauledBytes.Add(o.Length) >= haulsPerDownload*p.skeleton.whole.Size {
+		if p.partial.rangeReadBytes.Add(o.Length) >= passesBeforeDownload*p.partial.whole.Size {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.startFilling(p)
+			c.startFillingLocked(p)
 		}
 		return raw, nil
 	})
@@ -179,16 +178,16 @@ func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, erro
 	ctx, stop := s.storage.Wait(c.ctx)
 	defer stop()
 	select {
-	case s.hauling.turns <- struct{}{}:
-		defer func() { <-s.hauling.turns }()
+	case s.rangeReads.turns <- struct{}{}:
+		defer func() { <-s.rangeReads.turns }()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 	raw := make([]byte, o.Length)
-	for deadline := time.Now().Add(downloadPatience); ; {
+	for deadline := time.Now().Add(downloadFailureGrace); ; {
 		err := s.config.Bucket.ReadAt(ctx, whole.Key, raw, whole.Offset+o.Offset)
 		if err == nil {
-			s.metrics.hauled.Add(float64(o.Length))
+			s.metrics.rangeReadBytes.Add(float64(o.Length))
 		}
 		if err == nil || errors.Is(err, bucket.ErrNotFound) {
 			return raw, err
@@ -199,8 +198,8 @@ func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, erro
 	}
 }
 
-// haulAhead starts on the freight of a push that is about to be fetched.
-func (c *Replica) haulAhead(tip pack.Object) {
+// prefetchLargeBlobs starts on the freight of a push that is about to be fetched.
+func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
 	if tip.Type != git.TypeCommit {
 		return // It may lie in a gigabyte of freight.
 	}
@@ -210,7 +209,7 @@ func (c *Replica) haulAhead(tip pack.Object) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.spawn(func() {
+	c.spawnLocked(func() {
 		for _, o := range absent {
 			if _, err := o.Entry(); err != nil {
 				return // The request itself will meet it.
@@ -219,11 +218,11 @@ func (c *Replica) haulAhead(tip pack.Object) {
 	})
 }
 
-// skeletonOf returns the listed pack with the given key, if it is here as a
-// skeleton. The lock is held.
-func (c *Replica) skeletonOf(key string) *localPack {
+// partialPackLocked returns the listed pack with the given key, if it is here as a
+// skeleton.
+func (c *Replica) partialPackLocked(key string) *localPack {
 	for _, p := range slices.Backward(c.listed) {
-		if p.skeleton != nil && p.file != nil && p.link.Key == key {
+		if p.partial != nil && p.file != nil && p.link.Key == key {
 			return p
 		}
 	}
@@ -235,22 +234,22 @@ func (c *Replica) skeletonOf(key string) *localPack {
 func (c *Replica) fillFor(key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.skeletonOf(key); p != nil {
-		c.startFilling(p)
+	if p := c.partialPackLocked(key); p != nil {
+		c.startFillingLocked(p)
 	}
 }
 
-// startFilling downloads the whole of a pack, to take its skeleton's place. Nobody
-// waits for that, so after a failure the hauls are just counted anew. The lock is held.
-func (c *Replica) startFilling(p *localPack) {
-	if p.skeleton.filling || !slices.Contains(c.listed, p) {
+// startFillingLocked downloads the whole of a pack, to take its skeleton's place. Nobody
+// waits for that, so after a failure the hauls are just counted anew.
+func (c *Replica) startFillingLocked(p *localPack) {
+	if p.partial.filling || !slices.Contains(c.listed, p) {
 		return
 	}
-	p.skeleton.filling = true
+	p.partial.filling = true
 	var ctx context.Context
 	ctx, p.stopDownload = context.WithCancel(bucket.InBackground(c.ctx))
-	c.spawn(func() {
-		whole := &localPack{link: p.skeleton.whole}
+	c.spawnLocked(func() {
+		whole := &localPack{link: p.partial.whole}
 		mapped, err := c.set.config.Cache.Get(ctx, whole.link, c.fetchChunk)
 		if err == nil {
 			whole.localFile = onDisk(whole.link, mapped)
@@ -259,21 +258,21 @@ func (c *Replica) startFilling(p *localPack) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		p.stopDownload()
-		p.skeleton.filling = false
-		p.skeleton.hauledBytes.Store(0)
+		p.partial.filling = false
+		p.partial.rangeReadBytes.Store(0)
 		if err == nil {
-			c.filled(p, whole)
+			c.filledLocked(p, whole)
 		}
 	})
 }
 
-// filled puts a whole pack in the place of its skeleton. The lock is held.
-func (c *Replica) filled(p, whole *localPack) {
+// filledLocked puts a whole pack in the place of its skeleton.
+func (c *Replica) filledLocked(p, whole *localPack) {
 	i := slices.Index(c.listed, p)
 	if i < 0 {
 		whole.release()
 		return
 	}
-	c.replacePack(i, whole)
-	c.republish()
+	c.replacePackLocked(i, whole)
+	c.republishLocked()
 }

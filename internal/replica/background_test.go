@@ -15,15 +15,15 @@ func TestStagedPackMayTakeItsTimeUntilTheGenerationCloses(t *testing.T) {
 	defer c.mu.Unlock()
 	c.warm = true
 	list := func(generation wal.Generation, packs ...*wal.Pack) {
-		c.listPacks(&wal.State{Facts: wal.Facts{Generation: generation, Packs: packs}}, nil)
+		c.listPacksLocked(&wal.State{Facts: wal.Facts{Generation: generation, Packs: packs}}, nil)
 	}
 	old := &wal.Pack{Link: bucket.NewLink("old", []byte{1}), Repacked: true}
 	staged := &wal.Pack{Link: bucket.NewLink("staged", []byte{2}), Repacked: true}
 	list(0, old)
-	if list(0, staged, old); !c.canSpare(c.listed[0]) || c.canSpare(c.listed[1]) {
+	if list(0, staged, old); !c.isBackgroundLocked(c.listed[0]) || c.isBackgroundLocked(c.listed[1]) {
 		t.Error("only the staged pack has another to stand in for it")
 	}
-	if list(1, staged, old); c.canSpare(c.listed[0]) {
+	if list(1, staged, old); c.isBackgroundLocked(c.listed[0]) {
 		t.Error("pushes may now need the staged pack")
 	}
 }

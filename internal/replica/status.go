@@ -18,8 +18,8 @@ const (
 	Resting  Role = "resting"  // catches up when it is next asked
 )
 
-// A Standing is how one copy is doing, for people to look at.
-type Standing struct {
+// A Status is how one copy is doing, for people to look at.
+type Status struct {
 	Repo wal.Repo
 	Role Role
 	// Position is how far the copy has applied the log, and Known is how far it
@@ -31,23 +31,23 @@ type Standing struct {
 	active time.Time
 }
 
-// Standings describes up to limit copies, those that changed or relayed last.
-func (s *Set) Standings(limit int) []Standing {
-	var all []Standing
+// Statuses describes up to limit copies, those that changed or relayed last.
+func (s *Set) Statuses(limit int) []Status {
+	var all []Status
 	for _, c := range s.all() {
-		if standing := c.standing(); standing.Position > 0 || standing.Role != Resting {
-			all = append(all, standing)
+		if status := c.status(); status.Position > 0 || status.Role != Resting {
+			all = append(all, status)
 		}
 	}
-	slices.SortFunc(all, func(a, b Standing) int { return b.active.Compare(a.active) })
+	slices.SortFunc(all, func(a, b Status) int { return b.active.Compare(a.active) })
 	return all[:min(len(all), limit)]
 }
 
-func (c *Replica) standing() Standing {
+func (c *Replica) status() Status {
 	leading := c.set.Leading(c.repo)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := Standing{Repo: c.repo, Role: Resting, Parent: c.parent.Name, active: c.lastActivity}
+	s := Status{Repo: c.repo, Role: Resting, Parent: c.parent.Name, active: c.lastActivity}
 	if c.current != nil {
 		s.Position, s.Known = c.current.state.Position, c.head.Index.Position
 	}

@@ -27,7 +27,7 @@ func (outranked) SetWarm(string, bool)           {}
 func (outranked) Hint(string, uint64)            {}
 
 func (outranked) WarmPeers(string) []cluster.Member {
-	return make([]cluster.Member, replica.DefaultFullCopies)
+	return make([]cluster.Member, replica.DefaultFullReplicas)
 }
 
 func (outranked) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
@@ -56,7 +56,9 @@ func withSkeletons(t *testing.T, story func(t *testing.T, writer, reader *server
 	})
 }
 
-func (s *server) hauled() int { return s.metric("kedge_replica_range_read_bytes_total") / largeBytes }
+func (s *server) rangeReadBytes() int {
+	return s.metric("kedge_replica_range_read_bytes_total") / largeBytes
+}
 
 // hold returns the objects of a snapshot that a slow request is using.
 func (s *server) hold() (*pack.Set, func()) {
@@ -88,8 +90,8 @@ func TestColdCopyReadsOnlySkeletons(t *testing.T) {
 		}
 		writer.gc()
 		cold := startAmong(t, writer.store, outranked{})
-		if cold.serves(blobs[1]); cold.hauled() != 20 || len(cold.files()) > 0 {
-			t.Errorf("it has hauled %d, and has the files %v", cold.hauled(), cold.files())
+		if cold.serves(blobs[1]); cold.rangeReadBytes() != 20 || len(cold.files()) > 0 {
+			t.Errorf("it has hauled %d, and has the files %v", cold.rangeReadBytes(), cold.files())
 		}
 		cold.checkEviction()
 	})
@@ -105,8 +107,8 @@ func TestPackThatIsHauledAgainAndAgainIsDownloaded(t *testing.T) {
 			must(0, read(before, b))
 			time.Sleep(time.Minute)
 		}
-		if reader.hauled() != 3 || len(reader.files()) != 1 {
-			t.Errorf("it has hauled %d times, and has the files %v", reader.hauled(), reader.files())
+		if reader.rangeReadBytes() != 3 || len(reader.files()) != 1 {
+			t.Errorf("it has hauled %d times, and has the files %v", reader.rangeReadBytes(), reader.files())
 		}
 	})
 }
