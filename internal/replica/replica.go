@@ -66,9 +66,6 @@ func newReplica(s *Set, repo wal.Repo) *Replica {
 // Repo returns the name of the repository.
 func (c *Replica) Repo() wal.Repo { return c.repo }
 
-// Served returns the cache that belongs with fetches from this copy.
-func (c *Replica) Served() *upload.Cache { return &c.served }
-
 // TempDir returns a folder for scratch files.
 func (c *Replica) TempDir() string { return c.set.config.Cache.TempDir() }
 

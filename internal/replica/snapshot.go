@@ -8,8 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -115,6 +117,14 @@ func (s *Snapshot) keep(v *readState) {
 		s.pins = append(s.pins, v.pin.retain())
 	}
 }
+
+// Fetch returns the bytes of a file that the snapshot names. It is a [wal.Fetch].
+func (s *Snapshot) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
+	return s.replica.Fetch(ctx, link)
+}
+
+// UploadCache returns what the fetches of this repository remember of each other's work.
+func (s *Snapshot) UploadCache() *upload.Cache { return &s.replica.served }
 
 // Complete reports whether all of the snapshot's packs are here.
 func (s *Snapshot) Complete() bool { return len(s.current.pending) == 0 }

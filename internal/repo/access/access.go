@@ -33,15 +33,6 @@ type Gate struct {
 	Revoked func(context.Context, *auth.Grant) error
 }
 
-// A Caller has been admitted to one repository, and holds its copy open.
-type Caller struct {
-	*replica.Replica
-	// Grant is nil for someone who is there only because the repository is public.
-	Grant *auth.Grant
-	// denial is what such a caller is told if it turns out not to be.
-	denial error
-}
-
 // Identify returns the grant of the request's token.
 func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 	grant, err := g.Keys.Verify(auth.FromRequest(r))
@@ -66,14 +57,14 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 	grant, denial := g.Identify(r)
 	if denial == nil {
 		if grant.Allows(string(repo), need) {
-			return &Caller{Replica: g.Replicas.Open(repo), Grant: grant}, nil
+			return &Caller{replica: g.Replicas.Open(repo), Grant: grant}, nil
 		}
 		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 	}
 	if need != auth.Read || grant == nil && auth.FromRequest(r) != "" {
 		return nil, denial
 	}
-	caller := &Caller{Replica: g.Replicas.Open(repo), denial: denial}
+	caller := &Caller{replica: g.Replicas.Open(repo), denial: denial}
 	if err := caller.checkPublic(r.Context()); err != nil {
 		caller.Close()
 		return nil, err
@@ -99,95 +90,17 @@ func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
 // An outage is reported as such. After a denial, Git would send its token and wait
 // as long again. No other failure is, since it would show that the repository exists.
 func (c *Caller) checkPublic(ctx context.Context) error {
-	head, err := c.RecentHead(ctx)
+	head, err := c.replica.RecentHead(ctx)
 	if errors.Is(err, replica.ErrUnconfirmed) {
 		return err
 	}
 	if err != nil || !head.Index.MaybePublic {
 		return c.denial
 	}
-	snapshot, err := c.Recent(ctx)
+	snapshot, err := c.replica.Recent(ctx)
 	if err != nil {
 		return c.denial
 	}
 	defer snapshot.Release()
 	return c.check(snapshot)
-}
-
-// Read returns a fresh snapshot of a repository that exists, and that the caller
-// may read at that position. The caller must release it.
-func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
-	return c.checked(c.Confirm(ctx))
-}
-
-// ReadRecent is Read for a snapshot that was fresh a moment ago.
-func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
-	return c.checked(c.Recent(ctx))
-}
-
-// ReadEvenDeleted is Read, but lets an administrator see a deleted repository, and
-// so export it, until it is purged.
-func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error) {
-	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Admin) {
-		return c.Read(ctx)
-	}
-	snapshot, err := c.Confirm(ctx)
-	if err == nil && snapshot.Life == wal.Unborn {
-		snapshot.Release()
-		return nil, ErrNotFound
-	}
-	return snapshot, err
-}
-
-func (c *Caller) checked(snapshot *replica.Snapshot, err error) (*replica.Snapshot, error) {
-	if err != nil {
-		return nil, err
-	}
-	if err := c.check(snapshot); err != nil {
-		snapshot.Release()
-		return nil, err
-	}
-	return snapshot, nil
-}
-
-func (c *Caller) check(s *replica.Snapshot) error {
-	switch {
-	case c.Grant == nil && (s.Life != wal.Alive || !s.Settings.PublicRead):
-		return c.denial
-	case s.Life != wal.Alive:
-		return ErrNotFound
-	}
-	return nil
-}
-
-// Actor names the caller in the log.
-func (c *Caller) Actor() string {
-	if c.Grant == nil {
-		return ""
-	}
-	return c.Grant.Subject
-}
-
-// DefaultBranchRights returns what the caller's pushes may do to the default branch.
-func (c *Caller) DefaultBranchRights() wal.DefaultBranchRights {
-	switch {
-	case c.Grant == nil || len(c.Grant.RefPrefixes) > 0:
-		return 0
-	case c.Grant.Allows(string(c.Repo()), auth.Admin):
-		return wal.MayChangeDefault
-	}
-	return wal.MayChooseDefault
-}
-
-// Account is [AccountOf] the caller's grant.
-func (c *Caller) Account() string { return AccountOf(c.Grant) }
-
-// AccountOf returns what a share of a busy server is counted by. A token and those
-// narrowed from it by its holder have one, or minting would jump queues. So have
-// all strangers, whose grant is nil.
-func AccountOf(grant *auth.Grant) string {
-	if grant == nil {
-		return ""
-	}
-	return grant.Subject
 }

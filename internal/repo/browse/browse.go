@@ -12,7 +12,6 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// maxRestarts bounds the damaged or superseded files that one read outlasts.
-	maxRestarts = 8
 	// maxParsedBytes bounds the commits and trees that one read goes through, and
 	// so its time and memory. Each may be tens of megabytes.
 	maxParsedBytes = 256 << 20
@@ -66,51 +63,20 @@ func Follow(ctx context.Context, caller *access.Caller, fn func(*Repository) err
 	return read(ctx, caller, caller.ReadRecent, 0, fn)
 }
 
-func read(ctx context.Context, caller *access.Caller, take func(context.Context) (*replica.Snapshot, error),
-	at wal.Position, fn func(*Repository) error,
-) error {
-	for restarts := 0; ; restarts++ {
-		snapshot, err := take(ctx)
-		if err != nil {
+func read(ctx context.Context, caller *access.Caller, take replica.Source, at wal.Position, fn func(*Repository) error) error {
+	var r *Repository
+	return caller.WithSnapshot(ctx, take, func() bool { return r.streaming }, func(snapshot *replica.Snapshot) error {
+		r = open(ctx, caller, snapshot)
+		if err := r.rewind(at); err != nil {
 			return err
 		}
-		r := open(ctx, caller, snapshot)
-		err = func() error {
-			defer snapshot.Release()
-			if err := r.rewind(at); err != nil {
-				return err
-			}
-			return fn(r)
-		}()
-		swept := errors.Is(err, bucket.ErrNotFound)
-		if !caller.Repair(err) && !swept || r.streaming || restarts == maxRestarts {
-			return err
-		}
-		if swept {
-			if err := AwaitCheckpoint(ctx, caller.Replica); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// AwaitCheckpoint waits for the copy to move to the latest checkpoint. Until then
-// even a fresh snapshot names the segments of history that the one before had.
-func AwaitCheckpoint(ctx context.Context, c *replica.Replica) error {
-	head, err := c.ConfirmHead(ctx)
-	if err != nil {
-		return err
-	}
-	snapshot, err := c.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
-	if err == nil {
-		snapshot.Release()
-	}
-	return err
+		return fn(r)
+	})
 }
 
 // open returns the head of a snapshot that the caller has taken, and holds.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: caller.Fetch}
+	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.Fetch}
 	if caller.Grant != nil && caller.Grant.View != "" {
 		r.view = auth.ViewPrefix(caller.Grant.View)
 	}

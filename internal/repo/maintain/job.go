@@ -85,15 +85,13 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 	return fn(ctx, snap)
 }
 
-// passing reports whether a newer snapshot may fare better. A key is not found
-// when it has been superseded and swept since the snapshot was taken.
+// passing reports whether a newer snapshot may fare better.
 func (j *job) passing(err error) bool {
 	if errors.Is(err, bucket.ErrUnavailable) {
 		return false // Someone may be waiting for the job.
 	}
 	return errors.Is(err, errOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) ||
-		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrCollected) ||
-		errors.Is(err, replica.ErrSuperseded) || j.replica.Repair(err)
+		errors.Is(err, pack.ErrCollected) || j.replica.Recover(err)
 }
 
 // propose logs an entry that was prepared from base. A refusal is errOvertaken.

@@ -3,28 +3,22 @@ package api
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"slices"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
 // DefaultBranchHeader names the default branch, which a bundle cannot.
 const DefaultBranchHeader = "Kedge-Default-Branch"
-
-// maxBundleRestarts bounds the repacks and sweeps that one bundle outlasts.
-const maxBundleRestarts = 16
 
 // bundle sends every ref of a position, and what they reach, as a Git bundle.
 // Nothing is sent until all the packs are here and pinned. Up to then a collection
@@ -40,30 +34,16 @@ func (x *exchange) bundle() error {
 	if err := x.enter(x.Lanes.Bulk); err != nil {
 		return err
 	}
-	for restarts := 0; ; restarts++ {
-		snapshot, err := x.caller.ReadEvenDeleted(x.ctx)
-		if err != nil {
-			return err
-		}
-		err = func() error {
-			defer snapshot.Release()
-			return x.sendBundle(snapshot, cmp.Or(at, snapshot.Position))
-		}()
-		overtaken := errors.Is(err, bucket.ErrNotFound) || errors.Is(err, replica.ErrSuperseded)
-		if !x.caller.Repair(err) && !overtaken || x.w.Begun() || restarts == maxBundleRestarts {
-			return err
-		}
-		if err := browse.AwaitCheckpoint(x.ctx, x.caller.Replica); err != nil {
-			return err
-		}
-	}
+	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
+		return x.sendBundle(s, cmp.Or(at, s.Position))
+	})
 }
 
 func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}
-	undone, err := history.Undo(x.ctx, s.State, x.caller.Fetch, at)
+	undone, err := history.Undo(x.ctx, s.State, s.Fetch, at)
 	if err != nil {
 		return err
 	}

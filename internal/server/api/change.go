@@ -137,9 +137,8 @@ func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
 		if receipt != nil || err != nil {
 			return receipt, err
 		}
-		request.Actor, request.Limits, request.Once = x.caller.Actor(), x.Limits, once
-		request.Rights = x.caller.DefaultBranchRights()
-		position, err := push.Do(x.ctx, x.caller.Replica, request)
+		request.Limits, request.Once = x.Limits, once
+		position, err := x.caller.Push(x.ctx, request)
 		refused, isRefusal := errors.AsType[*push.Refusal](err)
 		switch {
 		case err == nil:

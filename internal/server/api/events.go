@@ -130,7 +130,7 @@ func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, la
 	patience, cancel := context.WithCancel(patience)
 	defer cancel()
 	defer context.AfterFunc(x.watching, cancel)()
-	if err := browse.Wait(patience, x.caller, q.After); err != nil {
+	if err := x.caller.AwaitChange(patience, q.After); err != nil {
 		return Events{}, err
 	}
 	if err := x.Gate.Readmit(x.r, x.caller.Repo()); err != nil {

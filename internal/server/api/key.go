@@ -86,7 +86,7 @@ func (x *exchange) settle(once *wal.Once, refused Error) (*wal.Receipt, error) {
 	}
 	own := refused.Position
 	for range maxProposals {
-		snapshot, err := x.caller.Recent(x.ctx)
+		snapshot, err := x.caller.ReadRecentToWrite(x.ctx)
 		if err != nil {
 			// The key's answer may be another attempt's acceptance.
 			return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
@@ -96,9 +96,7 @@ func (x *exchange) settle(once *wal.Once, refused Error) (*wal.Receipt, error) {
 			snapshot.Release()
 			return receipt, err
 		}
-		verdict, err := x.caller.Propose(x.ctx, snapshot.State, wal.Entry{
-			Actor: x.caller.Actor(), Refuse: &wal.Refuse{Once: *once, Answer: answer},
-		})
+		verdict, err := x.caller.Propose(x.ctx, snapshot.State, wal.Entry{Refuse: &wal.Refuse{Once: *once, Answer: answer}})
 		snapshot.Release()
 		if err != nil {
 			return nil, err

@@ -49,8 +49,8 @@ func (x *exchange) collect() error {
 
 // requireLog lets a deleted repository pass.
 func (x *exchange) requireLog() error {
-	head, err := x.caller.ConfirmHead(x.ctx)
-	if err == nil && head.Index.Position == 0 {
+	position, err := x.caller.Position(x.ctx)
+	if err == nil && position == 0 {
 		return maintain.ErrNoRepository
 	}
 	return err

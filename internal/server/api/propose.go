@@ -58,7 +58,7 @@ func (x *exchange) propose(prepare draft) (verdict wal.Verdict, err error) {
 }
 
 func (x *exchange) proposeOnce(prepare draft) (wal.Verdict, error) {
-	snapshot, err := x.caller.Confirm(x.ctx)
+	snapshot, err := x.caller.ReadToWrite(x.ctx)
 	if err != nil {
 		return wal.Verdict{}, err
 	}
@@ -67,6 +67,5 @@ func (x *exchange) proposeOnce(prepare draft) (wal.Verdict, error) {
 	if err != nil {
 		return wal.Verdict{}, err
 	}
-	e.Actor = x.caller.Actor()
 	return x.caller.Propose(x.ctx, snapshot.State, e)
 }

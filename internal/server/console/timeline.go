@@ -123,5 +123,5 @@ func (v *visit) awaitEvents() error {
 	defer cancel()
 	defer context.AfterFunc(v.watching, cancel)()
 	time.Sleep(partGap)
-	return browse.Wait(patience, v.caller, v.place.Position)
+	return v.caller.AwaitChange(patience, v.place.Position)
 }

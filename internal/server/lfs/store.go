@@ -74,7 +74,7 @@ func (x *exchange) storeToRead(ctx context.Context) (store, error) {
 }
 
 func (x *exchange) storeToWrite(ctx context.Context) (store, error) {
-	s, err := x.caller.Confirm(ctx)
+	s, err := x.caller.ReadToWrite(ctx)
 	if err != nil {
 		return store{}, err
 	}

@@ -71,7 +71,7 @@ func (u untilDone) Write(p []byte) (int, error) { return len(p), context.Cause(u
 // createIfAbsent returns the repository that has the name. Git uploads its LFS
 // objects before it pushes, so it is an upload that creates a new repository.
 func (x *exchange) createIfAbsent(ctx context.Context) (store, error) {
-	before, err := x.caller.Confirm(ctx)
+	before, err := x.caller.ReadToWrite(ctx)
 	if err != nil {
 		return store{}, err
 	}
@@ -80,7 +80,7 @@ func (x *exchange) createIfAbsent(ctx context.Context) (store, error) {
 		return x.storeOf(before), nil
 	}
 	// It does not matter whether this entry creates it or a rival's does.
-	if _, err := x.caller.Propose(ctx, before.State, wal.Entry{Actor: x.caller.Actor(), Create: &wal.Create{}}); err != nil {
+	if _, err := x.caller.Propose(ctx, before.State, wal.Entry{Create: &wal.Create{}}); err != nil {
 		return store{}, err
 	}
 	after, err := x.caller.Read(ctx)

@@ -173,14 +173,7 @@ func (l *List) read(ctx context.Context) (err error) {
 }
 
 func confirmed(ctx context.Context, c *replica.Replica, fn func(*wal.State) error) error {
-	snapshot, err := c.Confirm(ctx)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Release()
-	err = fn(snapshot.State)
-	c.Repair(err)
-	return err
+	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error { return fn(s.State) })
 }
 
 // tell has every server read the list, and counts those that have not said so.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -32,7 +31,7 @@ func (x *exchange) listForFetch() error {
 	}
 	x.w.nameService()
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
-		x.caller.Preload()
+		x.caller.Warmup().Preload()
 		repo := x.show(s)
 		return x.inLane(x.listingLane(repo, ""), func() error { return upload.AdvertiseV0(x.w, repo) })
 	})
@@ -42,16 +41,16 @@ func (x *exchange) listForFetch() error {
 // v2 that request is answered with capabilities alone, which cannot be stale, so
 // only a refusal has to be confirmed.
 func (x *exchange) checkExists() error {
-	if x.caller.Preload() {
+	if x.caller.Warmup().Preload() {
 		return nil
 	}
-	head, err := x.caller.ConfirmHead(x.ctx)
+	position, err := x.caller.Position(x.ctx)
 	switch {
 	case err != nil:
 		return err
-	case head.Version == bucket.Absent:
+	case position == 0:
 		return access.ErrNotFound
-	case x.caller.Preload():
+	case x.caller.Warmup().Preload():
 		return nil
 	}
 	return x.withSnapshot(x.caller.Read, func(*replica.Snapshot) error { return nil })
@@ -70,15 +69,15 @@ func (x *exchange) fetch() error {
 		return nil
 	}
 	request.Account = x.seat
-	x.caller.Prefetch(request.Prefixes)
+	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
-		x.caller.Preload()
+		x.caller.Warmup().Preload()
 		repo := x.show(s)
 		return x.inLane(x.fetchLane(repo, request), func() error {
 			if err := x.noticeFetched(s, request); err != nil {
 				return err
 			}
-			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, x.caller.Served())
+			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, s.UploadCache())
 		})
 	})
 }

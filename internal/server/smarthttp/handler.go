@@ -138,25 +138,9 @@ func (x *exchange) explain(err error) (status int, message string) {
 	return http.StatusServiceUnavailable, replica.Explain(err)
 }
 
-// maxRepairs bounds the damaged files that one request will wait for.
-const maxRepairs = 8
-
-// withSnapshot answers from a fresh snapshot. If that turns out to be damaged
-// before any of the answer has left, it starts again.
-func (x *exchange) withSnapshot(take func(context.Context) (*replica.Snapshot, error), answer func(*replica.Snapshot) error) error {
-	for repairs := 0; ; repairs++ {
-		err := func() error {
-			snapshot, err := take(x.ctx)
-			if err != nil {
-				return err
-			}
-			defer snapshot.Release()
-			return answer(snapshot)
-		}()
-		if !x.caller.Repair(err) || x.w.begun || repairs == maxRepairs {
-			return err
-		}
-	}
+// withSnapshot answers from a snapshot, and may start again until the answer has begun.
+func (x *exchange) withSnapshot(take replica.Source, answer func(*replica.Snapshot) error) error {
+	return x.caller.WithSnapshot(x.ctx, take, func() bool { return x.w.begun }, answer)
 }
 
 // listingLane returns the lane for a listing of the refs with the prefixes.

@@ -40,11 +40,11 @@ func (x *exchange) trims(s *wal.State) bool {
 // exist is listed as empty, since the push will create it.
 func (x *exchange) listForPush() error {
 	x.w.nameService()
-	return x.withSnapshot(x.caller.Confirm, func(s *replica.Snapshot) error {
+	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
 		if s.Life != wal.Alive {
 			return writeListing(x.w, func(func(git.Ref, error) bool) {}, nil)
 		}
-		x.caller.Preload()
+		x.caller.Warmup().Preload()
 		repo := x.show(s)
 		if x.trims(s.State) {
 			covered := x.alwaysListed(s.State)

@@ -6,11 +6,10 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -78,24 +77,15 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if err != nil || len(c.updates) == 0 {
 		return c, err
 	}
-	for i, u := range c.updates {
-		if !x.caller.Grant.MayWrite(u.Name) {
-			return c, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " +
-				strings.Join(x.caller.Grant.RefPrefixes, " or ")}
-		}
-	}
 	id, err := x.pushID(c.updates)
 	if err != nil {
 		return c, err
 	}
 	report.keepAlive()
-	grant := x.caller.Grant
-	_, err = push.Do(x.ctx, x.caller.Replica, push.Request{
+	_, err = x.caller.Push(x.ctx, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
-		Actor: x.caller.Actor(), Updates: c.updates, Options: c.options,
-		MayAdmit: grant.Allows(string(x.caller.Repo()), auth.Admin) && len(grant.RefPrefixes) == 0 && grant.View == "",
-		Rights:   x.caller.DefaultBranchRights(),
-		Pack:     body, Limits: x.Limits, Progress: report.progress(c),
+		Updates: c.updates, Options: c.options, MayAdmit: true,
+		Pack: body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
 }
@@ -135,26 +125,24 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 	if !createsSome || refusal.Update == push.Whole {
 		return
 	}
-	take := x.caller.Recent
+	take := x.caller.ReadRecentToWrite
 	if refusal.Verdict.Position == 0 {
-		take = x.caller.Confirm // Without a verdict, the copy may be behind or cold.
+		take = x.caller.ReadToWrite // Without a verdict, the copy may be behind or cold.
 	}
-	s, err := take(x.ctx)
-	if err != nil {
-		return
-	}
-	defer s.Release()
-	refused := updates[refusal.Update]
-	if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
-		if _, shown, _ := x.show(s).Ref(refused.Name); !shown {
-			report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
+	widened := false
+	// The push is refused in any case, so a failure here only loses the advice.
+	_ = x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) (err error) {
+		refused := updates[refusal.Update]
+		if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
+			if _, shown, _ := x.show(s).Ref(refused.Name); !shown {
+				report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
+			}
 		}
-	}
-	if !x.trims(s.State) {
-		return
-	}
-	widened, err := x.widenListing(s.State, updates)
-	x.caller.Repair(err)
+		if x.trims(s.State) {
+			widened, err = x.widenListing(s.State, updates)
+		}
+		return err
+	})
 	if widened {
 		report.say("This repository has too many refs to list them all for a push, and some of\n" +
 			"yours exist already. They are listed from now on, for an hour, so push again.\n")

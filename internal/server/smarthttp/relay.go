@@ -47,7 +47,7 @@ func (x *exchange) relayOr(answerHere func() error) error {
 	if cluster.Relayed(x.r) {
 		return answerHere()
 	}
-	peer, ok := x.caller.Relay()
+	peer, ok := x.caller.Warmup().Relay()
 	if !ok {
 		return answerHere()
 	}
@@ -74,7 +74,7 @@ func (x *exchange) relayOr(answerHere func() error) error {
 			return err
 		}
 		tried = append(tried, peer)
-		peer, ok = x.caller.Relay(tried...)
+		peer, ok = x.caller.Warmup().Relay(tried...)
 	}
 	x.r.Body = io.NopCloser(body.Reader())
 	return answerHere()
@@ -102,7 +102,7 @@ func (x *exchange) keepBody(space *scratch.Space) (*scratch.Spool, error) {
 func (x *exchange) relayRead(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
-	stopWatching, patience := x.caller.Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
+	stopWatching, patience := x.caller.Warmup().Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
 	answer, err := x.ask(ctx, peer, body)
 	defer stopWatching()
 	if patience.Stop(); err != nil {

@@ -29,11 +29,11 @@ const (
 
 // namePush gives the push its id, and sends our headers before it can leave.
 func (x *exchange) namePush() error {
-	head, err := x.caller.ConfirmHead(x.ctx)
+	position, err := x.caller.Position(x.ctx)
 	if err != nil {
 		return err
 	}
-	x.r.Header.Set(pushIDHeader, fmt.Sprintf("%d %s", head.Index.Position, wal.NewNonce()))
+	x.r.Header.Set(pushIDHeader, fmt.Sprintf("%d %s", position, wal.NewNonce()))
 	return x.w.flush()
 }
 
@@ -77,7 +77,7 @@ func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
 func (x *exchange) relayPush(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
-	defer x.caller.Watch(peer, cancel)()
+	defer x.caller.Warmup().Watch(peer, cancel)()
 	patience := relayPatience + time.Duration(body.Len()/(relayBytesPerSecond/1000))*time.Millisecond
 	stuck := time.AfterFunc(patience, cancel)
 	defer stuck.Stop()

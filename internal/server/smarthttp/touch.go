@@ -124,7 +124,7 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 	if len(unlisted) == 0 {
 		return nil
 	}
-	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Touch: &wal.Touch{Names: unlisted}}); err != nil {
+	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Touch: &wal.Touch{Names: unlisted}}); err != nil {
 		// The worst that follows is one refused push, which says what to do.
 		x.Log.WarnContext(x.ctx, "cannot log a notice", "repo", x.repo, "error", err)
 	}
@@ -152,6 +152,6 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened boo
 		return false, nil
 	}
 	notice := &wal.Touch{Prefixes: coverOf(names, wal.MaxTouchedPrefixes)}
-	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Actor: x.caller.Actor(), Touch: notice})
+	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Touch: notice})
 	return err == nil, err
 }

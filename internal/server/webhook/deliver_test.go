@@ -12,6 +12,7 @@ func TestOnlyAnExpiredEventIsMissed(t *testing.T) {
 	apply := func(e wal.Entry) {
 		t.Helper()
 		e.ID, e.Generation = wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, s.Generation
+		e.Since = s.Position
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}

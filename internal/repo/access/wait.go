@@ -1,4 +1,4 @@
-package browse
+package access
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
 )
 
 // lookGap is how often a watcher makes sure that its copy was confirmed lately.
@@ -14,11 +13,11 @@ import (
 // read a second among all its watchers.
 const lookGap = 250 * time.Millisecond
 
-// Wait returns once there may be events after a position. The end of ctx is not
-// an error. It does not check that the caller may still read: [Read] does.
-func Wait(ctx context.Context, caller *access.Caller, after wal.Position) error {
+// AwaitChange returns once there may be events after a position. The end of ctx is not
+// an error. It does not check that the caller may still read: [Caller.Read] does.
+func (c *Caller) AwaitChange(ctx context.Context, after wal.Position) error {
 	for {
-		changed, err := look(ctx, caller, after)
+		changed, err := c.look(ctx, after)
 		if changed || ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -28,15 +27,15 @@ func Wait(ctx context.Context, caller *access.Caller, after wal.Position) error 
 }
 
 // look waits briefly for the repository to change after a position.
-func look(ctx context.Context, caller *access.Caller, after wal.Position) (changed bool, err error) {
-	snapshot, err := caller.Recent(ctx)
+func (c *Caller) look(ctx context.Context, after wal.Position) (changed bool, err error) {
+	snapshot, err := c.replica.Recent(ctx)
 	if err != nil {
 		return false, err
 	}
 	snapshot.Release()
 	brief, cancel := context.WithTimeout(ctx, lookGap)
 	defer cancel()
-	snapshot, err = caller.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
+	snapshot, err = c.replica.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
 	if err == nil {
 		snapshot.Release()
 	} else if errors.Is(err, brief.Err()) {

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// maxRestarts bounds the corrupt or replaced files that one read outlasts.
+const maxRestarts = 16
+
+// A Source takes a snapshot, as [Replica.Confirm] and [Replica.Recent] do.
+type Source func(context.Context) (*Snapshot, error)
+
+// WithSnapshot calls use with a snapshot, and releases it. If use fails for a reason
+// that a newer snapshot will not have, it is called again with one, unless answering
+// reports that part of the answer has been sent. Answering may be nil.
+func (c *Replica) WithSnapshot(ctx context.Context, take Source, answering func() bool, use func(*Snapshot) error) error {
+	for restarts := 0; ; restarts++ {
+		snapshot, err := take(ctx)
+		if err != nil {
+			return err
+		}
+		err = func() error {
+			defer snapshot.Release()
+			return use(snapshot)
+		}()
+		if !c.Recover(err) || restarts == maxRestarts || (answering != nil && answering()) {
+			return err
+		}
+		if wasReplaced(err) {
+			if err := c.awaitCheckpoint(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Recover reports whether work that failed with err may succeed on a newer snapshot:
+// a local file was corrupt, and is now being fetched again, or a file was replaced.
+func (c *Replica) Recover(err error) bool { return c.Repair(err) || wasReplaced(err) }
+
+// wasReplaced reports whether a file has been superseded, and perhaps swept, since
+// the snapshot that names it was taken.
+func wasReplaced(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrSuperseded)
+}
+
+// awaitCheckpoint waits for the replica to move to the latest checkpoint. Until then
+// even a fresh snapshot names the segments of history that the one before had.
+func (c *Replica) awaitCheckpoint(ctx context.Context) error {
+	head, err := c.ConfirmHead(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := c.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
+	if err == nil {
+		snapshot.Release()
+	}
+	return err
+}
