@@ -114,12 +114,12 @@ func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 
 // ConfirmOptimistically is Confirm for a caller who has work to do meanwhile. In a busy
 // repository it returns the present snapshot at once, and a function that waits
-// for the one that Confirm would have returned. Otherwise that function is nil,
-// and the snapshot is confirmed. The caller must Release each.
+// for a confirmed one. Otherwise that function is nil, and the snapshot is
+// confirmed. The caller must Release each.
 //
 // A presumed snapshot waits for a pack only once it has been confirmed, since
 // without storage that pack may never come.
-func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm func() (*Snapshot, error), err error) {
+func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm Confirmation, err error) {
 	c.mu.Lock()
 	if !c.busyLocked() {
 		c.mu.Unlock()
@@ -129,14 +129,19 @@ func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confi
 	defer c.mu.Unlock()
 	s = c.snapshotLocked()
 	s.confirmation = c.nextReadLocked()
-	return s, func() (*Snapshot, error) {
+	return s, func() (*Snapshot, wal.Position, error) {
 		head, err := c.awaitRead(ctx, s.confirmation)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		return c.reach(ctx, head)
+		confirmed, err := c.reach(ctx, head)
+		return confirmed, head.Index.Position, err
 	}, nil
 }
+
+// A Confirmation returns a confirmed snapshot, and the position that the log had
+// when the caller began. The snapshot can be much later, if the caller's work was slow.
+type Confirmation func() (s *Snapshot, began wal.Position, err error)
 
 // busyLocked reports whether the copy is following a stream of commits.
 func (c *Replica) busyLocked() bool {

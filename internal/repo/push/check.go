@@ -15,11 +15,11 @@ import (
 // receive checks the push while the copy is being confirmed. An older snapshot
 // will do for a push that passes, since the log judges it, but not for a refusal.
 func (p *pusher) receive(ctx context.Context) (err error) {
-	admitted, err := p.admission()
-	if err != nil {
+	if err := p.begin(ctx); err != nil {
 		return err
 	}
-	if err := p.begin(ctx); err != nil {
+	admitted, err := p.admission()
+	if err != nil {
 		return err
 	}
 	p.limits = lower(p.Limits, p.snapshot.Settings)
@@ -88,17 +88,17 @@ func (p *pusher) begin(ctx context.Context) (err error) {
 // under the limits that it sets. A failure is final: were it to pass, a refusal
 // that rests on the presumed snapshot could seem to have been confirmed.
 func (p *pusher) confirmed() (*replica.Snapshot, error) {
-	snapshot, err := p.confirm()
+	snapshot, began, err := p.confirm()
 	if err == nil && lower(p.Limits, snapshot.Settings) != p.limits {
 		snapshot.Release()
 		err = errLimitsChanged
 	}
 	if err != nil {
-		p.confirm = func() (*replica.Snapshot, error) { return nil, err }
+		p.confirm = func() (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
 		return nil, err
 	}
 	if p.sinceUnconfirmed {
-		p.Since, p.sinceUnconfirmed = snapshot.Position, false
+		p.Since, p.sinceUnconfirmed = began, false
 	}
 	return snapshot, nil
 }

@@ -138,7 +138,7 @@ type pusher struct {
 	// limits are those under which it was read.
 	limits ingest.Limits
 	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
-	confirm func() (*replica.Snapshot, error)
+	confirm replica.Confirmation
 	// sinceUnconfirmed says that Since is the presumed snapshot's position.
 	sinceUnconfirmed bool
 	// uploaded is the result's pack, if that is in the bucket.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
@@ -90,5 +93,45 @@ func TestRepeatedPushThatHasLandedIsNotRefused(t *testing.T) {
 	second.ID, second.Repeated, second.Pack = first.ID, true, bytes.NewReader([]byte("PACK, but damaged"))
 	if got, err := push.Do(t.Context(), c, second); got != want || err != nil {
 		t.Errorf("got position %d and %v, want %d", got, err, want)
+	}
+}
+
+// The replica of a busy repository checks a push before it has been confirmed.
+func TestPushIsRefusedIfItsRepositoryIsDeletedWhileItArrives(t *testing.T) {
+	for name, earlierPushes := range map[string]int{"quiet": 1, "busy": 20} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := openCopy(t)
+				for i := range earlierPushes {
+					if _, err := push.Do(t.Context(), c, tagging(t, strconv.Itoa(i))); err != nil {
+						t.Fatal(err)
+					}
+				}
+				slow := tagging(t, "slow")
+				slow.Pack = io.MultiReader(interlude(func() {
+					time.Sleep(time.Minute)
+					snapshot, err := c.Confirm(t.Context())
+					if err == nil {
+						defer snapshot.Release()
+						_, err = c.Propose(t.Context(), snapshot.State, wal.Entry{Delete: &wal.Delete{}})
+					}
+					if err != nil {
+						t.Error(err)
+					}
+				}), slow.Pack)
+				if position, err := push.Do(t.Context(), c, slow); !errors.Is(err, push.ErrDeleted) {
+					t.Errorf("got position %d and %v", position, err)
+				}
+			})
+		})
+	}
+}
+
+func TestRepeatedPushIsRefusedForItsOptions(t *testing.T) {
+	r := tagging(t, "x")
+	r.ID, r.Repeated, r.Options = wal.EntryID{Nonce: wal.NewNonce()}, true, []string{push.AdmitOption + "anything"}
+	_, err := push.Do(t.Context(), openCopy(t), r)
+	if refusal, ok := errors.AsType[*push.Refusal](err); !ok || refusal.Verdict.Position == 0 {
+		t.Errorf("got %v", err)
 	}
 }
