@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -54,6 +56,13 @@ type deletion struct {
 type deletions struct {
 	queue[deletion]
 	names int
+	// latest has the last deletion of each name, or is nil if there has been none.
+	latest *btree.BTreeG[deletedName]
+}
+
+type deletedName struct {
+	hash     uint64
+	position Position
 }
 
 func hashName(name string) uint64 {
@@ -61,22 +70,40 @@ func hashName(name string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+func (d deletions) clone() deletions {
+	if d.latest != nil {
+		d.latest = d.latest.Copy()
+	}
+	return d
+}
+
 func (d *deletions) add(next deletion) {
+	if d.latest == nil {
+		d.latest = newTree(func(a, b deletedName) bool { return a.hash < b.hash })
+	}
 	d.push(next)
 	d.names += len(next.Names)
+	for _, hash := range next.Names {
+		d.latest.Set(deletedName{hash, next.Position})
+	}
+}
+
+// forget undoes add, but for the queue.
+func (d *deletions) forget(old deletion) {
+	d.names -= len(old.Names)
+	for _, hash := range old.Names {
+		if last, _ := d.latest.Get(deletedName{hash: hash}); last.position == old.Position {
+			d.latest.Delete(last)
+		}
+	}
 }
 
 func (d *deletions) has(name string, since Position) bool {
 	if d.last().Position <= since {
 		return false
 	}
-	hash := hashName(name)
-	for i := len(d.items) - 1; i >= 0 && d.items[i].Position > since; i-- {
-		if _, found := slices.BinarySearch(d.items[i].Names, hash); found {
-			return true
-		}
-	}
-	return false
+	last, _ := d.latest.Get(deletedName{hash: hashName(name)})
+	return last.position > since
 }
 
 // noteDeletions remembers what a push has deleted, and forgets what is too old.
@@ -95,7 +122,7 @@ func (s *State) noteDeletions(updates []Update) {
 		if old.Position+Window >= s.Position && s.deletions.names <= maxDeletedNames {
 			return false
 		}
-		s.deletions.names -= len(old.Names)
+		s.deletions.forget(old)
 		return true
 	})
 	s.ForgottenDeletion = max(s.ForgottenDeletion, forgotten.Position)

@@ -134,3 +134,45 @@ func TestDefaultBranchIsChosenOnce(t *testing.T) {
 	s.log(pushOf(set(trunk, valueA, none), set(master, none, valueB), set("refs/heads/renamed", none, valueA)), Accepted)
 	want("refs/heads/renamed")
 }
+
+// Every replica applies this push before it can apply the next.
+func BenchmarkSlowLargePushAmongDeletions(b *testing.B) {
+	s := NewState(testRepo)
+	apply := func(s *State, since Position, updates ...Update) {
+		e := pushOf(updates...)
+		e.ID, e.Since = EntryID{Stamp: s.Position, Nonce: NewNonce()}, since
+		if v := must(s.Apply(&e)); v.Code != Accepted {
+			b.Fatal(v.Code)
+		}
+	}
+	var creations []Update
+	for i := range 250_000 {
+		creations = append(creations, set(fmt.Sprint("refs/many/", i), none, valueA))
+	}
+	apply(s, 0, creations[:Window]...)
+	since := s.Position
+	for _, u := range creations[:Window] {
+		apply(s, s.Position, set(u.Name, valueA, none))
+	}
+	for b.Loop() {
+		apply(s.Clone(), since, creations[Window:]...)
+	}
+}
+
+func TestNameThatIsDeletedTwiceIsRememberedFromTheSecondTime(t *testing.T) {
+	s := newStory(t)
+	createAndDelete := func() {
+		s.log(pushOf(set(topic, none, valueA)), Accepted)
+		s.log(pushOf(set(topic, valueA, none)), Accepted)
+	}
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	createAndDelete()
+	s.idleUntil(Window / 2)
+	late := s.prepared(pushOf(set(topic, none, valueB)))
+	createAndDelete()
+	s.idleUntil(Window + 10)
+	if s.log(pushOf(set(main, valueA, valueB)), Accepted); s.ForgottenDeletion == 0 {
+		t.Fatal("the first deletion is still remembered")
+	}
+	s.lands(late, Stale)
+}

@@ -121,6 +121,7 @@ func (s *State) Clone() *State {
 	next.Recent = s.Recent.clone()
 	next.verdicts = s.verdicts.Copy()
 	next.receipts = s.receipts.clone()
+	next.deletions = s.deletions.clone()
 	return &next
 }
 
