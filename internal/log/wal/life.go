@@ -53,14 +53,22 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 type Purge struct {
 	// Deleted is the position of the deletion that is meant.
 	Deleted Position `cbor:"1,keyasint"`
+	// ExpiredKeys is the position up to which receipts have had their [KeyLifetime].
+	// Younger ones are left for a later purge.
+	ExpiredKeys Position `cbor:"2,keyasint,omitempty"`
 }
 
 func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
+	timeline := s.Timeline
 	s.erase()
-	s.Purged, s.receipts = s.Position, receipts{}
+	s.Purged = s.Position
+	s.receipts.forgetThrough(p.ExpiredKeys)
+	if s.receipts.byKey != nil {
+		s.Timeline = timeline // It tells their age.
+	}
 	return verdict(Accepted)
 }
 

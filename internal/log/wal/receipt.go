@@ -75,7 +75,7 @@ type Refuse struct {
 
 func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
 	if s.Life == Unborn {
-		s.Changed = s.Position // The log would otherwise be purged at once, and the key with it.
+		s.Changed = s.Position // A log that is in use is not purged.
 	}
 	receipt := r.Once.receipt()
 	receipt.Verdict, receipt.Refusal = Verdict{Code: Refused, Position: s.Position}, r.Answer
@@ -194,7 +194,7 @@ func (r *receipts) add(receipt *Receipt) {
 }
 
 func (r *receipts) forgetThrough(position Position) {
-	for {
+	for r.byAge != nil {
 		oldest, ok := r.byAge.Min()
 		if !ok {
 			*r = receipts{}

@@ -139,7 +139,8 @@ func (j *job) purge(ctx context.Context, now time.Time) (purged bool, err error)
 			return nil
 		}
 		proposedAt = snap.Position
-		_, err := j.ask(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed}})
+		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: snap.Timeline.Reached(now.Add(-wal.KeyLifetime))}
+		_, err := j.ask(ctx, snap.State, wal.Entry{Purge: purge})
 		return cmp.Or(err, errOvertaken)
 	})
 	j.report.Purged = purged

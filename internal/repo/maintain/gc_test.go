@@ -284,3 +284,28 @@ func TestReportsNameAnOldestPositionThatCanBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		refuse := func(key byte) { s.log(wal.Entry{Refuse: &wal.Refuse{Once: wal.Once{Key: wal.Digest{key}}}}) }
+		refuse(1)
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		refuse(2)
+		for range 5 {
+			time.Sleep(wal.KeyLifetime / 6)
+			s.gc()
+			if _, size := w.usage(wal.DataPrefix); size >= litterBytes {
+				w.Fatalf("a key keeps %d bytes of a deleted repository", size)
+			}
+			if _, remembered := w.start().state().Receipt(wal.Digest{2}); !remembered {
+				w.Fatal("a young key is forgotten")
+			}
+		}
+		time.Sleep(wal.KeyLifetime / 2)
+		s.gc()
+		w.checkNoData()
+	})
+}
