@@ -20,8 +20,8 @@ type devCommand struct {
 	TailFraction *float64       `help:"The fraction of storage requests that are slower."`
 	TailFactor   *float64       `help:"How many times slower those are."`
 	GossipLoss   float64        `default:"0.01" help:"The fraction of gossip that is lost. 1 turns gossip off."`
-	IdleAfter    *time.Duration `help:"How long a server keeps its copy of an unused repository."`
-	FullCopies   *int           `help:"How many copies of a repository download its large blobs unasked."`
+	IdleAfter    *time.Duration `help:"How long a server keeps its replica of an unused repository."`
+	FullCopies   *int           `help:"How many replicas of a repository download its large blobs in advance."`
 	Retain       *time.Duration `help:"How long old log positions stay readable. Here it may be as short as you like."`
 }
 

@@ -56,13 +56,13 @@ func (*sweepCommand) Help() string {
 
 func (c *sweepCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		tour, err := r.Sweep(ctx, c.Rate, progress)
+		report, err := r.Sweep(ctx, c.Rate, progress)
 		if err != nil {
 			return err
 		}
-		err = c.print(tour, "Visited %d repositories, collected %d, and deleted %s", tour.Visited, tour.Collected, byteSize(tour.DeletedBytes))
-		if tour.Failed > 0 {
-			return fmt.Errorf("%d repositories were passed over; run kedge verify on those named above", tour.Failed)
+		err = c.print(report, "Visited %d repositories, collected %d, and deleted %s", report.Visited, report.Collected, byteSize(report.DeletedBytes))
+		if report.Failed > 0 {
+			return fmt.Errorf("%d repositories were skipped; run kedge verify on those named above", report.Failed)
 		}
 		return err
 	})

@@ -15,7 +15,7 @@ type importCommand struct {
 	From       string   `arg:"" help:"The path or URL of a Git repository."`
 	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
 	Force      bool     `help:"Replace refs that exist with other values."`
-	Admit      []string `placeholder:"ID|CHECK" help:"Let in this object, or all that fail this check, although they may hurt clients. A refusal names both. Needs an administrator's token."`
+	Admit      []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
 	remoteFlags
 }
 

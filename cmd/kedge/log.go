@@ -12,14 +12,14 @@ import (
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
-// followedEvents is how much of the past --follow begins with.
+// followedEvents is how many past events --follow shows first.
 const followedEvents = 10
 
 type logCommand struct {
 	Repo   repoName      `arg:"" help:"OWNER/NAME."`
 	Ref    string        `help:"Only this branch, this full ref name, or this prefix followed by a star."`
 	Since  *wal.Position `placeholder:"POSITION" help:"Only what came after this position."`
-	Limit  int           `short:"n" help:"Only the latest so many events, or with --since, the first."`
+	Limit  int           `short:"n" help:"Only the latest N events, or with --since, the first N."`
 	Follow bool          `short:"f" help:"Then show new events as they happen."`
 	remoteFlags
 }
@@ -67,7 +67,7 @@ func describeEvent(e browse.Event) string {
 	return strings.Join(lines, "\n")
 }
 
-// printable keeps a name that someone else chose from steering the terminal.
+// printable quotes a name that has control characters, which a terminal would obey.
 func printable(name string) string {
 	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name {
 		return quoted

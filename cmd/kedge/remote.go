@@ -52,21 +52,22 @@ func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) erro
 	return advise(command(&admin.Remote{Client: client.Client{Server: f.Server, Token: f.Token}}))
 }
 
-// resolve leaves Server set, or else Bucket. The command line outranks the
+// resolve sets Server, or else Bucket. The command line takes precedence over the
 // environment, so that a variable cannot send a command to another cluster.
 func (f *remoteFlags) resolve() error {
-	toServer, toBucket := typed(f.Server, "KEDGE_SERVER"), typed(f.Bucket, "KEDGE_BUCKET")
+	toServer, toBucket := onCommandLine(f.Server, "KEDGE_SERVER"), onCommandLine(f.Bucket, "KEDGE_BUCKET")
 	switch {
 	case toServer && toBucket:
 		return errors.New("give --server or --bucket, not both")
 	case toBucket:
 		f.Server = ""
-	case !toServer && (typed(f.Cluster, "KEDGE_CLUSTER") || f.Server+f.Bucket == ""):
+	case !toServer && (onCommandLine(f.Cluster, "KEDGE_CLUSTER") || f.Server+f.Bucket == ""):
 		server, token, err := dev.Locate(f.Cluster)
 		if err != nil {
 			return fmt.Errorf("give --server and --token, or --bucket, or start kedge dev: %w", err)
 		}
-		if f.Server = server; !typed(f.Token, "KEDGE_TOKEN") {
+		f.Server = server
+		if !onCommandLine(f.Token, "KEDGE_TOKEN") {
 			f.Token = token
 		}
 	}
@@ -75,15 +76,16 @@ func (f *remoteFlags) resolve() error {
 	}
 	if f.WorkDir == "" {
 		dir, err := os.UserCacheDir()
-		if f.WorkDir = filepath.Join(dir, "kedge"); err != nil {
+		f.WorkDir = filepath.Join(dir, "kedge")
+		if err != nil {
 			f.WorkDir = filepath.Join(os.TempDir(), fmt.Sprint("kedge-", os.Getuid()))
 		}
 	}
 	return nil
 }
 
-// typed reports whether a flag's value came from the command line.
-func typed(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
+// onCommandLine reports whether a flag's value came from the command line.
+func onCommandLine(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
 
 func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote) error) error {
 	store, err := bucket.Open(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})
@@ -94,7 +96,7 @@ func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote
 	if err := os.MkdirAll(f.WorkDir, 0o700); err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp(f.WorkDir, "copy")
+	dir, err := os.MkdirTemp(f.WorkDir, "replica")
 	if err != nil {
 		return err
 	}
@@ -103,7 +105,7 @@ func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote
 	if who, err := user.Current(); err == nil {
 		actor = who.Username
 	}
-	// A server keeps the causes of its own failures for its log.
+	// A server tells clients little about its own failures, so show its warnings.
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	local, err := server.StartLocal(ctx, store, dir, actor, log)
 	if err != nil {

@@ -71,7 +71,8 @@ func (c *listCommand) Run(ctx context.Context) error {
 					return err
 				}
 			}
-			if after = page.Next; after == "" {
+			after = page.Next
+			if after == "" {
 				return nil
 			}
 		}
@@ -113,7 +114,7 @@ type setCommand struct {
 }
 
 func (*setCommand) Help() string {
-	return `A change binds every push that is ordered after it. A list is given in JSON, and is replaced whole. Examples:
+	return `A change applies to every push that is ordered after it. A list is given in JSON, and is replaced whole. Examples:
 
     kedge repo set acme/web default_branch=main max_push_bytes=500MiB
     kedge repo set acme/web protections='[{"pattern": "main", "no_force": true, "no_delete": true}]'`

@@ -33,7 +33,7 @@ const gcPercent = 50
 
 type serveCommand struct {
 	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, or http(s)://HOST/NAME/PREFIX for another store."`
-	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for copies. It may be wiped at any time."`
+	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for replicas, the server's cached repositories. It may be wiped at any time."`
 	Secret string `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs and all verify."`
 
 	Listen    string `default:"127.0.0.1:7401" help:"Address for clients and peers."`
@@ -43,9 +43,9 @@ type serveCommand struct {
 	TLSKey    string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
 	TLSCA     string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
 
-	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that copies may use, such as 200GiB. Default: all there is."`
-	IdleAfter      time.Duration `default:"10m" help:"Drop the copy of a repository that nobody has used for this long."`
-	FullCopies     int           `default:"3" help:"How many copies of a repository download its large blobs unasked. The others read them from the bucket on demand."`
+	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that replicas may use, such as 200GiB. Default: all there is."`
+	IdleAfter      time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
+	FullCopies     int           `default:"3" help:"How many replicas of a repository download its large blobs in advance. The others read them from the bucket on demand."`
 	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
 	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
 	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
@@ -59,7 +59,7 @@ type serveCommand struct {
 	GossipAdvertise string        `placeholder:"HOST:PORT" help:"Where peers reach that address."`
 	GossipLoss      float64       `group:"Testing" help:"Fraction of gossip to drop."`
 	GossipDuplicate float64       `group:"Testing" help:"Fraction of gossip to send twice."`
-	GossipDelay     time.Duration `group:"Testing" help:"Hold gossip back for up to this long."`
+	GossipDelay     time.Duration `group:"Testing" help:"Delay gossip by up to this long."`
 	ClockSkew       time.Duration `group:"Testing" help:"Set the server's clock wrong by this much. Needs --dev."`
 	Dev             bool          `group:"Testing" help:"Allow settings that are unsafe with real data."`
 	Pprof           string        `group:"Testing" placeholder:"HOST:PORT" help:"Serve Go's profiles here, to anyone."`
@@ -154,7 +154,7 @@ func (c *serveCommand) member(listening *net.TCPAddr) (cluster.Member, error) {
 		own.Host = fmt.Sprintf("%s:%d", host, listening.Port)
 	}
 	advertised, err := url.Parse(cmp.Or(c.Advertise, own.String()))
-	if err != nil || advertised.Host == "" || advertised.Scheme != "http" && advertised.Scheme != "https" {
+	if err != nil || advertised.Host == "" || (advertised.Scheme != "http" && advertised.Scheme != "https") {
 		return cluster.Member{}, fmt.Errorf("--advertise must be a URL such as %s", &own)
 	}
 	return cluster.Member{Name: cmp.Or(c.Name, advertised.Host), URL: advertised.Scheme + "://" + advertised.Host}, nil
@@ -174,7 +174,8 @@ func (c *serveCommand) tlsConfig() (*tls.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(authorities) {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(authorities) {
 			return nil, fmt.Errorf("%s holds no certificate", c.TLSCA)
 		}
 	}

@@ -47,7 +47,7 @@ func (c *mintCommand) Run(ctx context.Context) error {
 		return errors.New("--ttl must be positive")
 	}
 	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
-	if c.Secret != "" && !typed(c.Server, "KEDGE_SERVER") && !typed(c.Cluster, "KEDGE_CLUSTER") {
+	if c.Secret != "" && !onCommandLine(c.Server, "KEDGE_SERVER") && !onCommandLine(c.Cluster, "KEDGE_CLUSTER") {
 		return c.mintOffline(scope)
 	}
 	if err := c.resolve(); err != nil || c.Server == "" {
@@ -68,7 +68,9 @@ func (c *mintCommand) mintOffline(s api.Scope) error {
 	if err != nil {
 		return err
 	}
-	if s.Subject, s.Expires = cmp.Or(s.Subject, "operator"), time.Now().Add(c.TTL).UTC().Truncate(time.Second); len(s.Repos) == 0 {
+	s.Subject = cmp.Or(s.Subject, "operator")
+	s.Expires = time.Now().Add(c.TTL).UTC().Truncate(time.Second)
+	if len(s.Repos) == 0 {
 		s.Repos = []string{"*"}
 	}
 	token := api.Token{Scope: s}

@@ -67,8 +67,8 @@ func result[T any](w way, args ...string) (v T) {
 	return v
 }
 
-// outwait collects until a position is no longer retained.
-func (w way) outwait(repo string, position uint64) {
+// awaitExpiry collects until a position is no longer retained.
+func (w way) awaitExpiry(repo string, position uint64) {
 	w.t.Helper()
 	testcluster.Eventually(w.t, "retention to pass", func() bool {
 		return uint64(result[maintain.Report](w, "repo", "gc", repo).Oldest) > position

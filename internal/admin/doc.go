@@ -1,9 +1,10 @@
-// Package admin is the work behind the administrative commands.
+// Package admin implements the administrative commands: import, export, log,
+// restore and settings. Start with [Remote], whose methods they are.
 //
-// All of it is a client of a server's HTTP routes, and has no other way to a
-// repository. A command that is given the bucket in place of a server runs a
-// private server inside its own process. So each command has one
-// implementation, and none can break a rule that the servers keep.
+// Every command is a client of a server's HTTP routes, and has no other access
+// to a repository. A command that is given the bucket in place of a server runs
+// a private server inside its own process. So each command has one
+// implementation, and none can bypass the rules that servers enforce.
 //
-// Import and export run stock Git on the side that is not Kedge's.
+// Import and export run stock Git on the local repository.
 package admin

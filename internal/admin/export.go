@@ -34,7 +34,7 @@ type ExportOptions struct {
 	Progress func(string)
 }
 
-// Exported says what an export holds.
+// Exported describes a finished export.
 type Exported struct {
 	Repo       wal.Repo     `json:"repo"`
 	Position   wal.Position `json:"position"`
@@ -55,7 +55,7 @@ func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) 
 		return Exported{}, err
 	}
 	x := &exporter{ExportOptions: o, remote: r, git: gitDir(o.Dir)}
-	err := persist(ctx, o.Progress, func() int { return 0 }, func(ctx context.Context) error {
+	err := retry(ctx, o.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		err := x.attempt(ctx)
 		if err != nil {
 			x.erase()
@@ -101,27 +101,27 @@ func (x *exporter) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := x.fetchLargeFiles(ctx); err != nil {
+	if err := x.fetchLFSObjects(ctx); err != nil {
 		return err
 	}
 	return os.Rename(draft, filepath.Join(x.Dir, "packed-refs"))
 }
 
-func (x *exporter) create(ctx context.Context, head string) error {
+func (x *exporter) create(ctx context.Context, defaultBranch string) error {
 	if err := os.MkdirAll(x.Dir, 0o750); err != nil {
 		return err
 	}
 	if err := x.git.run(ctx, nil, io.Discard, "init", "--bare", "--template=", "--object-format=sha1"); err != nil {
 		return err
 	}
-	if git.CheckRefName(head) != nil {
-		head = git.DefaultBranch
+	if git.CheckRefName(defaultBranch) != nil {
+		defaultBranch = git.DefaultBranch
 	}
-	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", head)
+	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", defaultBranch)
 }
 
 func (x *exporter) erase() {
-	entries, _ := os.ReadDir(x.Dir) // The error that led here says more than any of these.
+	entries, _ := os.ReadDir(x.Dir) // The caller reports the error that made the export fail.
 	for _, entry := range entries {
 		_ = os.RemoveAll(filepath.Join(x.Dir, entry.Name()))
 	}
@@ -160,13 +160,13 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 	}
 }
 
-func (x *exporter) fetchLargeFiles(ctx context.Context) error {
+func (x *exporter) fetchLFSObjects(ctx context.Context) error {
 	oids, err := x.git.pointers(ctx)
 	if err != nil {
 		return err
 	}
 	for oid := range oids {
-		switch err := x.remote.fetchLargeFile(ctx, x.Repo, oid, x.Dir); {
+		switch err := x.remote.fetchLFSObject(ctx, x.Repo, oid, x.Dir); {
 		case isNotFound(err):
 			x.done.LFSMissing++
 		case err != nil:
@@ -190,7 +190,8 @@ type countedBody struct {
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.r.Read(p)
 	before := b.done.Bytes
-	if b.done.Bytes += int64(n); b.done.Bytes/progressBytes > before/progressBytes {
+	b.done.Bytes += int64(n)
+	if b.done.Bytes/progressBytes > before/progressBytes {
 		b.Progress(humanize.IBytes(uint64(b.done.Bytes)) + " received")
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

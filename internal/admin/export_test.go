@@ -89,12 +89,13 @@ func TestExportOfOlderPositionAgainstCollection(t *testing.T) {
 			held, dir := c.Fault("hold,client=admin,key=.pack"), t.TempDir()
 			var said bytes.Buffer
 			export := viaBucket(t, c).command("export", "acme/web", dir, "--at", fmt.Sprint(at))
-			if export.Stderr = &said; export.Start() != nil {
+			export.Stderr = &said
+			if export.Start() != nil {
 				t.Fatal("cannot start")
 			}
 			held.Await(3)
 			if retain == "1s" {
-				collector.outwait("acme/web", uint64(at))
+				collector.awaitExpiry("acme/web", uint64(at))
 			} else if report := result[maintain.Report](collector, "repo", "gc", "acme/web"); report.DeletedBytes < 400<<10 {
 				t.Fatalf("the packs were not replaced: %+v", report)
 			}

@@ -95,7 +95,8 @@ func TestOneCollectionShrinksTheStore(t *testing.T) {
 				t.Errorf("the store went from %d to %d bytes: %v\n%s", before, after, err, out)
 			}
 			clone := t.TempDir()
-			if work.Git("clone", remote, clone); work.Git("-C", clone, "rev-parse", "HEAD") != kept.String() {
+			work.Git("clone", remote, clone)
+			if work.Git("-C", clone, "rev-parse", "HEAD") != kept.String() {
 				t.Error("the clone is wrong")
 			}
 		})

@@ -17,8 +17,8 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// ImportRef holds the part of a long history that has arrived. That keeps it
-// from the collector, and tells a second attempt where the first one stopped.
+// ImportRef points at the part of a long history that has arrived. That protects
+// it from collection, and tells a second attempt where the first one stopped.
 // It is neither a branch nor a tag, so no ordinary clone sees it.
 const ImportRef = "refs/kedge/import"
 
@@ -37,7 +37,7 @@ type ImportOptions struct {
 	Repo wal.Repo
 	// From is a folder, or whatever git can fetch.
 	From string
-	// WorkDir holds each pack on its way, and the mirror of a URL.
+	// WorkDir is for temporary packs, and for the mirror of a URL.
 	WorkDir string
 	// SliceBytes is the size to aim for in one push.
 	SliceBytes int64
@@ -75,10 +75,11 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if m.wanted, err = from.refs(ctx); err != nil {
 		return m.done, err
 	}
-	if m.done.Refs = len(m.wanted); m.done.Refs == 0 {
+	m.done.Refs = len(m.wanted)
+	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
 	}
-	if err := persist(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err != nil {
+	if err := retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err != nil {
 		return m.done, err
 	}
 	if from.mirror {
@@ -95,7 +96,7 @@ type importer struct {
 	done   Imported
 
 	// target is the repository's refs, and known is those of their values that
-	// the source has too. No push needs to bring what those reach.
+	// the source has too. Pushes leave out the objects that those reach.
 	target map[string]git.ID
 	known  map[git.ID]bool
 	// left counts the wanted refs that the target lacks.
@@ -110,18 +111,19 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if m.known, err = m.source.holds(ctx, slices.Collect(maps.Values(m.target))); err != nil {
+	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
 		return err
 	}
-	if m.left = len(missing); len(m.target) > 0 {
+	m.left = len(missing)
+	if len(m.target) > 0 {
 		m.Progress(fmt.Sprintf("Carrying on: %d of %d refs are left", m.left, len(m.wanted)))
 	}
-	// Large files go before the pointers to them, as in any push.
-	if err := m.sendLargeFiles(ctx); err != nil {
+	// LFS objects go before the pointers to them, as in any push.
+	if err := m.sendLFSObjects(ctx); err != nil {
 		return err
 	}
 	// The default branch goes first. Most other refs then add little to it.
-	if i := slices.IndexFunc(missing, m.isHead); i >= 0 {
+	if i := slices.IndexFunc(missing, m.isDefaultBranch); i >= 0 {
 		if err := m.sendRef(ctx, missing[i]); err != nil {
 			return err
 		}
@@ -135,14 +137,14 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(m.wanted, m.isHead) {
+	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
 		return nil
 	}
-	m.done.DefaultBranch = m.source.head
-	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.head)
+	m.done.DefaultBranch = m.source.defaultBranch
+	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.defaultBranch)
 }
 
-func (m *importer) isHead(ref git.Ref) bool { return ref.Name == m.source.head }
+func (m *importer) isDefaultBranch(ref git.Ref) bool { return ref.Name == m.source.defaultBranch }
 
 func (m *importer) missing() (refs []git.Ref, err error) {
 	for _, ref := range m.wanted {
@@ -166,7 +168,7 @@ func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
 	for i, ref := range refs {
 		tips[i] = ref.ID
 	}
-	switch size, err := m.source.bytesOf(ctx, tips, m.known); {
+	switch size, err := m.source.estimatePackSize(ctx, tips, m.known); {
 	case err != nil:
 		return err
 	case size == 0:
@@ -187,28 +189,29 @@ func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
 	return m.sendRefs(ctx, refs[len(refs)/2:])
 }
 
-// sendRef moves [ImportRef] up a ref's first parents, a slice at a time. The
-// last slice goes with the ref itself.
+// sendRef pushes a long history in slices, moving [ImportRef] along the ref's
+// first parents. The last slice updates the ref itself.
 func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
-	trunk, err := m.source.trunk(ctx, ref.ID, m.known)
+	commits, err := m.source.firstParents(ctx, ref.ID, m.known)
 	if err != nil {
 		return err
 	}
-	for sent, step := 0, firstSliceCommits; sent < len(trunk); {
-		step = min(step, len(trunk)-sent)
-		tip := trunk[sent+step-1]
-		size, err := m.source.bytesOf(ctx, []git.ID{tip}, m.known)
+	for sent, step := 0, firstSliceCommits; sent < len(commits); {
+		step = min(step, len(commits)-sent)
+		tip := commits[sent+step-1]
+		size, err := m.source.estimatePackSize(ctx, []git.ID{tip}, m.known)
 		if err != nil {
 			return err
 		}
 		if size <= m.SliceBytes*3/2 || step == 1 {
-			if sent += step; sent == len(trunk) {
+			sent += step
+			if sent == len(commits) {
 				break
 			}
 			if err := m.push(ctx, []git.ID{tip}, git.Ref{Name: ImportRef, ID: tip}); err != nil {
 				return err
 			}
-			m.Progress(fmt.Sprintf("%s: %d of %d commits, %s sent", ref.Name, sent, len(trunk), m.sentSoFar()))
+			m.Progress(fmt.Sprintf("%s: %d of %d commits, %s sent", ref.Name, sent, len(commits), m.sentSoFar()))
 		}
 		step = max(1, int(float64(step)*min(sliceGrowth, float64(m.SliceBytes)/float64(size))))
 	}
@@ -233,15 +236,15 @@ func (m *importer) pushOptions() (options []string) {
 	return options
 }
 
-// push sets refs, and brings what the tips reach. The pack is written out first,
-// since Git can think for longer than a server waits for a silent client.
+// push updates refs, and sends the objects that the tips reach. The pack goes to
+// a file first, since Git can pause for longer than a server waits for a client.
 func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
 	pack, err := os.CreateTemp(m.WorkDir, "pack")
 	if err != nil {
 		return err
 	}
 	defer pack.Close()
-	_ = os.Remove(pack.Name()) // It then goes with the process, however that ends.
+	_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
 	if len(tips) == 0 {
 		_, err = io.Copy(pack, emptyPack())
 	} else {

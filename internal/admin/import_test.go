@@ -86,7 +86,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 			t.Fatal(err)
 		}
 		first.Await(1)
-		collector.outwait("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
+		collector.awaitExpiry("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
 		first.End()
 		last.Await(1)
 		if run.Process.Kill() != nil || run.Wait() == nil {
@@ -98,7 +98,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 	if refs := source.Listed(c.Servers[0].Remote("acme/web")); len(refs) != 1 || refs[admin.ImportRef] == "" {
 		t.Fatalf("half way, the refs are %v", refs)
 	}
-	collector.outwait("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
+	collector.awaitExpiry("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
 
 	if got := result[admin.Imported](w, arguments...); got.SentBytes > (commits-3)*commitBytes {
 		t.Errorf("the import began again: %+v", got)
@@ -109,7 +109,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 	result[maintain.Verification](collector, "verify", "acme/web")
 }
 
-func TestLargeFilesGoInAndOut(t *testing.T) {
+func TestLFSObjectsGoInAndOut(t *testing.T) {
 	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		pathOf := func(content string) string {
 			sum := sha256.Sum256([]byte(content))

@@ -14,7 +14,7 @@ import (
 
 const (
 	pageEvents = "1000"
-	// followWait is short enough for a proxy's usual patience.
+	// followWait is shorter than a proxy's usual idle timeout.
 	followWait = "25s"
 )
 
@@ -34,7 +34,7 @@ type LogOptions struct {
 
 // Log calls show with each selected event, oldest first.
 func (r *Remote) Log(ctx context.Context, o LogOptions, show func(browse.Event) error) error {
-	f := &feed{LogOptions: o, remote: r, show: show}
+	f := &eventReader{LogOptions: o, remote: r, show: show}
 	if o.Since != nil {
 		f.after = *o.Since
 	} else if o.Limit > 0 {
@@ -45,11 +45,11 @@ func (r *Remote) Log(ctx context.Context, o LogOptions, show func(browse.Event) 
 	if !o.Follow {
 		return f.read(ctx)
 	}
-	return persist(ctx, o.Progress, func() int { return f.pages }, f.read)
+	return retry(ctx, o.Progress, func() int { return f.pages }, f.read)
 }
 
-// A feed is a place in a repository's events.
-type feed struct {
+// An eventReader reads a repository's events, and remembers how far it has got.
+type eventReader struct {
 	LogOptions
 	remote *Remote
 	show   func(browse.Event) error
@@ -59,13 +59,14 @@ type feed struct {
 }
 
 // skipToLatest moves to just before the last Limit events.
-func (f *feed) skipToLatest(ctx context.Context) error {
+func (f *eventReader) skipToLatest(ctx context.Context) error {
 	seen := 0
 	for event, err := range f.remote.newestFirst(ctx, f.Repo, f.Ref) {
 		if err != nil {
 			return err
 		}
-		if seen++; seen == f.Limit {
+		seen++
+		if seen == f.Limit {
 			f.after = event.Position - 1
 			break
 		}
@@ -73,7 +74,7 @@ func (f *feed) skipToLatest(ctx context.Context) error {
 	return nil
 }
 
-func (f *feed) read(ctx context.Context) error {
+func (f *eventReader) read(ctx context.Context) error {
 	for {
 		query := url.Values{"ref": {f.Ref}, "limit": {pageEvents}}
 		if f.after > 0 {
@@ -90,11 +91,13 @@ func (f *feed) read(ctx context.Context) error {
 			if err := f.show(event); err != nil {
 				return err
 			}
-			if f.shown++; f.shown == f.Limit && !f.Follow {
+			f.shown++
+			if f.shown == f.Limit && !f.Follow {
 				return nil
 			}
 		}
-		if f.after, f.pages = page.Cursor, f.pages+1; !page.More && !f.Follow {
+		f.after, f.pages = page.Cursor, f.pages+1
+		if !page.More && !f.Follow {
 			return nil
 		}
 	}

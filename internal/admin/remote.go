@@ -60,7 +60,7 @@ func isNotFound(err error) bool {
 	return ok && refusal.Status == http.StatusNotFound
 }
 
-// setDefaultBranch needs admin access only if the server has guessed wrong.
+// setDefaultBranch changes the setting only if it differs, since that needs admin access.
 func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
 	described, err := r.Describe(ctx, string(repo))
 	if err != nil || described.DefaultBranch == name {

@@ -57,7 +57,7 @@ func (r *Remote) lastLost(ctx context.Context, repo wal.Repo, ref string) (git.I
 			return git.ID{}, 0, err
 		}
 		for _, u := range event.Updates {
-			if u.Forced || u.New.IsZero() && !u.Old.IsZero() {
+			if deleted := u.New.IsZero() && !u.Old.IsZero(); u.Forced || deleted {
 				return u.Old, event.Position - 1, nil
 			}
 		}

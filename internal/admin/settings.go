@@ -11,20 +11,22 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// ParseSettings reads arguments of the form NAME=VALUE. It knows no setting but
-// by the form of its name, and leaves the checking to the server.
+// ParseSettings reads arguments of the form NAME=VALUE. It infers a value's type
+// from the suffix of its name, and leaves the checking to the server.
 func ParseSettings(arguments []string) (map[string]any, error) {
 	changes := make(map[string]any)
 	for _, argument := range arguments {
 		name, text, ok := strings.Cut(argument, "=")
-		switch name = strings.ReplaceAll(name, "-", "_"); {
+		name = strings.ReplaceAll(name, "-", "_")
+		switch {
 		case !ok:
 			return nil, fmt.Errorf("%q is not of the form NAME=VALUE, such as public_read=true", argument)
 		case strings.HasSuffix(name, "_bytes"):
 			size, err := humanize.ParseBytes(text)
-			if changes[name] = size; err != nil {
+			if err != nil {
 				return nil, fmt.Errorf("%s must be a size such as 500MiB", name)
 			}
+			changes[name] = size
 		case json.Valid([]byte(text)) && !strings.HasSuffix(name, "_branch"):
 			changes[name] = json.RawMessage(text)
 		default:

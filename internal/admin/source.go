@@ -17,8 +17,8 @@ import (
 // A source is a repository on this machine that is being imported.
 type source struct {
 	gitDir
-	// head is the full name of its default branch, or empty if it has none.
-	head string
+	// defaultBranch is a full ref name, or empty if HEAD is detached.
+	defaultBranch string
 	// mirror says that the folder is our own copy of a URL.
 	mirror bool
 }
@@ -36,7 +36,7 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 	case !strings.HasSuffix(kind, "sha1"):
 		return nil, errors.New("only SHA-1 repositories can be imported")
 	}
-	s.head, _ = s.output(ctx, nil, "symbolic-ref", "--quiet", "HEAD") // It fails if HEAD is detached.
+	s.defaultBranch, _ = s.output(ctx, nil, "symbolic-ref", "--quiet", "HEAD") // It fails if HEAD is detached.
 	return s, nil
 }
 
@@ -59,14 +59,15 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 		return nil, fmt.Errorf("the source is neither a folder nor a URL that git can fetch: %w", err)
 	}
 	if target, symbolic := strings.CutPrefix(heads, "ref: "); symbolic {
-		s.head, _, _ = strings.Cut(target, "\t")
+		s.defaultBranch, _, _ = strings.Cut(target, "\t")
 	}
 	if err := s.run(ctx, nil, io.Discard, "init", "--bare", "--template="); err != nil {
 		return nil, err
 	}
 	o.Progress("Fetching the source into " + dir)
 	fetch := s.command(ctx, "fetch", "--prune", "--no-auto-gc", "--no-write-fetch-head", "--", from, "+refs/*:refs/*")
-	if fetch.Stderr = o.GitOutput; fetch.Run() != nil {
+	fetch.Stderr = o.GitOutput
+	if err := fetch.Run(); err != nil {
 		return nil, errors.New("git could not fetch the source; run the same command to try again")
 	}
 	return s, nil
@@ -87,21 +88,21 @@ func (s *source) refs(ctx context.Context) (refs []git.Ref, err error) {
 	return refs, err
 }
 
-// holds returns those of the ids that the source has.
-func (s *source) holds(ctx context.Context, ids []git.ID) (map[git.ID]bool, error) {
-	held := make(map[git.ID]bool)
+// existing returns those of the ids that the source has.
+func (s *source) existing(ctx context.Context, ids []git.ID) (map[git.ID]bool, error) {
+	found := make(map[git.ID]bool)
 	err := s.lines(ctx, revisions(ids, nil), func(line string) error {
 		if id, err := git.ParseID([]byte(line)); err == nil { // Other lines end in "missing".
-			held[id] = true
+			found[id] = true
 		}
 		return nil
 	}, "cat-file", "--buffer", "--batch-check=%(objectname)")
-	return held, err
+	return found, err
 }
 
-// bytesOf estimates the size of a pack of what the tips reach and the known do
-// not. It is zero only if there is nothing.
-func (s *source) bytesOf(ctx context.Context, tips []git.ID, known map[git.ID]bool) (int64, error) {
+// estimatePackSize estimates the size of a pack of the objects that are reachable
+// from tips but not from known. It is zero only if there are none.
+func (s *source) estimatePackSize(ctx context.Context, tips []git.ID, known map[git.ID]bool) (int64, error) {
 	size, err := s.output(ctx, revisions(tips, known), "rev-list", "--objects", "--disk-usage", "--stdin")
 	if err != nil {
 		return 0, err
@@ -109,8 +110,8 @@ func (s *source) bytesOf(ctx context.Context, tips []git.ID, known map[git.ID]bo
 	return strconv.ParseInt(size, 10, 64)
 }
 
-// trunk returns the tip's line of first parents, oldest first, without the known.
-func (s *source) trunk(ctx context.Context, tip git.ID, known map[git.ID]bool) (line []git.ID, err error) {
+// firstParents returns the tip's first-parent history, oldest first, without what known reaches.
+func (s *source) firstParents(ctx context.Context, tip git.ID, known map[git.ID]bool) (line []git.ID, err error) {
 	err = s.lines(ctx, revisions([]git.ID{tip}, known), func(hex string) error {
 		id, err := git.ParseID([]byte(hex))
 		line = append(line, id)

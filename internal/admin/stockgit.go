@@ -25,7 +25,7 @@ func (d gitDir) command(ctx context.Context, args ...string) *exec.Cmd {
 		name, _, _ := strings.Cut(variable, "=")
 		return name == "GIT_DIR" || name == "GIT_WORK_TREE" || name == "GIT_OBJECT_DIRECTORY"
 	})
-	// What is copied is the stored history, not one with parts swapped in.
+	// Copy the stored history, without replacement objects or grafts.
 	cmd.Env = append(cmd.Env, "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=")
 	return cmd
 }
@@ -79,7 +79,7 @@ func (d gitDir) lines(ctx context.Context, stdin io.Reader, fn func(line string)
 	}, args...)
 }
 
-// revisions returns Git's input for "what the tips reach, and the known do not".
+// revisions returns the input for "git rev-list --stdin" that means tips --not known.
 func revisions(tips []git.ID, known map[git.ID]bool) io.Reader {
 	var text []byte
 	for _, id := range tips {

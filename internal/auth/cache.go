@@ -24,7 +24,7 @@ func (c *grantCache) get(token string) (*Grant, bool) {
 	return grant, ok
 }
 
-// put starts afresh when the cache is full: a miss costs only microseconds.
+// put empties the cache when it is full: a miss costs only microseconds.
 func (c *grantCache) put(token string, grant *Grant) {
 	key := sha256.Sum256([]byte(token))
 	c.mu.Lock()

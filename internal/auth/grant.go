@@ -14,7 +14,7 @@ const (
 	// MaxParents bounds how many times a grant can be narrowed in a row.
 	MaxParents = 8
 	// IDTimeBytes is the length of the time with which a narrowed grant's id starts.
-	// It decides only which tokens a full list of revocations gives up first.
+	// When the revocation list is full, it decides which tokens are revoked in bulk first.
 	IDTimeBytes = 8
 
 	// maxNameBytes bounds a grant's id, subject and agent.
@@ -50,8 +50,8 @@ type Grant struct {
 	Parents []string
 }
 
-// Line returns the ids of the grant's ancestors, oldest first, and then its own.
-func (g *Grant) Line() []string { return slices.Concat(g.Parents, []string{g.ID}) }
+// Lineage returns the ids of the grant's ancestors, oldest first, and then its own.
+func (g *Grant) Lineage() []string { return slices.Concat(g.Parents, []string{g.ID}) }
 
 // Holder identifies who uses the token. It is the same for a token that is minted
 // again with the same subject, agent and ref prefixes, and differs otherwise.
@@ -61,18 +61,18 @@ func (g *Grant) Holder() string {
 
 // Allows reports whether the grant gives that access to the repository.
 func (g *Grant) Allows(repo string, access Access) bool {
-	return access <= g.Access && g.covers(repo)
+	return access <= g.Access && g.coversRepo(repo)
 }
 
 // MayWrite reports whether the grant may change the ref, in a repository that
 // it allows.
 func (g *Grant) MayWrite(ref string) bool {
-	return g.Access >= Write && g.reaches(ref)
+	return g.Access >= Write && g.coversRef(ref)
 }
 
-// covers reports whether one of g's patterns matches all that the given name
+// coversRepo reports whether one of g's patterns matches all that the given name
 // or pattern does. A star can only come last, so one test serves for both.
-func (g *Grant) covers(name string) bool {
+func (g *Grant) coversRepo(name string) bool {
 	return slices.ContainsFunc(g.Repos, func(pattern string) bool {
 		if prefix, ok := strings.CutSuffix(pattern, "*"); ok {
 			return strings.HasPrefix(name, prefix)
@@ -81,8 +81,8 @@ func (g *Grant) covers(name string) bool {
 	})
 }
 
-// reaches reports whether a ref, or a prefix of refs, is within g's prefixes.
-func (g *Grant) reaches(ref string) bool {
+// coversRef reports whether a ref, or a prefix of refs, is within g's prefixes.
+func (g *Grant) coversRef(ref string) bool {
 	return len(g.RefPrefixes) == 0 || slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool {
 		return strings.HasPrefix(ref, prefix)
 	})
@@ -141,12 +141,12 @@ func orList(list, fallback []string) []string {
 // excess names something that child allows and g does not, if anything.
 func (g *Grant) excess(child *Grant) string {
 	for _, pattern := range child.Repos {
-		if !g.covers(pattern) {
+		if !g.coversRepo(pattern) {
 			return fmt.Sprintf("repository pattern %q", pattern)
 		}
 	}
 	for _, prefix := range child.RefPrefixes {
-		if !g.reaches(prefix) {
+		if !g.coversRef(prefix) {
 			return fmt.Sprintf("ref prefix %q", prefix)
 		}
 	}
@@ -163,8 +163,7 @@ func (g *Grant) excess(child *Grant) string {
 	return ""
 }
 
-// check refuses a grant that is incomplete, or may not mean what its author
-// thought.
+// check refuses a grant that is incomplete or malformed.
 func (g *Grant) check() error {
 	switch {
 	case len(g.Repos) == 0:

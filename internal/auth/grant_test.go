@@ -21,7 +21,8 @@ func TestGrantScope(t *testing.T) {
 			t.Errorf("MayWrite(%q) is %v", ref, !want)
 		}
 	}
-	if g.Access = Read; g.MayWrite("refs/heads/agent/1") {
+	g.Access = Read
+	if g.MayWrite("refs/heads/agent/1") {
 		t.Error("a reader may write")
 	}
 }
@@ -76,7 +77,9 @@ func TestNarrowedGrantNeverAllowsMore(t *testing.T) {
 			return
 		}
 		for _, name := range []string{"a", "b", "aa", "ab", "ba", "bb", "aac", "abc", "bac", "bbc", "ac", "bc", "c"} {
-			if child.Allows(name, child.Access) && !parent.Allows(name, child.Access) || child.MayWrite("refs/"+name) && !parent.MayWrite("refs/"+name) {
+			widerRepo := child.Allows(name, child.Access) && !parent.Allows(name, child.Access)
+			widerRef := child.MayWrite("refs/"+name) && !parent.MayWrite("refs/"+name)
+			if widerRepo || widerRef {
 				t.Fatalf("%+v reaches %s, and its parent %+v does not", child, name, parent)
 			}
 		}

@@ -4,7 +4,7 @@
 // any server can check it, and a platform can mint it, without asking anyone.
 // The secret itself signs nothing. Each use of it (tokens, gossip, peer calls)
 // has its own derived key, so a signature made for one is worthless for the
-// others. docs/security.md gives the format.
+// others. docs/security.md gives the format. Start with [Keys.Verify] and [Grant].
 package auth
 
 import (

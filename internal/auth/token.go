@@ -15,7 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// maxTokenBytes bounds what is parsed for a stranger.
+// maxTokenBytes bounds what is parsed for an unauthenticated client.
 const maxTokenBytes = 4096
 
 // Verify fails with one of these. Their messages are fit for the client.
@@ -25,7 +25,7 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
-// claims is a Grant as a token spells it.
+// claims is a Grant as it is encoded in a token.
 type claims struct {
 	jwt.RegisteredClaims
 	Agent       string   `json:"agent,omitempty"`
@@ -157,7 +157,7 @@ func (k *Keys) keySet(*jwt.Token) (any, error) {
 }
 
 // impliedID names a token that was minted without an id. It hashes the signed
-// part only, since the holder can respell the signature.
+// part only, since the holder can encode the signature in another way.
 func impliedID(token string) string {
 	sum := sha256.Sum256([]byte(token[:strings.LastIndexByte(token, '.')]))
 	return hex.EncodeToString(sum[:16])

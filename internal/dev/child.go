@@ -87,8 +87,8 @@ func stopAll(children ...*child) {
 
 func (c *child) supervise(ctx context.Context, first chan<- error) {
 	defer close(c.stopped)
-	// The kernel kills a child when the thread that started it ends, so that
-	// thread must not be lent to a goroutine that might take it along.
+	// The kernel kills a child when the thread that started it ends, so no other
+	// goroutine may use that thread: one that locked it and exited would end it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 
@@ -121,7 +121,7 @@ func (c *child) runOnce(ctx context.Context, onReady func()) error {
 	}
 	alive, died := context.WithCancelCause(context.WithoutCancel(ctx))
 	go func() {
-		_ = cmd.Wait() // the state tells as much, and of a clean exit too
+		_ = cmd.Wait() // ProcessState describes every exit, a clean one too
 		died(errors.New(cmd.ProcessState.String()))
 	}()
 	if c.awaitReady(alive) {

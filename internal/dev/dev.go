@@ -1,7 +1,7 @@
 // Package dev runs a whole cluster on one machine: the stand-in store and some
 // servers, each in a process of its own, so that any of them can be killed or
 // paused as a real one might be. It knows the children only by their flags and
-// their readiness URLs.
+// their readiness URLs. Start with [Run].
 //
 // The cluster's folder holds:
 //
@@ -51,7 +51,7 @@ type Config struct {
 	Port int
 	// StoreFlags and ServerFlags are added to the children's command lines.
 	StoreFlags, ServerFlags []string
-	// Output takes instructions and news for a person.
+	// Output receives instructions and status messages for the user.
 	Output io.Writer
 }
 
@@ -101,7 +101,7 @@ type cluster struct {
 	store   *child
 	servers []*child
 	out     *log.Logger
-	// restarted is raised when a child is ready again under a new process id.
+	// restarted is signalled when a child is ready again under a new process id.
 	restarted chan struct{}
 }
 
@@ -152,8 +152,8 @@ func inheritedEnv() []string {
 }
 
 // processorsEach gives each child four times its share of the machine, which is
-// enough for uneven traffic. One that took all the processors for its own would
-// keep a pool of buffers for each, and wake them all for every collection.
+// enough for uneven traffic. A child that used every processor would keep a pool
+// of buffers for each, and wake them all for every garbage collection.
 func processorsEach(servers int) int {
 	all := runtime.GOMAXPROCS(0)
 	return min(all, max(4, 4*all/servers))

@@ -81,7 +81,8 @@ func (f *folder) loadSecret() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if f.secret = strings.TrimSpace(string(data)); f.secret != "" {
+	f.secret = strings.TrimSpace(string(data))
+	if f.secret != "" {
 		return nil
 	}
 	f.secret = auth.NewSecret()

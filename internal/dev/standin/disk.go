@@ -64,7 +64,7 @@ func openDisk(fs vfs.FS, dir string) (*disk, error) {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactions },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	keepNoSpareSpace(options)
+	disablePreallocation(options)
 	db, err := pebble.Open(fs.PathJoin(dir, "db"), options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s (is another store using it?): %w", dir, err)

@@ -114,7 +114,7 @@ func TestPowerLoss(t *testing.T) {
 	}
 }
 
-func TestRestartSweepsFilesThatWereNeverStored(t *testing.T) {
+func TestRestartRemovesFilesThatWereNeverStored(t *testing.T) {
 	fs := vfs.NewMem()
 	r := start(t, fs, inMemory)
 	r.want(200, "PUT /b/kept", large)
@@ -128,7 +128,7 @@ func TestRestartSweepsFilesThatWereNeverStored(t *testing.T) {
 
 	d, err := openDisk(fs, inMemory.Dir)
 	must(t, err)
-	must(t, errors.Join(d.sweepFiles(t.Context()), d.close()))
+	must(t, errors.Join(d.removeOrphans(t.Context()), d.close()))
 	wantFiles(t, fs, 1)
 	start(t, fs, inMemory).wantBody("/b/kept", large)
 }

@@ -40,7 +40,7 @@ type fault struct {
 // noFault is what strikes a healthy request.
 var noFault = &fault{}
 
-func (f *fault) wants(req *request) bool {
+func (f *fault) matchesLocked(req *request) bool {
 	return (f.Count == 0 || f.chosen < f.Count) &&
 		(f.Client == "" || f.Client == req.client) &&
 		(len(f.Ops) == 0 || slices.Contains(f.Ops, req.op)) &&
@@ -49,7 +49,7 @@ func (f *fault) wants(req *request) bool {
 		(f.Probability == 0 || rand.Float64() < f.Probability)
 }
 
-func (f *fault) status() control.FaultStatus {
+func (f *fault) statusLocked() control.FaultStatus {
 	return control.FaultStatus{ID: f.id, Fault: f.Fault, Struck: f.struck, LastKey: f.lastKey}
 }
 
@@ -65,7 +65,7 @@ func (s *faults) add(spec control.Fault) (control.FaultStatus, error) {
 	s.lastID++
 	f := &fault{Fault: spec, id: s.lastID, removed: make(chan struct{}), changed: make(chan struct{})}
 	s.active = append(s.active, f)
-	return f.status(), nil
+	return f.statusLocked(), nil
 }
 
 // choose returns the fault that is to strike req.
@@ -73,7 +73,7 @@ func (s *faults) choose(req *request) *fault {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.active {
-		if f.wants(req) {
+		if f.matchesLocked(req) {
 			f.chosen++
 			if f.Kind == control.Hold {
 				f.held.Add(1)
@@ -99,7 +99,7 @@ func (s *faults) list() []control.FaultStatus {
 	defer s.mu.Unlock()
 	all := make([]control.FaultStatus, len(s.active))
 	for i, f := range s.active {
-		all[i] = f.status()
+		all[i] = f.statusLocked()
 	}
 	return all
 }
@@ -114,7 +114,7 @@ func (s *faults) await(ctx context.Context, id control.FaultID, n int) (control.
 			return control.FaultStatus{}, errNoSuchFault
 		}
 		f := s.active[i]
-		status, changed := f.status(), f.changed
+		status, changed := f.statusLocked(), f.changed
 		s.mu.Unlock()
 		if status.Struck >= n {
 			return status, nil

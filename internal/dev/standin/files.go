@@ -55,7 +55,7 @@ func (d *disk) fileDraft(r io.Reader, size int64) (*draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Writing back as the bytes arrive spares small writes a wait behind all of them.
+	// Writing back as the bytes arrive keeps small writes from waiting behind one long fsync.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
 	hash := md5.New()
 	_, err = io.CopyBuffer(io.MultiWriter(hash, file), r, make([]byte, min(size+1, copyBufferBytes)))
@@ -98,7 +98,7 @@ func (d *disk) removeFiles(pieces []piece) {
 	}
 }
 
-// removeFile only logs a failure, since the next start's sweep tries again.
+// removeFile only logs a failure, since removeOrphans tries again at the next start.
 func (d *disk) removeFile(name string) {
 	if err := d.fs.Remove(d.fs.PathJoin(d.filesDir, name)); err != nil {
 		slog.Warn("cannot remove an unused file", "error", err)

@@ -30,7 +30,8 @@ func FuzzRequest(f *testing.F) {
 		r := httptest.NewRequest(http.MethodGet, "/", strings.NewReader(body))
 		r.Method, r.URL, r.Header = parsed.Method, parsed.URL, parsed.Header
 		w := httptest.NewRecorder()
-		if s.serveS3(w, r); w.Code == http.StatusInternalServerError {
+		s.serveS3(w, r)
+		if w.Code == http.StatusInternalServerError {
 			t.Errorf("%s: internal error", line)
 		}
 	})

@@ -28,7 +28,7 @@ const (
 type limits struct {
 	mu      sync.Mutex
 	current control.Limits
-	// quotas has the prefixes that were used lately. One that is absent has a
+	// quotas has the prefixes that were used recently. One that is absent has a
 	// second's worth of requests left.
 	quotas map[quotaKey]*rate.Limiter
 	pruned time.Time

@@ -99,8 +99,9 @@ func assemble(upload *object, chosen []completedPart) (*object, error) {
 	for i, c := range chosen {
 		p, ok := uploaded[c.PartNumber]
 		sum, err := hex.DecodeString(strings.Trim(c.ETag, `"`))
+		ascending := i == 0 || c.PartNumber > chosen[i-1].PartNumber
 		switch {
-		case !ok || err != nil || !sameETag(p.ETag, c.ETag) || i > 0 && c.PartNumber <= chosen[i-1].PartNumber:
+		case !ok || err != nil || !sameETag(p.ETag, c.ETag) || !ascending:
 			return nil, errInvalidPart
 		case p.Size < minPartBytes && i < len(chosen)-1:
 			return nil, errPartTooSmall

@@ -12,16 +12,16 @@ import (
 
 const (
 	reclaimInterval = time.Second
-	// The database is compacted when one part in this many of it is deleted,
-	// which bounds both the space wasted and the bytes rewritten for each one.
+	// The database is compacted when 1/deadShare of it has been deleted, which
+	// bounds both the wasted space and the write amplification.
 	deadShare = 5
 )
 
 // reclaim gives back the space of deleted objects until ctx ends. Pebble by
 // itself compacts only as new writes arrive.
 func (d *disk) reclaim(ctx context.Context) {
-	if err := d.sweepFiles(ctx); err != nil {
-		slog.Warn("cannot sweep unused files", "error", err)
+	if err := d.removeOrphans(ctx); err != nil {
+		slog.Warn("cannot remove unused files", "error", err)
 	}
 	for sleep(ctx, reclaimInterval) {
 		if err := d.compactIfSparse(ctx); err != nil && ctx.Err() == nil {
@@ -44,9 +44,9 @@ func (d *disk) compactIfSparse(ctx context.Context) error {
 	return d.db.Compact(ctx, first, last, false)
 }
 
-// sweepFiles removes the files that earlier runs made and never stored, or
+// removeOrphans removes the files that earlier runs made and never stored, or
 // dropped and never removed.
-func (d *disk) sweepFiles(ctx context.Context) error {
+func (d *disk) removeOrphans(ctx context.Context) error {
 	names, err := d.fs.List(d.filesDir)
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (d *disk) sweepFiles(ctx context.Context) error {
 			_ = closer.Close() // only unpins memory
 		}
 	}
-	// A file may look unused by a write that is not yet durable.
+	// A file may look unused because of a write that is not yet durable.
 	d.awaitClaims("")
 	d.removeFiles(unused)
 	return nil

@@ -25,8 +25,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// sleepUntil returns when due, never before and hardly after, unless ctx ends.
-// It leaves the last stretch to the kernel's finer timers.
+// sleepUntil returns at due, as precisely as it can, unless ctx ends first. It
+// leaves the last millisecond to the kernel's finer timers.
 func sleepUntil(ctx context.Context, due time.Time) {
 	if !sleep(ctx, time.Until(due)-timerSlack) {
 		return

@@ -4,7 +4,7 @@
 // faulty on demand. It shares no code with Kedge's S3 client, so that the two
 // cannot agree on a mistake.
 //
-// A request is received in full (request.go), delayed or spoiled (exchange.go,
+// A request is received in full (request.go), delayed or failed (serve.go,
 // limits.go, faults.go), executed (read.go, write.go, list.go, multipart.go) and
 // answered (reply.go). Small objects live in a Pebble database (disk.go,
 // update.go), so that millions cost no inodes and concurrent writes share an
@@ -96,7 +96,7 @@ func (s *Store) Serve(l net.Listener) error {
 	return nil
 }
 
-// Close cuts every connection, drops the requests that faults are keeping, and
+// Close cuts every connection, drops the requests that faults are delaying, and
 // closes the folder.
 func (s *Store) Close() error {
 	err := s.server.Close()

@@ -21,8 +21,8 @@ func (d *disk) update(keys []string, change func(objects) error) error {
 	return err
 }
 
-// commit is update, but returns the files that fell out of use. They must
-// outlast the claims, which show them to readers.
+// commit is update, but returns the files that fell out of use. They may be
+// removed only after the claims are released, since readers see them until then.
 func (d *disk) commit(keys []string, change func(objects) error) (dropped []piece, err error) {
 	before := make(objects, len(keys))
 	// Claiming in order avoids deadlock.

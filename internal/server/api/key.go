@@ -46,7 +46,7 @@ func digest(data []byte) wal.Digest {
 // to the token's own use, as opposed to its descendants'. Minting thus gains no room.
 func accountsOf(g *auth.Grant) (accounts []wal.Account) {
 	var sum wal.Digest
-	for _, name := range slices.Concat([]string{g.Subject}, g.Line(), []string{""}) {
+	for _, name := range slices.Concat([]string{g.Subject}, g.Lineage(), []string{""}) {
 		sum = digest(append(sum[:], name...))
 		accounts = append(accounts, wal.Account(binary.BigEndian.Uint64(sum[:])))
 	}

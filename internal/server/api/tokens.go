@@ -116,7 +116,7 @@ func (x *exchange) revokeToken() error {
 	case revocation.Unlimited(x.grant):
 		r.Until = never
 	default:
-		r.Under = x.grant.Line()
+		r.Under = x.grant.Lineage()
 	}
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return err

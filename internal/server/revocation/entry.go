@@ -85,7 +85,7 @@ func (e entry) descent() descent {
 
 // anyDescent reports whether some descent within a grant's line is revoked.
 func anyDescent(g *auth.Grant, revoked func(descent) bool) bool {
-	line := slices.Insert(keysOf(g.Line()), 0, "")
+	line := slices.Insert(keysOf(g.Lineage()), 0, "")
 	for i, token := range line {
 		for _, ancestor := range line[:i] {
 			if revoked(descent{ancestor, token}) {

@@ -159,12 +159,12 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 				}
 				for _, g := range revoked {
 					if !errors.Is(other.Check(t.Context(), g), errRevoked) {
-						t.Errorf("%q works again", g.Line())
+						t.Errorf("%q works again", g.Lineage())
 					}
 				}
 				for _, g := range []*auth.Grant{of("root", "a"), of("root", "team", "a"), of("root", "team", "evil", "younger")} {
 					if err := other.Check(t.Context(), g); err != nil {
-						t.Errorf("%q: %v", g.Line(), err)
+						t.Errorf("%q: %v", g.Lineage(), err)
 					}
 				}
 				revoke(t, l, "evil", "root")
@@ -224,7 +224,7 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := start(t, buckettest.NewMemory())
-		r := Request{ID: "child", Under: token.Line(), Until: time.Now().Add(time.Hour)}
+		r := Request{ID: "child", Under: token.Lineage(), Until: time.Now().Add(time.Hour)}
 		costAfter := func(repeats int) (allocations float64) {
 			for range repeats {
 				if _, err := l.Revoke(t.Context(), r); err != nil {

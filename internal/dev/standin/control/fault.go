@@ -55,7 +55,7 @@ const (
 var kinds = []Kind{Error, Throttle, Conflict, Cut, Hang, Slow, LoseReply, Late, Hold, HoldReply}
 
 // A Fault strikes the requests that match all of its non-zero conditions. A
-// request is struck by one fault at most: the oldest that wants it.
+// request is struck by one fault at most: the oldest that matches.
 type Fault struct {
 	Kind Kind `json:"kind"`
 	// Client is an access key id.

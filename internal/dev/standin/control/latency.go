@@ -40,7 +40,8 @@ var Tiers = map[string]Latency{
 
 // Validate catches a latency that makes no sense.
 func (l Latency) Validate() error {
-	if l.Write < 0 || l.Read < 0 || l.TailFraction < 0 || l.TailFraction > 1 || l.TailFraction > 0 && l.TailFactor < 1 {
+	badTail := l.TailFraction < 0 || l.TailFraction > 1 || (l.TailFraction > 0 && l.TailFactor < 1)
+	if l.Write < 0 || l.Read < 0 || badTail {
 		return errors.New("latencies must not be negative, and a tail needs a fraction up to 1 and a factor of 1 or more")
 	}
 	return nil

@@ -9,8 +9,7 @@ import (
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
-// serveS3 carries one request from its arrival to its reply, or to whatever a
-// fault puts in the reply's place.
+// serveS3 receives one request, applies limits and faults, executes it and replies.
 func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	pace := s.limits.newPace(r.Context())
 	req, err := parseRequest(r)
@@ -30,7 +29,7 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 		errorReply(errSlowDown).send(w, pace)
 		return
 	}
-	answer, ok := s.suffer(s.faults.choose(req), req, w, r)
+	answer, ok := s.performWithFault(s.faults.choose(req), req, w, r)
 	defer answer.spans.close()
 	if !ok {
 		hangUp(w)
@@ -49,10 +48,10 @@ var refusals = map[control.Kind]error{
 	control.Conflict: errConflict,
 }
 
-// suffer runs req as the fault f has it. It reports whether to send the reply.
+// performWithFault runs req under the fault f, and reports whether to send the reply.
 // A wait that comes before the request's effect ends early only if the store
 // stops; one that comes after, also if the client leaves.
-func (s *Store) suffer(f *fault, req *request, w http.ResponseWriter, r *http.Request) (reply, bool) {
+func (s *Store) performWithFault(f *fault, req *request, w http.ResponseWriter, r *http.Request) (reply, bool) {
 	latency, delay := s.drawLatency(req.op), time.Duration(f.Delay)
 	if f == noFault {
 		return s.perform(req, latency), true

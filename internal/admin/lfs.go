@@ -21,7 +21,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// The blob that stands for a Git LFS object has a size between these.
+// A Git LFS pointer blob has a size between these.
 const (
 	minPointerBytes = 120
 	maxPointerBytes = 1024
@@ -29,12 +29,12 @@ const (
 
 var pointerForm = regexp.MustCompile(`^version https://git-lfs\.github\.com/spec/v1\n(?:.*\n)*?oid sha256:([0-9a-f]{64})\n`)
 
-func largeFileURL(repo wal.Repo, oid string) string {
+func lfsObjectURL(repo wal.Repo, oid string) string {
 	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
 }
 
-// sendLargeFiles uploads the LFS objects that lie in the source's folder.
-func (m *importer) sendLargeFiles(ctx context.Context) error {
+// sendLFSObjects uploads the LFS objects that are in the source's folder.
+func (m *importer) sendLFSObjects(ctx context.Context) error {
 	dir, err := m.source.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
 	if err != nil {
 		return err
@@ -49,14 +49,14 @@ func (m *importer) sendLargeFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		wanted, err := m.remote.wantsLargeFile(ctx, m.Repo, info.Name(), info.Size())
+		wanted, err := m.remote.needsLFSObject(ctx, m.Repo, info.Name(), info.Size())
 		if err != nil {
 			return err
 		}
 		if !wanted {
 			continue
 		}
-		url := largeFileURL(m.Repo, info.Name())
+		url := lfsObjectURL(m.Repo, info.Name())
 		file, err := store.Open(path)
 		if err != nil {
 			return err
@@ -70,11 +70,11 @@ func (m *importer) sendLargeFiles(ctx context.Context) error {
 	return nil
 }
 
-// wantsLargeFile reports whether the server lacks an object, or has a damaged one.
-// One that it would refuse counts as wanted, so that the upload says why.
-func (r *Remote) wantsLargeFile(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
+// needsLFSObject reports whether the server lacks an object, or has a damaged one.
+// It is also true if the server would refuse it, so that the upload reports why.
+func (r *Remote) needsLFSObject(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
 	question := fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":%d}]}`, oid, size)
-	answer, err := r.send(ctx, http.MethodPost, largeFileURL(repo, "batch"), "application/vnd.git-lfs+json", strings.NewReader(question))
+	answer, err := r.send(ctx, http.MethodPost, lfsObjectURL(repo, "batch"), "application/vnd.git-lfs+json", strings.NewReader(question))
 	if err != nil {
 		return false, err
 	}
@@ -124,9 +124,9 @@ func parseBlobLine(line string) (id string, size int) {
 	return id, size
 }
 
-// fetchLargeFile puts an object where git-lfs looks for it in the repository dir.
-func (r *Remote) fetchLargeFile(ctx context.Context, repo wal.Repo, oid, dir string) error {
-	answer, err := r.send(ctx, http.MethodGet, largeFileURL(repo, oid), "", nil)
+// fetchLFSObject puts an object where git-lfs looks for it in the repository dir.
+func (r *Remote) fetchLFSObject(ctx context.Context, repo wal.Repo, oid, dir string) error {
+	answer, err := r.send(ctx, http.MethodGet, lfsObjectURL(repo, oid), "", nil)
 	if err != nil {
 		return err
 	}

@@ -12,18 +12,18 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// Long work gives up after maxFruitless attempts in a row that got no further.
+// Long work gives up after maxStalledAttempts in a row that made no progress.
 // The pause between them starts at firstPause, and doubles.
 const (
-	maxFruitless = 5
-	firstPause   = 500 * time.Millisecond
+	maxStalledAttempts = 5
+	firstPause         = 500 * time.Millisecond
 )
 
 // errInterrupted marks an answer that was cut short.
 var errInterrupted = errors.New("interrupted")
 
-// mayPass reports whether an error is of the network, a server or storage.
-func mayPass(err error) bool {
+// isTransient reports whether an error is a failure of the network, a server or storage.
+func isTransient(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal.Status >= http.StatusInternalServerError
 	}
@@ -31,23 +31,25 @@ func mayPass(err error) bool {
 	return unanswered || errors.Is(err, errInterrupted) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// persist repeats work that is interrupted. Advance measures how far it has got.
-func persist(ctx context.Context, progress func(string), advance func() int, attempt func(context.Context) error) error {
-	for fruitless := 0; ; {
-		before := advance()
+// retry repeats attempt while it fails with a transient error. workDone counts
+// the steps completed so far.
+func retry(ctx context.Context, progress func(string), workDone func() int, attempt func(context.Context) error) error {
+	for stalled := 0; ; {
+		before := workDone()
 		err := attempt(ctx)
-		if ctx.Err() != nil || !mayPass(err) {
+		if ctx.Err() != nil || !isTransient(err) {
 			return err
 		}
-		if fruitless++; advance() > before {
-			fruitless = 1
+		stalled++
+		if workDone() > before {
+			stalled = 1
 		}
-		if fruitless == maxFruitless {
+		if stalled == maxStalledAttempts {
 			return fmt.Errorf("%w; run the same command again once the server is back", err)
 		}
 		progress(fmt.Sprintf("Trying again (%v)", err))
 		select {
-		case <-time.After(firstPause << (fruitless - 1)):
+		case <-time.After(firstPause << (stalled - 1)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

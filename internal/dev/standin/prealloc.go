@@ -5,10 +5,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// keepNoSpareSpace stops Pebble from preallocating logs and from keeping old
+// disablePreallocation stops Pebble from preallocating logs and from keeping old
 // ones for reuse. People judge a collection by the size of the store's folder,
 // and spare logs would keep tens of megabytes of deleted objects in it.
-func keepNoSpareSpace(options *pebble.Options) {
+func disablePreallocation(options *pebble.Options) {
 	options.FS = exactFS{options.FS}
 	options.Cleaner = deleteLogs{}
 }
