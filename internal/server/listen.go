@@ -7,9 +7,9 @@ import (
 	"syscall"
 )
 
-// Listen opens a TCP port. One on loopback, as behind a proxy on the same machine,
-// does not pace what it sends: there is no network to spare, and the timers cost
-// more than the sending.
+// Listen opens a TCP port. On loopback, as behind a proxy on the same machine, it
+// turns off TCP pacing: there is no network to congest, and the timers cost more
+// than the sending.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, address string, socket syscall.RawConn) error {
 		if local, err := netip.ParseAddrPort(address); err == nil && local.Addr().IsLoopback() {

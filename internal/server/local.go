@@ -21,10 +21,10 @@ import (
 // localTokenLife is longer than any command runs. The key goes with the process.
 const localTokenLife = 365 * 24 * time.Hour
 
-// A Local server is private to a tool that has the bucket and nothing else. It
-// joins no cluster, listens on loopback, and trusts a secret of its own making.
-// It writes nothing until it is asked to change something. To the real servers
-// it is then one more that can reach no peer.
+// A Local server is private to a command that has only the bucket. It joins no
+// cluster, listens on loopback, and generates its own secret. It writes nothing
+// until it is asked to change something. To the real servers it then looks like
+// one more server that can reach no peer.
 type Local struct {
 	URL string
 	// Token may do everything.
@@ -59,7 +59,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 		return nil, errors.Join(err, listener.Close())
 	}
 	s.assemble(nil)
-	web := s.newWeb(s.clientRoutes(http.NotFoundHandler()))
+	web := s.newHTTPServer(s.clientRoutes(http.NotFoundHandler()))
 	go func() { _ = web.Serve(listener) }() // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
 }
@@ -68,7 +68,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 func (l *Local) Close() error {
 	err := l.web.Close()
 	l.server.revoked.Close()
-	l.server.upkeep.Close()
+	l.server.maintenance.Close()
 	err = errors.Join(err, l.server.cache.Close())
 	l.server.replicas.Close()
 	l.server.uploads.Close()

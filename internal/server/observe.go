@@ -21,7 +21,7 @@ const requestIDHeader = "X-Request-Id"
 
 var validRequestID = regexp.MustCompile(`^[\w.-]{1,64}$`)
 
-// An observer counts, times, names and logs the requests of clients.
+// An observer gives each request of a client an id, and counts, times and logs it.
 type observer struct {
 	log      *slog.Logger
 	storage  *bucket.Monitor

@@ -16,7 +16,16 @@ import (
 	"kedge.dev/kedge/internal/server/smarthttp"
 )
 
-// routes returns the handler of the server's one port.
+// routes returns the handler of the server's one port. This is the routing table,
+// in the order in which paths are tried:
+//
+//	/api/v1/…                      package api, whose routes.go lists its endpoints
+//	/-/…                           package console, whose console.go lists its pages
+//	/OWNER/NAME.git/…              package smarthttp: Git's listings, fetches and pushes
+//	/OWNER/NAME.git/info/lfs/…     package lfs
+//	/healthz, /readyz, /metrics    here
+//	/peer/…                        package cluster: calls from other servers
+//	/                              a redirect to the console
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -27,7 +36,8 @@ func (s *server) routes() http.Handler {
 	return s.clientRoutes(mux)
 }
 
-// clientRoutes serves what needs no cluster, and passes on the rest.
+// clientRoutes serves the first four rows of the routing table, and passes other
+// requests to rest. A [Local] server has only these.
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -55,11 +65,11 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	})
 }
 
-// peersAccount is no token's subject.
+// peersAccount is the account of calls from other servers. No token has this subject.
 const peersAccount = "\x00peers"
 
-// asPeers keeps the calls of peers apart from strangers' requests. The handler
-// refuses a stranger without waiting for it.
+// asPeers charges the calls of peers to their own account, so that anonymous requests
+// cannot displace them. The handler refuses an impostor without waiting for its body.
 func asPeers(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		seat := admit.SeatOf(r.Context())
@@ -69,8 +79,8 @@ func asPeers(handler http.Handler) http.Handler {
 	})
 }
 
-// newWeb returns an HTTP server whose clients are all held to the same limits.
-func (s *server) newWeb(handler http.Handler) *http.Server {
+// newHTTPServer returns a server that applies admission control to every request.
+func (s *server) newHTTPServer(handler http.Handler) *http.Server {
 	web := &http.Server{
 		Handler:        handler,
 		ConnContext:    smarthttp.WithSocket,

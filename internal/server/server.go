@@ -1,5 +1,17 @@
 // Package server puts the parts of Kedge together into one process, routes
 // requests to them, and stops them in the right order.
+//
+// The routing table is in routes.go. A request passes through:
+//
+//  1. admission control (package admit), which bounds open requests and drops slow clients;
+//  2. the routing table, and observe.go, which counts and logs it;
+//  3. a handler in package smarthttp, api, console or lfs, which has
+//     [access.Gate] check the token and open the repository's replica.
+//
+// To follow a Git push or fetch from there, read the comment of package smarthttp.
+//
+// [Run] in server.go builds the parts, and lifecycle.go has startup, readiness and
+// draining. Packages webhook and revocation work in the background.
 package server
 
 import (
@@ -38,11 +50,11 @@ import (
 
 const (
 	maxHeaderBytes = 32 << 10
-	// maxMemoBytes bounds the disk that fetches use to remember their work.
+	// maxMemoBytes bounds the disk that fetches use to cache their work.
 	maxMemoBytes = 2 << 30
 	leaveTimeout = 3 * time.Second
-	// sweepTurn is ranked like a repository's name, to choose the server that sweeps.
-	sweepTurn = "sweep"
+	// sweepRankKey is ranked like a repository's name, to choose the server that sweeps.
+	sweepRankKey = "sweep"
 )
 
 // Config describes one server.
@@ -79,20 +91,20 @@ type Config struct {
 // A server is the running parts.
 type server struct {
 	Config
-	metrics  *prometheus.Registry
-	bucket   *bucket.Monitor
-	cache    *cache.Cache
-	cluster  *cluster.Cluster
-	replicas *replica.Set
-	upkeep   *maintain.Service
-	hooks    *webhook.Service
-	revoked  *revocation.List
-	uploads  *upload.Server
-	gate     *access.Gate
-	lanes    *admit.Lanes
-	git      *smarthttp.Handler
-	api      *api.Handler
-	lfs      *lfs.Handler
+	metrics     *prometheus.Registry
+	bucket      *bucket.Monitor
+	cache       *cache.Cache
+	cluster     *cluster.Cluster
+	replicas    *replica.Set
+	maintenance *maintain.Service
+	hooks       *webhook.Service
+	revoked     *revocation.List
+	uploads     *upload.Server
+	gate        *access.Gate
+	lanes       *admit.Lanes
+	git         *smarthttp.Handler
+	api         *api.Handler
+	lfs         *lfs.Handler
 	// console is nil in a [Local] server.
 	console *console.Handler
 
@@ -105,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.bucket = bucket.Monitored(bucket.NewMetered(config.Bucket, s.metrics))
 	startup := &startup{storage: s.bucket, done: make(chan struct{})}
-	web := s.newWeb(startup)
+	web := s.newHTTPServer(startup)
 	listener := s.Listener
 	if s.TLS != nil {
 		listener = tls.NewListener(listener, s.TLS)
@@ -166,8 +178,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.replicas.Statuses}),
 	})
 	if s.SweepEvery > 0 {
-		s.upkeep.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
-			return s.cluster.Rank(sweepTurn)[0] == s.cluster.Self()
+		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
+			return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self()
 		})
 	}
 	return s.stop, nil
@@ -188,13 +200,13 @@ func (s *server) assemble(others peers) {
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
 		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {
-			s.upkeep.OnCommit(repo, head, recordBytes)
+			s.maintenance.OnCommit(repo, head, recordBytes)
 			if s.hooks != nil {
 				s.hooks.OnCommit(repo, head)
 			}
 		},
 	})
-	s.upkeep = maintain.New(maintain.Config{Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
+	s.maintenance = maintain.New(maintain.Config{Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
 	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others})
 
 	memoBytes := int64(maxMemoBytes)
@@ -208,7 +220,7 @@ func (s *server) assemble(others peers) {
 		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: others, Limits: s.Limits, Log: s.Log,
 	}
 	s.api = api.New(api.Config{
-		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.upkeep, Revocations: s.revoked,
+		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
@@ -219,8 +231,8 @@ func (s *server) stop() {
 	defer cancel()
 	s.hooks.Close()
 	s.revoked.Close()
-	s.upkeep.Close()
-	// The cache closes before the copies let go, so its files stay for next time.
+	s.maintenance.Close()
+	// The cache closes before the replicas release their files, so those stay for the next start.
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {
 		s.Log.Warn("unclean stop", "error", err)
 	}

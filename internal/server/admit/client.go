@@ -12,17 +12,17 @@ import (
 )
 
 // The one rule for slow clients. A client may keep the server waiting for
-// StallTime, and wins a second of that back for each slowestBytesPerSecond that it
-// moves. Time that the server takes does not count.
+// StallTime, and earns back a second for each slowestBytesPerSecond bytes that it
+// transfers. Time that the server takes does not count.
 const (
 	StallTime             = time.Minute
 	slowestBytesPerSecond = 1 << 10
 	// A body of unknown length is being made as it is sent, and Git goes silent
-	// while it searches for deltas. Its sender may save up maxSavedTime more.
+	// while it searches for deltas. Its sender may build up a credit of maxSavedTime.
 	maxSavedTime = 10 * time.Minute
 	// StepBytes bounds one write, so that a slow client can show progress.
 	StepBytes = 256 << 10
-	// A write of over maxUnchargedBytes is an answer that was built in memory.
+	// A write of over maxUnchargedBytes was built in memory, and is charged to the request.
 	maxUnchargedBytes = 512 << 10
 	// maxDrainBytes is how much of an unread body package http reads by itself.
 	maxDrainBytes = 256 << 10
@@ -94,8 +94,8 @@ func (c *Client) finish() (dropped bool) {
 	return c.dropped
 }
 
-// An answer is a ResponseWriter whose writes are measured. It hides the deadlines
-// of the connection, which are no handler's business.
+// An answer is a ResponseWriter whose writes are measured. It has no Unwrap, so
+// that handlers cannot change the connection's deadlines.
 type answer struct {
 	http.ResponseWriter
 	client *Client

@@ -99,7 +99,7 @@ func (c *idleConns) add(conn net.Conn) {
 	if c.byAge.Len() > c.limit {
 		oldest := c.byAge.Remove(c.byAge.Front()).(net.Conn)
 		delete(c.places, oldest)
-		go oldest.Close() // TLS may block on its farewell.
+		go oldest.Close() // Closing a TLS connection writes an alert, which may block.
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func onSite(t *testing.T, capacity Capacity, story func(*site)) {
 	synctest.Test(t, func(t *testing.T) {
-		lane := NewLane(Limits{Running: 1, Waiting: 9, Patience: time.Second, Yield: true})
+		lane := NewLane(Limits{Running: 1, Waiting: 9, MaxWait: time.Second, Yield: true})
 		s := &site{T: t, room: NewRoom(capacity), lane: lane, conns: make(chan net.Conn)}
 		web := &http.Server{Handler: s}
 		s.room.Guard(web)
@@ -192,7 +192,7 @@ func TestConnectionOutlastsAnIgnoredBody(t *testing.T) {
 	})
 }
 
-func TestBegunAnswerOutwaitsTheLanesPatience(t *testing.T) {
+func TestBegunAnswerMayWaitLongerThanMaxWait(t *testing.T) {
 	onSite(t, DefaultCapacity, func(s *site) {
 		begun := s.begin("write=999999")
 		s.begin("work=999")

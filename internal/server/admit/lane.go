@@ -1,11 +1,13 @@
-// Package admit keeps a saturated server useful. Work of each kind runs in a
-// lane of its own, so that heavy work can only ever delay other heavy work, and
-// waiting accounts take turns, so that a greedy one mostly delays itself.
+// Package admit is admission control: it keeps a saturated server useful. Work of
+// each kind runs in a lane of its own, so that heavy work can only delay other
+// heavy work. Waiting accounts (the subjects of tokens) take turns, so that a
+// greedy one mostly delays itself.
 //
-// Each resource is counted by itself. A [Lane] bounds the requests that compute,
-// and a request gives its place back while it waits. A [Room] bounds the requests
-// that are open and the memory that they hold. [Room.Guard] gives every request
-// its [Seat], and drops the clients that are too slow.
+// Each resource is counted separately. A [Lane] is a fair semaphore that bounds
+// the requests that compute; a request gives its place back while it waits. The
+// [Room] bounds the server's open requests and their memory. A [Seat] is one
+// request's share of both. Start with [Room.Guard], which gives every request its
+// Seat and drops the clients that are too slow.
 package admit
 
 import (
@@ -29,12 +31,12 @@ type Limits struct {
 	// Share, unless zero, bounds the running requests of one account, so that
 	// the others find room even if all of its requests have stalled.
 	Share int
-	// Patience is how long a request may wait.
-	Patience time.Duration
-	// Tenure, unless zero, is how long a request counts as running. One that
-	// takes longer is slow for a reason of its own, such as slow storage, and
-	// carries on without keeping others out.
-	Tenure time.Duration
+	// MaxWait is how long a request may wait.
+	MaxWait time.Duration
+	// ReleaseAfter, unless zero, is how long a request counts as running. One that
+	// takes longer is probably waiting for something else, such as slow storage,
+	// and carries on without keeping others out.
+	ReleaseAfter time.Duration
 	// Yield makes a [Seat] give its place back while it waits for its client.
 	Yield bool
 	// Bytes is the memory that a [Seat] reserves with its place, and keeps.
@@ -47,11 +49,11 @@ type Lane struct {
 
 	mu               sync.Mutex
 	running, waiting int // waiting leaves out the requests that resume
-	// turns holds each *queue that has waiters, the next to be served first.
+	// turns has each *queue with waiters, the next to be served first.
 	turns  list.List
 	queues map[string]*queue
-	// held counts the running requests of each account that has any.
-	held map[string]int
+	// runningBy counts the running requests of each account that has any.
+	runningBy map[string]int
 }
 
 // A queue is one account's waiters, each a *waiter.
@@ -59,7 +61,7 @@ type queue struct {
 	account string
 	waiters list.List
 	turn    *list.Element
-	// arrivals counts the waiters that do not resume.
+	// arrivals counts the waiters that are new, not resuming.
 	arrivals int
 }
 
@@ -76,7 +78,7 @@ type waiter struct {
 // NewLane returns an empty lane.
 func NewLane(limits Limits) *Lane {
 	limits.Share = cmp.Or(limits.Share, limits.Running)
-	return &Lane{limits: limits, queues: map[string]*queue{}, held: map[string]int{}}
+	return &Lane{limits: limits, queues: map[string]*queue{}, runningBy: map[string]int{}}
 }
 
 // Enter waits for a place in the lane. The caller must call leave.
@@ -91,12 +93,12 @@ func (l *Lane) enter(ctx context.Context, account string, resumes bool) (leave f
 		}
 	}
 	once := sync.OnceFunc(func() { l.leave(account) })
-	if l.limits.Tenure == 0 {
+	if l.limits.ReleaseAfter == 0 {
 		return once, nil
 	}
-	tenure := time.AfterFunc(l.limits.Tenure, once)
+	timer := time.AfterFunc(l.limits.ReleaseAfter, once)
 	return func() {
-		tenure.Stop()
+		timer.Stop()
 		once()
 	}, nil
 }
@@ -112,9 +114,9 @@ func (l *Lane) Load() (running, waiting int) {
 func (l *Lane) join(account string, resumes bool) *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.running < l.limits.Running && l.held[account] < l.limits.Share {
+	if l.running < l.limits.Running && l.runningBy[account] < l.limits.Share {
 		l.running++
-		l.held[account]++
+		l.runningBy[account]++
 		return nil
 	}
 	q := l.queues[account]
@@ -130,7 +132,7 @@ func (l *Lane) join(account string, resumes bool) *waiter {
 	q.arrivals++
 	l.waiting++
 	if l.waiting > l.limits.Waiting {
-		// The account that has most waiting pays for the overflow.
+		// Refuse the newest waiter of the account that has the most.
 		for _, other := range l.queues {
 			if other.arrivals > q.arrivals {
 				q = other
@@ -147,12 +149,12 @@ func (l *Lane) join(account string, resumes bool) *waiter {
 
 func (l *Lane) await(ctx context.Context, w *waiter) error {
 	if !w.resumes {
-		// In an outage the places may not come free, and would be of no use.
+		// Stop waiting if storage is down: no place may come free, and the work would fail.
 		outage, done := bucket.Wait(ctx)
 		defer done()
-		patience, cancel := context.WithTimeoutCause(outage, l.limits.Patience, ErrBusy)
+		limited, cancel := context.WithTimeoutCause(outage, l.limits.MaxWait, ErrBusy)
 		defer cancel()
-		ctx = patience
+		ctx = limited
 	}
 	select {
 	case err := <-w.answer:
@@ -171,12 +173,13 @@ func (l *Lane) await(ctx context.Context, w *waiter) error {
 func (l *Lane) leave(account string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.held[account]--; l.held[account] == 0 {
-		delete(l.held, account)
+	l.runningBy[account]--
+	if l.runningBy[account] == 0 {
+		delete(l.runningBy, account)
 	}
 	for turn := l.turns.Front(); turn != nil; turn = turn.Next() {
-		if q := turn.Value.(*queue); l.held[q.account] < l.limits.Share {
-			l.held[q.account]++
+		if q := turn.Value.(*queue); l.runningBy[q.account] < l.limits.Share {
+			l.runningBy[q.account]++
 			l.turns.MoveToBack(turn)
 			l.answerLocked(q.waiters.Front().Value.(*waiter), nil)
 			return

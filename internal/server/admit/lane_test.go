@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// A crowd sends requests into a lane, each of which stays until it is let go.
-type crowd struct {
+// callers sends requests into a lane, each of which stays until it is let go.
+type callers struct {
 	t                 *testing.T
 	lane              *Lane
 	mu                sync.Mutex
@@ -19,11 +19,11 @@ type crowd struct {
 	leaves            []func()
 }
 
-func inCrowd(t *testing.T, limits Limits, story func(*crowd)) {
-	synctest.Test(t, func(t *testing.T) { story(&crowd{t: t, lane: NewLane(limits)}) })
+func withCallers(t *testing.T, limits Limits, story func(*callers)) {
+	synctest.Test(t, func(t *testing.T) { story(&callers{t: t, lane: NewLane(limits)}) })
 }
 
-func (c *crowd) send(accounts ...string) {
+func (c *callers) send(accounts ...string) {
 	for _, account := range accounts {
 		go func() {
 			leave, err := c.lane.Enter(c.t.Context(), account)
@@ -41,7 +41,7 @@ func (c *crowd) send(accounts ...string) {
 }
 
 // finish ends the requests that were admitted first.
-func (c *crowd) finish(count int) {
+func (c *callers) finish(count int) {
 	for range count {
 		leave := c.leaves[0]
 		c.leaves = c.leaves[1:]
@@ -50,7 +50,7 @@ func (c *crowd) finish(count int) {
 	}
 }
 
-func (c *crowd) check(got []string, want ...string) {
+func (c *callers) check(got []string, want ...string) {
 	c.t.Helper()
 	if !slices.Equal(got, want) {
 		c.t.Errorf("got %v, want %v", got, want)
@@ -58,19 +58,19 @@ func (c *crowd) check(got []string, want ...string) {
 }
 
 func TestAccountsTakeTurns(t *testing.T) {
-	inCrowd(t, Limits{Running: 1, Waiting: 4, Patience: time.Hour}, func(c *crowd) {
+	withCallers(t, Limits{Running: 1, Waiting: 4, MaxWait: time.Hour}, func(c *callers) {
 		c.send("a", "a", "a", "a", "b", "c")
 		c.check(c.refused, "a")
 		c.finish(5)
 		c.check(c.admitted, "a", "a", "b", "c", "a")
-		if running, waiting := c.lane.Load(); running+waiting+len(c.lane.held)+len(c.lane.queues) > 0 {
+		if running, waiting := c.lane.Load(); running+waiting+len(c.lane.runningBy)+len(c.lane.queues) > 0 {
 			t.Errorf("the lane is not empty: %+v", c.lane)
 		}
 	})
 }
 
 func TestShareLeavesRoomForOthers(t *testing.T) {
-	inCrowd(t, Limits{Running: 3, Share: 2, Waiting: 9, Patience: time.Hour}, func(c *crowd) {
+	withCallers(t, Limits{Running: 3, Share: 2, Waiting: 9, MaxWait: time.Hour}, func(c *callers) {
 		c.send("b", "a", "a", "a")
 		c.finish(1)
 		c.send("c")
@@ -80,8 +80,8 @@ func TestShareLeavesRoomForOthers(t *testing.T) {
 	})
 }
 
-func TestPatienceAndTenure(t *testing.T) {
-	inCrowd(t, Limits{Running: 1, Waiting: 9, Patience: 3 * time.Second, Tenure: 2 * time.Second}, func(c *crowd) {
+func TestMaxWaitAndReleaseAfter(t *testing.T) {
+	withCallers(t, Limits{Running: 1, Waiting: 9, MaxWait: 3 * time.Second, ReleaseAfter: 2 * time.Second}, func(c *callers) {
 		c.send("a", "b", "c")
 		for range 3 {
 			time.Sleep(time.Second)
@@ -97,7 +97,7 @@ func TestPatienceAndTenure(t *testing.T) {
 }
 
 func TestWaiterWhoLeavesGetsNoPlace(t *testing.T) {
-	inCrowd(t, Limits{Running: 1, Waiting: 9, Patience: time.Hour}, func(c *crowd) {
+	withCallers(t, Limits{Running: 1, Waiting: 9, MaxWait: time.Hour}, func(c *callers) {
 		c.send("a")
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		defer cancel()

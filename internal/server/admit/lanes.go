@@ -13,7 +13,7 @@ const LoadHelp = "Requests that are running or waiting, by lane."
 
 // Lanes are a server's lanes.
 type Lanes struct {
-	// Light is for work in proportion to one change: the main job.
+	// Light is for work in proportion to one change: small pushes and fetches.
 	Light *Lane
 	// Listing is for long listings. Without a view every fetch begins with one,
 	// so they must not wait for clones.
@@ -41,9 +41,9 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 	}
 	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
 	return &Lanes{
-		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, Patience: 3 * time.Second, Tenure: time.Second}),
-		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, Patience: 10 * time.Second, Tenure: 5 * time.Second, Bytes: 512 << 10}),
-		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, Patience: time.Minute, Bytes: 1 << 20}),
-		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, Patience: time.Minute, Bytes: 1 << 20}),
+		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, MaxWait: 3 * time.Second, ReleaseAfter: time.Second}),
+		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, MaxWait: 10 * time.Second, ReleaseAfter: 5 * time.Second, Bytes: 512 << 10}),
+		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, MaxWait: time.Minute, Bytes: 1 << 20}),
+		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, MaxWait: time.Minute, Bytes: 1 << 20}),
 	}
 }

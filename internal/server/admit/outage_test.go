@@ -24,7 +24,7 @@ func TestQueuedRequestHearsOfAnOutage(t *testing.T) {
 			})
 			ctx, done := bucket.Monitored(store).Watch(t.Context())
 			defer done()
-			lane := admit.NewLane(admit.Limits{Running: 1, Waiting: 1, Patience: time.Minute})
+			lane := admit.NewLane(admit.Limits{Running: 1, Waiting: 1, MaxWait: time.Minute})
 			leave, _ := lane.Enter(ctx, "first")
 			defer leave()
 			if _, err := lane.Enter(ctx, "second"); !errors.Is(err, want) {

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// Capacity is what the clients of a server may hold together.
+// Capacity bounds what all the clients of a server may use together.
 type Capacity struct {
 	// Requests bounds the open requests, and Idle the connections that have none.
 	Requests, Idle int
@@ -21,8 +21,8 @@ type Capacity struct {
 var DefaultCapacity = Capacity{Requests: 4096, Idle: 8192, Bytes: 512 << 20, Queue: 256}
 
 // A Room counts the open requests and their memory, by account. When it is full, it
-// drops a waiting request of the account that has most. So slow clients keep what
-// they hold only while nobody with less needs it. It is safe for concurrent use.
+// drops a waiting request of the account that uses most. So slow clients keep their
+// share only while no smaller account needs it. It is safe for concurrent use.
 type Room struct {
 	capacity Capacity
 
@@ -37,10 +37,10 @@ type Room struct {
 
 type account struct {
 	name string
-	// seats holds the memory of each open request, and bytes is their sum.
+	// seats maps each open request to its memory, and bytes is their sum.
 	seats map[*Seat]int64
 	bytes int64
-	// queued counts the requests that wait for memory. The first holds front.
+	// queued counts the requests that wait for memory. front is locked by the first.
 	queued int
 	front  chan struct{}
 }
@@ -70,8 +70,8 @@ func (r *Room) Register(metrics prometheus.Registerer) {
 	}, locked(func() float64 { return float64(r.dropped) }))
 }
 
-// open adds a stranger's request, and reports whether there was room for it. If
-// not, it still counts until it has been answered.
+// open adds a request to the anonymous account, and reports whether there was room
+// for it. If not, it still counts until it has been answered.
 func (r *Room) open(s *Seat) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -146,7 +146,7 @@ func (r *Room) largestLocked(size func(*account) int64) (largest *account) {
 	return largest
 }
 
-func heldBytes(a *account) int64 { return a.bytes }
+func usedBytes(a *account) int64 { return a.bytes }
 
 // dropLocked drops, of an account's waiting requests that hold at least minBytes,
 // the one that is nearest to its deadline. It reports whether there was one.
@@ -171,8 +171,8 @@ func (r *Room) dropLocked(a *account, minBytes int64) bool {
 	return true
 }
 
-// lackLocked returns how much a request needs to hold bytes in all. No request is
-// counted as more than an account's share, or it could never run.
+// lackLocked returns how much more a request needs in order to have bytes in all. No
+// request is counted as more than an account's share, or it could never run.
 func (r *Room) lackLocked(s *Seat, bytes int64) int64 {
 	return min(bytes, r.capacity.Bytes/2) - s.account.seats[s]
 }
@@ -206,9 +206,9 @@ func (r *Room) reserveLocked(s *Seat, bytes int64, atFront bool) bool {
 		return false
 	}
 	for r.bytes+lack > r.capacity.Bytes {
-		// An account that would be left with less than the asker is not robbed, or
+		// Drop nothing from an account that would be left with less than this one, or
 		// busy accounts would drop each other's requests in turn.
-		most := r.largestLocked(heldBytes)
+		most := r.largestLocked(usedBytes)
 		if most.bytes <= a.bytes+2*lack {
 			return false
 		}
@@ -229,7 +229,7 @@ func (r *Room) charge(s *Seat, bytes int64) {
 	}
 	r.growLocked(s, max(0, r.lackLocked(s, bytes)))
 	for r.bytes > r.capacity.Bytes {
-		if !r.dropLocked(r.largestLocked(heldBytes), 1) {
+		if !r.dropLocked(r.largestLocked(usedBytes), 1) {
 			return
 		}
 	}

@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// graceTime is how long a request may spend on its client before it gives its
-	// place back. Most reads and writes do not block, and cost no turn in a queue.
+	// graceTime is how long a request may wait for its client before it gives its
+	// place back. Most reads and writes do not block, and so need not queue again.
 	graceTime = 2 * time.Millisecond
-	// A request waits for memory for memoryPatience. It looks again after memoryRetry
-	// even if none was freed, since a request that can be dropped may have stalled.
-	memoryPatience = time.Minute
-	memoryRetry    = time.Second
+	// A request waits for memory for up to maxMemoryWait. It tries again after memoryRetry
+	// even if none was freed, since another request may have stalled and can be dropped.
+	maxMemoryWait = time.Minute
+	memoryRetry   = time.Second
 )
 
-// A Seat is what one request holds: memory in the [Room], and a place in at most
+// A Seat is one request's resources: memory in the [Room], and a place in at most
 // one lane. Only the request's own goroutine may call its methods, but any may read
 // its body or write its answer.
 type Seat struct {
@@ -50,7 +50,7 @@ func SeatOf(ctx context.Context) *Seat { return ClientOf(ctx).seat }
 // Admitted reports whether the room had space for the request.
 func (s *Seat) Admitted() bool { return s.admitted }
 
-// Identify says whose request it is. Until then it is a stranger's.
+// Identify says whose request it is. Until then it is anonymous.
 func (s *Seat) Identify(account string) {
 	s.mu.Lock()
 	changed := s.name != account
@@ -65,7 +65,7 @@ func (s *Seat) Identify(account string) {
 // memory that goes with it.
 func (s *Seat) Take(ctx context.Context, lane *Lane) error {
 	s.Leave()
-	s.due.Store(time.Now().Add(lane.limits.Patience).UnixNano())
+	s.due.Store(time.Now().Add(lane.limits.MaxWait).UnixNano())
 	leave, err := lane.Enter(ctx, s.name)
 	s.due.Store(0)
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *Seat) releaseLocked() {
 	}
 }
 
-// Reserve waits until the request may hold bytes of memory in all, to its end.
+// Reserve waits until the request may use bytes of memory in all, until it ends.
 func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
 	if bytes == 0 || s.room.reserve(s, bytes, false) == nil {
 		return nil
@@ -108,7 +108,7 @@ func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
 	defer s.room.dequeue(queue)
 	ctx, done := bucket.Wait(ctx) // In an outage, no memory may come free.
 	defer done()
-	ctx, cancel := context.WithTimeoutCause(ctx, memoryPatience, ErrBusy)
+	ctx, cancel := context.WithTimeoutCause(ctx, maxMemoryWait, ErrBusy)
 	defer cancel()
 	atFront := false
 	err := s.Await(func() {
@@ -137,13 +137,13 @@ func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
 	return context.Cause(ctx)
 }
 
-// Charge says that the request holds bytes of memory in all, to its end. It is for
-// what is known only once it has been allocated, and makes later requests wait.
+// Charge records that the request uses bytes of memory in all, until it ends. It is
+// for sizes that are known only after allocation, and makes later requests wait.
 func (s *Seat) Charge(bytes int64) { s.room.charge(s, bytes) }
 
 // Await gives the place back, runs wait, and waits for the place again.
 func (s *Seat) Await(wait func()) error {
-	s.pause(time.Now().Add(memoryPatience))
+	s.pause(time.Now().Add(maxMemoryWait))
 	s.yield()
 	wait()
 	return s.resume(0)

@@ -55,7 +55,7 @@ type Handler struct {
 // New returns a Handler.
 func New(config Config) *Handler {
 	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers * 3 / 4})}
-	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, Patience: time.Minute})
+	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, MaxWait: time.Minute})
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {

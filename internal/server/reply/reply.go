@@ -27,13 +27,13 @@ func (w *Writer) Write(p []byte) (int, error) {
 // Begun reports whether the answer can no longer become an error.
 func (w *Writer) Begun() bool { return w.begun }
 
-// Stream heads an answer whose parts no proxy should hold back.
+// Stream sets the headers of a streamed answer, which proxies must not buffer.
 func (w *Writer) Stream(contentType string) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("X-Accel-Buffering", "no")
 }
 
-// Send writes one part of a stream, and has it leave at once.
+// Send writes one part of a stream, and flushes it.
 func (w *Writer) Send(part []byte) error {
 	if _, err := w.Write(part); err != nil {
 		return err
@@ -41,8 +41,8 @@ func (w *Writer) Send(part []byte) error {
 	return w.control.Flush()
 }
 
-// Retract makes way for an error. If the answer has begun it does not return,
-// since only breaking the connection keeps half an answer from passing for whole.
+// Retract prepares to send an error instead. If the answer has begun, it aborts the
+// connection and does not return, so that the client cannot take a part for the whole.
 func (w *Writer) Retract() {
 	if w.begun {
 		panic(http.ErrAbortHandler)
@@ -51,8 +51,8 @@ func (w *Writer) Retract() {
 	w.Header().Del("Content-Disposition")
 }
 
-// Scheme returns the scheme by which the client came, for links that lead back.
-// It believes a proxy's header, as a false one misleads only its sender.
+// Scheme returns the scheme that the client used, for links back to this server.
+// It trusts a proxy's header, since a false one misleads only its sender.
 func Scheme(r *http.Request) string {
 	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
 		return "https"

@@ -19,10 +19,10 @@ const (
 	rangeSuffix = ".range"
 )
 
-// An entry revokes the last token in its line, if that descends from the one before
-// it. The rest of the line only says whose room the entry takes.
+// An entry revokes the last token in its lineage, if that descends from the one before
+// it. The rest of the lineage only says whose quota the entry counts against.
 type entry struct {
-	line []string
+	lineage []string
 	// isRange makes it revoke every such descendant with a lesser key too.
 	isRange bool
 	until   int64
@@ -47,7 +47,7 @@ func keysOf(ids []string) []string {
 }
 
 func (e entry) name() string {
-	name := refPrefix + strings.Join(e.line, "/") + "." + strconv.FormatInt(e.until, 10)
+	name := refPrefix + strings.Join(e.lineage, "/") + "." + strconv.FormatInt(e.until, 10)
 	if e.isRange {
 		name += rangeSuffix
 	}
@@ -61,12 +61,12 @@ func entriesOf(s *wal.State) (entries []entry, _ error) {
 			return nil, err
 		}
 		rest, isRange := strings.CutSuffix(strings.TrimPrefix(ref.Name, refPrefix), rangeSuffix)
-		line, seconds, _ := strings.Cut(rest, ".")
+		lineage, seconds, _ := strings.Cut(rest, ".")
 		until, err := strconv.ParseInt(seconds, 10, 64)
 		if err != nil {
 			return nil, fmt.Errorf("%w: revocation %q", wal.ErrFormat, ref.Name)
 		}
-		entries = append(entries, entry{strings.Split(line, "/"), isRange, until})
+		entries = append(entries, entry{strings.Split(lineage, "/"), isRange, until})
 	}
 	return entries, nil
 }
@@ -76,18 +76,18 @@ func entriesOf(s *wal.State) (entries []entry, _ error) {
 type descent struct{ ancestor, token string }
 
 func (e entry) descent() descent {
-	d := descent{token: e.line[len(e.line)-1]}
-	if len(e.line) > 1 {
-		d.ancestor = e.line[len(e.line)-2]
+	d := descent{token: e.lineage[len(e.lineage)-1]}
+	if len(e.lineage) > 1 {
+		d.ancestor = e.lineage[len(e.lineage)-2]
 	}
 	return d
 }
 
-// anyDescent reports whether some descent within a grant's line is revoked.
+// anyDescent reports whether some descent within a grant's lineage is revoked.
 func anyDescent(g *auth.Grant, revoked func(descent) bool) bool {
-	line := slices.Insert(keysOf(g.Lineage()), 0, "")
-	for i, token := range line {
-		for _, ancestor := range line[:i] {
+	lineage := slices.Insert(keysOf(g.Lineage()), 0, "")
+	for i, token := range lineage {
+		for _, ancestor := range lineage[:i] {
 			if revoked(descent{ancestor, token}) {
 				return true
 			}

@@ -1,10 +1,12 @@
 // Package revocation keeps the list of revoked tokens.
 //
 // The list is the refs of a reserved repository, so it is ordered, durable,
-// checkpointed and collected as any other is. Each server has it in memory. The
-// server that revokes tells all the others at once. In case that fails, a server
+// checkpointed and collected as any other is. Each server caches it in memory. The
+// server that revokes notifies all the others at once. In case that fails, a server
 // that is in use reads the index again in the background, and admits nobody on a
 // list older than [MaxAge]. A server that is not in use reads nothing.
+//
+// Start with [List.Check] and [List.Revoke].
 package revocation
 
 import (
@@ -30,17 +32,17 @@ import (
 const (
 	// MaxAge is the longest that a revoked token can still be admitted anywhere.
 	MaxAge = 30 * time.Second
-	// refreshAge is when a request has the list read again, without waiting for it.
+	// A request that finds the list older than refreshAge starts a read in the background.
 	refreshAge  = MaxAge / 2
 	readTimeout = 10 * time.Second
 
 	logRepo wal.Repo = wal.ReservedOwner + "/revocations"
 
 	refreshCall = "revoked"
-	// A server has tellTimeout to take in a revocation. Up to tellCalls are told
-	// at once.
-	tellTimeout = 3 * time.Second
-	tellCalls   = 128
+	// A server has notifyTimeout to confirm a revocation. Up to maxNotifyCalls are
+	// notified at once.
+	notifyTimeout  = 3 * time.Second
+	maxNotifyCalls = 128
 )
 
 var errRevoked = &access.Denial{Status: http.StatusUnauthorized, Reason: "token revoked"}
@@ -64,21 +66,21 @@ type Config struct {
 // A List is one server's knowledge of what is revoked.
 type List struct {
 	config Config
-	// room is familyEntries, or less in tests.
-	room  int
-	known atomic.Pointer[reading]
-	// turn lets one read run at a time, and refreshing one in the background.
-	turn       *semaphore.Weighted
+	// quota is familyEntries, or less in tests.
+	quota  int
+	cached atomic.Pointer[cachedList]
+	// readLock lets one read run at a time, and refreshing one in the background.
+	readLock   *semaphore.Weighted
 	refreshing atomic.Bool
-	answered   answered
+	recent     recent
 
 	ctx  context.Context
 	stop context.CancelFunc
 	work sync.WaitGroup
 }
 
-// A reading has every revocation that was acknowledged before asOf.
-type reading struct {
+// A cachedList has every revocation that was acknowledged before asOf.
+type cachedList struct {
 	asOf time.Time
 	head commit.Head
 	set  set
@@ -86,9 +88,9 @@ type reading struct {
 
 // New returns a List, and begins to read it.
 func New(config Config) *List {
-	l := &List{config: config, room: familyEntries, turn: semaphore.NewWeighted(1)}
+	l := &List{config: config, quota: familyEntries, readLock: semaphore.NewWeighted(1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.known.Store(new(reading))
+	l.cached.Store(new(cachedList))
 	if config.Peers != nil {
 		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
 			return nil, l.refresh(ctx, time.Now())
@@ -107,10 +109,10 @@ func (l *List) Close() {
 // Check fails with an [*access.Denial] if a token, or one that it was narrowed
 // from, is revoked, and with another error if that cannot be told.
 func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
-	if l.answered.revokes(grant) {
+	if l.recent.revokes(grant) {
 		return errRevoked
 	}
-	switch age := time.Since(l.known.Load().asOf); {
+	switch age := time.Since(l.cached.Load().asOf); {
 	case age > MaxAge:
 		if err := l.refresh(ctx, time.Now().Add(-MaxAge)); err != nil {
 			return err
@@ -118,7 +120,7 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	case age > refreshAge:
 		l.refreshSoon()
 	}
-	if l.known.Load().set.revokes(grant) {
+	if l.cached.Load().set.revokes(grant) {
 		return errRevoked
 	}
 	return nil
@@ -133,14 +135,14 @@ func (l *List) refreshSoon() {
 	}
 }
 
-// refresh makes sure of a reading that was begun after the given time.
+// refresh reads the list, unless the cached one was read after the given time.
 func (l *List) refresh(ctx context.Context, since time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	err := l.turn.Acquire(ctx, 1)
+	err := l.readLock.Acquire(ctx, 1)
 	if err == nil {
-		defer l.turn.Release(1)
-		if !l.known.Load().asOf.After(since) {
+		defer l.readLock.Release(1)
+		if !l.cached.Load().asOf.After(since) {
 			err = l.read(ctx)
 		}
 	}
@@ -150,10 +152,10 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 	return nil
 }
 
-// read needs no copy unless the index has changed.
+// read opens the replica only if the index has changed.
 func (l *List) read(ctx context.Context) (err error) {
-	last := l.known.Load()
-	next := &reading{asOf: time.Now(), set: last.set}
+	last := l.cached.Load()
+	next := &cachedList{asOf: time.Now(), set: last.set}
 	if next.head, err = commit.ReadHead(ctx, l.config.Bucket, logRepo, last.head); err != nil {
 		return err
 	}
@@ -167,7 +169,7 @@ func (l *List) read(ctx context.Context) (err error) {
 		})
 	}
 	if err == nil {
-		l.known.Store(next)
+		l.cached.Store(next)
 	}
 	return err
 }
@@ -176,16 +178,16 @@ func confirmed(ctx context.Context, c *replica.Replica, fn func(*wal.State) erro
 	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error { return fn(s.State) })
 }
 
-// tell has every server read the list, and counts those that have not said so.
-func (l *List) tell(ctx context.Context) int {
+// notify has every server read the list, and counts those that did not confirm it.
+func (l *List) notify(ctx context.Context) int {
 	var (
 		group   errgroup.Group
 		unheard atomic.Int64
 	)
-	group.SetLimit(tellCalls)
+	group.SetLimit(maxNotifyCalls)
 	ask := func(read func(context.Context) error) {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+			ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 			defer cancel()
 			if read(ctx) != nil {
 				unheard.Add(1)

@@ -82,13 +82,14 @@ func TestChecksNeitherWaitNorRead(t *testing.T) {
 		}
 		synctest.Wait()
 		busy := reads.Load()
-		if time.Sleep(time.Hour); busy > int64(time.Minute/refreshAge) || reads.Load() != busy {
+		time.Sleep(time.Hour)
+		if busy > int64(time.Minute/refreshAge) || reads.Load() != busy {
 			t.Errorf("%d reads in a busy minute, and %d in an idle hour", busy, reads.Load()-busy)
 		}
 	})
 }
 
-func TestRevocationReachesOnlyDownALine(t *testing.T) {
+func TestRevocationReachesOnlyDescendants(t *testing.T) {
 	for _, c := range []struct {
 		id, under string
 		revokes   bool
@@ -96,7 +97,7 @@ func TestRevocationReachesOnlyDownALine(t *testing.T) {
 		{"token", "", true}, {"grandparent", "", true}, {"token", "grandparent", true}, {"parent", "grandparent", true},
 		{"child", "", false}, {"token", "stranger", false}, {"parent", "token", false},
 	} {
-		if got := setOf([]entry{{line: keysOf(strings.Fields(c.under + " " + c.id))}}).revokes(token); got != c.revokes {
+		if got := setOf([]entry{{lineage: keysOf(strings.Fields(c.under + " " + c.id))}}).revokes(token); got != c.revokes {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -113,7 +114,7 @@ func TestExpiredRevocationsAreDropped(t *testing.T) {
 				revoke(t, l, rand.Text())
 				time.Sleep(2 * replica.RecentAge)
 			}
-			return l.known.Load().set.revokes(&auth.Grant{ID: "old"})
+			return l.cached.Load().set.revokes(&auth.Grant{ID: "old"})
 		}
 		if !remainsAfter(time.Hour + clockSlack - time.Minute) {
 			t.Error("it was dropped within the slack")
@@ -125,8 +126,8 @@ func TestExpiredRevocationsAreDropped(t *testing.T) {
 }
 
 func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
-	of := func(line ...string) *auth.Grant {
-		return &auth.Grant{ID: line[len(line)-1], Parents: line[:len(line)-1]}
+	of := func(lineage ...string) *auth.Grant {
+		return &auth.Grant{ID: lineage[len(lineage)-1], Parents: lineage[:len(lineage)-1]}
 	}
 	floods := map[string]func(id string) *auth.Grant{
 		"of children":      func(id string) *auth.Grant { return of("root", "team", "evil", id) },
@@ -138,12 +139,12 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				b := buckettest.NewMemory()
 				l := start(t, b)
-				l.room = 32
+				l.quota = 32
 				revoked := []*auth.Grant{of("root", "x"), of("root", "y"), of("root", "team", "x"), of("root", "team", "y")}
-				for i := range 4 * l.room {
+				for i := range 4 * l.quota {
 					revoked = append(revoked, flood(fmt.Sprintf("%08b", i)))
 				}
-				for burst := range slices.Chunk(revoked, 2*l.room) {
+				for burst := range slices.Chunk(revoked, 2*l.quota) {
 					var racers sync.WaitGroup
 					for _, g := range burst {
 						racers.Go(func() { revoke(t, l, g.ID, g.Parents...) })
@@ -154,7 +155,7 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 				revoked = append(revoked, of("root", "team", "sibling"))
 
 				other := start(t, b)
-				if n := len(other.known.Load().set.exact); n > l.room {
+				if n := len(other.cached.Load().set.exact); n > l.quota {
 					t.Errorf("the list has %d entries", n)
 				}
 				for _, g := range revoked {
@@ -180,8 +181,8 @@ func TestFoldingRevokesNoLessForNoLessTime(t *testing.T) {
 	id := rapid.SampledFrom([]string{"a", "b", "c"})
 	rapid.Check(t, func(t *rapid.T) {
 		draw := rapid.Custom(func(t *rapid.T) entry {
-			line := append([]string{"root"}, rapid.SliceOfN(id, 1, 3).Draw(t, "line")...)
-			return entry{line, rapid.Bool().Draw(t, "range"), rapid.Int64Range(1, 3).Draw(t, "until")}
+			lineage := append([]string{"root"}, rapid.SliceOfN(id, 1, 3).Draw(t, "line")...)
+			return entry{lineage, rapid.Bool().Draw(t, "range"), rapid.Int64Range(1, 3).Draw(t, "until")}
 		})
 		entries := rapid.SliceOfNDistinct(draw, 2, 20, entry.name).Draw(t, "entries")
 		slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.name(), b.name()) })
@@ -191,8 +192,8 @@ func TestFoldingRevokesNoLessForNoLessTime(t *testing.T) {
 		}
 		for _, e := range entries {
 			covers := func(f entry) bool {
-				last := len(f.line) - 1
-				within := f.isRange && len(e.line) > last && slices.Equal(e.line[:last], f.line[:last]) && e.line[last] <= f.line[last]
+				last := len(f.lineage) - 1
+				within := f.isRange && len(e.lineage) > last && slices.Equal(e.lineage[:last], f.lineage[:last]) && e.lineage[last] <= f.lineage[last]
 				return f.name() == e.name() || (within && f.until >= e.until)
 			}
 			if !slices.ContainsFunc(folded, covers) {
@@ -206,11 +207,11 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := start(t, buckettest.NewMemory())
 		// A read that was begun during an outage keeps all others waiting.
-		if err := l.turn.Acquire(t.Context(), 1); err != nil {
+		if err := l.readLock.Acquire(t.Context(), 1); err != nil {
 			t.Fatal(err)
 		}
 		revoke(t, l, "parent")
-		l.turn.Release(1)
+		l.readLock.Release(1)
 		for range 2 * MaxAge / time.Second {
 			if err := l.Check(t.Context(), token); !errors.Is(err, errRevoked) {
 				t.Fatalf("the server that revoked the token says %v", err)

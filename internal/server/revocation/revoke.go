@@ -16,25 +16,25 @@ import (
 )
 
 const (
-	// familyEntries is the room for revocations among all the tokens that descend
-	// from one root. Requests that race can each add one more, until the next.
+	// familyEntries is the quota of revocations for all the tokens that descend from
+	// one root. Racing requests can each exceed it by one, until the next request.
 	familyEntries = 16384
 	// A revocation is dropped once its token has been expired for clockSlack by the
 	// bucket's clock. Up to maxDropped go at once.
 	clockSlack = 24 * time.Hour
 	maxDropped = 1000
-	// maxAttempts bounds the rivals that may overtake one change of the list.
+	// maxAttempts bounds the retries of a change that loses races with other changes.
 	maxAttempts = 8
 )
 
-// mark is the value of every ref of the list: the empty blob.
-var mark = git.Hash(git.TypeBlob, nil)
+// refValue is the value of every ref of the list: the empty blob.
+var refValue = git.Hash(git.TypeBlob, nil)
 
 // A Request revokes a token and all that were narrowed from it.
 type Request struct {
 	Actor string
 	ID    string
-	// Under, unless empty, is the line of a token, as [auth.Grant.Line] gives it. It
+	// Under, unless empty, is a token's [auth.Grant.Lineage]. It
 	// limits the effect to that token's descendants, and so lets a holder revoke
 	// those by id, with no proof of descent.
 	Under []string
@@ -59,11 +59,11 @@ func Unlimited(g *auth.Grant) bool {
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
-	e := entry{line: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
+	e := entry{lineage: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
 
-	// Room is made by a push of its own, so that rivals for it cannot keep the
-	// revocation out. It comes first, so that no client can skip it by hanging up.
-	_, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) { return tidy(s, e, l.room) })
+	// Pruning is a push of its own, so that losing a race to prune cannot fail the
+	// revocation. It comes first, so that no client can skip it by hanging up.
+	_, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) { return prune(s, e, l.quota) })
 	if _, overtaken := errors.AsType[*push.Refusal](err); err != nil && !overtaken {
 		return Result{}, err
 	}
@@ -72,13 +72,13 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 		if logged || err != nil {
 			return nil, err
 		}
-		return []wal.Update{{Name: e.name(), New: mark}}, nil
+		return []wal.Update{{Name: e.name(), New: refValue}}, nil
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	l.answered.bind(e.descent())
-	return Result{position, l.tell(ctx)}, nil
+	l.recent.add(e.descent())
+	return Result{position, l.notify(ctx)}, nil
 }
 
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.
@@ -104,8 +104,8 @@ func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wa
 	return position, err
 }
 
-// tidy returns the updates that drop expired entries, and make room for a new one.
-func tidy(s *wal.State, next entry, room int) (updates []wal.Update, _ error) {
+// prune returns the updates that drop expired entries, and make room for a new one.
+func prune(s *wal.State, next entry, quota int) (updates []wal.Update, _ error) {
 	entries, err := entriesOf(s)
 	if err != nil {
 		return nil, err
@@ -115,23 +115,23 @@ func tidy(s *wal.State, next entry, room int) (updates []wal.Update, _ error) {
 		expired := e.until < s.Timeline.Latest.Unix-int64(clockSlack.Seconds())
 		switch {
 		case expired && len(updates) < maxDropped:
-			updates = append(updates, wal.Update{Name: e.name(), Old: mark})
-		case !expired && len(e.line) > 1 && e.line[0] == next.line[0]:
+			updates = append(updates, wal.Update{Name: e.name(), Old: refValue})
+		case !expired && len(e.lineage) > 1 && e.lineage[0] == next.lineage[0]:
 			family = append(family, e)
 		}
 	}
-	if len(family) < room || len(next.line) == 1 {
+	if len(family) < quota || len(next.lineage) == 1 {
 		return updates, nil
 	}
 	folded := family
-	for len(folded) >= room {
+	for len(folded) >= quota {
 		folded = fold(folded, 1)
 	}
 	for _, name := range missingFrom(folded, family) {
-		updates = append(updates, wal.Update{Name: name, Old: mark})
+		updates = append(updates, wal.Update{Name: name, Old: refValue})
 	}
 	for _, name := range missingFrom(family, folded) {
-		updates = append(updates, wal.Update{Name: name, New: mark})
+		updates = append(updates, wal.Update{Name: name, New: refValue})
 	}
 	return updates, nil
 }

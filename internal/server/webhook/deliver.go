@@ -36,7 +36,7 @@ type Delivery struct {
 	After   wal.Position   `json:"after"`
 	Through wal.Position   `json:"through"`
 	Events  []browse.Event `json:"events"`
-	// Missed says that the receiver was away for so long that events before
+	// Missed says that the endpoint was down for so long that events before
 	// these have expired.
 	Missed bool `json:"missed,omitempty"`
 }
@@ -74,7 +74,8 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 	defer leave()
 	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) error {
 		hook, ok := state.Hook(id)
-		if sent = ok && hook.Cursor < state.Changed; !sent {
+		sent = ok && hook.Cursor < state.Changed
+		if !sent {
 			return nil
 		}
 		d, err := collect(s.ctx, state, c.Fetch, hook)
@@ -102,7 +103,8 @@ func collect(ctx context.Context, state *wal.State, fetch wal.Fetch, hook wal.Ho
 		if err != nil {
 			return d, err
 		}
-		if page.Offer(event); page.Full() {
+		page.Offer(event)
+		if page.Full() {
 			d.Through = page.Through
 			break
 		}
@@ -139,7 +141,7 @@ func (s *Service) post(hook wal.Hook, d Delivery) (err error) {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes)
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered %d", response.StatusCode)
+		return fmt.Errorf("the endpoint answered %d", response.StatusCode)
 	}
 	return nil
 }

@@ -22,16 +22,17 @@ import (
 
 const (
 	// membersGap is how often the members are compared, in memory. After a
-	// listing, the next waits for listRest times as long as that one took.
-	membersGap = time.Second
-	listRest   = 4
-	listKeys   = 1000
+	// listing, the next waits for listPauseFactor times as long as that one took.
+	membersGap      = time.Second
+	listPauseFactor = 4
+	listKeys        = 1000
 	// markerChecks bounds the logs that a listing reads at once.
 	markerChecks = 4
 )
 
-// Mark returns the id for a new hook, which must be logged from the given state.
-// The marker comes first, so no hook is ever without one.
+// Mark stores the marker of a new hook, an empty key by which servers find it, and
+// returns the hook's id. The caller then logs the hook from the given state. The
+// marker comes first, so no hook is ever without one.
 func Mark(ctx context.Context, b bucket.Bucket, s *wal.State) (id string, err error) {
 	id = fmt.Sprintf("%d-%s", s.Generation, wal.NewNonce())
 	return id, b.Put(ctx, s.Repo.HookKey(id), bytes.NewReader(nil), 0)
@@ -49,7 +50,7 @@ func (s *Service) recoverWork() {
 				searched = nil
 			}
 		}
-		pause = max(membersGap, min(listRest*time.Since(begun), maxPause))
+		pause = max(membersGap, min(listPauseFactor*time.Since(begun), maxPause))
 	}
 }
 

@@ -33,7 +33,7 @@ import (
 
 const (
 	// maxTasks bounds the repositories and hooks that have a goroutine, maxPosts the
-	// deliveries under way, and maxOwnerPosts those of one owner, whose receivers
+	// deliveries under way, and maxOwnerPosts those of one owner, whose endpoints
 	// may all be slow.
 	maxTasks      = 32768
 	maxPosts      = 256
@@ -75,7 +75,7 @@ type Service struct {
 	client *http.Client
 	posts  *admit.Lane
 	sent   *prometheus.CounterVec
-	// overflowed says that some work was given no task, and must be found again.
+	// overflowed says that some work was dropped at maxTasks, and must be found again.
 	overflowed atomic.Bool
 
 	ctx  context.Context
@@ -83,24 +83,24 @@ type Service struct {
 	work sync.WaitGroup
 
 	mu sync.Mutex
-	// asked has each running task, and what it is to run next, if anything.
-	asked map[task]func() error
+	// next maps each running task to what it is to run next, if anything.
+	next map[task]func() error
 }
 
-// A task is the sending for one hook or, with no hook, a look at a repository.
+// A task sends one hook's events or, with no hook, checks which of a repository's are behind.
 type task struct {
 	repo wal.Repo
 	hook string
-	// woken is a look that a peer has asked for. It is never handed on, so it must
-	// not be merged with one that may be.
+	// woken marks a check that a peer has asked for. It is never handed over, so it
+	// must not be merged with one that may be.
 	woken bool
 }
 
 // New returns a running Service.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, client: newClient(config.AllowPrivate), asked: make(map[task]func() error),
-		posts: admit.NewLane(admit.Limits{Running: maxPosts, Share: maxOwnerPosts, Waiting: maxTasks, Patience: maxPause}),
+		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
+		posts: admit.NewLane(admit.Limits{Running: maxPosts, Share: maxOwnerPosts, Waiting: maxTasks, MaxWait: maxPause}),
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
 		}, []string{"result"}),
@@ -126,7 +126,7 @@ func (s *Service) Close() {
 	s.client.CloseIdleConnections()
 }
 
-// OnCommit hears of each swap that this server wins. It does not block.
+// OnCommit is called for each swap that this server wins. It does not block.
 func (s *Service) OnCommit(repo wal.Repo, head commit.Head) {
 	if !head.Index.MaybeChores {
 		return
@@ -140,7 +140,7 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head) {
 	})
 }
 
-// handOver reports whether a first-ranked server other than this one has been woken.
+// handOver wakes the first-ranked server if that is another, and reports whether it did.
 func (s *Service) handOver(repo wal.Repo) bool {
 	first := s.config.Peers.Rank(string(repo))[0]
 	if first == s.config.Peers.Self() {
@@ -175,44 +175,45 @@ func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Replica, *wal.State)
 	return fn(c, snapshot.State)
 }
 
-// start sees to it that a run of the task begins after the call, and succeeds.
+// start ensures that a run of the task begins after the call, and is retried until it succeeds.
 func (s *Service) start(t task, run func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, running := s.asked[t]
-	if !running && len(s.asked) >= maxTasks || s.ctx.Err() != nil {
+	_, running := s.next[t]
+	if full := !running && len(s.next) >= maxTasks; full || s.ctx.Err() != nil {
 		s.overflowed.Store(true)
 		return
 	}
-	if s.asked[t] = run; running {
+	s.next[t] = run
+	if running {
 		return
 	}
 	s.work.Go(func() {
-		for next := s.takeTurn(t); next != nil; next = s.takeTurn(t) {
-			s.persist(t, next)
+		for next := s.takeNext(t); next != nil; next = s.takeNext(t) {
+			s.retry(t, next)
 		}
 	})
 }
 
-// takeTurn returns what was last asked of a task, or else forgets it.
-func (s *Service) takeTurn(t task) func() error {
+// takeNext returns what a task is to run next, or else forgets the task.
+func (s *Service) takeNext(t task) func() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if run := s.asked[t]; run != nil && s.ctx.Err() == nil {
-		s.asked[t] = nil
+	if run := s.next[t]; run != nil && s.ctx.Err() == nil {
+		s.next[t] = nil
 		return run
 	}
-	delete(s.asked, t)
+	delete(s.next, t)
 	return nil
 }
 
-func (s *Service) persist(t task, run func() error) {
+func (s *Service) retry(t task, run func() error) {
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		err := run()
 		if err == nil || s.ctx.Err() != nil {
 			return
 		}
-		s.config.Log.Warn("webhook delivery is put off", "repo", t.repo, "hook", t.hook, "pause", pause, "error", err)
+		s.config.Log.Warn("webhook delivery failed, and will be retried", "repo", t.repo, "hook", t.hook, "pause", pause, "error", err)
 		if !clock.Sleep(s.ctx, pause) {
 			return
 		}

@@ -107,7 +107,8 @@ func TestServersThatEachRankTheOtherFirstDeliver(t *testing.T) {
 		a.fallBehind("team/app", promptURL, 1)
 		a.committed("team/app")
 		b.committed("team/app")
-		if time.Sleep(time.Minute); a.delivered.Load()+b.delivered.Load() == 0 {
+		time.Sleep(time.Minute)
+		if a.delivered.Load()+b.delivered.Load() == 0 {
 			t.Error("nothing was delivered")
 		}
 	})
@@ -126,7 +127,8 @@ func TestSlowHooksDoNotHoldUpAnotherOwner(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		s.committed("prompt/app")
-		if time.Sleep(time.Second); s.delivered.Load() != 1 {
+		time.Sleep(time.Second)
+		if s.delivered.Load() != 1 {
 			t.Error("the delivery waits behind another owner's")
 		}
 	})

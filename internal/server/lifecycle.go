@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// startPatience is how long a starting server waits for the bucket.
-	startPatience = time.Minute
-	watchGap      = time.Second
+	// maxStartWait is how long a starting server waits for the bucket.
+	maxStartWait = time.Minute
+	watchGap     = time.Second
 )
 
-// A startup holds requests until the server has its routes. Starting needs storage,
-// so in an outage they would otherwise wait unanswered in the listener's queue.
+// A startup handler makes requests wait until the server has its routes, and refuses
+// them in an outage. Without it they would sit unanswered in the listener's queue.
 type startup struct {
 	storage *bucket.Monitor
 	// routes is set before done is closed.
@@ -56,9 +56,9 @@ func (s *startup) await(ctx context.Context) error {
 	}
 }
 
-// untilStorageAnswers repeats a step of starting up while the bucket is away.
+// untilStorageAnswers repeats a step of starting up while the bucket is unreachable.
 func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {
-	for deadline := time.Now().Add(startPatience); ; {
+	for deadline := time.Now().Add(maxStartWait); ; {
 		err := step()
 		if err == nil || errors.Is(err, bucket.ErrUnsafe) || errors.Is(err, wal.ErrOldVersion) {
 			return err
@@ -104,8 +104,8 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// drain stops the server without failing a request. Committing moves on first,
-// then load balancers have time to notice, and then running requests finish.
+// drain stops the server without failing a request. First other servers take over
+// committing, then load balancers see /readyz fail, and then running requests finish.
 func (s *server) drain(web *http.Server) {
 	s.Log.Info("draining")
 	s.draining.Store(true)

@@ -18,7 +18,7 @@ const (
 
 var errPrivate = errors.New("the address is private; see --webhook-private")
 
-// special is the networks that pass for global but are not, or that can lead to
+// special lists the networks that look global but are not, or that can lead to
 // ones that are not.
 var special = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
@@ -27,7 +27,7 @@ var special = []netip.Prefix{
 	netip.MustParsePrefix("192.0.0.0/24"),
 	netip.MustParsePrefix("198.18.0.0/15"),
 	netip.MustParsePrefix("240.0.0.0/4"),
-	netip.MustParsePrefix("::/8"),      // IPv4 in disguise, NAT64 included
+	netip.MustParsePrefix("::/8"),      // embedded IPv4, NAT64 included
 	netip.MustParsePrefix("2001::/32"), // Teredo
 	netip.MustParsePrefix("2002::/16"), // 6to4
 	netip.MustParsePrefix("fec0::/10"),
