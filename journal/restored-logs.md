@@ -27,7 +27,7 @@ had the same fault:
 | a time from the bucket | dates a position of the other log, so things expire early | is sent only with its own log |
 | replaced packs, kept for speed | stand in for objects that do not exist | are dropped |
 | remembered tags | were keyed by position | are keyed by a random value |
-| a peer's old index | looks newer than the bucket's | a read must lead to the confirmed fingerprint; peers are ignored until the log grows |
+| a peer's old index | looks newer than the bucket's | a read must lead to the confirmed fingerprint; peers, and late answers to our own swaps, are ignored until the log grows |
 | a fork's hold | is undone with its parent's index, and the fork's files are swept | each hold is also stored outside the log |
 | an LFS object | is seen by the repository but not by a new fork | is seen only once the log has reached its stamp again |
 

@@ -241,14 +241,18 @@ func (c *Replica) applyIndexReadLocked(known, head commit.Head) {
 		return
 	}
 	c.rolledBack = c.rolledBack && head.Index.Position <= known.Index.Position
-	c.learnLocked(head)
+	c.setHeadLocked(head)
 }
 
-// learnLocked takes in a head from any source.
+// learnLocked takes in a head that comes from a swap or a peer, and so may be late.
 func (c *Replica) learnLocked(head commit.Head) {
-	// A head that is no news starts an advance too: the last one may have failed, or
-	// no state was wanted when the head first came.
-	defer c.startAdvanceLocked()
+	if !c.rolledBack {
+		c.setHeadLocked(head)
+	}
+}
+
+// setHeadLocked has the replica advance to a head, if that is news.
+func (c *Replica) setHeadLocked(head commit.Head) {
 	if !head.After(c.head) {
 		return
 	}

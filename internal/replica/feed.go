@@ -154,9 +154,7 @@ func (s *Set) learn(repo wal.Repo, head commit.Head) {
 	if c := s.peek(repo); c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !c.rolledBack {
-			c.learnLocked(head)
-		}
+		c.learnLocked(head)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -99,5 +100,36 @@ func TestSweepThatWasPlannedBeforeARestoreDeletesNothingAfterIt(t *testing.T) {
 		reader.upkeep.GC(t.Context(), testRepo, maintain.Options{}, func(string) {})
 		must(writer.upkeep.Verify(t.Context(), testRepo, func(string) {}))
 		reader.serves(kept...)
+	})
+}
+
+func TestLateNewsOfAnAbandonedLogDoesNotBringItBack(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(0, 100))
+		restore := writer.backUp()
+		writer.tick()
+		writer.tick()
+		// The answer to the reader's swap is slow, and so are its packs.
+		answered, arrived := make(chan struct{}), make(chan struct{})
+		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Op == buckettest.Swap {
+				<-answered
+			} else if packReads(call) {
+				<-arrived
+			}
+			return err
+		})
+		var requests sync.WaitGroup
+		requests.Go(func() { reader.propose(wal.Entry{Revoke: &wal.Revoke{}}) })
+		time.Sleep(10 * time.Millisecond)
+		restore()
+		kept := writer.push(newBlob(1, largeBytes))
+		requests.Go(func() { reader.serves(kept) })
+		time.Sleep(10 * time.Millisecond)
+		close(answered)
+		time.Sleep(10 * time.Millisecond)
+		close(arrived)
+		requests.Wait()
 	})
 }

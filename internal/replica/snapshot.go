@@ -188,8 +188,13 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 				return nil, err
 			}
 		}
-		if seen = c.current; seen.state.Born != s.Born {
+		seen = c.current
+		if seen.state.Born != s.Born {
 			return nil, fmt.Errorf("%s was deleted", c.repo)
+		}
+		if !seen.state.Continues(s.State) {
+			// The packs of a rebuilt replica may be another log's, and prove no absence.
+			return nil, fmt.Errorf("%s was rebuilt: %w", c.repo, ErrSuperseded)
 		}
 		s.keep(seen)
 		return set(seen), nil
