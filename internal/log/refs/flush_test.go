@@ -8,13 +8,13 @@ import (
 // churn checkpoints m after each round of creating branches and deleting the
 // last round's, all but one in survive. It returns the bytes written and the
 // most tables that there were.
-func churn(t fataler, m *Map, rounds, created, recoverFault int) (_ *Map, writtenBytes, maxTables int) {
+func churn(t fataler, m *Map, rounds, created, survive int) (_ *Map, writtenBytes, maxTables int) {
 	name := func(round, i int) string { return fmt.Sprintf("refs/heads/agent/%d/task-%d", i, round) }
 	for round := range rounds {
 		m = m.Clone()
 		for i := range created {
 			m.Set(makeRef(name(round, i), i), 1)
-			if i%recoverFault != recoverFault-1 {
+			if i%survive != survive-1 {
 				m.Delete(name(round-1, i), 1)
 			}
 		}
