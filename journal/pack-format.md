@@ -44,7 +44,7 @@ unchecked first and verifying only misses. That guess was wrong: removing the CR
 changed nothing measurable, presumably because the CRC is merely the first to touch
 a cold cache line. So every access is checked, and there is one lookup path.
 
-`TestRotNeverMisleads` flips a bit in each byte of a stored pack, before and after it
+`TestCorruptionNeverGivesAWrongAnswer` flips a bit in each byte of a stored pack, before and after it
 is opened, and accepts only the right answer or `ErrCorrupt`.
 
 ## The depth rule

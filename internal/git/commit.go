@@ -18,8 +18,8 @@ type Commit struct {
 	Message           []byte
 }
 
-// ParseCommit reads a commit. It insists only on what a walk needs; Check is
-// the judge of the rest.
+// ParseCommit reads a commit. It requires only what a walk needs; Check
+// validates the rest.
 func ParseCommit(body []byte) (Commit, error) {
 	var c Commit
 	var err error
@@ -39,7 +39,8 @@ func ParseCommit(body []byte) (Commit, error) {
 	for more := true; more; {
 		_, more = h.take("author")
 	}
-	if c.Committer, _ = h.take("committer"); dated {
+	c.Committer, _ = h.take("committer")
+	if dated {
 		c.Time = c.Committer.Time()
 	}
 	c.Message = h.message()

@@ -119,7 +119,8 @@ func (s *configScanner) value() (string, bool) {
 		case c == '"':
 			quoted = !quoted
 		case c == '\\':
-			if c = s.next(); c == '\n' {
+			c = s.next()
+			if c == '\n' {
 				continue
 			}
 			i := strings.IndexByte(`tbn\"`, c)

@@ -8,11 +8,11 @@ import (
 // macOS and Windows each give one file many spellings, so a tree can reach
 // .git or .gitmodules under a name that looks like something else.
 
-// suspectBytes marks what a name must contain, unless it starts with a dot or
-// outside ASCII, to be a path or another spelling of a dot file.
+// A name can be a path, or another spelling of a dot file, only if it contains one
+// of suspectBytes or starts with a dot or a byte outside ASCII.
 var suspectBytes = [256]bool{'/': true, '\\': true, '~': true}
 
-// isPlainName clears nearly every name without the slower tests below.
+// isPlainName accepts nearly every name without the slower tests below.
 func isPlainName(name []byte) bool {
 	for _, c := range name {
 		if suspectBytes[c] {
@@ -76,7 +76,7 @@ func isShortName(name []byte, long, hashed string) bool {
 	if len(number) == 0 || number[0] == '0' || !isDigits(number) {
 		return false
 	}
-	return hasFoldedPrefix(stem, hashed[:len(stem)]) || hasFoldedPrefix(stem, long[1:7]) && number[0] <= '4'
+	return hasFoldedPrefix(stem, hashed[:len(stem)]) || (hasFoldedPrefix(stem, long[1:7]) && number[0] <= '4')
 }
 
 func hasFoldedPrefix(name []byte, prefix string) bool {

@@ -1,6 +1,9 @@
 // Package git holds the vocabulary of Git: object ids, object types and the
 // rules that objects and ref names obey. It and the packages beneath it know
 // nothing of the log.
+//
+// Start with ID and Check. Beneath this package, pack stores objects, ingest checks
+// a pushed pack, upload answers fetches, and prune drops unreachable objects.
 package git
 
 import (

@@ -135,5 +135,5 @@ func hasHost(url string) bool {
 		return false
 	}
 	port, _ := strconv.Atoi(m[1])
-	return m[1] == "" || 0 < port && port < 1<<16
+	return m[1] == "" || (0 < port && port < 1<<16)
 }

@@ -2,13 +2,13 @@
 //
 // A sync.Pool holds a value for each processor and drops it after two garbage
 // collections. That suits what is used all the time. A buffer of a megabyte that
-// is used a few times a second is instead made anew at most uses, which brings on
-// the next collection.
+// is used a few times a second would instead be reallocated at most uses, which
+// triggers the next collection sooner.
 package bufpool
 
 import "sync"
 
-// keptValues bounds what a Pool holds for good.
+// keptValues bounds the values that a Pool never drops.
 const keptValues = 3
 
 // A Pool is a sync.Pool that never drops its first few values. It is safe for

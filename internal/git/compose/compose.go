@@ -1,5 +1,5 @@
 // Package compose makes objects, and a pack of them, without a working tree. It
-// leaves the judging of names and modes to whoever receives the pack.
+// does not validate names and modes: the receiver of the pack does. Start with Pack.
 package compose
 
 import (
@@ -51,7 +51,8 @@ func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
 }
 
 func (p *Pack) charge(body []byte) error {
-	if p.size += len(body); p.size > maxPackBytes {
+	p.size += len(body)
+	if p.size > maxPackBytes {
 		return fmt.Errorf("%w: it touches over %d bytes of files and folders", ErrEdit, maxPackBytes)
 	}
 	return nil
@@ -73,9 +74,9 @@ type Edit struct {
 	Mode git.Mode
 }
 
-// Tree returns the tree that edits make of another, which is empty if it is zero.
-// The order of the edits means nothing: deletions come first, and so a file can
-// take the place of a folder. Folders that are left empty go.
+// Tree applies edits to the tree base, or to an empty one if base is zero, and
+// returns the result. The order of the edits does not matter: deletions come first,
+// so a file can replace a folder. Folders that are left empty are removed.
 func (p *Pack) Tree(objects *pack.Set, base git.ID, edits []Edit) (git.ID, error) {
 	for _, e := range edits {
 		names := strings.Split(e.Path, "/")
@@ -108,7 +109,8 @@ func (p *Pack) edit(objects *pack.Set, tree git.ID, skip int, edits []Edit) (git
 			return git.ID{}, err
 		}
 		entry.Name = []byte(name)
-		if entries[name] = entry; entry.ID.IsZero() {
+		entries[name] = entry
+		if entry.ID.IsZero() {
 			delete(entries, name)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // flatten adds the id of each file under a tree.
 func flatten(t *testing.T, objects *pack.Set, tree git.ID, prefix string, files map[string]git.ID) {
 	entries, err := new(Pack).readTree(objects, tree)
-	if err != nil || len(entries) == 0 && prefix != "" {
+	if err != nil || (len(entries) == 0 && prefix != "") {
 		t.Fatalf("%q is empty: %v", prefix, err)
 	}
 	for name, e := range entries {
@@ -63,7 +63,8 @@ func FuzzTree(f *testing.F) {
 			}
 			got := map[string]git.ID{}
 			flatten(t, objects, id, "", got)
-			if maps.Copy(next, written); !maps.Equal(got, next) {
+			maps.Copy(next, written)
+			if !maps.Equal(got, next) {
 				t.Fatalf("%q made %v, not %v", commit, got, next)
 			}
 			tree, want = id, next

@@ -103,7 +103,7 @@ func TestOneAdmittedCheckHidesNoOther(t *testing.T) {
 	checkRefused(t, craft(tree(two.as("100644", "a"))), admitting(t, live, strings.Split(git.AllRules.String(), ", ")...), "names blob")
 }
 
-func TestAdmittedObjectsVouchForNoNewOne(t *testing.T) {
+func TestAdmittedObjectsExemptNoNewOne(t *testing.T) {
 	withModules, withGit := tree(modules.as("100644", ".gitmodules")), tree(root.as("40000", ".git"))
 	deep := nest(root, "a", git.MaxTreeDepth+5)
 	data := craft(append(deep, one, root, modules, withModules, withGit)...)

@@ -69,7 +69,8 @@ func TestWaitsOnlyForWhatItNeeds(t *testing.T) {
 		waits++
 		return setOf(t, one), nil
 	})
-	if receive(t, craft(three.on(two), two), ingest.Options{Live: arriving}); waits != 0 {
+	receive(t, craft(three.on(two), two), ingest.Options{Live: arriving})
+	if waits != 0 {
 		t.Error("a self-contained push waited")
 	}
 	checkHolds(t, arriving, receive(t, craft(root, two.on(one)), ingest.Options{Live: arriving}).File, root, two)

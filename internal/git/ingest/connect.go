@@ -12,7 +12,8 @@ import (
 const maxSpecials = 1 << 20
 
 // connect makes sure that everything named by the push, or by anything that it
-// rescues, will be live once the push is.
+// rescues, will be live once the push is. To rescue an object is to copy it from a
+// condemned pack into the push's own.
 func (j *job) connect() error {
 	if err := j.choose(); err != nil {
 		return err
@@ -39,8 +40,8 @@ func (j *job) connect() error {
 	return j.followRescued()
 }
 
-// choose picks one entry for each new object. The shallowest is the one that
-// cannot depend on another copy of itself.
+// choose picks one entry for each new object. If the pack repeats an object, the
+// shallowest entry is chosen, since it cannot be a delta on one of the others.
 func (j *job) choose() (err error) {
 	if j.ids, err = scratch.NewIDs(j.space, len(j.entries)); err != nil {
 		return err
@@ -73,7 +74,7 @@ func (j *job) follow(to, from link) error {
 	if from.typ == git.TypeTree && to.typ == git.TypeCommit {
 		return nil // A submodule's commit is in another repository.
 	}
-	t, err := j.secure(to.id)
+	t, err := j.require(to.id)
 	switch {
 	case err != nil:
 		return err
@@ -97,9 +98,9 @@ func (j *job) follow(to, from link) error {
 	return nil
 }
 
-// secure returns the type of id, or zero if it is nowhere, and notes what has
-// to be done for it to stay.
-func (j *job) secure(id git.ID) (git.Type, error) {
+// require returns the type of id, or zero if it is missing. It records that the push
+// needs the object, and queues it for rescue if it is only in a condemned pack.
+func (j *job) require(id git.ID) (git.Type, error) {
 	if e := j.pushed(id); e != nil {
 		return e.typ, nil
 	}

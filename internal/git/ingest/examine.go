@@ -8,9 +8,10 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// examine identifies and checks an object, and notes what it names. closed is
-// the body of its delta base, if that is known to be closed or will be checked.
-func (w *worker) examine(e *entry, body buffer, closed []byte) error {
+// examine hashes and checks an object, and records its links. checkedBase is the
+// body of its delta base, if all that the base names is known to exist or will be
+// checked.
+func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 	w.startHash(e)
 	w.hash.Write(body.data)
 	if err := w.identify(e); err != nil || e.live || e.typ == git.TypeBlob {
@@ -24,17 +25,18 @@ func (w *worker) examine(e *entry, body buffer, closed []byte) error {
 		w.stored.Cache().Put(e.id, body.data)
 	}
 	e.links.start = w.spool.Len()
-	err = eachLink(e.typ, body.data, closed, w.note)
-	// These are noted even if closed has them, since it may have been admitted.
+	err = eachLink(e.typ, body.data, checkedBase, w.recordLink)
+	// Special files are checked even if the base has them, since the base's checks may
+	// have been waived.
 	for i := 0; err == nil && i < len(specials); i++ {
-		err = w.note(link{id: specials[i].ID, typ: git.TypeBlob, special: specials[i].Special()})
+		err = w.recordLink(link{id: specials[i].ID, typ: git.TypeBlob, special: specials[i].Special()})
 	}
 	e.links.end = w.spool.Len()
 	return err
 }
 
-func (w *worker) note(l link) error {
-	_, err := w.spool.Write(l.append(w.word[:0]))
+func (w *worker) recordLink(l link) error {
+	_, err := w.spool.Write(l.append(w.buf[:0]))
 	return err
 }
 
@@ -49,13 +51,13 @@ func (w *worker) examineStream(e *entry, stream []byte) error {
 
 func (w *worker) startHash(e *entry) {
 	w.hash.Reset()
-	w.hash.Write(git.AppendHeader(w.word[:0], e.typ, int64(e.size)))
+	w.hash.Write(git.AppendHeader(w.buf[:0], e.typ, int64(e.size)))
 }
 
-// identify finishes the hash. Since no half of a known kind of collision gets
-// past it, an equal id among the live objects means equal content.
+// identify finishes the hash. It rejects both halves of any known kind of SHA-1
+// collision, so an equal id among the live objects means equal content.
 func (w *worker) identify(e *entry) error {
-	sum, collides := w.hash.CollisionResistantSum(w.word[:0])
+	sum, collides := w.hash.CollisionResistantSum(w.buf[:0])
 	if collides {
 		return refuse("the object at byte %d of the pack is part of a SHA-1 collision attack", e.start)
 	}
@@ -90,19 +92,19 @@ func (l link) append(dst []byte) []byte {
 
 // linkAt decodes link number n of an entry. A commit's first is its tree.
 func (j *job) linkAt(e *entry, n int) link {
-	b := j.workers[e.worker].notes[e.links.start+int64(n)*linkBytes:]
+	b := j.workers[e.worker].spooled[e.links.start+int64(n)*linkBytes:]
 	return link{git.ID(b), git.Type(b[git.IDBytes]), git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:])}
 }
 
 func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / linkBytes) }
 
 // eachLink calls fn for what an object names. For a tree it
-// skips the entries shared with closed, so that a change to one file of a
+// skips the entries shared with checkedBase, so that a change to one file of a
 // thousand costs one lookup.
-func eachLink(t git.Type, body, closed []byte, fn func(link) error) error {
+func eachLink(t git.Type, body, checkedBase []byte, fn func(link) error) error {
 	switch t {
 	case git.TypeTree:
-		return git.ChangedEntries(closed, body, func(e git.TreeEntry) error {
+		return git.ChangedEntries(checkedBase, body, func(e git.TreeEntry) error {
 			return fn(link{id: e.ID, typ: e.Mode.Type(), nameBytes: uint16(min(len(e.Name), math.MaxUint16))})
 		})
 	case git.TypeCommit:

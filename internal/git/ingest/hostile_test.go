@@ -89,7 +89,7 @@ func TestOurFailuresAreNotTheClients(t *testing.T) {
 	live.Files()[0].GitPack()[pack.HeaderBytes+5]++
 	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(two.on(one))), ingest.Options{Live: live})
 	if _, refused := errors.AsType[*ingest.Error](err); refused || !errors.Is(err, pack.ErrCorrupt) {
-		t.Errorf("with a rotten base: %v", err)
+		t.Errorf("with a corrupt base: %v", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -1,12 +1,12 @@
 // Package ingest turns the pack that a client pushes into a stored pack, or
 // says what is wrong with it.
 //
-// It is the guard of the invariant that the stored objects are closed: whatever
-// one of them names is stored too, and so is its delta base. Because that holds
-// for what is already there, a push is checked by looking only at its own
-// objects, all of them, and never walks history.
+// It upholds the invariant that the stored objects are closed: whatever one of
+// them names is stored too, and so is its delta base. Because that holds for what
+// is already there, a push is checked by looking at each of its own objects, with
+// no walk of history.
 //
-// The steps, a file each:
+// Start at Receive. Each step has its own file:
 //
 //	scan     spool the pack, verify its trailer, find its entries
 //	resolve  expand each tree of deltas once, trees in parallel
@@ -35,8 +35,9 @@ import (
 
 // Options describe the repository that receives a push.
 type Options struct {
-	// Live holds the objects that the push may depend on. What it needs from
-	// Condemned is copied into its own pack. Either may be nil.
+	// Live holds the objects that the push may depend on. Condemned holds those that
+	// collection is about to remove: any that the push needs are copied into its
+	// own pack. Either may be nil.
 	Live, Condemned *pack.Set
 	// Tips are the new values of the refs. Zero ids are ignored.
 	Tips []git.ID
@@ -123,8 +124,8 @@ func (r *Result) Bytes() []byte {
 	return r.File.Bytes()
 }
 
-// Stored returns the same as Bytes, to be read with checks. A large pack waits on
-// a disk that is not trusted, and is about to become the only copy.
+// Stored returns the same as Bytes, to be read with checksums. A large pack waits on
+// a disk that is not trusted, and what is uploaded from it becomes the only copy.
 func (r *Result) Stored() *scratch.Spool { return r.stored }
 
 // Check verifies the push again, against a later state of the repository. If
@@ -160,7 +161,7 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 		file, err = pack.Open(stored.Bytes())
 	}
 	if err == nil && len(j.specials)+len(j.suspects) > 0 {
-		// This verdict rests on the stored pack.
+		// These checks read the stored pack, so they count only if it is intact.
 		err = j.checkStored(file)
 		err = cmp.Or(stored.Check(), err)
 	}
@@ -173,7 +174,8 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 		return false, err
 	}
 	next := Result{File: file}
-	if r.needs = j.needs; bytes.Equal(r.Bytes(), next.Bytes()) {
+	r.needs = j.needs
+	if bytes.Equal(r.Bytes(), next.Bytes()) {
 		output.Close()
 		return false, nil
 	}

@@ -107,7 +107,7 @@ func TestThinPushesStayThin(t *testing.T) {
 	checkAgainstGit(t, pack.NewSet(nil, file), repo, "main")
 }
 
-func TestRotInTheScratchFileIsSeen(t *testing.T) {
+func TestCorruptScratchFileIsDetected(t *testing.T) {
 	noise := make([]byte, 2<<20)
 	rand.Read(noise)
 	repo := gittest.New(t)
@@ -117,7 +117,8 @@ func TestRotInTheScratchFileIsSeen(t *testing.T) {
 		t.Fatal("a sound pack is not intact:", err)
 	}
 	defer result.Close()
-	if result.Bytes()[1<<20] ^= 1; result.Stored().Check() == nil {
+	result.Bytes()[1<<20] ^= 1
+	if result.Stored().Check() == nil {
 		t.Error("a flipped bit went unseen")
 	}
 }

@@ -26,8 +26,8 @@ type visit struct {
 // measure gives each new commit its level and each new tree its extent. It keeps
 // its own stack, as a history can be millions of commits long.
 //
-// Only the changed entries of a tree that came as a delta were noted, so it takes
-// over its base's extent. An extent is therefore an upper bound: see checkExtents.
+// Only the changed entries of a tree that came as a delta were recorded, so it
+// inherits its base's extent. An extent is therefore an upper bound: see checkExtents.
 func (j *job) measure() error {
 	stack, err := scratch.Make[visit](j.space, len(j.entries))
 	if err != nil {
@@ -52,7 +52,8 @@ func (j *job) measure() error {
 			}
 		}
 		if e := j.entry(ref); e.extent.Check(j.Admitted.For(e.id)) != nil {
-			if j.suspects = append(j.suspects, e.id); len(j.suspects) > maxRemembered {
+			j.suspects = append(j.suspects, e.id)
+			if len(j.suspects) > maxRemembered {
 				return refuse("the pack has too many trees that may be too deep; push it in parts")
 			}
 		}
@@ -65,7 +66,8 @@ func (j *job) begin(todo []visit, ref entryRef) []visit {
 	if e.visited || (e.typ != git.TypeCommit && e.typ != git.TypeTree) {
 		return todo
 	}
-	if e.visited, e.measuring = true, true; e.typ == git.TypeCommit {
+	e.visited, e.measuring = true, true
+	if e.typ == git.TypeCommit {
 		e.level = 1
 		return append(todo, visit{ref, 1}) // Link 0 is its tree.
 	}
@@ -121,19 +123,19 @@ func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
 // unknownExtent is that of a tree that came as a delta on one that contains it.
 var unknownExtent = git.Extent{Depth: math.MaxUint16, PathBytes: math.MaxUint16}
 
-// A placed is a tree, at the end of a path of some extent.
-type placed struct {
+// A subtree is a tree, and the extent of the path that leads to it.
+type subtree struct {
 	tree git.ID
 	path git.Extent
 }
 
 // checkExtents refuses a new tree with paths that no client can use. Nearly all
-// trees are cleared by their bound. The others are read, and so are those of
-// their subtrees that are not.
+// trees pass on their upper bound alone. The others are read, and so is each of
+// their subtrees whose bound does not pass.
 func (j *job) checkExtents(set *pack.Set) error {
-	cleared := map[placed]bool{}
+	cleared := map[subtree]bool{}
 	for _, id := range j.suspects {
-		err := j.checkPlaced(set, placed{tree: id}, cleared)
+		err := j.checkSubtree(set, subtree{tree: id}, cleared)
 		if _, failed := errors.AsType[*git.Fault](err); failed {
 			return refuseObject(git.TypeTree, id, err)
 		} else if err != nil {
@@ -143,8 +145,8 @@ func (j *job) checkExtents(set *pack.Set) error {
 	return nil
 }
 
-// checkPlaced recurses no deeper than the limits that it enforces.
-func (j *job) checkPlaced(set *pack.Set, at placed, cleared map[placed]bool) error {
+// checkSubtree recurses no deeper than the limits that it enforces.
+func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) error {
 	o, err := set.Get(at.tree)
 	if err != nil || cleared[at] || at.path.Plus(o.Extent).Check(j.Admitted.Rules) == nil {
 		return err
@@ -156,25 +158,27 @@ func (j *job) checkPlaced(set *pack.Set, at placed, cleared map[placed]bool) err
 	if err != nil {
 		return err
 	}
-	var subtrees []placed
+	var subtrees []subtree
 	for it := git.IterTree(body); it.Next(); {
 		path := at.path.Under(len(it.Entry.Name))
 		if err := path.Check(j.Admitted.Rules); err != nil {
 			return err
 		}
 		if it.Entry.Mode.Type() == git.TypeTree {
-			subtrees = append(subtrees, placed{it.Entry.ID, path})
+			subtrees = append(subtrees, subtree{it.Entry.ID, path})
 		}
 	}
-	if j.unchecked += len(subtrees); j.unchecked > maxRemembered {
+	j.unchecked += len(subtrees)
+	if j.unchecked > maxRemembered {
 		return refuse("tree %v has too many folders to check; push again with --no-thin", at.tree)
 	}
 	for _, next := range subtrees {
-		if err := j.checkPlaced(set, next, cleared); err != nil {
+		if err := j.checkSubtree(set, next, cleared); err != nil {
 			return err
 		}
 	}
-	if j.unchecked -= len(subtrees); len(cleared) == maxRemembered {
+	j.unchecked -= len(subtrees)
+	if len(cleared) == maxRemembered {
 		clear(cleared)
 	}
 	cleared[at] = true

@@ -8,8 +8,8 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// maxNeeds bounds the list of needs. A push with more is never found to be
-// still valid cheaply, and is checked again in full.
+// maxNeeds bounds the list of needs. For a push with more, Result.Check
+// always repeats the full check.
 const maxNeeds = 1 << 17
 
 // needs lists the live objects that a push relies on: those that it names, its
@@ -27,7 +27,8 @@ func newNeeds() *needs { return &needs{depths: map[git.ID]uint8{}} }
 func (n *needs) add(id git.ID, depth int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.overflow = len(n.depths) == maxNeeds; n.overflow {
+	n.overflow = len(n.depths) == maxNeeds
+	if n.overflow {
 		return
 	}
 	if old, ok := n.depths[id]; !ok || int(old) > depth {
@@ -47,7 +48,7 @@ func (n *needs) metBy(live *pack.Set) (bool, error) {
 	return true, nil
 }
 
-// optional gives the answer of a lookup that waits the shape of one that does not.
+// optional converts the result of Get, where a miss is an error, to that of Find.
 func optional(o pack.Object, err error) (pack.Object, bool, error) {
 	if errors.Is(err, pack.ErrMissing) {
 		return o, false, nil

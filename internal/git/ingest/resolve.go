@@ -15,9 +15,9 @@ const (
 	maxWorkers = 8
 	// bytesPerWorker is the amount of pack that justifies another worker.
 	bytesPerWorker = 256 << 10
-	// maxHeldBases bounds the bases that one worker keeps because further
+	// maxPendingBases bounds the bases that one worker keeps because further
 	// deltas wait for them. Git's default packs need at most 50.
-	maxHeldBases = 1024
+	maxPendingBases = 1024
 )
 
 // resolve gives every entry its id. Entries form trees: a whole entry or a
@@ -27,8 +27,8 @@ func (j *job) resolve() error {
 	if len(j.entries) == 0 {
 		return nil
 	}
-	j.hire(min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
-	defer j.dismiss()
+	j.startWorkers(min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	defer j.releaseWorkers()
 	if err := j.each(len(j.entries), (*worker).fromEntry); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (j *job) resolve() error {
 	}
 	for _, w := range j.workers {
 		var err error
-		if w.notes, err = w.spool.Finish(); err != nil {
+		if w.spooled, err = w.spool.Finish(); err != nil {
 			return err
 		}
 	}
@@ -119,8 +119,8 @@ func (w *worker) fromEntry(i int) error {
 	}
 	h, stream := w.parse(e)
 	e.typ, e.size = git.Type(h.Kind), uint32(h.Size)
-	// A large blob is hashed as a stream, and held only if it proves a base.
-	streamed := e.typ == git.TypeBlob && h.Size > maxSpareBytes
+	// A large blob is hashed as a stream, and inflated into memory only if a delta needs it.
+	streamed := e.typ == git.TypeBlob && h.Size > maxFreeBufferBytes
 	var body buffer
 	var err error
 	if streamed {
@@ -176,15 +176,15 @@ func (j *job) findStored(id git.ID) (o pack.Object, ok, condemned bool, err erro
 	return o, ok, true, err
 }
 
-// descend resolves everything under root, depth first. A base is let go as soon
+// descend resolves everything under root, depth first. A base is released as soon
 // as its last delta is applied, so a plain chain of any length holds only one.
 func (w *worker) descend(root base) error {
-	held := append(make([]base, 0, 4), root)
-	for len(held) > 0 {
-		b := &held[len(held)-1]
+	pending := append(make([]base, 0, 4), root)
+	for len(pending) > 0 {
+		b := &pending[len(pending)-1]
 		if b.done() {
 			w.release(b.body)
-			held = held[:len(held)-1]
+			pending = pending[:len(pending)-1]
 			continue
 		}
 		ref := w.nextDelta(b)
@@ -194,10 +194,11 @@ func (w *worker) descend(root base) error {
 		}
 		if b.done() {
 			w.release(b.body)
-			held = held[:len(held)-1]
+			pending = pending[:len(pending)-1]
 		}
-		if held = append(held, w.asBase(ref, body)); len(held) > maxHeldBases {
-			return refuse("the pack's deltas branch more than %d deep; run git repack -adf and push again", maxHeldBases)
+		pending = append(pending, w.asBase(ref, body))
+		if len(pending) > maxPendingBases {
+			return refuse("the pack's deltas branch more than %d deep; run git repack -adf and push again", maxPendingBases)
 		}
 	}
 	return nil
@@ -215,11 +216,11 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	if !whole {
 		e.depth = uint8(b.depth + 1)
 	}
-	closed := b.body.data
+	checkedBase := b.body.data
 	if b.condemned {
-		closed = nil
+		checkedBase = nil
 	}
-	if err := w.examine(e, body, closed); err != nil {
+	if err := w.examine(e, body, checkedBase); err != nil {
 		return buffer{}, err
 	}
 	if whole && !e.live {

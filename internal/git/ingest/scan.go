@@ -36,7 +36,8 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	s, start := space.Spool(), make([]byte, 0, len(pack.Signature))
 	for done := r == nil; !done; {
 		n, err := r.Read(buffer[:])
-		switch done = errors.Is(err, io.EOF); {
+		done = errors.Is(err, io.EOF)
+		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err != nil && !done:

@@ -2,11 +2,10 @@ package ingest
 
 import "golang.org/x/sync/semaphore"
 
-// Cores and heap belong to the process, so what pushes may take of them beyond a
-// little each is bounded for the process. Nobody waits for either: a push that
-// finds none left runs on one core, with its large buffers in mapped files. So a
-// huge push can slow another but never stop it, and a push that is still being
-// uploaded holds nothing at all.
+// Each push gets one worker and a little heap. Beyond that it borrows from budgets
+// that the whole process shares. No push waits for them: one that finds none left
+// runs on one core, with its large buffers in mapped files. So a huge push can slow
+// another but never block it, and a push that is still being uploaded uses neither.
 const (
 	// ownHeapBytes is what each worker may use without borrowing.
 	ownHeapBytes    = 1 << 20
@@ -19,24 +18,26 @@ var (
 	sharedWorkers = semaphore.NewWeighted(maxWorkers - 1)
 )
 
-// hire gives the job up to n workers, and one in any case.
-func (j *job) hire(n int) {
-	for len(j.workers) == 0 || len(j.workers) < n && sharedWorkers.TryAcquire(1) {
+// startWorkers gives the job up to n workers, and one in any case.
+func (j *job) startWorkers(n int) {
+	j.workers = append(j.workers, newWorker(j, 0))
+	for len(j.workers) < n && sharedWorkers.TryAcquire(1) {
 		j.workers = append(j.workers, newWorker(j, len(j.workers)))
 	}
 }
 
-// dismiss gives back all that the workers have borrowed. Their notes stay.
-func (j *job) dismiss() {
+// releaseWorkers returns what the workers have borrowed. Their spools stay readable.
+func (j *job) releaseWorkers() {
 	sharedWorkers.Release(int64(len(j.workers) - 1))
 	for _, w := range j.workers {
 		sharedHeap.Release(int64(w.borrowedBytes))
-		w.spares = nil
+		w.freeBuffers = nil
 	}
 }
 
-// mayHold reports whether the worker may have size more bytes on the heap.
-func (w *worker) mayHold(size int) bool {
+// reserveHeap reports whether the worker may use size more bytes of heap, and
+// borrows from sharedHeap if that is needed.
+func (w *worker) reserveHeap(size int) bool {
 	total := w.heapBytes + size
 	lacks := total - ownHeapBytes - w.borrowedBytes
 	if lacks <= 0 {

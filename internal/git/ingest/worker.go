@@ -13,9 +13,9 @@ const (
 	// workerHeapBytes bounds the buffers that a worker has in use on the heap.
 	// Further ones are mapped files.
 	workerHeapBytes = 16 << 20
-	// A worker keeps maxSpares released buffers of up to maxSpareBytes.
-	maxSpares     = 8
-	maxSpareBytes = 512 << 10
+	// A worker keeps maxFreeBuffers released buffers of up to maxFreeBufferBytes.
+	maxFreeBuffers     = 8
+	maxFreeBufferBytes = 512 << 10
 )
 
 // A worker resolves trees of deltas, one at a time.
@@ -24,14 +24,14 @@ type worker struct {
 	number uint8
 	hash   sha1cd.CollisionResistantHash
 	// spool collects what the later steps need to know about the worker's
-	// entries. notes is its content, once resolve is over.
-	spool *scratch.Spool
-	notes []byte
+	// entries. spooled is its content, once resolve is over.
+	spool   *scratch.Spool
+	spooled []byte
 
 	// heapBytes counts the buffers in use. Beyond ownHeapBytes it is borrowed.
 	heapBytes, borrowedBytes int
-	spares                   [][]byte
-	word                     [32]byte
+	freeBuffers              [][]byte
+	buf                      [32]byte
 }
 
 func newWorker(j *job, number int) *worker {
@@ -51,16 +51,16 @@ type buffer struct {
 }
 
 func (w *worker) alloc(size int) (buffer, error) {
-	if !w.mayHold(size) {
+	if !w.reserveHeap(size) {
 		data, unmap, err := w.space.Map(size)
 		return buffer{data: data, unmap: unmap}, err
 	}
 	w.heapBytes += size
-	for i, spare := range w.spares {
-		if size <= cap(spare) && cap(spare) <= 4*size+maxKeptBytes {
-			last := len(w.spares) - 1
-			w.spares[i], w.spares = w.spares[last], w.spares[:last]
-			return buffer{data: spare[:size], counted: true}, nil
+	for i, free := range w.freeBuffers {
+		if size <= cap(free) && cap(free) <= 4*size+maxKeptBytes {
+			last := len(w.freeBuffers) - 1
+			w.freeBuffers[i], w.freeBuffers = w.freeBuffers[last], w.freeBuffers[:last]
+			return buffer{data: free[:size], counted: true}, nil
 		}
 	}
 	return buffer{data: append([]byte(nil), make([]byte, size)...), counted: true}, nil
@@ -75,13 +75,13 @@ func (w *worker) release(b buffer) {
 	}
 	w.heapBytes -= len(b.data)
 	// The bodies of a small push may be in the cache, and cannot be reused.
-	if w.isSmall() || len(b.data) > maxSpareBytes || !w.mayHold(maxSpares*cap(b.data)) {
+	if w.isSmall() || len(b.data) > maxFreeBufferBytes || !w.reserveHeap(maxFreeBuffers*cap(b.data)) {
 		return
 	}
-	if len(w.spares) == maxSpares {
-		w.spares = append(w.spares[:0], w.spares[1:]...)
+	if len(w.freeBuffers) == maxFreeBuffers {
+		w.freeBuffers = append(w.freeBuffers[:0], w.freeBuffers[1:]...)
 	}
-	w.spares = append(w.spares, b.data)
+	w.freeBuffers = append(w.freeBuffers, b.data)
 }
 
 // inflate returns the data of an entry: a body or a delta.
@@ -98,7 +98,7 @@ func (w *worker) inflate(ref entryRef) (buffer, error) {
 }
 
 func (w *worker) readStored(o pack.Object) (buffer, error) {
-	if w.mayHold(int(o.Size)) {
+	if w.reserveHeap(int(o.Size)) {
 		data, err := w.stored.Body(o)
 		return buffer{data: data}, err
 	}

@@ -9,8 +9,8 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// write stores the freight, then the other new objects in the client's order, and
-// then the rescued ones.
+// write stores the large blobs, then the other new objects in the client's order,
+// and then the rescued ones.
 func (j *job) write(out io.Writer) error {
 	count := j.ids.Len() + len(j.rescued)
 	if count == 0 {
@@ -20,7 +20,7 @@ func (j *job) write(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := j.writeFreight(w); err != nil {
+	if err := j.writeLargeBlobs(w); err != nil {
 		return err
 	}
 	for n, ref := range j.chosen[:j.ids.Len()] {
@@ -37,7 +37,7 @@ func (j *job) write(out io.Writer) error {
 	return w.Close()
 }
 
-func (j *job) writeFreight(w *pack.Writer) error {
+func (j *job) writeLargeBlobs(w *pack.Writer) error {
 	for _, ref := range j.chosen[:j.ids.Len()] {
 		e := j.entry(ref)
 		if e.typ != git.TypeBlob || e.isDelta || e.end-e.start < pack.MinLargeBlobBytes {
@@ -59,7 +59,7 @@ func (j *job) writeEntry(w *pack.Writer, e *entry) error {
 	h, stream := j.parse(e)
 	if e.depth == 0 {
 		if e.isDelta {
-			stream = j.workers[e.worker].notes[e.whole.start:e.whole.end]
+			stream = j.workers[e.worker].spooled[e.whole.start:e.whole.end]
 		}
 		return w.AddCompressed(o, o.Size, stream)
 	}

@@ -51,7 +51,8 @@ func ApplyDelta(dst, base, delta []byte) error {
 	}
 	for len(ops) > 0 {
 		var piece []byte
-		if piece, ops = nextPiece(base, ops); len(piece) == 0 || len(piece) > len(dst) {
+		piece, ops = nextPiece(base, ops)
+		if len(piece) == 0 || len(piece) > len(dst) {
 			return errDelta
 		}
 		dst = dst[copy(dst, piece):]

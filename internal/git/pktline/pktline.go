@@ -1,6 +1,6 @@
 // Package pktline reads and writes the framing of Git's wire protocols: each
 // packet starts with its own length in four hexadecimal digits, and lengths
-// too small to hold those digits are punctuation.
+// too small to hold those digits mark control packets.
 //
 // Output is built by appending to a byte slice, so that a caller decides how
 // many packets go into one write.
@@ -17,7 +17,7 @@ const (
 	MaxDataBytes = MaxPacketBytes - HeaderBytes
 )
 
-// The punctuation packets, as they are on the wire.
+// The control packets, as they are on the wire.
 const (
 	Flush = "0000" // ends a message
 	Delim = "0001" // ends a section of a message, in protocol v2

@@ -12,7 +12,7 @@ import (
 // ErrMalformed reports bytes that are not a packet.
 var ErrMalformed = errors.New("malformed pkt-line")
 
-// A Kind tells data from punctuation.
+// A Kind tells data packets from control packets.
 type Kind uint8
 
 // The kinds of packet.

@@ -1,10 +1,14 @@
 // Package prune finds which objects of a run of packs are still needed, and
 // writes those into new packs.
 //
-// It relies on every prefix of the pack list being closed. An object of the
-// packs before the run then leads nowhere into it, so a walk stops there, and
-// its cost follows the run and not the repository. A mark is one bit, at the
-// object's row in the oldest pack of the run that holds it.
+// A run is some consecutive packs of a repository's list. Every prefix of that list
+// is closed: it holds whatever its objects name. So no object before the run names
+// one that is only in the run, a walk can stop there, and its cost depends on the
+// size of the run and not of the repository.
+//
+// Start with Marker, which produces a Selection, and then Selection.Write. A
+// Selection has one bit for each object, at its row in the oldest pack of the run
+// that holds it.
 package prune
 
 import (
@@ -24,10 +28,10 @@ const anyDepth = math.MaxInt
 
 // A Marker marks the objects of a run that are needed and that the packs before
 // it cannot supply. Between calls, those packs and the marked objects are
-// closed. After an error the marks are useless.
+// closed. After an error the Marker is useless.
 type Marker struct {
 	before, source *pack.Set
-	marks          Selection
+	marked         Selection
 	// unvisited is the marked objects whose links have yet to be followed.
 	unvisited []place
 }
@@ -37,16 +41,16 @@ type place struct{ file, row uint32 }
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{before: before, source: source, marks: Selection{files: run, forms: pack.NewSet(nil, run...)}}
+	m := &Marker{before: before, source: source, marked: Selection{files: run, forms: pack.NewSet(nil, run...)}}
 	for range run {
-		m.marks.rows = append(m.marks.rows, roaring.New())
+		m.marked.rows = append(m.marked.rows, roaring.New())
 	}
 	return m
 }
 
 // Marked returns the objects marked so far.
 func (m *Marker) Marked() Selection {
-	return m.marks.mapRows(func(_ int, rows *roaring.Bitmap) *roaring.Bitmap { return rows.Clone() })
+	return m.marked.mapRows(func(_ int, rows *roaring.Bitmap) *roaring.Bitmap { return rows.Clone() })
 }
 
 // Reach marks the roots and all that they lead to. It does not look into later
@@ -100,21 +104,21 @@ func (m *Marker) support(o pack.Object) error {
 		}
 	}
 	// A shallower form of the base is now marked, or before the run, or in a
-	// later pack. In each case its own links are seen to.
+	// later pack. In each case its own links are, or will be, followed.
 	return m.follow(o, e.BaseID)
 }
 
 // need marks id, unless the run lacks it or the packs before have a form whose
 // depth is below the given one.
 func (m *Marker) need(id git.ID, below int) error {
-	at, inRun, err := m.marks.locate(id)
-	if !inRun || m.marks.holds(at) {
+	at, inRun, err := m.marked.locate(id)
+	if !inRun || m.marked.contains(at) {
 		return err
 	}
 	if _, supplied, err := m.before.FindBelow(id, below); supplied || err != nil {
 		return err
 	}
-	m.marks.rows[at.file].Add(at.row)
+	m.marked.rows[at.file].Add(at.row)
 	m.unvisited = append(m.unvisited, at)
 	return nil
 }
@@ -123,24 +127,24 @@ func (m *Marker) drain(ctx context.Context) error {
 	for len(m.unvisited) > 0 && ctx.Err() == nil {
 		at := m.unvisited[len(m.unvisited)-1]
 		m.unvisited = m.unvisited[:len(m.unvisited)-1]
-		o, err := m.marks.files[at.file].At(int(at.row))
+		o, err := m.marked.files[at.file].At(int(at.row))
 		if err != nil {
 			return err
 		}
-		like, err := m.coveredBase(o)
+		baseTree, err := m.coveredBase(o)
 		if err != nil {
 			return err
 		}
-		if err := m.follow(o, like); err != nil {
+		if err := m.follow(o, baseTree); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// coveredBase returns the base of a tree of the run, if the base's links are
-// seen to without it. Two trees cannot each count on the other: o is the oldest
-// form, so its base's oldest form is in an earlier pack or is shallower.
+// coveredBase returns the delta base of a tree of the run, if the base's links are
+// followed anyway, and otherwise zero. Two trees cannot each rely on the other: o is
+// the oldest form, so its base's oldest form is in an earlier pack or is shallower.
 func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
 	if o.Type != git.TypeTree || o.Depth == 0 {
 		return git.ID{}, nil
@@ -149,16 +153,16 @@ func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
-	at, inRun, err := m.marks.locate(e.BaseID)
-	if err != nil || inRun && !m.marks.holds(at) {
+	at, inRun, err := m.marked.locate(e.BaseID)
+	if err != nil || (inRun && !m.marked.contains(at)) {
 		return git.ID{}, err
 	}
 	return e.BaseID, nil
 }
 
-// follow needs what o names. If o is a tree, it passes over the entries that it
-// shares with the tree like, which may be zero.
-func (m *Marker) follow(o pack.Object, like git.ID) error {
+// follow calls need for all that o names. If o is a tree, it skips the entries that
+// it shares with baseTree, which may be zero.
+func (m *Marker) follow(o pack.Object, baseTree git.ID) error {
 	if o.Type == git.TypeBlob {
 		return nil
 	}
@@ -167,8 +171,8 @@ func (m *Marker) follow(o pack.Object, like git.ID) error {
 		return err
 	}
 	var shared []byte
-	if o.Type == git.TypeTree && !like.IsZero() {
-		if _, shared, err = m.source.Read(like); err != nil {
+	if o.Type == git.TypeTree && !baseTree.IsZero() {
+		if _, shared, err = m.source.Read(baseTree); err != nil {
 			return err
 		}
 	}

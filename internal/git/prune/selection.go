@@ -128,4 +128,4 @@ func (s Selection) locate(id git.ID) (place, bool, error) {
 	return place{}, false, nil
 }
 
-func (s Selection) holds(at place) bool { return s.rows[at.file].Contains(at.row) }
+func (s Selection) contains(at place) bool { return s.rows[at.file].Contains(at.row) }

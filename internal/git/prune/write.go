@@ -11,21 +11,21 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 )
 
-// maxHeirs bounds the memory of dropped bases, to about 10 MiB.
-const maxHeirs = 1 << 17
+// maxReplacements bounds writer.replacements to about 10 MiB.
+const maxReplacements = 1 << 17
 
 // Write stores the selected objects as one pack, which is to follow the packs
 // before. Source resolves their deltas. No object ends up deeper than its
 // shallowest form in the run.
 //
 // Compressed bytes are copied, unless a delta's base is being dropped. That
-// delta is made anew, against the nearest relative that stays.
+// delta is recomputed against the nearest object of its chain that is kept.
 func (s Selection) Write(ctx context.Context, out io.Writer, before, source *pack.Set, space *scratch.Space) error {
 	packed, err := pack.NewWriter(out, s.Len(), space)
 	if err != nil {
 		return err
 	}
-	w := writer{keep: s, before: before, source: source, out: packed, heirs: make(map[git.ID]git.ID)}
+	w := writer{keep: s, before: before, source: source, out: packed, replacements: make(map[git.ID]git.ID)}
 	for o, err := range s.all() {
 		if err == nil {
 			err = ctx.Err()
@@ -44,9 +44,10 @@ type writer struct {
 	keep           Selection
 	before, source *pack.Set
 	out            *pack.Writer
-	// heirs maps a dropped base to the first survivor that descended from it.
-	// Without it, each survivor of a dropped family would be stored whole.
-	heirs map[git.ID]git.ID
+	// replacements maps a dropped base to the first kept object that was a delta on
+	// it, directly or not. Later deltas on that base use the replacement, where they
+	// would otherwise each be stored whole.
+	replacements map[git.ID]git.ID
 }
 
 // write stores a selected object, unless that is done or the run has no form of
@@ -66,7 +67,7 @@ func (w *writer) write(id git.ID, below int) error {
 	if err != nil {
 		return err
 	}
-	base, ok, err := w.stays(e.BaseID, o.Depth)
+	base, ok, err := w.keptBase(e.BaseID, o.Depth)
 	if err != nil {
 		return err
 	}
@@ -76,11 +77,11 @@ func (w *writer) write(id git.ID, below int) error {
 	return w.rebase(o)
 }
 
-// stays returns a form of id, with a depth below the given one, that the new
+// keptBase returns a form of id, with a depth below the given one, that the new
 // pack can use as a base. If id is selected it is written first.
-func (w *writer) stays(id git.ID, below int) (pack.Object, bool, error) {
+func (w *writer) keptBase(id git.ID, below int) (pack.Object, bool, error) {
 	at, inRun, err := w.keep.locate(id)
-	if inRun && w.keep.holds(at) {
+	if inRun && w.keep.contains(at) {
 		err = w.write(id, below)
 	}
 	if err != nil {
@@ -92,8 +93,9 @@ func (w *writer) stays(id git.ID, below int) (pack.Object, bool, error) {
 	return w.before.FindBelow(id, below)
 }
 
-// relative follows the chain of o's bases to the first that stays or has an heir.
-func (w *writer) relative(o pack.Object) (base pack.Object, ok bool, err error) {
+// nearestKeptBase follows the chain of o's bases to the first that is kept or has a
+// replacement.
+func (w *writer) nearestKeptBase(o pack.Object) (base pack.Object, ok bool, err error) {
 	for link := o; link.Depth > 0 && !ok && err == nil; {
 		var e pack.Entry
 		if e, err = link.Entry(); err != nil {
@@ -102,24 +104,24 @@ func (w *writer) relative(o pack.Object) (base pack.Object, ok bool, err error) 
 		if link, err = w.source.Base(link, e); err != nil {
 			break
 		}
-		if base, ok, err = w.stays(link.ID, o.Depth); ok || err != nil {
+		if base, ok, err = w.keptBase(link.ID, o.Depth); ok || err != nil {
 			break
 		}
-		if heir, known := w.heirs[link.ID]; known {
-			base, ok, err = w.stays(heir, o.Depth)
+		if replacement, known := w.replacements[link.ID]; known {
+			base, ok, err = w.keptBase(replacement, o.Depth)
 			continue
 		}
-		if len(w.heirs) == maxHeirs {
-			clear(w.heirs)
+		if len(w.replacements) == maxReplacements {
+			clear(w.replacements)
 		}
-		w.heirs[link.ID] = o.ID
+		w.replacements[link.ID] = o.ID
 	}
 	return base, ok, err
 }
 
 // rebase stores a delta whose base is dropped.
 func (w *writer) rebase(o pack.Object) error {
-	base, ok, err := w.relative(o)
+	base, ok, err := w.nearestKeptBase(o)
 	if err != nil {
 		return err
 	}
@@ -141,7 +143,7 @@ func (w *writer) rebase(o pack.Object) error {
 	if len(delta) > len(body)/2 || len(baseBody) > pack.MaxDeltaBytes {
 		return w.out.Add(o, body)
 	}
-	// The old form is about to be deleted, so the new one is not taken on trust.
+	// The old form is about to be deleted, so the new one is verified.
 	rebuilt := make([]byte, len(body))
 	if pack.ApplyDelta(rebuilt, baseBody, delta) != nil || !bytes.Equal(rebuilt, body) {
 		return fmt.Errorf("the new delta for %v does not yield it", o.ID)

@@ -1,4 +1,5 @@
-// Package scratch is working memory for jobs whose size someone else chooses.
+// Package scratch is working memory for jobs whose size a client chooses. Start with
+// [Space].
 //
 // What is small lives on the heap. What is large lives in temporary files, which
 // have no names, so a crash leaves nothing. The disk is not trusted:
@@ -78,7 +79,7 @@ func (s *Space) Close() {
 // Produce returns a finished Spool of s with what job wrote. The job does its work
 // in a Space of its own, and must write the same bytes if it is run again. If the
 // disk changed anything in that Space, the error is [ErrDamaged], whatever the job
-// made of it.
+// returned.
 func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, error) {
 	out := s.Spool()
 	spilled, err := s.run(job, out)

@@ -80,7 +80,8 @@ func TestSpoolGivesBackItsBytesOrNone(t *testing.T) {
 	if err := spool.Check(); err != nil {
 		t.Fatal(err)
 	}
-	if spool.Bytes()[len(content)-1]++; !errors.Is(spool.Check(), ErrDamaged) {
+	spool.Bytes()[len(content)-1]++
+	if !errors.Is(spool.Check(), ErrDamaged) {
 		t.Error("damage to the last byte went unseen")
 	}
 	if err := spool.file.Truncate(10); err != nil {
@@ -130,7 +131,8 @@ func TestProduceRepeatsAJobWhoseTablesWereOnTheDisk(t *testing.T) {
 			defer space.Close()
 			_, err := space.Produce(func(out io.Writer, work *Space) error {
 				table, err := Make[byte](work, 2*HeapBytes)
-				if runs++; err == nil && runs == 1 {
+				runs++
+				if err == nil && runs == 1 {
 					err = c.first(table)
 				}
 				if err == nil {

@@ -46,7 +46,8 @@ func (s *Spool) fileBytes() int64 { return int64(len(s.sums)) * blockBytes }
 
 // Grow prepares for about n more bytes.
 func (s *Spool) Grow(n int) {
-	if n = min(len(s.tail)+n, HeapBytes); n > cap(s.tail) {
+	n = min(len(s.tail)+n, HeapBytes)
+	if n > cap(s.tail) {
 		s.tail = append(make([]byte, 0, n), s.tail...)
 	}
 }
@@ -84,9 +85,9 @@ func (s *Spool) spill() (err error) {
 	s.space.mu.Lock()
 	s.space.spools = append(s.space.spools, s)
 	s.space.mu.Unlock()
-	held := s.tail
+	buffered := s.tail
 	s.tail = make([]byte, 0, 4*blockBytes)
-	_, err = s.Write(held)
+	_, err = s.Write(buffered)
 	return err
 }
 

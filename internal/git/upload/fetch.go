@@ -31,21 +31,22 @@ type fetch struct {
 
 func notOurs(id git.ID) error { return refusef("upload-pack: not our ref %s", id) }
 
-// blameWants explains a missing object. While packs are arriving, a want can be
-// found in one that is on its way out, and be collected before it has been sent.
-func (f *fetch) blameWants(err error) error {
+// explainMissing turns a missing object into a refusal, if a want is the cause. While
+// packs are still downloading, a want can be found in a pack that is being replaced,
+// and be collected before it has been sent.
+func (f *fetch) explainMissing(err error) error {
 	if errors.Is(err, pack.ErrCollected) {
 		return refusef("upload-pack: %v; what you asked for has outlived the retention window", err)
 	}
 	if !errors.Is(err, pack.ErrMissing) {
 		return err
 	}
-	settled, errSettled := f.objects.Complete()
-	if errSettled != nil {
-		return errSettled
+	complete, errComplete := f.objects.Complete()
+	if errComplete != nil {
+		return errComplete
 	}
 	for _, id := range f.wants {
-		if _, found, errFind := settled.Find(id); !found && errFind == nil {
+		if _, found, errFind := complete.Find(id); !found && errFind == nil {
 			return notOurs(id)
 		}
 	}
@@ -111,7 +112,7 @@ func (f *fetch) findCommons() error {
 }
 
 func (f *fetch) ready() (bool, error) {
-	// To keep a client's history whole, all of its tips must be heard.
+	// A relative deepen must not shorten the client's history, so it needs all the haves.
 	if err := f.resolveWants(); err != nil || f.deepen.Relative {
 		return false, err
 	}
@@ -132,8 +133,9 @@ func (f *fetch) findBoundary(knowsHaves bool) (err error) {
 	if deepen.Not, err = f.excludedCommits(); err != nil {
 		return err
 	}
-	if deepen.Held = f.span.Haves; !knowsHaves {
-		deepen.Held = f.span.Wants
+	deepen.ClientHas = f.span.Haves
+	if !knowsHaves {
+		deepen.ClientHas = f.span.Wants
 	}
 	if deepen.Depth == history.AllHistory {
 		if shallows, err = f.storedCommits(shallows); err != nil {
@@ -215,23 +217,23 @@ func (f *fetch) sendPack() (err error) {
 	if err := f.resolveWants(); err != nil {
 		return err
 	}
-	order := packer.Order{
-		Objects: f.objects, Graph: f.graph, Ladder: &f.cache.ladder,
+	spec := packer.Spec{
+		Objects: f.objects, Graph: f.graph, BitmapCache: &f.cache.bitmaps,
 		Account: cmp.Or[packer.Account](f.Account, packer.Unmetered{}),
 		Span:    f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
 	if f.objects.Len() >= minMemoObjects {
-		order.Owner = f.cache.owner()
+		spec.Owner = f.cache.owner()
 	}
-	order.Span.Haves = append(order.Span.Haves, f.boundary.Unshallow...)
-	order.Span.Wants = append(order.Span.Wants, f.boundary.Resumed...)
+	spec.Span.Haves = append(spec.Span.Haves, f.boundary.Unshallow...)
+	spec.Span.Wants = append(spec.Span.Wants, f.boundary.Resumed...)
 	if f.includeTags {
-		if order.Tags, err = f.cache.tags.of(f.ctx, f.repo, order.Account); err != nil {
+		if spec.Tags, err = f.cache.tags.of(f.ctx, f.repo, spec.Account); err != nil {
 			return err
 		}
 	}
-	return f.memos.Write(f.ctx, f.out, order)
+	return f.memos.Write(f.ctx, f.out, spec)
 }
 
 func setOf(ids []git.ID) map[git.ID]bool {

@@ -49,7 +49,8 @@ func (s *snapshot) Ref(name string) (git.Ref, bool, error) {
 func (s *snapshot) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
 		for i, _ := s.search(max(prefix, first)); i < len(s.refs) && strings.HasPrefix(s.refs[i].Name, prefix); i++ {
-			if s.scanned.Add(1); !yield(s.refs[i], nil) {
+			s.scanned.Add(1)
+			if !yield(s.refs[i], nil) {
 				return
 			}
 		}

@@ -35,10 +35,10 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 			return err
 		}
 	}
-	if err := l.vouch(begun); err != nil {
+	if err := l.verifyCached(begun); err != nil {
 		return err
 	}
-	out.punctuate(pktline.Flush)
+	out.controlPacket(pktline.Flush)
 	return nil
 }
 

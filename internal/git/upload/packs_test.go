@@ -40,7 +40,8 @@ func (h *host) checkPack(revs string, arguments ...string) {
 	checkNoDuplicates(h.t, client)
 	got := strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
 	want := strings.Fields(h.origin.Git(strings.Fields("rev-list --objects --no-object-names " + revs)...))
-	if slices.Sort(want); !slices.Equal(got, want) {
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
 		h.t.Fatalf("%s: got %d objects, want %d", revs, len(got), len(want))
 	}
 }
@@ -172,7 +173,8 @@ func TestSmallChangesMakeSmallFetches(t *testing.T) {
 		for p, command := range map[*pair]string{full: "fetch", shallow: "fetch --depth 1"} {
 			h.sent.Store(0)
 			h.rounds.Store(0)
-			if p.do(command); h.sent.Load() > 2000 || h.rounds.Load() != 1 {
+			p.do(command)
+			if h.sent.Load() > 2000 || h.rounds.Load() != 1 {
 				t.Errorf("%s took %d bytes and %d rounds", command, h.sent.Load(), h.rounds.Load())
 			}
 		}

@@ -32,7 +32,8 @@ type parts struct {
 // WriteValue is Write for bytes that need not be copied. In a side band they get
 // packets of their own, unless the client wants packets too small for that to pay.
 func (r *response) WriteValue(v memo.Value) error {
-	if _, ok := r.w.(PartWriter); !ok || r.packetBytes != 0 && r.packetBytes != pktline.MaxPacketBytes {
+	smallPackets := r.packetBytes != 0 && r.packetBytes != pktline.MaxPacketBytes
+	if _, ok := r.w.(PartWriter); !ok || smallPackets {
 		_, err := v.WriteTo(r)
 		return err
 	}
@@ -42,7 +43,7 @@ func (r *response) WriteValue(v memo.Value) error {
 		r.gather(v)
 		return r.err
 	}
-	r.seal()
+	r.endPacket()
 	const headerBytes = len("0000") + 1
 	for v.Len() > 0 {
 		var data memo.Value
@@ -66,7 +67,7 @@ func (r *response) sendParts() {
 	list := append(r.parts.list, Part{Bytes: r.buffer[r.parts.bufferBytes:]})
 	if r.err == nil {
 		r.err = r.w.(PartWriter).WriteParts(list)
-		r.started, r.flowing = true, true
+		r.started, r.wroteRecently = true, true
 	}
 	r.parts = parts{list: list[:0]}
 }

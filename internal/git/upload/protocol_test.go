@@ -40,7 +40,8 @@ type partBuffer struct{ bytes.Buffer }
 
 func (b *partBuffer) WriteParts(parts []upload.Part) error {
 	for _, part := range parts {
-		if b.Write(part.Bytes); part.Value.Len() > 0 {
+		b.Write(part.Bytes)
+		if part.Value.Len() > 0 {
 			if _, err := part.Value.WriteTo(b); err != nil {
 				return err
 			}
@@ -213,7 +214,8 @@ func TestRefsAreNotScannedNeedlessly(t *testing.T) {
 	fetch := v2Request("fetch", "include-tag", "want "+origin.Git("rev-parse", "main"), "done")
 	h.ask(2, fetch)
 	before := scanned.Load()
-	if h.ask(2, fetch); scanned.Load() != before {
+	h.ask(2, fetch)
+	if scanned.Load() != before {
 		t.Error("include-tag scanned unchanged tags again")
 	}
 }
@@ -267,7 +269,7 @@ func TestClientHearsFromAServerThatAwaitsItsPacks(t *testing.T) {
 			if !errors.Is(err, failure) || !bytes.Contains(a.bands[2], []byte("Gathering")) {
 				t.Fatalf("progress %q, error %v", a.bands[2], err)
 			}
-			if failure == nil && !bytes.Equal(a.bands[1], expected) || failure != nil && len(a.bands[3]) == 0 {
+			if (failure == nil && !bytes.Equal(a.bands[1], expected)) || (failure != nil && len(a.bands[3]) == 0) {
 				t.Errorf("after %v: a pack of %d bytes, and message %q", failure, len(a.bands[1]), a.bands[3])
 			}
 		})

@@ -31,9 +31,9 @@ const (
 	// maxLightWants is the most objects that a light request may want.
 	maxLightWants = 1024
 	// A client that lacks over maxLightCommits, and most of the history, is cloning.
-	// That is judged by its first maxWeighedHaves, where Git puts what is common.
+	// That is judged by its first maxSampledHaves, where Git puts what is common.
 	maxLightCommits = 1024
-	maxWeighedHaves = 1024
+	maxSampledHaves = 1024
 )
 
 // A Command is what a request asks for.
@@ -87,23 +87,26 @@ func (r *Request) Heavy(objects *pack.Set) bool {
 		return true
 	}
 	level := func(id git.ID) uint32 {
-		object, _, _ := objects.Find(id) // Serving will meet any damage.
+		object, _, _ := objects.Find(id) // Serve reports any damage.
 		return object.Level
 	}
 	var wanted uint32
 	for _, id := range r.wants {
 		wanted = max(wanted, level(id))
 	}
+	smallDepth := r.deepen.Depth > 0 && r.deepen.Depth <= maxLightCommits
 	common := false
-	for _, id := range r.haves[:min(len(r.haves), maxWeighedHaves)] {
+	for _, id := range r.haves[:min(len(r.haves), maxSampledHaves)] {
 		had := level(id)
-		if had > 0 && (had >= wanted/2 || had+maxLightCommits >= wanted || r.deepen.Depth > 0 && r.deepen.Depth <= maxLightCommits) {
+		nearlyCurrent := had >= wanted/2 || had+maxLightCommits >= wanted
+		if had > 0 && (nearlyCurrent || smallDepth) {
 			return false
 		}
 		common = common || had > 0
 	}
 	// With nothing in common, a pack is sent only to a client that does not negotiate.
-	return common || r.done || r.version == 2 && len(r.haves) == 0 && !r.waitForDone
+	skipsNegotiation := r.version == 2 && len(r.haves) == 0 && !r.waitForDone
+	return common || r.done || skipsNegotiation
 }
 
 // Wants returns the objects that a fetch asks for, which must not be changed.
@@ -163,9 +166,9 @@ func readSection(lines *pktline.Reader, use func(key, value []byte) error) (pktl
 	}
 }
 
-// readWish takes a line that says what the client wants, in the words that
+// readFetchLine takes a line that says what the client wants, in the words that
 // both versions of the protocol share.
-func (r *Request) readWish(key, value []byte) (err error) {
+func (r *Request) readFetchLine(key, value []byte) (err error) {
 	switch string(key) {
 	case "want":
 		err = r.addID(&r.wants, value)
@@ -226,9 +229,11 @@ func (r *Request) addID(list *[]git.ID, text []byte) error {
 	if err != nil {
 		return err
 	}
-	if *list = append(*list, id); r.countIDs() == maxRequestIDs {
+	*list = append(*list, id)
+	if r.countIDs() == maxRequestIDs {
 		// Dropping repeats must free much room, or it would be done too often.
-		if r.dropRepeatedWants(); r.countIDs() > maxRequestIDs*3/4 {
+		r.dropRepeatedWants()
+		if r.countIDs() > maxRequestIDs*3/4 {
 			return fmt.Errorf("more than %d objects are named; fetch fewer refs at a time", maxRequestIDs*3/4)
 		}
 	}

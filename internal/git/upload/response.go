@@ -24,7 +24,7 @@ const (
 
 var buffers bufpool.Pool[[writeBytes + pktline.MaxPacketBytes]byte]
 
-// A refusal is an error that is the client's own.
+// A refusal is an error that the client caused.
 type refusal struct{ error }
 
 func refusef(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
@@ -44,12 +44,12 @@ type response struct {
 	started bool // something has been written
 	err     error
 
-	inPack      bool
-	packetBytes int // 0 if the pack goes without a side band
-	quiet       bool
-	began       time.Time
-	timer       *time.Timer // nil when no keep-alive is due
-	flowing     bool        // something was written since the timer last fired
+	inPack        bool
+	packetBytes   int // 0 if the pack goes without a side band
+	quiet         bool
+	began         time.Time
+	timer         *time.Timer // nil when no keep-alive is due
+	wroteRecently bool        // something was written since the timer last fired
 }
 
 func newResponse(w io.Writer) *response {
@@ -62,7 +62,7 @@ func (r *response) line(text string) {
 	r.drainIfFull()
 }
 
-// lines writes packets that are already framed. Many are not worth copying.
+// lines writes packets that are already framed. A long run bypasses the buffer.
 func (r *response) lines(packets []byte) {
 	if len(packets) < pktline.MaxPacketBytes {
 		r.buffer = append(r.buffer, packets...)
@@ -83,7 +83,7 @@ func (r *response) idLine(prefix string, id git.ID, suffixes ...string) {
 	r.drainIfFull()
 }
 
-func (r *response) punctuate(packet string) { r.buffer = append(r.buffer, packet...) }
+func (r *response) controlPacket(packet string) { r.buffer = append(r.buffer, packet...) }
 
 // failure returns the error of the write that failed, if one did.
 func (r *response) failure() error { return r.err }
@@ -106,7 +106,7 @@ func (r *response) drain() {
 func (r *response) send(data []byte) {
 	if r.err == nil && len(data) > 0 {
 		_, r.err = r.w.Write(data)
-		r.started, r.flowing = true, true
+		r.started, r.wroteRecently = true, true
 	}
 }
 
@@ -137,7 +137,7 @@ func (r *response) Write(data []byte) (int, error) {
 		n := min(room, len(rest))
 		r.buffer, rest = append(r.buffer, rest[:n]...), rest[n:]
 		if n == room {
-			r.seal()
+			r.endPacket()
 		}
 		if r.open == noPacket {
 			r.drainIfFull()
@@ -149,7 +149,7 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (r *response) seal() {
+func (r *response) endPacket() {
 	if r.open != noPacket {
 		r.buffer, r.open = pktline.End(r.buffer, r.open), noPacket
 	}
@@ -163,8 +163,8 @@ func (r *response) keepAlive() {
 	if r.timer == nil {
 		return
 	}
-	if !r.flowing {
-		r.seal()
+	if !r.wroteRecently {
+		r.endPacket()
 		if r.quiet {
 			r.buffer = append(r.buffer, pktline.KeepAlive...)
 		} else {
@@ -176,7 +176,7 @@ func (r *response) keepAlive() {
 			flusher.Flush()
 		}
 	}
-	r.flowing = false
+	r.wroteRecently = false
 	r.timer.Reset(keepAliveEvery)
 }
 
@@ -190,7 +190,7 @@ func (r *response) close(err error) error {
 		r.timer.Stop()
 		r.timer = nil
 	}
-	r.seal()
+	r.endPacket()
 	switch refused, isRefusal := errors.AsType[refusal](err); {
 	case isRefusal:
 		r.abort(refused.Error())
@@ -200,9 +200,10 @@ func (r *response) close(err error) error {
 	case err != nil:
 		r.abort("the server failed while answering; try again")
 	case r.packetBytes > 0:
-		r.punctuate(pktline.Flush)
+		r.controlPacket(pktline.Flush)
 	}
-	if r.drain(); err == nil {
+	r.drain()
+	if err == nil {
 		return r.err
 	}
 	return err

@@ -32,8 +32,8 @@ const (
 
 // A lister writes the refs under a prefix. Git asks for every tag at each fetch
 // and for every branch at each clone, and nearly all are as they were the last
-// time. So a long listing is cut into sections, before each name of a certain
-// form, and the bytes of a section are remembered under a stamp of its refs.
+// time. So a long listing is cut into sections, at names chosen by their hash,
+// and the bytes of a section are cached under a stamp of its refs.
 type lister struct {
 	ctx  context.Context
 	out  *response
@@ -43,12 +43,12 @@ type lister struct {
 	disk *memo.Disk
 	// section is the bytes of the present section.
 	section []byte
-	// recalled is the sections that were sent from the disk.
-	recalled []memo.Value
+	// cached is the sections that were sent from the disk.
+	cached []memo.Value
 }
 
 // sectionEnds remembers where the section that starts at a name ended. It is only
-// a guess at what to look for: a stamp vouches for a range, whatever the range.
+// a hint of what to look up: the stamp proves that the bytes match, for any range.
 type sectionEnds struct {
 	mu      sync.Mutex
 	byFirst map[string]string
@@ -72,7 +72,7 @@ func (s *sectionEnds) put(first, end string) {
 
 func (l *lister) list(prefix string) error {
 	for first := prefix; first != pastAllNames; {
-		end, known, err := l.recall(prefix, first)
+		end, known, err := l.sendCached(prefix, first)
 		if err == nil && !known {
 			end, err = l.scan(prefix, first)
 		}
@@ -91,9 +91,10 @@ func (l *lister) key(prefix, first, end string) (memo.Key, bool, error) {
 	return memo.Key(sum[:]), ok, err
 }
 
-// recall writes the section that starts at first, if it is remembered.
-func (l *lister) recall(prefix, first string) (end string, known bool, err error) {
-	if end, known = l.ends.get(first); !known {
+// sendCached writes the section that starts at first, if it is remembered.
+func (l *lister) sendCached(prefix, first string) (end string, known bool, err error) {
+	end, known = l.ends.get(first)
+	if !known {
 		return "", false, nil
 	}
 	key, known, err := l.key(prefix, first, end)
@@ -102,21 +103,21 @@ func (l *lister) recall(prefix, first string) (end string, known bool, err error
 	}
 	section, known := l.disk.Get(key)
 	if known {
-		l.recalled = append(l.recalled, section)
+		l.cached = append(l.cached, section)
 		err = l.out.WriteValue(section)
 	}
 	return end, known, err
 }
 
-// vouch must succeed before a listing is ended. A listing has no checksum, and while
-// a slow client reads it, a section that was verified can be paged out and come
-// back damaged.
-func (l *lister) vouch(begun time.Time) error {
-	if len(l.recalled) == 0 {
+// verifyCached must succeed before a listing is ended. A listing has no checksum, and
+// while a slow client reads it, a section that was verified can be paged out and
+// come back damaged.
+func (l *lister) verifyCached(begun time.Time) error {
+	if len(l.cached) == 0 {
 		return nil
 	}
 	l.out.drain()
-	if time.Since(begun) >= residentTime && slices.ContainsFunc(l.recalled, memo.Value.Damaged) {
+	if time.Since(begun) >= residentTime && slices.ContainsFunc(l.cached, memo.Value.Damaged) {
 		return errors.New("the disk damaged a listing while it was being sent")
 	}
 	return l.out.failure()

@@ -10,10 +10,10 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 )
 
-// A rottingClient is so slow that the disk damages what it is about to be sent.
-type rottingClient struct{ partBuffer }
+// A corruptingClient is so slow that the disk damages what it is about to be sent.
+type corruptingClient struct{ partBuffer }
 
-func (c *rottingClient) WriteParts(parts []upload.Part) error {
+func (c *corruptingClient) WriteParts(parts []upload.Part) error {
 	if v := parts[0].Value; v.Len() > 0 {
 		time.Sleep(time.Second / 4)
 		file, offset := v.Place()
@@ -24,7 +24,7 @@ func (c *rottingClient) WriteParts(parts []upload.Part) error {
 	return c.partBuffer.WriteParts(parts)
 }
 
-func TestListingThatRotsWhileItIsSentIsNotFinished(t *testing.T) {
+func TestListingCorruptedWhileItIsSentIsNotFinished(t *testing.T) {
 	t.Parallel()
 	server, cache, repo := upload.NewServer(t.TempDir(), 64<<20), new(upload.Cache), new(snapshot)
 	defer server.Close()
@@ -36,7 +36,7 @@ func TestListingThatRotsWhileItIsSentIsNotFinished(t *testing.T) {
 		t.Fatal(err)
 	}
 	var first, third partBuffer
-	var second rottingClient
+	var second corruptingClient
 	if err := server.Serve(t.Context(), &first, repo, request, cache); err != nil {
 		t.Fatal(err)
 	}

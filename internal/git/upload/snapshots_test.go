@@ -9,7 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// Each shallow clone is selected from the outline of an earlier one. The files
+// Each shallow clone is selected from the object list of an earlier one. The files
 // are stored as deltas on their neighbours, and some are copies of others.
 func TestSnapshotsThatDrift(t *testing.T) {
 	t.Parallel()
@@ -39,7 +39,7 @@ func TestSnapshotsThatDrift(t *testing.T) {
 	check(first)
 	h.checkPack("-3 main", "want "+origin.Git("rev-parse", "main"), "deepen 3")
 
-	// What only the outline's commit held is collected before any chunk is made.
+	// What only the object list's commit held is collected before any chunk is made.
 	h = newHost(t, origin)
 	h.store("main")
 	check(origin.Git("rev-parse", "main~1"))

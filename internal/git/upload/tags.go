@@ -11,7 +11,7 @@ import (
 // A tagCache holds a repository's annotated tags by what they point at, so that
 // include-tag scans the refs once for each change to them, not once a request.
 type tagCache struct {
-	turn  packer.Turn
+	lock  packer.Mutex
 	known atomic.Pointer[knownTags]
 }
 
@@ -29,10 +29,10 @@ func (c *tagCache) of(ctx context.Context, repo Repository, account packer.Accou
 	if known := c.known.Load(); known != nil && known.version == version {
 		return known.tags, nil
 	}
-	if err := c.turn.Take(ctx, account); err != nil {
+	if err := c.lock.Acquire(ctx, account); err != nil {
 		return nil, err
 	}
-	defer c.turn.Release()
+	defer c.lock.Release()
 	if known := c.known.Load(); known != nil && known.version == version {
 		return known.tags, nil
 	}

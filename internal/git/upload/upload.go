@@ -2,8 +2,9 @@
 // v2. It knows nothing of HTTP or of the log: it turns the body of a request
 // and a snapshot of a repository into the body of an answer.
 //
-// This package speaks the protocol. Beneath it, history walks commits, packer
-// chooses objects and writes the pack, and memo holds what both remember.
+// This package speaks the protocol: start at ReadRequest and Server.Serve. Beneath
+// it, history walks commits, packer chooses objects and writes the pack, and memo
+// caches results for both.
 //
 // Any stored object may be wanted, whether or not a ref leads to it now. That
 // is what lets a client fetch what it was shown after the refs have moved.
@@ -28,7 +29,7 @@ const (
 	// commitMemoBytes is the heap given to parsed commits.
 	commitMemoBytes = 8 << 20
 	// minMemoObjects is the size below which a repository is served without
-	// memos, so that a crowd of small ones leaves nothing behind.
+	// memos, so that many small ones do not fill them.
 	minMemoObjects = 512
 	// One part in listingShare of the disk is for listings.
 	listingShare = 4
@@ -43,13 +44,13 @@ type Repository interface {
 	// Refs yields, in order, the refs whose names start with prefix and do not
 	// sort before first.
 	Refs(prefix, first string) iter.Seq2[git.Ref, error]
-	// Stamp stands for the refs whose names run from first up to end: equal stamps
-	// of a range mean equal refs, in any Repository. A range may have no stamp.
+	// Stamp returns a fingerprint of the refs whose names run from first up to end.
+	// Equal stamps of a range mean equal refs, in any Repository. A range may have none.
 	Stamp(first, end string) (stamp []byte, ok bool, err error)
-	// TagsVersion stands for the refs under refs/tags/: snapshots that share a
+	// TagsVersion identifies the refs under refs/tags/: snapshots that share a
 	// Cache and a version show the same tags. Zero means that there are none.
 	TagsVersion() uint64
-	// Objects returns the stored objects. Once the Set has settled, every
+	// Objects returns the stored objects. Once the Set is complete, every
 	// prefix of its Files must be closed: it holds whatever its objects name.
 	Objects() *pack.Set
 }
@@ -82,7 +83,7 @@ func (s *Server) Close() {
 // ready for concurrent use, and holds only heap.
 type Cache struct {
 	tags     tagCache
-	ladder   packer.Ladder
+	bitmaps  packer.BitmapCache
 	sections sectionEnds
 	number   atomic.Uint64
 }
@@ -99,7 +100,7 @@ func (c *Cache) owner() packer.Owner {
 
 // Serve answers req. A client's mistake is explained to the client and is not
 // an error. If Serve fails before the answer has begun to leave, nothing is
-// written, so the caller may repair its copy and call again. If w has a Flush
+// written, so the caller may repair its replica and call again. If w has a Flush
 // method, keep-alives are flushed. If it is a [PartWriter], what is remembered
 // is not copied.
 func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *Request, cache *Cache) error {
@@ -122,7 +123,7 @@ func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req 
 	}
 	f.graph = history.NewGraph(ctx, f.objects, commits)
 	if req.version == 2 {
-		return f.blameWants(f.answerV2())
+		return f.explainMissing(f.answerV2())
 	}
-	return f.blameWants(f.answerV0())
+	return f.explainMissing(f.answerV0())
 }

@@ -49,17 +49,17 @@ func advertiseV0(out *response, repo Repository) error {
 	if suffix != "" {
 		out.idLine("", git.ID{}, " capabilities^{}", suffix)
 	}
-	out.punctuate(pktline.Flush)
+	out.controlPacket(pktline.Flush)
 	return nil
 }
 
 func (r *Request) readV0(lines *pktline.Reader) error {
 	end, err := readSection(lines, func(key, value []byte) error {
 		if string(key) != "want" {
-			return r.readWish(key, value)
+			return r.readFetchLine(key, value)
 		}
 		id, capabilities, _ := bytes.Cut(value, []byte(" "))
-		return errors.Join(r.readCapabilities(capabilities), r.readWish(key, id))
+		return errors.Join(r.readCapabilities(capabilities), r.readFetchLine(key, id))
 	})
 	switch {
 	case err != nil:
@@ -126,7 +126,7 @@ func (f *fetch) answerV0() error {
 	}
 	if f.deepens() {
 		f.writeBoundary()
-		f.out.punctuate(pktline.Flush)
+		f.out.controlPacket(pktline.Flush)
 	}
 	if !f.negotiates {
 		return nil
@@ -164,7 +164,8 @@ func (f *fetch) acknowledgeV0() (packFollows bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		if ready = ready && f.multiAckDetailed; ready {
+		ready = ready && f.multiAckDetailed
+		if ready {
 			f.out.idLine("ACK ", last, " ready")
 		}
 		f.out.line("NAK\n")

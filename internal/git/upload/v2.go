@@ -66,7 +66,8 @@ func (r *Request) listingArguments() func(key, value []byte) error {
 		case "unborn":
 			r.unborn = true
 		case "ref-prefix":
-			if prefixBytes += len(value) + prefixOverheadBytes; prefixBytes > maxPrefixBytes {
+			prefixBytes += len(value) + prefixOverheadBytes
+			if prefixBytes > maxPrefixBytes {
 				r.Prefixes = nil
 			} else {
 				r.Prefixes = append(r.Prefixes, string(value))
@@ -88,7 +89,7 @@ func (r *Request) fetchArgument(key, value []byte) (err error) {
 		r.waitForDone = true
 	default:
 		if !r.readOption(key) {
-			err = r.readWish(key, value)
+			err = r.readFetchLine(key, value)
 		}
 	}
 	return err
@@ -113,7 +114,7 @@ func (f *fetch) answerV2() error {
 	if f.deepens() || len(f.shallows) > 0 {
 		f.out.line("shallow-info\n")
 		f.writeBoundary()
-		f.out.punctuate(pktline.Delim)
+		f.out.controlPacket(pktline.Delim)
 	}
 	f.out.line("packfile\n")
 	return f.sendPack()
@@ -135,9 +136,9 @@ func (f *fetch) acknowledgeV2() (ready bool, err error) {
 	}
 	if ready {
 		f.out.line("ready\n")
-		f.out.punctuate(pktline.Delim)
+		f.out.controlPacket(pktline.Delim)
 	} else {
-		f.out.punctuate(pktline.Flush)
+		f.out.controlPacket(pktline.Flush)
 	}
 	return ready, nil
 }

@@ -20,8 +20,8 @@ func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, wants []git.
 	if err := f.resolveWants(); err != nil {
 		return err
 	}
-	return new(packer.Memos).Write(ctx, w, packer.Order{
-		Objects: objects, Graph: f.graph, Ladder: new(packer.Ladder), Span: f.span, Named: f.named, OffsetDeltas: true,
+	return new(packer.Memos).Write(ctx, w, packer.Spec{
+		Objects: objects, Graph: f.graph, BitmapCache: new(packer.BitmapCache), Span: f.span, Named: f.named, OffsetDeltas: true,
 		Account: account,
 	})
 }

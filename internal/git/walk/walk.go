@@ -1,4 +1,4 @@
-// Package walk answers small questions about history.
+// Package walk peels tags and tests whether one commit is an ancestor of another.
 package walk
 
 import (

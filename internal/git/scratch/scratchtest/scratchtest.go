@@ -1,4 +1,4 @@
-// Package scratchtest plays a disk that damages scratch files.
+// Package scratchtest simulates a disk that damages scratch files.
 package scratchtest
 
 import (

@@ -35,7 +35,8 @@ func (f *frontier[State]) reach(id git.ID) (*State, error) {
 		if err != nil {
 			return nil, err
 		}
-		if n = (&node[State]{id: id, level: commit.Level}); len(commit.Parents) <= 2 {
+		n = &node[State]{id: id, level: commit.Level}
+		if len(commit.Parents) <= 2 {
 			n.commit = commit
 		}
 		f.byID[id] = n
@@ -61,7 +62,8 @@ func (f *frontier[State]) empty() bool { return len(f.order) == 0 }
 func (f *frontier[State]) take() (commit *Commit, state State, err error) {
 	n := heap.Pop(&f.order).(*node[State])
 	delete(f.byID, n.id)
-	if commit = n.commit; commit == nil {
+	commit = n.commit
+	if commit == nil {
 		commit, err = f.graph.Commit(n.id)
 	}
 	return commit, n.state, err

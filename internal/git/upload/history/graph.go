@@ -1,10 +1,11 @@
 // Package history answers the questions that a fetch asks of the commit graph:
 // where a shallow history ends, whether negotiation may stop, and which commits
-// to send.
+// to send. Start with Graph.Walk.
 //
-// Walks take commits in descending order of Level. Every child is then taken
-// before its parents, so what is known about a commit is final when its turn
-// comes, whatever the dates say, and a walk need remember only its frontier.
+// Walks take commits in descending order of Level, which is Git's generation
+// number. Every child is then taken before its parents, so what is known about a
+// commit is final when it is taken, whatever the dates say, and a walk need
+// remember only its frontier.
 package history
 
 import (

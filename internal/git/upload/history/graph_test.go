@@ -49,7 +49,8 @@ func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	}
 	before, steps := heap(), 0
 	err = history.NewGraph(t.Context(), pack.NewSet(nil, result.File), nil).Walk(span, func(s history.Step) error {
-		if steps++; steps == 1 && heap()-before > merges*roots*git.IDBytes/4 {
+		steps++
+		if steps == 1 && heap()-before > merges*roots*git.IDBytes/4 {
 			t.Errorf("the walk holds %d bytes", heap()-before)
 		}
 		if len(s.Parents) > roots {

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// maxHastyCommits is the size of a pack that is cheaper to send than to
+	// maxSmallCommits is the size of a pack that is cheaper to send than to
 	// try to shrink with another round of negotiation.
-	maxHastyCommits = 32
+	maxSmallCommits = 32
 	// maxSearchCommits bounds the parents followed to a common commit behind each want.
-	// When it gives up, the client ends the negotiation in its own time.
+	// When it gives up, the client ends the negotiation itself.
 	maxSearchCommits = 20_000
 )
 
@@ -47,10 +47,11 @@ func (g *Graph) Ready(span Span) (bool, error) {
 func (g *Graph) isSmall(span Span) (bool, error) {
 	small, count := true, 0
 	err := g.Walk(span, func(s Step) error {
-		if s.Held {
+		if s.ClientHas {
 			return nil
 		}
-		if count++; count > maxHastyCommits || len(s.Parents) == 0 {
+		count++
+		if count > maxSmallCommits || len(s.Parents) == 0 {
 			small = false
 			return ErrStop
 		}
@@ -62,12 +63,12 @@ func (g *Graph) isSmall(span Span) (bool, error) {
 type search struct {
 	graph   *Graph
 	floor   uint32          // the lowest level of a have
-	reaches map[git.ID]bool // settled: does this commit lead to a have?
+	reaches map[git.ID]bool // whether each commit searched so far leads to a have
 	steps   int
 }
 
 func (s *search) from(id git.ID) (bool, error) {
-	if found, settled := s.reaches[id]; settled || s.steps >= maxSearchCommits {
+	if found, known := s.reaches[id]; known || s.steps >= maxSearchCommits {
 		return found, nil
 	}
 	commit, err := s.graph.Commit(id)

@@ -19,10 +19,10 @@ var ErrNoCommits = errors.New("no commits selected for shallow requests")
 type Deepen struct {
 	Depth    int  // commits along the shortest path from a want
 	Relative bool // count Depth from the client's shallow commits
-	// Held are commits that the client has. A relative Depth cuts nothing off them.
-	Held  []git.ID
-	Since int64    // no commit older than this, in Unix seconds
-	Not   []git.ID // no commit behind one of these
+	// ClientHas are commits that the client has. A relative Depth cuts nothing off them.
+	ClientHas []git.ID
+	Since     int64    // no commit older than this, in Unix seconds
+	Not       []git.ID // no commit behind one of these
 }
 
 // A Boundary is where a client's history ends after a fetch.
@@ -37,7 +37,7 @@ type Boundary struct {
 // Boundary works out the effect of deepen on a client. wants and shallows must
 // be commits of the repository.
 func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, error) {
-	b := &survey{graph: g, wasShallow: make(map[git.ID]bool, len(shallows)), resumed: map[git.ID]bool{}}
+	b := &boundaryWalk{graph: g, wasShallow: make(map[git.ID]bool, len(shallows)), resumed: map[git.ID]bool{}}
 	for _, id := range shallows {
 		b.wasShallow[id] = true
 	}
@@ -55,14 +55,14 @@ func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, err
 	return b.Boundary, err
 }
 
-type survey struct {
+type boundaryWalk struct {
 	Boundary
 	graph               *Graph
 	wasShallow, resumed map[git.ID]bool
 }
 
 // open notes that the parents of commit are inside the boundary.
-func (b *survey) open(commit *Commit) {
+func (b *boundaryWalk) open(commit *Commit) {
 	if !b.wasShallow[commit.ID] {
 		return
 	}
@@ -75,7 +75,7 @@ func (b *survey) open(commit *Commit) {
 	}
 }
 
-func (b *survey) openAll(shallows []git.ID) error {
+func (b *boundaryWalk) openAll(shallows []git.ID) error {
 	for _, id := range shallows {
 		commit, err := b.graph.Commit(id)
 		if err != nil {
@@ -88,14 +88,15 @@ func (b *survey) openAll(shallows []git.ID) error {
 
 // byRelativeDepth counts as Git does: from the wants, to beyond the nearest of the
 // client's shallow commits. If the wants reach none, there is nothing to deepen.
-func (b *survey) byRelativeDepth(wants []git.ID, deepen Deepen) error {
+func (b *boundaryWalk) byRelativeDepth(wants []git.ID, deepen Deepen) error {
 	// A commit's state is the number of commits on the shortest path to it.
 	f, nearest := newFrontier[int](b.graph), math.MaxInt
 	err := f.update(wants, func(depth *int) { *depth = 1 })
 	for err == nil && !f.empty() {
 		var commit *Commit
 		var depth int
-		switch commit, depth, err = f.take(); {
+		commit, depth, err = f.take()
+		switch {
 		case err != nil:
 		case b.wasShallow[commit.ID]:
 			nearest = min(nearest, depth)
@@ -106,26 +107,26 @@ func (b *survey) byRelativeDepth(wants []git.ID, deepen Deepen) error {
 	if err != nil || nearest == math.MaxInt {
 		return err
 	}
-	return b.byDepth(wants, deepen.Held, nearest+deepen.Depth)
+	return b.byDepth(wants, deepen.ClientHas, nearest+deepen.Depth)
 }
 
 // A reach is what byDepth knows of a commit.
 type reach struct {
-	left int  // how many commits may still be taken from it on
-	held bool // the client has it, and must keep it
+	left      int  // how many commits may still be taken from it on
+	clientHas bool // the client has it, and must keep it
 }
 
 // byDepth cuts at a distance from the tips, except within the client's history of
-// the held commits.
-func (b *survey) byDepth(tips, held []git.ID, depth int) error {
+// the commits that it has.
+func (b *boundaryWalk) byDepth(tips, clientHas []git.ID, depth int) error {
 	f := newFrontier[reach](b.graph)
-	err := errors.Join(f.update(tips, func(r *reach) { r.left = depth }), f.update(held, func(r *reach) { r.held = true }))
+	err := errors.Join(f.update(tips, func(r *reach) { r.left = depth }), f.update(clientHas, func(r *reach) { r.clientHas = true }))
 	for err == nil && !f.empty() {
 		commit, at, errTake := f.take()
 		if errTake != nil {
 			return errTake
 		}
-		hasParents := at.held && !b.wasShallow[commit.ID] && len(commit.Parents) > 0
+		hasParents := at.clientHas && !b.wasShallow[commit.ID] && len(commit.Parents) > 0
 		if at.left == 1 && !hasParents {
 			b.Shallow = append(b.Shallow, commit.ID)
 		}
@@ -133,7 +134,7 @@ func (b *survey) byDepth(tips, held []git.ID, depth int) error {
 			b.open(commit)
 		}
 		if at.left > 1 || hasParents {
-			err = f.update(commit.Parents, func(r *reach) { *r = reach{max(r.left, at.left-1), r.held || hasParents} })
+			err = f.update(commit.Parents, func(r *reach) { *r = reach{max(r.left, at.left-1), r.clientHas || hasParents} })
 		}
 	}
 	return err
@@ -141,10 +142,10 @@ func (b *survey) byDepth(tips, held []git.ID, depth int) error {
 
 // byExclusion makes shallow each selected commit that has a parent which is not.
 // It walks twice, so as to remember only the commits just beyond the boundary.
-func (b *survey) byExclusion(wants []git.ID, deepen Deepen) error {
+func (b *boundaryWalk) byExclusion(wants []git.ID, deepen Deepen) error {
 	span, excluded, selected := Span{Wants: wants, Haves: deepen.Not}, map[git.ID]bool{}, false
 	err := b.graph.Walk(span, func(s Step) error {
-		if s.Held || s.Time < deepen.Since {
+		if s.ClientHas || s.Time < deepen.Since {
 			excluded[s.ID] = true
 			return ErrSkipParents
 		}

@@ -26,8 +26,8 @@ type Step struct {
 	*Commit
 	// ChildTree is the tree of a child that was visited earlier; zero for a want.
 	ChildTree git.ID
-	// Held means that the client has the commit: it is an edge of the span.
-	Held bool
+	// ClientHas means that the client has the commit: it is an edge of the span.
+	ClientHas bool
 }
 
 // Results of a visit that steer a walk and are not returned by it. Skipping the
@@ -37,15 +37,15 @@ var (
 	ErrStop        = errors.New("stop the walk")
 )
 
-type paint struct {
-	wanted, held bool
-	childTree    git.ID
+type walkState struct {
+	wanted, clientHas bool
+	childTree         git.ID
 }
 
 // Walk visits each commit of span, and each edge, once, children first.
 func (g *Graph) Walk(span Span, visit func(Step) error) error {
-	w := walk{frontier: newFrontier[paint](g), span: span}
-	err := errors.Join(w.want(span.Wants, git.ID{}), w.hold(span.Haves))
+	w := walk{frontier: newFrontier[walkState](g), span: span}
+	err := errors.Join(w.want(span.Wants, git.ID{}), w.have(span.Haves))
 	for err == nil && !w.empty() {
 		err = w.step(visit)
 	}
@@ -56,9 +56,9 @@ func (g *Graph) Walk(span Span, visit func(Step) error) error {
 }
 
 type walk struct {
-	*frontier[paint]
+	*frontier[walkState]
 	span    Span
-	missing int // commits in the frontier that are wanted and not held
+	missing int // commits in the frontier that are wanted and that the client lacks
 }
 
 func (w *walk) step(visit func(Step) error) error {
@@ -67,37 +67,38 @@ func (w *walk) step(visit func(Step) error) error {
 		return err
 	}
 	if p.wanted {
-		err = visit(Step{commit, p.childTree, p.held})
+		err = visit(Step{commit, p.childTree, p.clientHas})
 	}
 	skip := errors.Is(err, ErrSkipParents)
 	switch {
 	case err != nil && !skip:
 		return err
-	case !p.held:
-		if w.missing--; !skip && !w.span.IsRoot(commit) {
+	case !p.clientHas:
+		w.missing--
+		if !skip && !w.span.IsRoot(commit) {
 			return w.want(commit.Parents, commit.Tree)
 		}
 	case w.missing > 0 && !w.span.Shallow[commit.ID]:
-		return w.hold(commit.Parents)
+		return w.have(commit.Parents)
 	}
 	return nil
 }
 
 func (w *walk) want(ids []git.ID, childTree git.ID) error {
-	return w.update(ids, func(p *paint) {
-		if !p.wanted && !p.held {
+	return w.update(ids, func(p *walkState) {
+		if !p.wanted && !p.clientHas {
 			w.missing++
 		}
 		p.wanted, p.childTree = true, childTree
 	})
 }
 
-func (w *walk) hold(ids []git.ID) error {
-	return w.update(ids, func(p *paint) {
-		if p.wanted && !p.held {
+func (w *walk) have(ids []git.ID) error {
+	return w.update(ids, func(p *walkState) {
+		if p.wanted && !p.clientHas {
 			w.missing--
 		}
-		p.held = true
+		p.clientHas = true
 	})
 }
 
@@ -105,7 +106,8 @@ func (w *walk) hold(ids []git.ID) error {
 // a commit that the repository no longer holds.
 func (g *Graph) Reaches(tip git.ID, target *Commit) (found bool, err error) {
 	err = g.Walk(Span{Wants: []git.ID{tip}}, func(s Step) error {
-		if found = s.ID == target.ID; found || s.Level < target.Level {
+		found = s.ID == target.ID
+		if found || s.Level < target.Level {
 			return ErrStop
 		}
 		return nil

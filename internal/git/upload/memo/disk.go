@@ -69,7 +69,7 @@ func (d *Disk) Get(key Key) (Value, bool) {
 	return value, true
 }
 
-// Put remembers value, unless it would crowd out much else.
+// Put remembers value, unless it is so large that it would evict much else.
 func (d *Disk) Put(key Key, value []byte) {
 	if d != nil && int64(len(value)) < min(d.halfBytes/4, 1<<32) {
 		d.put(key, len(value), crc32.ChecksumIEEE(value), bytes.NewReader(value))

@@ -46,7 +46,7 @@ func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 	return value, young || ok
 }
 
-// Put remembers value, unless it would crowd out much else.
+// Put remembers value, unless it is so large that it would evict much else.
 func (m *Map[K, V]) Put(key K, value V) {
 	if m == nil {
 		return

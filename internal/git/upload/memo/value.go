@@ -12,7 +12,7 @@ import (
 
 var errFault = errors.New("a remembered value can no longer be read")
 
-// A mapping is a file with no name, and a view of all that it may grow to hold.
+// A mapping is a file with no name, and a memory mapping of all that it may grow to hold.
 // The garbage collector frees both, so a Value needs no release, and outlasts
 // its place in a Disk.
 type mapping struct {
@@ -39,7 +39,7 @@ func newMapping(dir string, limitBytes int64) (*mapping, error) {
 	return m, nil
 }
 
-// free has no one to tell of a failure, and nothing in the file will be read again.
+// free ignores errors, since nothing in the file will be read again.
 func (m mapping) free() {
 	_ = syscall.Munmap(m.data)
 	_ = m.file.Close()

@@ -17,7 +17,7 @@ import (
 
 const (
 	// meanChunkObjects trades the cost of sending each chunk against that of
-	// making again each one that a new outline changes. It divides 256.
+	// making again each one that a new object list changes. It divides 256.
 	meanChunkObjects = 64
 	maxChunkObjects  = 8 * meanChunkObjects
 	// maxChunkBytes bounds the chunks that are remembered.
@@ -26,14 +26,14 @@ const (
 
 var errChunkTooLarge = errors.New("too large for a chunk")
 
-// A chunk is a run of an outline's objects.
+// A chunk is a run of an object list's objects.
 //
-// The list is cut after each id of a certain form, so two outlines are cut at the
-// same places and differ only in the chunks that hold a changed object. A chunk's
-// entries need nothing outside it and say nothing of where they are, so they can
-// be remembered under a hash of its ids and sent again with no lookup, however
-// the stored packs have changed. They are followed by a row for each, by which
-// those that a commit does not hold are left out.
+// The list is cut after each id whose last byte is a multiple of meanChunkObjects,
+// so two lists are cut at the same places and differ only in the chunks that hold a
+// changed object. A chunk's entries have no base outside it and no offsets, so they
+// can be cached under a hash of its ids and sent again with no lookup, however the
+// stored packs have changed. A row for each entry follows them, which allows
+// skipping the entries that a commit does not hold.
 type chunk struct {
 	start, end int
 	key        memo.Key
@@ -78,9 +78,9 @@ func (j *job) writeSelection(out *stream, s *selection) error {
 		return nil
 	}
 	var rows bytes.Buffer
-	for i := range s.outline.chunks {
-		c := &s.outline.chunks[i]
-		ids, chosen := s.outline.ids[c.start:c.end], s.chosen[c.start:c.end]
+	for i := range s.objectList.chunks {
+		c := &s.objectList.chunks[i]
+		ids, chosen := s.objectList.ids[c.start:c.end], s.chosen[c.start:c.end]
 		if !slices.Contains(chosen, true) {
 			continue
 		}
@@ -93,7 +93,7 @@ func (j *job) writeSelection(out *stream, s *selection) error {
 		if known {
 			err = j.writeRemembered(out, value, ids, chosen, &rows)
 		} else {
-			_, err = j.writeApart(out, ids, chosen)
+			_, err = j.writeStandalone(out, ids, chosen)
 		}
 		if err = cmp.Or(err, j.ctx.Err()); err != nil {
 			return err
@@ -124,7 +124,7 @@ func (j *job) writeRemembered(out *stream, value memo.Value, ids []git.ID, chose
 		usableBytes = 0
 		err := usable.Send(out)
 		if err == nil && chosen[r.object] {
-			_, err = j.writeApart(out, ids[r.object:][:1], nil)
+			_, err = j.writeStandalone(out, ids[r.object:][:1], nil)
 		}
 		if err != nil {
 			return err
@@ -133,17 +133,17 @@ func (j *job) writeRemembered(out *stream, value memo.Value, ids []git.ID, chose
 	return entries.Send(out)
 }
 
-// writeApart writes those of ids that are chosen, or all if that is nil, as a
+// writeStandalone writes those of ids that are chosen, or all if that is nil, as a
 // plan of their own. Its offsets count from 1.
-func (j *job) writeApart(out io.Writer, ids []git.ID, chosen []bool) (*listWriter, error) {
-	p := &plan{job: j, previous: make([]git.ID, 0, len(ids))}
+func (j *job) writeStandalone(out io.Writer, ids []git.ID, chosen []bool) (*listWriter, error) {
+	p := &listPlan{job: j, previous: make([]git.ID, 0, len(ids))}
 	p.reserve(len(ids))
 	for i, id := range ids {
 		if chosen == nil || chosen[i] {
 			p.append(id, git.ID{})
 		}
 	}
-	w := &listWriter{plan: p, out: &stream{w: out, offset: 1}}
+	w := &listWriter{listPlan: p, out: &stream{w: out, offset: 1}}
 	return w, w.writeAll()
 }
 
@@ -160,7 +160,7 @@ func (j *job) remember(c *chunk, ids []git.ID) bool {
 	buffer := buffers.Get()
 	defer returnBuffer(buffer)
 	made := chunkBuffer((*buffer)[:0])
-	w, err := j.writeApart(&made, ids, nil)
+	w, err := j.writeStandalone(&made, ids, nil)
 	if err == nil {
 		*buffer, err = appendRows(made, w)
 	}

@@ -8,8 +8,8 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// scramble keeps anyone from choosing ids that collide in an idList.
-var scramble = rand.Uint64() | 1
+// salt keeps anyone from choosing ids that collide in an idList.
+var salt = rand.Uint64() | 1
 
 // An idList is a list of distinct ids that can say where one is. A snapshot
 // adds every id of a tree to one, which a Go map makes several times slower.
@@ -23,7 +23,7 @@ type idList struct {
 // slot returns where id is in the table, or where it would go.
 func (l *idList) slot(id *git.ID) *int32 {
 	mask := uint64(len(l.slots) - 1)
-	for i := binary.LittleEndian.Uint64(id[:]) * scramble >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
+	for i := binary.LittleEndian.Uint64(id[:]) * salt >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
 		if slot := &l.slots[i]; *slot == 0 || l.ids[*slot-1] == *id {
 			return slot
 		}

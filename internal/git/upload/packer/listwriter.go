@@ -11,19 +11,19 @@ const minRedeltaBytes = 256
 
 // A listWriter writes the list of a plan.
 type listWriter struct {
-	*plan
+	*listPlan
 	out          *stream
 	offsetDeltas bool
 	// offsets holds, for each entry of previous, where its object was written,
-	// or else unwritten or underway.
+	// or else unwritten or inProgress.
 	offsets []int64
-	// replaced is plan.previous as a set. It is made when first needed.
+	// replaced is listPlan.previous as a set. It is made when first needed.
 	replaced *idList
 }
 
 const (
-	unwritten = 0
-	underway  = -1 // waiting for its base to be written
+	unwritten  = 0
+	inProgress = -1 // waiting for its base to be written
 )
 
 func (w *listWriter) writeAll() error {
@@ -41,7 +41,7 @@ func (w *listWriter) writeOne(i int) error {
 	if w.offsets[i] != unwritten {
 		return nil
 	}
-	w.offsets[i] = underway
+	w.offsets[i] = inProgress
 	object, err := w.Objects.Get(w.ids[i])
 	if err != nil {
 		return err
@@ -64,26 +64,28 @@ func (w *listWriter) writeOne(i int) error {
 	if from.usable() {
 		err = w.out.writeDelta(from, entry.Size, entry.Data)
 	} else {
-		err = w.writeAfresh(object, entry, previous)
+		err = w.writeReencoded(object, entry, previous)
 	}
 	w.offsets[i] = offset
 	return err
 }
 
-// isOpaque reports whether a whole object is large and did not compress. Such
+// isIncompressible reports whether a whole object is large and did not compress. Such
 // files, archives and media above all, are seldom like their previous versions,
 // and finding that out takes ten times as long as sending them.
-func isOpaque(whole pack.Object) bool {
+func isIncompressible(whole pack.Object) bool {
 	return whole.Size > 64<<10 && whole.Length > whole.Size-whole.Size/16
 }
 
-// writeAfresh writes an object whose stored form is whole, or is a delta that
+// writeReencoded writes an object whose stored form is whole, or is a delta that
 // the client cannot apply, as a new delta on its previous version if that pays.
-func (w *listWriter) writeAfresh(object pack.Object, entry pack.Entry, previous git.ID) error {
-	// A whole object that follows others of this pack is what ends their chain.
-	worthTrying := !previous.IsZero() &&
-		(entry.IsDelta() || object.Length >= minRedeltaBytes && !isOpaque(object) && w.index(previous) < w.snapshotLen)
-	if worthTrying {
+func (w *listWriter) writeReencoded(object pack.Object, entry pack.Entry, previous git.ID) error {
+	// An object that is stored whole, and whose previous version is one of this pack's
+	// changes, was stored so to end a chain of deltas. It is left whole.
+	mayShrink := func() bool {
+		return object.Length >= minRedeltaBytes && !isIncompressible(object) && w.index(previous) < w.snapshotLen
+	}
+	if !previous.IsZero() && (entry.IsDelta() || mayShrink()) {
 		if from := w.base(previous, previous); from.usable() {
 			delta, err := w.makeDelta(object, previous)
 			if err != nil {
@@ -98,17 +100,19 @@ func (w *listWriter) writeAfresh(object pack.Object, entry pack.Entry, previous 
 }
 
 // base says how a delta written now can refer to id, if it can. previous is one
-// entry of plan.previous, and the likeliest to match.
+// entry of listPlan.previous, and the likeliest to match.
 func (w *listWriter) base(id, previous git.ID) base {
 	at := w.index(id)
 	switch {
-	case at < 0 && (w.kept.has(id) || w.Thin && (id == previous || w.wasReplaced(id))):
+	case at < 0 && w.kept.has(id):
+		return base{id: id}
+	case at < 0 && w.Thin && (id == previous || w.wasReplaced(id)):
 		return base{id: id}
 	case at < 0:
 		return base{}
 	}
 	switch offset := w.offsets[at]; {
-	case offset == unwritten || offset == underway:
+	case offset == unwritten || offset == inProgress:
 		return base{}
 	case w.offsetDeltas:
 		return base{id, offset}

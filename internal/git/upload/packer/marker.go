@@ -9,11 +9,11 @@ import (
 // object that is marked already.
 type marker struct {
 	*job
-	shelf *shelf
-	marks marks
-	// depthLimit, unless 0, is the depth from which nothing is marked. Then a
-	// marked tree is not known to be done with, and depths stands in: it holds
-	// the least depth at which each tree was met.
+	packs  *packList
+	bitmap bitmap
+	// depthLimit, unless 0, is the depth from which nothing is marked. A marked
+	// tree may then have unmarked entries, so depths says which trees need a visit:
+	// it holds the least depth at which each was seen.
 	depthLimit int
 	depths     map[git.ID]int
 	skipTrees  bool
@@ -26,13 +26,13 @@ type unreadTree struct {
 	depth int
 }
 
-// mark marks one object and reports whether that is news.
+// mark marks one object and reports whether it was unmarked before.
 func (m *marker) mark(id git.ID) (bool, error) {
-	at, err := m.shelf.find(id)
-	if err != nil || m.marks.has(at) {
+	at, err := m.packs.find(id)
+	if err != nil || m.bitmap.has(at) {
 		return false, err
 	}
-	m.marks.set(at)
+	m.bitmap.set(at)
 	return true, nil
 }
 
@@ -42,15 +42,15 @@ func (m *marker) mark(id git.ID) (bool, error) {
 func (m *marker) markSpan(span history.Span) (edges []git.ID, err error) {
 	var last git.ID
 	err = m.Graph.Walk(span, func(s history.Step) error {
-		if s.Held {
+		if s.ClientHas {
 			edges = append(edges, s.Tree)
 			return nil
 		}
-		news, err := m.mark(s.ID)
+		added, err := m.mark(s.ID)
 		if err != nil {
 			return err
 		}
-		if !news {
+		if !added {
 			return history.ErrSkipParents
 		}
 		if !s.ChildTree.IsZero() {
@@ -74,28 +74,29 @@ func (m *marker) markTree(tree, like git.ID) error {
 // descend marks a tree and all that is under it. It is inside one tree at a time,
 // so no nesting of trees is too deep or too large for it.
 func (m *marker) descend(root comparison, depth int) error {
-	err := m.meet(git.TypeTree, root, depth)
+	err := m.visit(git.TypeTree, root, depth)
 	for err == nil && len(m.unread) > 0 {
 		next := m.unread[len(m.unread)-1]
 		m.unread = m.unread[:len(m.unread)-1]
-		err = m.compare(next.comparison, func(t git.Type, c comparison) error { return m.meet(t, c, next.depth+1) }, nil)
+		err = m.compare(next.comparison, func(t git.Type, c comparison) error { return m.visit(t, c, next.depth+1) }, nil)
 	}
 	return err
 }
 
-// meet marks a tree or blob, and notes a tree that has to be looked into.
-func (m *marker) meet(t git.Type, c comparison, depth int) error {
-	news, err := m.mark(c.tree)
+// visit marks a tree or blob, and notes a tree that has to be looked into.
+func (m *marker) visit(t git.Type, c comparison, depth int) error {
+	added, err := m.mark(c.tree)
 	if err != nil || t == git.TypeBlob {
 		return err
 	}
 	if m.depthLimit > 0 {
 		least, met := m.depths[c.tree]
-		if news = depth+1 < m.depthLimit && (!met || depth < least); news {
+		added = depth+1 < m.depthLimit && (!met || depth < least)
+		if added {
 			m.depths[c.tree] = depth
 		}
 	}
-	if news {
+	if added {
 		m.unread = append(m.unread, unreadTree{c, depth})
 	}
 	return nil

@@ -1,17 +1,19 @@
 // Package packer chooses the objects of a fetch and writes them as a pack,
 // copying compressed bytes from stored packs wherever the client can use them.
 //
-// There are two ways to choose. A plan is a list of ids: what each commit
-// changed, and before that, for a shallow clone, one whole snapshot, most of
-// which it selects from an outline. It costs in proportion to what is sent, and
-// is built from memos keyed by content, which no repack can outdate.
+// Start at Memos.Write. It has two ways to choose.
 //
-// A sweep marks one bit for each stored object, so it fits in memory whatever the
-// size of the history. It serves full clones, which start from the marks of an
-// earlier one, and anything too large for a plan.
+// A listPlan is a list of ids: what each commit changed and, for a shallow clone,
+// one whole snapshot before that. Most of the snapshot is selected from a cached
+// objectList. Its cost is proportional to what is sent, and it is built from memos
+// keyed by content, so a repack invalidates none of them.
+//
+// A bitmapPlan has one bit for each stored object, so it fits in memory whatever the
+// size of the history. It serves full clones, which start from the cached bitmap of
+// an earlier one, and anything too large for a listPlan.
 //
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
-// the pack and certainly held by the client. So no pack has a cycle, and none
+// the pack and known to be on the client. So no pack has a cycle, and none
 // makes the client store an object twice.
 package packer
 
@@ -33,12 +35,12 @@ const (
 	deltaMemoBytes   = 4 << 20
 )
 
-// An Order says what a pack must hold, and what the client can read.
-type Order struct {
-	Objects *pack.Set
-	Graph   *history.Graph
-	Ladder  *Ladder
-	// Owner, unless zero, has outlines kept for it.
+// A Spec says what a pack must hold, and what the client can read.
+type Spec struct {
+	Objects     *pack.Set
+	Graph       *history.Graph
+	BitmapCache *BitmapCache
+	// Owner names the repository for which object lists are cached. Zero caches none.
 	Owner Owner
 	// Account must not be nil.
 	Account Account
@@ -59,7 +61,7 @@ type Order struct {
 type Account interface {
 	// Await runs wait, which blocks on the work of another request.
 	Await(wait func()) error
-	// Charge says roughly how much heap is held until the pack has been written.
+	// Charge says roughly how much heap is in use until the pack has been written.
 	Charge(bytes int64)
 }
 
@@ -88,11 +90,11 @@ type Tag struct{ ID, Target git.ID }
 // Memos holds what is remembered between packs, for all repositories. The zero
 // Memos remembers nothing.
 type Memos struct {
-	listings *memo.Map[git.ID, *listing]
-	changes  *memo.Map[comparison, []change]
-	deltas   *memo.Map[change, madeDelta]
-	disk     *memo.Disk // chunks, and objects that were made whole
-	outlines outlines
+	listings    *memo.Map[git.ID, *listing]
+	changes     *memo.Map[comparison, []change]
+	deltas      *memo.Map[change, madeDelta]
+	disk        *memo.Disk // chunks, and objects that were made whole
+	objectLists objectLists
 }
 
 // NewMemos returns Memos that use up to diskLimitBytes under tempDir.
@@ -110,20 +112,20 @@ func (m *Memos) Close() { m.disk.Close() }
 
 // A job is the making of one pack.
 type job struct {
-	Order
+	Spec
 	*Memos
 	ctx context.Context
 	// pathBytes is the size of the trees that a comparison is now inside.
 	pathBytes int
 }
 
-// Write writes the pack that order asks for.
-func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
-	// The filter shows a partial client, which may lack any tree or blob.
-	order.Thin = order.Thin && order.Filter == Filter{}
-	j := &job{Order: order, Memos: m, ctx: ctx}
-	if j.suitsPlan() {
-		p, err := j.plan()
+// Write writes the pack that spec asks for.
+func (m *Memos) Write(ctx context.Context, w io.Writer, spec Spec) error {
+	// A filter means a partial client, which may lack any tree or blob.
+	spec.Thin = spec.Thin && spec.Filter == Filter{}
+	j := &job{Spec: spec, Memos: m, ctx: ctx}
+	if j.suitsListPlan() {
+		p, err := j.listPlan()
 		if err == nil {
 			j.Account.Charge(p.heapBytes())
 			return writePack(w, p.kept.len()+len(p.ids), p.write)
@@ -132,7 +134,7 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 			return err
 		}
 	}
-	s, err := j.sweep()
+	s, err := j.bitmapPlan()
 	if err != nil {
 		return err
 	}
@@ -141,14 +143,14 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, order Order) error {
 }
 
 // isFullClone reports whether the span is everything behind its wants.
-func (o *Order) isFullClone() bool {
+func (o *Spec) isFullClone() bool {
 	return len(o.Span.Wants) > 0 && len(o.Span.Haves)+len(o.Span.Shallow)+len(o.Span.Cut) == 0
 }
 
-// suitsPlan rules out what a plan would do badly: filters that look through
+// suitsListPlan rules out what a listPlan would do badly: filters that look through
 // objects that they leave out, and history that leads up to what the client
 // has, most of whose changes the client therefore holds.
-func (o *Order) suitsPlan() bool {
+func (o *Spec) suitsListPlan() bool {
 	f := o.Filter
 	return !o.isFullClone() && !o.Backfills && f.depth == 0 &&
 		!f.omits(git.TypeCommit) && (!f.omits(git.TypeTree) || f.omits(git.TypeBlob))

@@ -57,7 +57,7 @@ func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) erro
 	return j.ctx.Err()
 }
 
-// A madeDelta is a compressed delta. Its stream is nil if no delta pays.
+// A madeDelta is a compressed delta. Its stream is nil if no delta saves enough.
 type madeDelta struct {
 	size   int64
 	stream []byte

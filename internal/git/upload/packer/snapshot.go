@@ -6,8 +6,8 @@ import "kedge.dev/kedge/internal/git"
 type snapshot struct {
 	*job
 	*idList
-	// kept, unless nil, takes in place of the list whatever its outline has. That
-	// must have been made with the filter that trees are added with.
+	// kept, unless nil, receives the objects that its object list has, and idList only
+	// the others. Its list must have been made with the filter that addTree is given.
 	kept *selection
 
 	opened             []*listing // of the trees that were just added, in order
@@ -58,7 +58,8 @@ func (s *snapshot) descend(tree git.ID, depth int) error {
 	if err != nil {
 		return err
 	}
-	if s.entries += len(l.trees) + len(l.blobs); s.entries > maxPlanEntries {
+	s.entries += len(l.trees) + len(l.blobs)
+	if s.entries > maxPlanEntries {
 		return errTooLarge
 	}
 	s.opened, s.blobCount = append(s.opened, l), s.blobCount+len(l.blobs)

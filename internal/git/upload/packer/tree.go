@@ -8,8 +8,8 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// Small pushes can nest any number of trees, of tens of megabytes each. A plan
-// recurses, so it gives way to a sweep at these bounds: on the trees that it is
+// Small pushes can nest any number of trees, of tens of megabytes each. A listPlan
+// recurses, so it gives way to a bitmapPlan at these bounds: on the trees that it is
 // inside, and on the entries that it holds.
 const (
 	maxPlanDepth   = 4096
@@ -81,9 +81,10 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 		}
 		olds[i].removed = removed
 	}
-	held := len(body) + len(olds[0].rest) + len(olds[1].rest)
-	defer func() { j.pathBytes -= held }()
-	if j.pathBytes += held; j.pathBytes > maxPathBytes {
+	treeBytes := len(body) + len(olds[0].rest) + len(olds[1].rest)
+	j.pathBytes += treeBytes
+	defer func() { j.pathBytes -= treeBytes }()
+	if j.pathBytes > maxPathBytes {
 		return errTooLarge
 	}
 	for it := (cursor{rest: body}); len(it.rest) > 0; {

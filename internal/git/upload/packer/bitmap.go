@@ -10,24 +10,24 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// A place is a row of one of a shelf's files.
+// A place is a row of one of a packList's files.
 type place struct{ file, row uint32 }
 
 func (p place) before(other place) bool {
-	return p.file < other.file || p.file == other.file && p.row < other.row
+	return p.file < other.file || (p.file == other.file && p.row < other.row)
 }
 
-// A shelf gives each object one place: its row in the oldest pack that holds it.
+// A packList gives each object one place: its row in the oldest pack that holds it.
 // Whatever an object names then has its place in the same pack or an older one,
 // and no place depends on a younger pack.
-type shelf struct {
+type packList struct {
 	objects *pack.Set
 	files   []*pack.File
 	numbers map[*pack.File]uint32
 }
 
-func newShelf(objects *pack.Set) *shelf {
-	s := &shelf{objects: objects, files: objects.Files()}
+func newPackList(objects *pack.Set) *packList {
+	s := &packList{objects: objects, files: objects.Files()}
 	s.numbers = make(map[*pack.File]uint32, len(s.files))
 	for i, file := range s.files {
 		s.numbers[file] = uint32(i)
@@ -35,7 +35,7 @@ func newShelf(objects *pack.Set) *shelf {
 	return s
 }
 
-func (s *shelf) find(id git.ID) (place, error) {
+func (s *packList) find(id git.ID) (place, error) {
 	object, err := s.objects.Oldest(id)
 	number, ok := s.numbers[object.File]
 	if err == nil && !ok {
@@ -44,32 +44,32 @@ func (s *shelf) find(id git.ID) (place, error) {
 	return place{number, object.Row}, err
 }
 
-func (s *shelf) at(p place) (pack.Object, error) { return s.files[p.file].At(int(p.row)) }
+func (s *packList) at(p place) (pack.Object, error) { return s.files[p.file].At(int(p.row)) }
 
-// marks is a set of places: a bitmap for each file of a shelf.
-type marks [][]uint64
+// A bitmap is a set of places: one bit for each row of each file of a packList.
+type bitmap [][]uint64
 
-func (s *shelf) newMarks() marks {
-	m := make(marks, len(s.files))
+func (s *packList) newBitmap() bitmap {
+	m := make(bitmap, len(s.files))
 	for i, file := range s.files {
 		m[i] = make([]uint64, (file.Len()+63)/64)
 	}
 	return m
 }
 
-func (m marks) has(p place) bool { return m[p.file][p.row/64]&(1<<(p.row%64)) != 0 }
-func (m marks) set(p place)      { m[p.file][p.row/64] |= 1 << (p.row % 64) }
-func (m marks) clear(p place)    { m[p.file][p.row/64] &^= 1 << (p.row % 64) }
+func (m bitmap) has(p place) bool { return m[p.file][p.row/64]&(1<<(p.row%64)) != 0 }
+func (m bitmap) set(p place)      { m[p.file][p.row/64] |= 1 << (p.row % 64) }
+func (m bitmap) clear(p place)    { m[p.file][p.row/64] &^= 1 << (p.row % 64) }
 
-func (m marks) clone() marks {
-	c := make(marks, len(m))
+func (m bitmap) clone() bitmap {
+	c := make(bitmap, len(m))
 	for i := range m {
 		c[i] = slices.Clone(m[i])
 	}
 	return c
 }
 
-func (m marks) subtract(other marks) {
+func (m bitmap) subtract(other bitmap) {
 	for i, words := range m {
 		for w := range words {
 			words[w] &^= other[i][w]
@@ -77,7 +77,7 @@ func (m marks) subtract(other marks) {
 	}
 }
 
-func (m marks) count() (n int) {
+func (m bitmap) count() (n int) {
 	for _, words := range m {
 		for _, word := range words {
 			n += bits.OnesCount64(word)
@@ -87,7 +87,7 @@ func (m marks) count() (n int) {
 }
 
 // all yields the places in order. The one just yielded may be cleared.
-func (m marks) all() iter.Seq[place] {
+func (m bitmap) all() iter.Seq[place] {
 	return func(yield func(place) bool) {
 		for i, words := range m {
 			for w, word := range words {

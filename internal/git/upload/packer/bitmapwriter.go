@@ -10,11 +10,11 @@ import (
 // other names its base by id, which takes some 17 bytes more.
 const maxRecentOffsets = 1 << 18
 
-// A sweepWriter writes marked objects in the order in which they are stored,
+// A bitmapWriter writes marked objects in the order in which they are stored,
 // which reads each pack from front to back and, since bases are stored first,
 // meets each delta's base before the delta.
-type sweepWriter struct {
-	*sweep
+type bitmapWriter struct {
+	*bitmapPlan
 	out *stream
 	// recent is a direct-mapped table, indexed by an object's number among the
 	// rows of all files, which for each file start at firstRow.
@@ -27,17 +27,17 @@ type recentOffset struct {
 	offset int64
 }
 
-// heapBytes estimates what the sweep holds while it is written: two marks for each
+// heapBytes estimates what the bitmapPlan uses while it is written: two bits for each
 // stored object, and the recent offsets.
-func (s *sweep) heapBytes() int64 {
+func (s *bitmapPlan) heapBytes() int64 {
 	rows := s.Objects.Len()
 	return int64(rows/4 + min(rows, maxRecentOffsets)*int(unsafe.Sizeof(recentOffset{})))
 }
 
-func (s *sweep) write(out *stream) error {
-	w := &sweepWriter{sweep: s, out: out}
+func (s *bitmapPlan) write(out *stream) error {
+	w := &bitmapWriter{bitmapPlan: s, out: out}
 	rows := 0
-	for _, file := range s.shelf.files {
+	for _, file := range s.packs.files {
 		w.firstRow, rows = append(w.firstRow, rows), rows+file.Len()
 	}
 	w.recent = make([]recentOffset, min(rows, maxRecentOffsets))
@@ -49,15 +49,15 @@ func (s *sweep) write(out *stream) error {
 	return nil
 }
 
-func (w *sweepWriter) slot(at place) *recentOffset {
+func (w *bitmapWriter) slot(at place) *recentOffset {
 	return &w.recent[(w.firstRow[at.file]+int(at.row))%maxRecentOffsets]
 }
 
-func (w *sweepWriter) writeOne(at place) error {
+func (w *bitmapWriter) writeOne(at place) error {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
-	object, err := w.shelf.at(at)
+	object, err := w.packs.at(at)
 	if err != nil {
 		return err
 	}
@@ -79,15 +79,15 @@ func (w *sweepWriter) writeOne(at place) error {
 }
 
 // base says how the delta at a place can refer to its base, if it can.
-func (w *sweepWriter) base(delta place, entry pack.Entry) (_ base, err error) {
+func (w *bitmapWriter) base(delta place, entry pack.Entry) (_ base, err error) {
 	at := place{delta.file, entry.BaseRow}
 	if entry.Kind != pack.KindOffsetDelta || !w.send.has(at) {
-		if at, err = w.shelf.find(entry.BaseID); err != nil {
+		if at, err = w.packs.find(entry.BaseID); err != nil {
 			return base{}, err
 		}
 	}
 	switch recent := w.slot(at); {
-	case w.Thin && w.held.has(at):
+	case w.Thin && w.clientHas.has(at):
 		return base{id: entry.BaseID}, nil
 	case !w.send.has(at) || !at.before(delta):
 		return base{}, nil

@@ -6,46 +6,46 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// A sweep is the objects of a pack, as marks on the stored packs.
-type sweep struct {
+// A bitmapPlan is the objects to send, as a bitmap over the stored packs.
+type bitmapPlan struct {
 	*job
-	shelf *shelf
-	send  marks
-	held  marks // trees and blobs that the client has; disjoint from send
+	packs     *packList
+	send      bitmap
+	clientHas bitmap // trees and blobs that the client has; disjoint from send
 }
 
-func (j *job) sweep() (*sweep, error) {
+func (j *job) bitmapPlan() (*bitmapPlan, error) {
 	var err error
 	if j.Objects, err = j.Objects.Complete(); err != nil {
 		return nil, err
 	}
-	shelf := newShelf(j.Objects)
-	s := &sweep{job: j, shelf: shelf, send: shelf.newMarks(), held: shelf.newMarks()}
+	packs := newPackList(j.Objects)
+	s := &bitmapPlan{job: j, packs: packs, send: packs.newBitmap(), clientHas: packs.newBitmap()}
 	edges, err := s.markWanted()
 	if err != nil {
 		return nil, err
 	}
-	if err := s.markHeld(edges); err != nil {
+	if err := s.markClientTrees(edges); err != nil {
 		return nil, err
 	}
-	s.send.subtract(s.held)
+	s.send.subtract(s.clientHas)
 	if err := s.applyFilter(); err != nil {
 		return nil, err
 	}
 	return s, s.addNamed()
 }
 
-func (s *sweep) marker(into marks) *marker {
-	return &marker{job: s.job, shelf: s.shelf, marks: into, skipTrees: !s.Filter.needsTrees()}
+func (s *bitmapPlan) marker(into bitmap) *marker {
+	return &marker{job: s.job, packs: s.packs, bitmap: into, skipTrees: !s.Filter.needsTrees()}
 }
 
-func (s *sweep) markWanted() (edges []git.ID, err error) {
+func (s *bitmapPlan) markWanted() (edges []git.ID, err error) {
 	m := s.marker(s.send)
 	if s.Filter.depth > 0 {
 		m.depthLimit, m.depths = int(min(s.Filter.depth, math.MaxInt32)), map[git.ID]int{}
 	}
 	if s.isFullClone() && m.depthLimit == 0 && !m.skipTrees {
-		if err := s.Ladder.climb(m); err != nil {
+		if err := s.BitmapCache.markHistory(m); err != nil {
 			return nil, err
 		}
 	}
@@ -64,9 +64,9 @@ func (s *sweep) markWanted() (edges []git.ID, err error) {
 	return edges, nil
 }
 
-// markHeld marks the trees of the client's commits that are next to the span.
-// Where the span is cut off from them, the haves stand in.
-func (s *sweep) markHeld(edges []git.ID) error {
+// markClientTrees marks the trees of the client's commits that are next to the span.
+// Where the span is cut off from them, the haves' trees are used too.
+func (s *bitmapPlan) markClientTrees(edges []git.ID) error {
 	if len(s.Span.Shallow)+len(s.Span.Cut) > 0 {
 		for _, id := range s.Span.Haves {
 			commit, err := s.Graph.Commit(id)
@@ -76,7 +76,7 @@ func (s *sweep) markHeld(edges []git.ID) error {
 			edges = append(edges, commit.Tree)
 		}
 	}
-	m := s.marker(s.held)
+	m := s.marker(s.clientHas)
 	var last git.ID
 	for _, tree := range edges {
 		if err := m.markTree(tree, last); err != nil {
@@ -88,7 +88,7 @@ func (s *sweep) markHeld(edges []git.ID) error {
 }
 
 // applyFilter unmarks what the filter leaves out, wanted commits aside.
-func (s *sweep) applyFilter() error {
+func (s *bitmapPlan) applyFilter() error {
 	if s.Filter.omitted == 0 && s.Filter.blobBytes == 0 {
 		return nil
 	}
@@ -97,7 +97,7 @@ func (s *sweep) applyFilter() error {
 		wants.add(id)
 	}
 	for at := range s.send.all() {
-		object, err := s.shelf.at(at)
+		object, err := s.packs.at(at)
 		if err != nil {
 			return err
 		}
@@ -110,12 +110,12 @@ func (s *sweep) applyFilter() error {
 
 // addNamed adds what is sent whatever the filter says: the objects wanted by id,
 // and the tags that point into the pack.
-func (s *sweep) addNamed() error {
+func (s *bitmapPlan) addNamed() error {
 	add := func(id git.ID) error {
-		at, err := s.shelf.find(id)
+		at, err := s.packs.find(id)
 		if err == nil {
 			s.send.set(at)
-			s.held.clear(at)
+			s.clientHas.clear(at)
 		}
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *sweep) addNamed() error {
 		}
 	}
 	for _, tag := range s.Tags {
-		at, err := s.shelf.find(tag.Target)
+		at, err := s.packs.find(tag.Target)
 		if err == nil && s.send.has(at) {
 			err = s.followTag(tag.ID, add)
 		}

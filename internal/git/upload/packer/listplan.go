@@ -8,7 +8,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-// The bounds on a plan, which keep it to a few tens of megabytes.
+// The bounds on a listPlan, which keep it to a few tens of megabytes.
 const (
 	maxPlanCommits = 10_000
 	maxPlanChanges = 100_000
@@ -17,11 +17,11 @@ const (
 
 var errTooLarge = errors.New("too large for a plan")
 
-// A plan lists the objects of a pack: first the snapshot, if there is one, and
+// A listPlan lists the objects of a pack: first the snapshot, if there is one, and
 // then each commit, oldest first, followed by what it changed.
-type plan struct {
+type listPlan struct {
 	*job
-	// kept is the part of the snapshot that an outline has, and the list is all else.
+	// kept is the part of the snapshot that an object list has, and idList is the rest.
 	kept *selection
 	idList
 	snapshotLen int // of the list
@@ -30,12 +30,12 @@ type plan struct {
 	previous []git.ID
 }
 
-func (j *job) plan() (*plan, error) {
+func (j *job) listPlan() (*listPlan, error) {
 	commits, err := j.spanCommits()
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{job: j}
+	p := &listPlan{job: j}
 	if err := p.addSnapshot(commits); err != nil {
 		return nil, err
 	}
@@ -59,9 +59,9 @@ func (j *job) plan() (*plan, error) {
 	return p, p.addTags()
 }
 
-// heapBytes estimates what the plan holds while it is written. An outline is shared,
+// heapBytes estimates what the plan holds while it is written. An object list is shared,
 // and is not counted.
-func (p *plan) heapBytes() int64 {
+func (p *listPlan) heapBytes() int64 {
 	const listedBytes = 2*git.IDBytes + 24 // two ids, an offset and slots of a table
 	bytes := len(p.ids) * listedBytes
 	if p.kept != nil {
@@ -74,10 +74,11 @@ func (p *plan) heapBytes() int64 {
 func (j *job) spanCommits() (commits []*history.Commit, err error) {
 	parents := 0
 	err = j.Graph.Walk(j.Span, func(s history.Step) error {
-		if parents += len(s.Parents); len(commits) == maxPlanCommits || parents > maxPlanChanges {
+		parents += len(s.Parents)
+		if len(commits) == maxPlanCommits || parents > maxPlanChanges {
 			return errTooLarge
 		}
-		if !s.Held {
+		if !s.ClientHas {
 			commits = append(commits, s.Commit)
 		}
 		return nil
@@ -87,11 +88,11 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 }
 
 // addSnapshot adds the trees that there is nothing to compare with.
-func (p *plan) addSnapshot(commits []*history.Commit) (err error) {
+func (p *listPlan) addSnapshot(commits []*history.Commit) (err error) {
 	s := snapshot{job: p.job, idList: &p.idList}
 	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
 		if p.Owner != 0 {
-			if p.kept, err = p.outlines.selection(p.job, commits[0].Tree); err != nil {
+			if p.kept, err = p.objectLists.selection(p.job, commits[0].Tree); err != nil {
 				return err
 			}
 			s.kept = p.kept
@@ -110,14 +111,14 @@ func (p *plan) addSnapshot(commits []*history.Commit) (err error) {
 	}
 	p.snapshotLen, p.previous = len(p.ids), make([]git.ID, len(p.ids))
 	if p.kept != nil {
-		p.kept.outline.strays.Add(int64(p.snapshotLen))
+		p.kept.objectList.misses.Add(int64(p.snapshotLen))
 	}
 	return nil
 }
 
 // oldTrees returns trees much like that of commit, which the client has or which
 // are in the plan already.
-func (p *plan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID, err error) {
+func (p *listPlan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID, err error) {
 	if !p.Span.IsRoot(commit) {
 		for i, id := range commit.Parents[:min(len(olds), len(commit.Parents))] {
 			parent, err := p.Graph.Commit(id)
@@ -131,7 +132,8 @@ func (p *plan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID
 	if len(p.Span.Haves) == 0 && lastRoot.IsZero() {
 		return [2]git.ID{commit.Tree}, nil // It is the snapshot.
 	}
-	if olds, err = p.nearestHaves(commit); !lastRoot.IsZero() {
+	olds, err = p.nearestHaves(commit)
+	if !lastRoot.IsZero() {
 		olds[1] = lastRoot
 	}
 	return olds, err
@@ -139,7 +141,7 @@ func (p *plan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID
 
 // nearestHaves returns the trees of the client's two commits that are nearest to
 // commit: one of its parents if there is one, and otherwise by level.
-func (p *plan) nearestHaves(commit *history.Commit) (trees [2]git.ID, err error) {
+func (p *listPlan) nearestHaves(commit *history.Commit) (trees [2]git.ID, err error) {
 	var distances [2]uint32
 	for _, id := range p.Span.Haves {
 		have, err := p.Graph.Commit(id)
@@ -159,7 +161,7 @@ func (p *plan) nearestHaves(commit *history.Commit) (trees [2]git.ID, err error)
 	return trees, nil
 }
 
-func (p *plan) addCommit(commit *history.Commit, olds [2]git.ID) error {
+func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 	p.append(commit.ID, git.ID{})
 	if !p.Filter.needsTrees() {
 		return nil
@@ -185,13 +187,13 @@ func (p *plan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 	return nil
 }
 
-func (p *plan) append(id, previous git.ID) {
+func (p *listPlan) append(id, previous git.ID) {
 	if !p.kept.has(id) && p.add(id) {
 		p.previous = append(p.previous, previous)
 	}
 }
 
-func (p *plan) holds(id git.ID) bool { return p.has(id) || p.kept.has(id) }
+func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
 // tagsInto returns those of tags that point into l, going through the list or the
 // tags, whichever is quicker.
@@ -215,13 +217,13 @@ func tagsInto(l *idList, tags []Tag) (found []Tag) {
 }
 
 // addTags adds the tags that point into the plan.
-func (p *plan) addTags() error {
+func (p *listPlan) addTags() error {
 	tags := tagsInto(&p.idList, p.Tags)
 	if p.kept != nil {
-		tags = append(tags, p.kept.outline.tagsInto(p.Tags)...)
+		tags = append(tags, p.kept.objectList.tagsInto(p.Tags)...)
 	}
 	for _, tag := range tags {
-		if !p.holds(tag.Target) || p.holds(tag.ID) {
+		if !p.contains(tag.Target) || p.contains(tag.ID) {
 			continue
 		}
 		if err := p.followTag(tag.ID, func(id git.ID) error { p.append(id, git.ID{}); return nil }); err != nil {
@@ -231,10 +233,10 @@ func (p *plan) addTags() error {
 	return nil
 }
 
-func (p *plan) write(out *stream) error {
+func (p *listPlan) write(out *stream) error {
 	if err := p.writeSelection(out, p.kept); err != nil {
 		return err
 	}
-	w := listWriter{plan: p, out: out, offsetDeltas: p.OffsetDeltas}
+	w := listWriter{listPlan: p, out: out, offsetDeltas: p.OffsetDeltas}
 	return w.writeAll()
 }
