@@ -19,7 +19,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) { tryFaults(t, 1, 0) }
 
 func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 
-// TestDrills leaves out the outages, whose rules are about speed, and the floods, which need many cores.
+// TestDrills runs the drills that are short, and need neither the rules about speed nor many cores.
 func TestDrills(t *testing.T) {
 	kedge := build(t)
 	for _, name := range []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers"} {
