@@ -31,6 +31,7 @@ are as they were measured then, often on a busy machine. [docs/performance.md](.
 - [Why pushes stalled in long runs](long-runs.md)
 - [What gives way at ten times the load](overload.md)
 - [A request that waits holds no place](slow-clients.md)
+- [A small request that proves costly changes lanes](costly-requests.md)
 
 ## Upkeep
 

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
@@ -165,14 +166,15 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 	if s.Life != wal.Alive {
 		return pack.NewSet(s.replica.set.objects)
 	}
+	meter := cost.Of(ctx)
 	if s.Complete() {
-		return set(s.current)
+		return set(s.current).Metered(meter)
 	}
 	c, seen := s.replica, s.current
 	c.mu.Lock()
 	c.startDownloadsLocked()
 	c.mu.Unlock()
-	return set(seen).Awaiting(func() (*pack.Set, error) {
+	return set(seen).Metered(meter).Awaiting(func() (*pack.Set, error) {
 		if seen.covers(s.Position) {
 			return nil, nil
 		}
@@ -197,7 +199,7 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 			return nil, fmt.Errorf("%s was rebuilt: %w", c.repo, ErrSuperseded)
 		}
 		s.keep(seen)
-		return set(seen), nil
+		return set(seen).Metered(meter), nil
 	})
 }
 

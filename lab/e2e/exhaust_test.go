@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -126,4 +129,66 @@ func TestChainOfTagsIsFollowedOnce(t *testing.T) {
 		t.Errorf("fetching %d tags took %.0f bytes", length, bytes)
 	}
 	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, zero+" "+tags[64]+" refs/tags/far")), "nested more than 64")
+}
+
+// A request looks light until its objects are read. Were each to hold a large tree
+// at once, a reader could run the server out of memory.
+func TestSmallRequestsForLargeObjectsTakeTurns(t *testing.T) {
+	const clients, folderBytes = 200, 24 << 20
+	commit, pack := nestedTrees(1, folderBytes)
+	for name, ask := range map[string]func(*server, string, int) string{
+		"the API": func(s *server, token string, _ int) string {
+			_, answer := s.Do(http.MethodGet, "/api/v1/repos/acme/web/tree?limit=1&ref=wide", token, nil)
+			return answer
+		},
+		"Git": func(s *server, token string, n int) string {
+			body := append(wire.AppendPacket(nil, "command=fetch\n"), wire.Delim...)
+			for _, line := range []string{fmt.Sprint("want ", commit), fmt.Sprint("filter blob:limit=", n+1), "done"} {
+				body = wire.AppendPacket(body, line+"\n")
+			}
+			_, answer := s.Do(http.MethodPost, "/acme/web.git/git-upload-pack", token, bytes.NewReader(append(body, wire.Flush...)),
+				"Content-Type", fetchType, "Git-Protocol", "version=2")
+			return answer
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, config{})
+			s := c.Servers[0]
+			checkSays(t, postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", commit, " refs/heads/wide"))), "ok refs/")
+			var asking sync.WaitGroup
+			for n := range clients {
+				asking.Go(func() {
+					if answer := ask(s, c.Token, n); !strings.Contains(answer, "PACK") {
+						checkSays(t, answer, `"entries"`)
+					}
+				})
+			}
+			asking.Wait()
+			checkHeap(t, s, clients*folderBytes/3)
+		})
+	}
+}
+
+func TestSmallPushesThatExpandFarTakeTurns(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	// Each push expands to 3 GiB, and is abandoned when the test ends.
+	const deltas, copies = 4000, 12
+	pack := packOf(1+deltas, func(w *wire.PackWriter) {
+		base := w.Offset()
+		w.Whole(wire.Blob, make([]byte, 1<<16))
+		sizes := binary.AppendUvarint(binary.AppendUvarint(nil, 1<<16), copies<<16)
+		for range deltas {
+			w.OfsDelta(base, append(sizes, bytes.Repeat([]byte{0x80}, copies)...))
+		}
+	})
+	greedy := c.Mint(auth.Grant{Subject: "greedy"})
+	for n := range 24 {
+		body := pushBody(pack, fmt.Sprint(zero, " ", ann.ID("main"), " refs/heads/topic/", n))
+		beginPost(t, s, "/acme/web.git/git-receive-pack", greedy, pushType, len(body), body)
+	}
+	testcluster.Eventually(t, "some wait for the others", func() bool { return inLane(s, "bulk", "waiting") > 0 })
+	ann.Commit(files{"a": "2"})
+	ann.Git("push", s.Remote("acme/web"), "main")
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -20,12 +22,16 @@ const (
 	// progressStride is the number of steps between looks at the clock.
 	progressStride   = 64
 	progressInterval = time.Second
+	// meterDiscount divides the bytes that are reported to the meter. The heap of
+	// pushes has a bound of its own, so they are charged only for their time.
+	meterDiscount = 8
 )
 
 // A job is one attempt to make a stored pack from a client's pack.
 type job struct {
 	Options
 	ctx   context.Context
+	meter cost.Meter
 	input []byte
 	space *scratch.Space
 	// stored is Live and Condemned together, for reading bodies.
@@ -108,6 +114,7 @@ func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) 
 	j := &job{
 		Options:  o,
 		ctx:      ctx,
+		meter:    cost.Of(ctx),
 		input:    input,
 		space:    space,
 		stored:   o.Live.Or(o.Condemned),
@@ -165,7 +172,7 @@ func (j *job) spend(t git.Type, size int64) error {
 		return refuse("the pack fails the check %v: it expands to over %s; push it in parts. %s",
 			git.RuleExpansion, inUnits(j.maxExpansionBytes()), howToAdmit(git.RuleExpansion))
 	}
-	return j.ctx.Err()
+	return cmp.Or(j.meter.Spend(size/meterDiscount), j.ctx.Err())
 }
 
 // A rewriter is where the result of a delta is compressed to be stored whole. It

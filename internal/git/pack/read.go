@@ -23,6 +23,11 @@ func (s *Set) Body(o Object) ([]byte, error) {
 	if body, ok := s.cache.get(o.ID); ok {
 		return body, nil
 	}
+	if s.meter != nil {
+		if err := s.meter.Spend(o.Size); err != nil {
+			return nil, err
+		}
+	}
 	e, err := o.Entry()
 	if err != nil {
 		return nil, err

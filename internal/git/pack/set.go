@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cost"
 )
 
 // anyDepth is a bound that every form's depth is below.
@@ -25,6 +26,7 @@ type Set struct {
 
 	pending  *pending
 	fallback *Set
+	meter    cost.Meter // may be nil
 }
 
 // A member is a file and its place in the Set's list.
@@ -97,6 +99,13 @@ func (s *Set) Or(other *Set) *Set {
 	if s.fallback != nil {
 		next.fallback = s.fallback.Or(other)
 	}
+	return &next
+}
+
+// Metered returns a Set for one request, which reports each body that it has to make.
+func (s *Set) Metered(m cost.Meter) *Set {
+	next := *s
+	next.meter = m
 	return &next
 }
 

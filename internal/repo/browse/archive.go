@@ -55,7 +55,8 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 		return err
 	}
 	out := bufio.NewWriterSize(output{r, w}, archiveBufferBytes)
-	write, held := r.writeTar, compressorBytes+largest
+	// The writer holds the folders that it is in. The walk above read each twice.
+	write, held := r.writeTar, compressorBytes+largest+int64(r.parsedBytes)/2
 	if format == Zip {
 		write, held = r.writeZip, held+pathBytes+entries*zipEntryBytes
 	}

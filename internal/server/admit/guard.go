@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/git/cost"
 )
 
 const (
@@ -75,7 +77,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 
 	measured := &body{source: r.Body, client: client, unread: r.ContentLength, ended: r.ContentLength == 0}
-	r = r.WithContext(context.WithValue(ctx, clientKey{}, client))
+	r = r.WithContext(context.WithValue(cost.With(ctx, seat), clientKey{}, client))
 	r.Body = measured
 	g.handler.ServeHTTP(answer{w, client}, r)
 	seat.Leave()

@@ -260,3 +260,14 @@ func TestConnectionsWithNoRequestAreBounded(t *testing.T) {
 		s.expect("a request under way", busy, http.StatusOK)
 	})
 }
+
+func TestRequestsThatNeverWaitCannotFillTheRoom(t *testing.T) {
+	onSite(t, Capacity{Requests: 8, Idle: 99, Bytes: 1 << 30}, func(s *site) {
+		s.lane = NewLane(Limits{Running: 99})
+		for range 8 {
+			go status(s.begin("as=greedy&work=9"))
+		}
+		s.expect("another account", s.begin("as=innocent"), http.StatusOK)
+		s.pass(9 * time.Second)
+	})
+}

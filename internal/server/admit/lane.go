@@ -41,6 +41,8 @@ type Limits struct {
 	Yield bool
 	// Bytes is the memory that a [Seat] reserves with its place, and keeps.
 	Bytes int64
+	// Heavy, unless nil, is where a [Seat] moves once it has proved costly.
+	Heavy *Lane
 }
 
 // A Lane admits requests. It is safe for concurrent use.

@@ -18,7 +18,7 @@ type Lanes struct {
 	// Listing is for long listings. Without a view every fetch begins with one,
 	// so they must not wait for clones.
 	Listing *Lane
-	// Bulk is for clones of large repositories.
+	// Bulk is for clones of large repositories, and for light work that proves costly.
 	Bulk *Lane
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
@@ -39,11 +39,12 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 		gauge("waiting", func() int { _, waiting := l.Load(); return waiting })
 		return l
 	}
-	bulk := min(16, max(4, runtime.GOMAXPROCS(0)))
+	cores := min(16, max(4, runtime.GOMAXPROCS(0)))
+	bulk := lane("bulk", Limits{Running: cores, Share: cores * 3 / 4, Waiting: 512, MaxWait: time.Minute, Bytes: 1 << 20})
 	return &Lanes{
-		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, MaxWait: 3 * time.Second, ReleaseAfter: time.Second}),
+		Light:   lane("light", Limits{Running: 1024, Waiting: 1024, MaxWait: 3 * time.Second, ReleaseAfter: time.Second, Heavy: bulk}),
 		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, MaxWait: 10 * time.Second, ReleaseAfter: 5 * time.Second, Bytes: 512 << 10}),
-		Bulk:    lane("bulk", Limits{Running: bulk, Share: bulk * 3 / 4, Waiting: 512, MaxWait: time.Minute, Bytes: 1 << 20}),
+		Bulk:    bulk,
 		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, MaxWait: time.Minute, Bytes: 1 << 20}),
 	}
 }

@@ -84,6 +84,24 @@ func (r *Room) open(s *Seat) bool {
 	return fits
 }
 
+// overworked reports whether a request's account has over three quarters of the room
+// in requests that cannot be dropped. With all of it, nobody else could come in.
+func (r *Room) overworked(s *Seat) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	share := r.capacity.Requests - r.capacity.Requests/4
+	if s.account == nil || len(s.account.seats) <= share {
+		return false
+	}
+	working := 0
+	for other := range s.account.seats {
+		if other.due.Load() == 0 {
+			working++
+		}
+	}
+	return working > share
+}
+
 func (r *Room) close(s *Seat) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

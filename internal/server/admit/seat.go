@@ -17,11 +17,13 @@ const (
 	// even if none was freed, since another request may have stalled and can be dropped.
 	maxMemoryWait = time.Minute
 	memoryRetry   = time.Second
+	// maxLightBytes is how much of objects a request may expand before it is heavy.
+	maxLightBytes = 4 << 20
 )
 
 // A Seat is one request's resources: memory in the [Room], and a place in at most
-// one lane. Only the request's own goroutine may call its methods, but any may read
-// its body or write its answer.
+// one lane. Only the request's own goroutine may call its methods, but any that ends
+// with the request may read its body, write its answer, or call Spend.
 type Seat struct {
 	ctx      context.Context
 	room     *Room
@@ -32,6 +34,11 @@ type Seat struct {
 	account *account
 	// due is the deadline of the present wait, in Unix nanoseconds, or else zero.
 	due atomic.Int64
+	// expanded counts what has been spent. promotion is the one move to a heavy
+	// lane, and errPromotion its outcome.
+	expanded     atomic.Int64
+	promotion    sync.Once
+	errPromotion error
 
 	mu   sync.Mutex
 	name string
@@ -64,6 +71,38 @@ func (s *Seat) Identify(account string) {
 // Take gives up the present place, and waits for one in the lane, and for the
 // memory that goes with it.
 func (s *Seat) Take(ctx context.Context, lane *Lane) error {
+	if s.room.overworked(s) {
+		return ErrBusy
+	}
+	// The place comes first, so that those ahead have been charged what they really use.
+	err := s.enter(ctx, lane)
+	if err == nil {
+		err = s.Reserve(ctx, lane.limits.Bytes)
+	}
+	if err != nil {
+		s.Leave()
+	}
+	return err
+}
+
+// Spend moves a request that proves costly to its lane's Heavy, where few run at once.
+// It reserves no memory, since the request may hold a turn for which others wait.
+func (s *Seat) Spend(bytes int64) error {
+	if s.expanded.Add(bytes) <= maxLightBytes {
+		return nil
+	}
+	s.promotion.Do(func() {
+		s.mu.Lock()
+		lane := s.lane
+		s.mu.Unlock()
+		if lane != nil && lane.limits.Heavy != nil {
+			s.errPromotion = s.enter(s.ctx, lane.limits.Heavy)
+		}
+	})
+	return s.errPromotion
+}
+
+func (s *Seat) enter(ctx context.Context, lane *Lane) error {
 	s.Leave()
 	s.due.Store(time.Now().Add(lane.limits.MaxWait).UnixNano())
 	leave, err := lane.Enter(ctx, s.name)
@@ -72,13 +111,9 @@ func (s *Seat) Take(ctx context.Context, lane *Lane) error {
 		return err
 	}
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.lane, s.leave, s.spent = lane, leave, 0
-	s.mu.Unlock()
-	// The place comes first, so that those ahead have been charged what they really use.
-	if err = s.Reserve(ctx, lane.limits.Bytes); err != nil {
-		s.Leave()
-	}
-	return err
+	return nil
 }
 
 // Leave gives up the present place, if there is one.
