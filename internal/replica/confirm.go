@@ -253,6 +253,9 @@ func (c *Replica) learnLocked(head commit.Head) {
 
 // setHeadLocked has the replica advance to a head, if that is news.
 func (c *Replica) setHeadLocked(head commit.Head) {
+	// A head that is no news starts an advance too: the last one may have failed, or
+	// no state was wanted when the head first came.
+	defer c.startAdvanceLocked()
 	if !head.After(c.head) {
 		return
 	}
