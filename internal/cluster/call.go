@@ -41,7 +41,21 @@ func (e *RemoteError) Error() string { return "peer " + e.Member.Name + ": " + e
 // returns its answer. The handler may run more than once. A peer that refuses or
 // breaks the connection is suspected; to suspect a slow one is up to the caller.
 func (c *Cluster) Call(ctx context.Context, member Member, name string, body []byte) ([]byte, error) {
-	a, err := c.send(ctx, member, name, body)
+	return c.call(ctx, member, name, body, keepConnection)
+}
+
+// A connectionUse says what becomes of a connection after a call.
+type connectionUse bool
+
+const (
+	keepConnection connectionUse = false
+	// closeConnection is for pings that may go to every peer, which would otherwise leave
+	// a connection open to each.
+	closeConnection connectionUse = true
+)
+
+func (c *Cluster) call(ctx context.Context, member Member, name string, body []byte, use connectionUse) ([]byte, error) {
+	a, err := c.send(ctx, member, name, body, use)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +74,7 @@ func (c *Cluster) Call(ctx context.Context, member Member, name string, body []b
 // bytes, and then io.EOF if the handler succeeded, a *RemoteError if it failed,
 // or ErrUnreachable. Closing the stream or ending ctx cancels the handler.
 func (c *Cluster) Stream(ctx context.Context, member Member, name string, body []byte) (io.ReadCloser, error) {
-	a, err := c.send(ctx, member, name, body)
+	a, err := c.send(ctx, member, name, body, keepConnection)
 	if err != nil {
 		return nil, err
 	}
@@ -72,11 +86,12 @@ func (c *Cluster) Stream(ctx context.Context, member Member, name string, body [
 
 func urlPath(name string) string { return path.Join(PathPrefix, name) }
 
-func (c *Cluster) send(ctx context.Context, member Member, name string, body []byte) (*answer, error) {
+func (c *Cluster) send(ctx context.Context, member Member, name string, body []byte, use connectionUse) (*answer, error) {
 	request, callKey, err := c.newRequest(ctx, member, name, body)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", name, err)
 	}
+	request.Close = use == closeConnection
 	sent := time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -116,8 +131,6 @@ func (c *Cluster) newRequest(ctx context.Context, to Member, name string, body [
 		// turns out to be closed, which says nothing about the peer.
 		"Idempotency-Key": nil,
 	}
-	// Pings may go to every peer, and must not leave a connection to each.
-	request.Close = name == pingPath
 	return request, callKey, nil
 }
 

@@ -207,7 +207,7 @@ func (c *Cluster) Drain(ctx context.Context) {
 	calls.SetLimit(maxDrainCalls)
 	for _, member := range c.Members() {
 		if member != c.self {
-			calls.Go(func() error { return c.ping(ctx, member) })
+			calls.Go(func() error { return c.ping(ctx, member, closeConnection) })
 		}
 	}
 	if err := calls.Wait(); err != nil {

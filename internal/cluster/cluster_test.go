@@ -200,7 +200,7 @@ func TestServersOneRotationStepApartWorkTogether(t *testing.T) {
 	store := buckettest.NewMemory()
 	a := startNode(t, store, "a", withSecret(testSecret+","+next))
 	b := startNode(t, store, "b", withSecret(next+","+testSecret))
-	if err := errors.Join(a.ping(t.Context(), b.Self()), b.ping(t.Context(), a.Self()), a.gossip.join(b.roster.ownStatus())); err != nil {
+	if err := errors.Join(a.Ping(t.Context(), b.Self()), b.Ping(t.Context(), a.Self()), a.gossip.join(b.roster.ownStatus())); err != nil {
 		t.Error(err)
 	}
 }
@@ -213,7 +213,7 @@ func TestStrangersAreKeptOut(t *testing.T) {
 		startNode(t, store, "another secret", withSecret("not the secret of the test cluster")),
 		startNode(t, buckettest.NewMemory(), "another bucket"),
 	} {
-		if stranger.ping(t.Context(), a.Self()) == nil || stranger.gossip.join(a.roster.ownStatus()) == nil || a.ranks(stranger) {
+		if stranger.Ping(t.Context(), a.Self()) == nil || stranger.gossip.join(a.roster.ownStatus()) == nil || a.ranks(stranger) {
 			t.Errorf("a server with %s got in", stranger.Self().Name)
 		}
 	}

@@ -233,5 +233,5 @@ func (c *Cluster) meet(ctx context.Context, entry []byte) error {
 	if c.gossip.join(s) == nil {
 		return nil
 	}
-	return c.ping(ctx, s.member())
+	return c.ping(ctx, s.member(), closeConnection)
 }

@@ -29,11 +29,16 @@ const (
 	scoutPeers = 3
 )
 
-// ping swaps statuses with a peer.
-func (c *Cluster) ping(ctx context.Context, member Member) error {
+// Ping checks that a peer is running, and exchanges statuses with it. It is for a peer
+// that is in use, so the connection is kept.
+func (c *Cluster) Ping(ctx context.Context, member Member) error {
+	return c.ping(ctx, member, keepConnection)
+}
+
+func (c *Cluster) ping(ctx context.Context, member Member, use connectionUse) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	answer, err := c.Call(ctx, member, pingPath, encode(c.roster.ownStatus()))
+	answer, err := c.call(ctx, member, pingPath, encode(c.roster.ownStatus()), use)
 	if err != nil {
 		return err
 	}
@@ -73,7 +78,7 @@ func (c *Cluster) probe(ctx context.Context, p *peer) {
 			return
 		}
 		pause, eager := maxProbePause, false
-		if c.ping(ctx, s.member()) == nil {
+		if c.ping(ctx, s.member(), closeConnection) == nil {
 			failures = 0
 			c.gossip.invite(s.Name)
 		} else if ctx.Err() == nil {
@@ -99,7 +104,7 @@ func (c *Cluster) scout(ctx context.Context) {
 			var pings sync.WaitGroup
 			for _, i := range rand.Perm(len(untried))[:min(scoutPeers, len(untried))] {
 				pings.Go(func() {
-					if err := c.ping(ctx, untried[i].member()); err != nil {
+					if err := c.ping(ctx, untried[i].member(), closeConnection); err != nil {
 						c.log.Debug("still cut off", "error", err)
 					}
 				})

@@ -18,6 +18,8 @@ func (alone) Suspect(cluster.Member)            {}
 func (alone) SetWarm(string, bool)              {}
 func (alone) Hint(string, uint64)               {}
 
+func (alone) Ping(context.Context, cluster.Member) error { return cluster.ErrUnreachable }
+
 func (alone) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
 	return nil, cluster.ErrUnreachable
 }

@@ -30,6 +30,8 @@ func (outranked) WarmPeers(string) []cluster.Member {
 	return make([]cluster.Member, replica.DefaultFullReplicas)
 }
 
+func (outranked) Ping(context.Context, cluster.Member) error { return cluster.ErrUnreachable }
+
 func (outranked) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
 	return nil, cluster.ErrUnreachable
 }

@@ -30,6 +30,8 @@ type onePeer struct {
 
 func (onePeer) WarmPeers(string) []cluster.Member { return []cluster.Member{peer} }
 
+func (onePeer) Ping(context.Context, cluster.Member) error { return nil }
+
 func (onePeer) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) { return nil, nil }
 
 func (p onePeer) Stream(ctx context.Context, _ cluster.Member, _ string, body []byte) (io.ReadCloser, error) {
@@ -227,9 +229,9 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
 // A silentPeer does not even answer pings.
 type silentPeer struct{ onePeer }
 
-func (silentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []byte) ([]byte, error) {
+func (silentPeer) Ping(ctx context.Context, _ cluster.Member) error {
 	<-ctx.Done()
-	return nil, ctx.Err()
+	return ctx.Err()
 }
 
 func TestRequestHasNoPatienceWithAPeerThatIsCutOff(t *testing.T) {

@@ -115,7 +115,7 @@ func (c *Replica) sourceLocked(link bucket.Link) (peer cluster.Member) {
 // A peer that is paused or cut off gets no patience at all.
 func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 	for deadline := time.Now().Add(c.parentTimeout()); clock.Sleep(ctx, retryPause); {
-		if c.packWaiters.Load() > 0 && c.backOffForPacks(r, !time.Now().Before(deadline) || !c.set.commits.Answers(r.peer)) {
+		if c.packWaiters.Load() > 0 && c.backOffForPacks(r, !time.Now().Before(deadline) || !c.set.watchdog.Alive(r.peer)) {
 			giveUp()
 		}
 	}

@@ -47,6 +47,7 @@ const (
 // Peers is what copies need of a [cluster.Cluster].
 type Peers interface {
 	commit.Peers
+	cluster.Pinger
 	WarmPeers(repo string) []cluster.Member
 	Isolated() bool
 	SetWarm(repo string, warm bool)
@@ -80,6 +81,7 @@ type Set struct {
 	// storage is config.Bucket.
 	storage    *bucket.Monitor
 	commits    *commit.Service
+	watchdog   *cluster.Watchdog
 	objects    *pack.Cache
 	recent     recentFiles
 	rangeReads rangeReads
@@ -125,8 +127,9 @@ func New(config Config) *Set {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
 	s.metrics = newMetrics(s)
+	s.watchdog = cluster.NewWatchdog(s.ctx, config.Peers)
 	s.commits = commit.New(commit.Config{
-		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log, Metrics: config.Metrics,
+		Bucket: config.Bucket, Peers: config.Peers, Watchdog: s.watchdog, Log: config.Log, Metrics: config.Metrics,
 		OnRecord: s.spreadRecord, OnCommit: s.committed,
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)

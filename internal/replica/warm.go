@@ -69,9 +69,9 @@ func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	return peer, true
 }
 
-// Watch is [commit.Service.Watch], for a peer to which a request is relayed.
+// Watch is [cluster.Watchdog.Watch], for a peer to which a request is relayed.
 func (c *Replica) Watch(peer cluster.Member, silent func()) (stop func()) {
-	return c.set.commits.Watch(peer, silent)
+	return c.set.watchdog.Watch(peer, silent)
 }
 
 // anyWarmPeer returns a warm peer, other than those named, or nothing.

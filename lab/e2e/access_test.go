@@ -130,7 +130,7 @@ func TestPathsDoNotLeadOutOfScope(t *testing.T) {
 
 func TestNoTokenOpensPeerRoutes(t *testing.T) {
 	v := startVault(t)
-	for _, name := range []string{"", "ping", "commit", "commit-ping", "chunk", "feed", "absent"} {
+	for _, name := range []string{"", "ping", "commit", "commit-prewrite", "chunk", "feed", "absent"} {
 		for _, token := range []string{"", v.Token, v.Secret} {
 			status, answer := v.Servers[0].Do(http.MethodPost, "/peer/"+name, token, strings.NewReader(`{"Repo":"acme/secret"}`))
 			if status != http.StatusForbidden {

@@ -28,7 +28,20 @@ type peers struct {
 	holds    atomic.Bool
 }
 
-func newPeers(s *server) *peers { return &peers{s: s, handlers: map[string]handler{}} }
+// pingCall seeds the dice of each ping, so another name would change every schedule.
+const pingCall = "commit-ping"
+
+func newPeers(s *server) *peers {
+	p := &peers{s: s, handlers: map[string]handler{}}
+	p.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
+	return p
+}
+
+// Ping crosses the same faulty network as any other call.
+func (p *peers) Ping(ctx context.Context, to cluster.Member) error {
+	_, err := p.Call(ctx, to, pingCall, nil)
+	return err
+}
 
 func (p *peers) Self() cluster.Member { return p.s.Member }
 

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/cluster"
@@ -17,15 +14,11 @@ import (
 
 const (
 	commitCall = "commit"
-	pingCall   = "commit-ping"
 
-	// A committer that has said nothing for quietTime is pinged, and given up if
-	// the ping takes pingTimeout. Slow storage thus causes no failover, which
-	// would only add a rival, and a paused server is left in a third of a second.
-	quietTime   = 100 * time.Millisecond
-	pingTimeout = 250 * time.Millisecond
-	// A committer that answers pings but commits nothing is given up after
-	// forwardTimeout, and the time that its bytes need at slowBytesPerSecond.
+	// A committer that does not answer pings is given up by the [cluster.Watchdog]. One
+	// that answers them but commits nothing is given up after forwardTimeout, plus the
+	// time that the proposal needs at slowBytesPerSecond. Failing over sooner, as when
+	// storage is merely slow, would only add a rival.
 	forwardTimeout     = 2 * time.Second
 	slowBytesPerSecond = 4 << 20
 
@@ -87,7 +80,7 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo, p wal.Proposal, known Head) (Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond)
 	defer cancel()
-	defer s.Watch(to, cancel)()
+	defer s.config.Watchdog.Watch(to, cancel)()
 
 	if len(known.encoded) > maxHintBytes {
 		known = Head{}
@@ -96,7 +89,7 @@ func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo,
 	if err != nil {
 		return Head{}, err
 	}
-	s.liveness.heard.Store(to.Name, time.Now())
+	s.config.Watchdog.Heard(to)
 	return ParseHead(reply)
 }
 
@@ -132,49 +125,4 @@ func parseCommitCall(body []byte) (repo wal.Repo, known Head, p wal.Proposal, er
 		return repo, known, p, fmt.Errorf("%d proposals", len(proposals))
 	}
 	return repo, known, proposals[0], nil
-}
-
-// liveness is when each peer was last heard from, by name.
-type liveness struct {
-	heard sync.Map
-	pings singleflight.Group
-}
-
-// Watch calls silent, once, if a peer that the caller is waiting for turns out to
-// be paused or gone. It costs nothing if it is stopped within quietTime.
-func (s *Service) Watch(m cluster.Member, silent func()) (stop func()) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	timer := time.AfterFunc(quietTime, func() {
-		for s.Answers(m) {
-			if !clock.Sleep(ctx, quietTime) {
-				return
-			}
-		}
-		if ctx.Err() == nil {
-			silent()
-		}
-	})
-	return func() {
-		timer.Stop()
-		cancel()
-	}
-}
-
-// Answers reports whether a peer is running. If not, it leaves the rankings.
-func (s *Service) Answers(m cluster.Member) bool {
-	if at, ok := s.liveness.heard.Load(m.Name); ok && time.Since(at.(time.Time)) < quietTime {
-		return true
-	}
-	_, err, _ := s.liveness.pings.Do(m.Name, func() (any, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, pingTimeout)
-		defer cancel()
-		if _, err := s.config.Peers.Call(ctx, m, pingCall, nil); err != nil {
-			s.liveness.heard.Delete(m.Name)
-			s.config.Peers.Suspect(m)
-			return nil, err
-		}
-		s.liveness.heard.Store(m.Name, time.Now())
-		return nil, nil
-	})
-	return err == nil
 }

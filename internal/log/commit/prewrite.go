@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,7 +20,8 @@ import (
 // Only a submitted proposal ever enters the log. So a push that was merely
 // foretold can still be refused, and foretelling may fail in any way.
 const (
-	prewriteCall = "commit-prewrite"
+	prewriteCall    = "commit-prewrite"
+	prewriteTimeout = 250 * time.Millisecond
 
 	// A server has at most maxPrewriteCalls under way. They take longer when it or
 	// the committer is overloaded, and then most pushes go without.
@@ -41,7 +43,7 @@ func (s *Service) Prewrite(repo wal.Repo, p wal.Proposal) {
 	if s.prewriteCalls.Add(1) > maxPrewriteCalls {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, pingTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, prewriteTimeout)
 	defer cancel()
 	_, _ = s.config.Peers.Call(ctx, to, prewriteCall, commitCallOf(repo, Head{}, p))
 }

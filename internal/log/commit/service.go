@@ -34,17 +34,17 @@ import (
 type Peers interface {
 	Self() cluster.Member
 	Rank(repo string) []cluster.Member
-	Suspect(cluster.Member)
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error))
 }
 
 // Config is what a Service depends on. Its callbacks must not block.
 type Config struct {
-	Bucket  bucket.Bucket
-	Peers   Peers
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Bucket   bucket.Bucket
+	Peers    Peers
+	Watchdog *cluster.Watchdog
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 	// OnRecord hears of each record as it is sent to the bucket, so that copies
 	// can have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
@@ -57,9 +57,8 @@ var ErrBusy = errors.New("too many pushes are waiting to be committed")
 
 // A Service commits for one server. It holds nothing for an idle repository.
 type Service struct {
-	config   Config
-	metrics  metrics
-	liveness liveness
+	config  Config
+	metrics metrics
 	// prewriteCalls counts the calls of Foretell that are under way.
 	prewriteCalls atomic.Int64
 
@@ -77,7 +76,6 @@ func New(config Config) *Service {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
 	config.Peers.Handle(prewriteCall, s.servePrewrite)
-	config.Peers.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
 	return s
 }
 

@@ -97,7 +97,7 @@ func newServer(w *world, name string) *server {
 		return apply()
 	})
 	s.Service = New(Config{
-		Bucket: store, Peers: s, Log: slog.New(slog.DiscardHandler),
+		Bucket: store, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
 		OnRecord: func(wal.Repo, string, []byte) {}, OnCommit: func(wal.Repo, Head, int64) {},
 	})
 	return s
@@ -128,6 +128,14 @@ func (s *server) Call(ctx context.Context, to cluster.Member, name string, body 
 		return nil, cluster.ErrUnreachable
 	}
 	return peer.handlers[name](ctx, s.self, body)
+}
+
+func (s *server) Ping(ctx context.Context, to cluster.Member) error {
+	if s.w.servers[to.Name[0]-'a'].silent.Load() {
+		<-ctx.Done()
+		return cluster.ErrUnreachable
+	}
+	return nil
 }
 
 // once makes the first call that matches go through a hook.

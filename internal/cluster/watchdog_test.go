@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// pausablePeer is a [Pinger] with one peer.
+type pausablePeer struct {
+	paused, suspected atomic.Bool
+	pings             atomic.Int64
+}
+
+func (p *pausablePeer) Suspect(Member) { p.suspected.Store(true) }
+
+func (p *pausablePeer) Ping(ctx context.Context, _ Member) error {
+	p.pings.Add(1)
+	if p.paused.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func TestWatchdogGivesUpAPausedPeerAndNotASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			p      pausablePeer
+			silent atomic.Int64
+		)
+		w := NewWatchdog(t.Context(), &p)
+		for range 3 {
+			defer w.Watch(Member{Name: "b"}, func() { silent.Add(1) })()
+		}
+		time.Sleep(time.Minute + quietTime/2)
+		if silent.Load() > 0 || p.suspected.Load() {
+			t.Fatal("a peer that answers pings was given up")
+		}
+		p.paused.Store(true)
+		p.pings.Store(0)
+		time.Sleep(quietTime + watchdogTimeout)
+		if silent.Load() != 3 || p.pings.Load() != 1 || !p.suspected.Load() {
+			t.Errorf("%d callers were told, after %d pings; suspected: %v", silent.Load(), p.pings.Load(), p.suspected.Load())
+		}
+	})
+}
+
+func TestWatchdogDoesNotPingAPeerThatIsAnswering(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pausablePeer
+		w, b := NewWatchdog(t.Context(), &p), Member{Name: "b"}
+		defer w.Watch(b, func() {})()
+		for range 10 {
+			w.Heard(b)
+			time.Sleep(quietTime * 2 / 3)
+		}
+		if n := p.pings.Load(); n > 0 {
+			t.Errorf("%d pings", n)
+		}
+	})
+}
+
+// A watchdog's timeout has no room for a handshake with each ping.
+func TestPingKeepsItsConnectionAndAProbeDoesNot(t *testing.T) {
+	t.Parallel()
+	a := startNode(t, buckettest.NewMemory(), "a")
+	closes := make(chan bool, 1)
+	a.intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		closes <- r.Close
+		next.ServeHTTP(w, r)
+	})
+	if err := a.Ping(t.Context(), a.Self()); err != nil || <-closes {
+		t.Errorf("a ping failed, or closed its connection: %v", err)
+	}
+	if err := a.ping(t.Context(), a.Self(), closeConnection); err != nil || !<-closes {
+		t.Errorf("a probe failed, or kept its connection: %v", err)
+	}
+}
