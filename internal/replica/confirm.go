@@ -246,7 +246,11 @@ func (c *Replica) applyIndexReadLocked(known, head commit.Head) {
 
 // learnLocked takes in a head that comes from a swap or a peer, and so may be late.
 func (c *Replica) learnLocked(head commit.Head) {
-	if !c.rolledBack {
+	switch {
+	case c.rolledBack:
+	case c.head.Known() && head.After(c.head) && head.Index.Contradicts(c.head.Index):
+		c.nextReadLocked() // One of the two logs is abandoned, and only the bucket can say which.
+	default:
 		c.setHeadLocked(head)
 	}
 }
