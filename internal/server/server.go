@@ -175,7 +175,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
 		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Log: s.Log,
-		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Standings: s.replicas.Statuses}),
+		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses}),
 	})
 	if s.SweepEvery > 0 {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {

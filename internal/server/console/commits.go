@@ -38,7 +38,7 @@ func (v *visit) commits() error {
 		return err
 	}
 	if len(next) > 0 {
-		page.Next = v.place.URL("commits", "ref", v.place.Ref, "path", page.Path, "from", next.String())
+		page.Next = v.location.URL("commits", "ref", v.location.Ref, "path", page.Path, "from", next.String())
 	}
 	return v.show("commits", frame{Title: "Commits", Tab: "commits"}, page)
 }
@@ -46,7 +46,7 @@ func (v *visit) commits() error {
 // startOfHistory returns where the page before left off, or else the revision.
 func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 	if v.query.Get("from") == "" {
-		commit, err := r.Resolve(v.place.Ref)
+		commit, err := r.Resolve(v.location.Ref)
 		if v.isUnborn(err) {
 			return nil, nil
 		}
@@ -96,7 +96,7 @@ func (v *visit) commit() error {
 		page.Additions, page.Deletions = page.Additions+p.Additions, page.Deletions+p.Deletions
 	}
 	if more || len(changes) > 0 {
-		page.Next = v.place.URL("commits/"+page.ID.String(), "after", page.Patches[len(page.Patches)-1].Path)
+		page.Next = v.location.URL("commits/"+page.ID.String(), "after", page.Patches[len(page.Patches)-1].Path)
 	}
 	page.Partial = after != "" || page.Next != ""
 	return v.show("commit", frame{Title: page.Subject(), Tab: "commits"}, page)

@@ -1,15 +1,15 @@
 // Package console serves the web pages on which people look at repositories and
-// at the cluster. It changes nothing.
+// at the cluster. It changes nothing. Start with the table of routes in this file.
 //
-// Its paths start with "/-/", as no owner's name can. Refs and the paths of files
+// Its paths start with "/-/", since no owner's name can. Refs and the paths of files
 // travel in the query, where any bytes are safe. The session is a cookie that
-// holds a token. Only this package reads it, and hands it to the gate like any
-// other, so the console has no rules of access of its own.
+// contains a token. Only this package reads it, and passes it to [access.Gate] like
+// any other token, so the console has no access rules of its own.
 //
-// Repositories are hostile, and share an origin with that session. Templates
-// escape what comes from them, package markup is the only source of HTML that is
-// not escaped, and should both fail, the content security policy lets nothing run
-// or load but the files in static/.
+// The content of repositories is untrusted, and shares an origin with that session.
+// Templates escape it, package markup is the only source of HTML that is not
+// escaped, and should both fail, the content security policy lets nothing run or
+// load but the files in static/.
 package console
 
 import (
@@ -27,8 +27,8 @@ import (
 // Prefix is what every path of the console starts with.
 const Prefix = "/-/"
 
-// maxWatchers bounds the live timelines of one server, and those who wait for a
-// report on the cluster: that must be had even when the other lanes are full.
+// maxWatchers bounds one server's live timelines and requests for a cluster report.
+// They have their own lane, so that the report works when the others are full.
 const maxWatchers = 256
 
 const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
@@ -58,26 +58,26 @@ type Handler struct {
 	stopWatching context.CancelFunc
 }
 
-// routes is the pages. No handler runs until its visitor has been admitted.
+// routes lists the pages. For each, authorize runs first, and serve only if it succeeds.
 var routes = []struct {
-	method, path string
-	admit, serve func(*visit) error
+	method, path     string
+	authorize, serve func(*visit) error
 }{
-	{"GET", "{$}", (*visit).admitToken, (*visit).repos},
-	{"GET", "sign-in", (*visit).admitAnyone, (*visit).signInForm},
-	{"POST", "sign-in", (*visit).admitAnyone, (*visit).signIn},
-	{"POST", "sign-out", (*visit).admitAnyone, (*visit).signOut},
-	{"GET", "cluster", (*visit).admitOperator, (*visit).cluster},
-	{"GET", "cluster/report", (*visit).admitOperator, (*visit).clusterReport},
-	{"GET", "repos/{owner}/{name}", (*visit).admitReader, (*visit).files},
-	{"GET", "repos/{owner}/{name}/raw", (*visit).admitReader, (*visit).raw},
-	{"GET", "repos/{owner}/{name}/branches", (*visit).admitReader, (*visit).branches},
-	{"GET", "repos/{owner}/{name}/tags", (*visit).admitReader, (*visit).tags},
-	{"GET", "repos/{owner}/{name}/commits", (*visit).admitReader, (*visit).commits},
-	{"GET", "repos/{owner}/{name}/commits/{id}", (*visit).admitReader, (*visit).commit},
-	{"GET", "repos/{owner}/{name}/log", (*visit).admitReader, (*visit).timeline},
-	{"GET", "repos/{owner}/{name}/log/live", (*visit).admitReader, (*visit).liveTimeline},
-	{"GET", "", (*visit).admitAnyone, func(*visit) error { return errNoPage }},
+	{"GET", "{$}", (*visit).requireToken, (*visit).repos},
+	{"GET", "sign-in", (*visit).allowAnyone, (*visit).signInForm},
+	{"POST", "sign-in", (*visit).allowAnyone, (*visit).signIn},
+	{"POST", "sign-out", (*visit).allowAnyone, (*visit).signOut},
+	{"GET", "cluster", (*visit).requireOperator, (*visit).cluster},
+	{"GET", "cluster/report", (*visit).requireOperator, (*visit).clusterReport},
+	{"GET", "repos/{owner}/{name}", (*visit).requireReader, (*visit).files},
+	{"GET", "repos/{owner}/{name}/raw", (*visit).requireReader, (*visit).raw},
+	{"GET", "repos/{owner}/{name}/branches", (*visit).requireReader, (*visit).branches},
+	{"GET", "repos/{owner}/{name}/tags", (*visit).requireReader, (*visit).tags},
+	{"GET", "repos/{owner}/{name}/commits", (*visit).requireReader, (*visit).commits},
+	{"GET", "repos/{owner}/{name}/commits/{id}", (*visit).requireReader, (*visit).commit},
+	{"GET", "repos/{owner}/{name}/log", (*visit).requireReader, (*visit).timeline},
+	{"GET", "repos/{owner}/{name}/log/live", (*visit).requireReader, (*visit).liveTimeline},
+	{"GET", "", (*visit).allowAnyone, func(*visit) error { return errNoPage }},
 }
 
 // New returns a Handler.
@@ -90,7 +90,7 @@ func New(config Config) *Handler {
 	h.mux.HandleFunc("GET "+Prefix+"static/{file}", serveStatic)
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
-			h.serve(w, r, route.admit, route.serve)
+			h.serve(w, r, route.authorize, route.serve)
 		})
 	}
 	return h

@@ -46,8 +46,8 @@ func (v *visit) path() string { return path.Clean("/" + v.query.Get("path"))[1:]
 func (v *visit) files() error {
 	var page *filesPage
 	err := v.read(v.Lanes.Light, func(r *browse.Repository) error {
-		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.place.Repo) + ".git"}
-		commit, err := r.Resolve(v.place.Ref)
+		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.location.Repo) + ".git"}
+		commit, err := r.Resolve(v.location.Ref)
 		if v.isUnborn(err) {
 			return nil
 		} else if err != nil {
@@ -58,7 +58,8 @@ func (v *visit) files() error {
 		if err != nil {
 			return err
 		}
-		if page.IsFolder = entry.Kind() == "dir"; page.IsFolder {
+		page.IsFolder = entry.Kind() == "dir"
+		if page.IsFolder {
 			return v.readFolder(r, entry, page)
 		}
 		page.File, err = readFile(r, entry, page.Path)
@@ -68,14 +69,14 @@ func (v *visit) files() error {
 		return err
 	}
 	if page.File != nil {
-		page.File.present(v.ctx, v.place, v.query.Has("source"))
+		page.File.render(v.ctx, v.location, v.query.Has("source"))
 	}
 	return v.show("files", frame{Title: page.Path, Tab: "files"}, page)
 }
 
-// isUnborn reports whether resolving failed for want of a default branch.
+// isUnborn reports whether resolving failed because the default branch does not exist.
 func (v *visit) isUnborn(err error) bool {
-	return v.place.Ref == "" && errors.Is(err, browse.ErrNotFound)
+	return v.location.Ref == "" && errors.Is(err, browse.ErrNotFound)
 }
 
 func (v *visit) readFolder(r *browse.Repository, folder browse.Entry, page *filesPage) error {
@@ -84,11 +85,11 @@ func (v *visit) readFolder(r *browse.Repository, folder browse.Entry, page *file
 		return err
 	}
 	if more {
-		page.Next = v.place.URL("", "ref", v.place.Ref, "path", page.Path, "after", entries[len(entries)-1].Name)
+		page.Next = v.location.URL("", "ref", v.location.Ref, "path", page.Path, "after", entries[len(entries)-1].Name)
 	}
 	for _, e := range entries {
 		e.Name = clip(maxNameBytes, e.Name)
-		page.Entries = append(page.Entries, listedEntry{e, v.place.File(path.Join(page.Path, e.Name))})
+		page.Entries = append(page.Entries, listedEntry{e, v.location.File(path.Join(page.Path, e.Name))})
 	}
 	slices.SortStableFunc(page.Entries, func(a, b listedEntry) int { return cmp.Compare(a.rank(), b.rank()) })
 	for _, name := range readmeNames {

@@ -55,7 +55,7 @@ func (v *visit) refs(title, namespace string) error {
 		return err
 	}
 	if more {
-		page.Next = v.place.URL(tab, "prefix", page.Prefix, "after", page.Items[len(page.Items)-1].Name)
+		page.Next = v.location.URL(tab, "prefix", page.Prefix, "after", page.Items[len(page.Items)-1].Name)
 	}
 	return v.show("refs", frame{Title: title, Tab: tab}, page)
 }

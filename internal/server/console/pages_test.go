@@ -26,7 +26,8 @@ func TestEveryLinkLeadsToAnEscapedPage(t *testing.T) {
 			}
 		}
 		for _, link := range findAll(`(?:href|src)="(/[^"]*)`, page) {
-			if link, _, _ = strings.Cut(link, "#"); !slices.Contains(queue, link) {
+			link, _, _ = strings.Cut(link, "#")
+			if !slices.Contains(queue, link) {
 				queue = append(queue, link)
 			}
 		}

@@ -30,7 +30,8 @@ func parsePatch(c browse.Change) patch {
 	p := patch{Change: c}
 	var before, after int
 	for text := range strings.Lines(c.Patch) {
-		if p.Cut = len(p.Lines) == maxPatchLines; p.Cut {
+		p.Cut = len(p.Lines) == maxPatchLines
+		if p.Cut {
 			break
 		}
 		line := patchLine{Text: clip(maxPatchLineBytes, strings.TrimRight(text[1:], "\r\n"))}

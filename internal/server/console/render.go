@@ -19,7 +19,7 @@ import (
 // A frame is what the layout shows around a page.
 type frame struct {
 	Title string
-	// Tab is the part of the navigation to mark.
+	// Tab is the part of the navigation to highlight.
 	Tab string
 
 	Grant    *auth.Grant
@@ -27,7 +27,7 @@ type frame struct {
 	Here     string
 	// At is shown only once the repository has been read, so that a refusal
 	// says nothing of it.
-	At   place
+	At   location
 	Page any
 }
 
@@ -47,7 +47,7 @@ func (v *visit) show(name string, f frame, page any) error {
 }
 
 func (v *visit) render(status int, name string, f frame, page any) error {
-	f.Grant, f.Operator, f.Here, f.At, f.Page = v.grant, isOperator(v.grant), v.r.URL.RequestURI(), v.place, page
+	f.Grant, f.Operator, f.Here, f.At, f.Page = v.grant, isOperator(v.grant), v.r.URL.RequestURI(), v.location, page
 	html, err := execute(name, "layout", f)
 	if err != nil {
 		return err
@@ -66,7 +66,8 @@ func execute(name, part string, f frame) ([]byte, error) {
 		return nil, err
 	}
 	return bytes.Map(func(c rune) rune {
-		if '\u202a' <= c && c <= '\u202e' || '\u2066' <= c && c <= '\u2069' {
+		isOverride, isIsolate := '\u202a' <= c && c <= '\u202e', '\u2066' <= c && c <= '\u2069'
+		if isOverride || isIsolate {
 			return utf8.RuneError
 		}
 		return c

@@ -35,7 +35,7 @@ func withToken(r *http.Request, token string) *http.Request {
 	return r
 }
 
-func (v *visit) admitAnyone() error {
+func (v *visit) allowAnyone() error {
 	if v.origins.Check(v.r) != nil {
 		return &access.Denial{Status: http.StatusForbidden, Reason: "a form from another site's page is refused"}
 	}
@@ -43,13 +43,13 @@ func (v *visit) admitAnyone() error {
 	return nil
 }
 
-func (v *visit) admitToken() (err error) {
+func (v *visit) requireToken() (err error) {
 	v.grant, err = v.Gate.Identify(v.r)
 	return err
 }
 
-func (v *visit) admitOperator() error {
-	if err := v.admitToken(); err != nil || isOperator(v.grant) {
+func (v *visit) requireOperator() error {
+	if err := v.requireToken(); err != nil || isOperator(v.grant) {
 		return err
 	}
 	return &access.Denial{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all repositories"}
@@ -60,13 +60,13 @@ func isOperator(g *auth.Grant) bool {
 	return g != nil && g.Allows("*", auth.Admin)
 }
 
-func (v *visit) admitReader() error {
+func (v *visit) requireReader() error {
 	v.grant, _ = v.Gate.Identify(v.r) // Someone who is refused is still signed in.
 	repo, err := wal.ParseRepo(v.r.PathValue("owner") + "/" + v.r.PathValue("name"))
 	if err != nil || len(v.query.Get("path")) > maxPathBytes {
 		return errNoPage
 	}
-	v.place = place{Repo: repo, Ref: v.query.Get("ref")}
+	v.location = location{Repo: repo, Ref: v.query.Get("ref")}
 	v.caller, err = v.Gate.Admit(v.r, repo, auth.Read)
 	return err
 }
@@ -77,7 +77,7 @@ func (v *visit) signInForm() error {
 	return v.render(http.StatusOK, "sign-in", frame{Title: "Sign in"}, signInPage{Next: v.query.Get("next")})
 }
 
-// askForToken shows the form in the place of a page. It drops a session that has
+// askForToken shows the sign-in form instead of a page. It clears a session that has
 // ended, which would otherwise keep its holder out of public repositories too.
 func (v *visit) askForToken(reason string) error {
 	page := signInPage{Next: v.r.URL.RequestURI()}
@@ -123,10 +123,11 @@ func (v *visit) setSession(token string) {
 	http.SetCookie(v.w, cookie)
 }
 
-// localURL returns the page of the console that a URL names, or else the first.
+// localURL returns the page of the console that a URL names, or else the home page.
 func localURL(next string) string {
 	u, _ := url.Parse(next)
-	if u = cmp.Or(u, &url.URL{}); !strings.HasPrefix(path.Clean(u.Path), Prefix) {
+	u = cmp.Or(u, &url.URL{})
+	if !strings.HasPrefix(path.Clean(u.Path), Prefix) {
 		return Prefix
 	}
 	return (&url.URL{Path: path.Clean(u.Path), RawQuery: u.Query().Encode()}).String()

@@ -75,8 +75,8 @@ func TestTokensDecideWhatIsSeen(t *testing.T) {
 		expect("expired", expired, http.StatusUnauthorized, home+page)
 		expect("outsider", outsider, http.StatusForbidden, home+page)
 		for _, token := range []string{"", outsider} {
-			_, present := s.visit(token, home+page)
-			if _, absent := s.visit(token, "/-/repos/acme/none"+page); strings.ReplaceAll(absent, "acme/none", "acme/web") != present {
+			_, render := s.visit(token, home+page)
+			if _, absent := s.visit(token, "/-/repos/acme/none"+page); strings.ReplaceAll(absent, "acme/none", "acme/web") != render {
 				t.Errorf("%s tells whether a repository exists", page)
 			}
 		}
@@ -105,7 +105,7 @@ func TestTokensDecideWhatIsSeen(t *testing.T) {
 func TestLiveTimelineEndsWithAccess(t *testing.T) {
 	s := newSite(t, testcluster.Config{})
 	s.setPublic("true")
-	token := s.Mint(auth.Grant{ID: "doomed"})
+	token := s.Mint(auth.Grant{ID: "to-revoke"})
 	watch := func(token string) io.Reader {
 		stream := bufio.NewReader(s.send(http.MethodGet, home+"/log/live", "", "Authorization", "Bearer "+token).Body)
 		if line, _ := stream.ReadString('\n'); !strings.HasPrefix(line, "id: ") {

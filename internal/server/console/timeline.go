@@ -36,7 +36,7 @@ type event struct {
 }
 
 func parsePosition(text string) wal.Position {
-	n, _ := strconv.ParseUint(text, 10, 64) // One that makes no sense is no limit.
+	n, _ := strconv.ParseUint(text, 10, 64) // Anything else reads as zero, which is no limit.
 	return wal.Position(n)
 }
 
@@ -55,7 +55,7 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 			page.Events = append(page.Events, event{e, others})
 		}
 		if found.Full() {
-			page.Next = v.place.URL("log", "before", fmt.Sprint(found.Through))
+			page.Next = v.location.URL("log", "before", fmt.Sprint(found.Through))
 		}
 		return nil
 	})
@@ -69,7 +69,7 @@ func (v *visit) timeline() error {
 		return err
 	}
 	if before == 0 {
-		page.Live = v.place.URL("log/live", "after", fmt.Sprint(v.place.Position))
+		page.Live = v.location.URL("log/live", "after", fmt.Sprint(v.location.Position))
 	}
 	return v.show("timeline", frame{Title: "Log", Tab: "log"}, page)
 }
@@ -94,7 +94,7 @@ func (v *visit) liveTimeline() error {
 	}
 	for err == nil && v.watching.Err() == nil {
 		if err = v.awaitEvents(); err == nil {
-			err = v.sendEvents(v.place.Position)
+			err = v.sendEvents(v.location.Position)
 		}
 	}
 	return nil
@@ -105,23 +105,23 @@ func (v *visit) sendEvents(after wal.Position) error {
 	if err != nil {
 		return err
 	}
-	rows, err := execute("timeline", "events", frame{At: v.place, Page: page})
+	rows, err := execute("timeline", "events", frame{At: v.location, Page: page})
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(timelinePart{v.place.Position, string(rows), page.Next != ""})
-	if err := cmp.Or(err, v.Gate.Readmit(v.r, v.place.Repo), v.enter(v.watchers)); err != nil {
+	data, err := json.Marshal(timelinePart{v.location.Position, string(rows), page.Next != ""})
+	if err := cmp.Or(err, v.Gate.Readmit(v.r, v.location.Repo), v.enter(v.watchers)); err != nil {
 		return err
 	}
 	v.w.Stream("text/event-stream")
-	return v.w.Send(fmt.Appendf(nil, "id: %d\ndata: %s\n\n", v.place.Position, data))
+	return v.w.Send(fmt.Appendf(nil, "id: %d\ndata: %s\n\n", v.location.Position, data))
 }
 
 // awaitEvents returns when it is time for the next part.
 func (v *visit) awaitEvents() error {
-	patience, cancel := context.WithTimeout(v.ctx, keepAliveGap)
+	waiting, cancel := context.WithTimeout(v.ctx, keepAliveGap)
 	defer cancel()
 	defer context.AfterFunc(v.watching, cancel)()
 	time.Sleep(partGap)
-	return v.caller.AwaitChange(patience, v.place.Position)
+	return v.caller.AwaitChange(waiting, v.location.Position)
 }

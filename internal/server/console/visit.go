@@ -26,10 +26,10 @@ type visit struct {
 	w     *reply.Writer
 
 	// grant is nil without a valid token, and caller outside a repository.
-	grant  *auth.Grant
-	caller *access.Caller
-	place  place
-	seat   *admit.Seat
+	grant    *auth.Grant
+	caller   *access.Caller
+	location location
+	seat     *admit.Seat
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
@@ -54,18 +54,18 @@ func (v *visit) enter(lane *admit.Lane) error {
 	return v.seat.Take(v.ctx, lane)
 }
 
-// read calls fn, perhaps more than once, with the head of the repository.
+// read calls fn, perhaps more than once, with the repository at its latest position.
 func (v *visit) read(lane *admit.Lane, fn func(*browse.Repository) error) error {
 	if err := v.enter(lane); err != nil {
 		return err
 	}
 	return browse.Read(v.ctx, v.caller, 0, func(r *browse.Repository) error {
-		v.place.describe(r)
+		v.location.describe(r)
 		return fn(r)
 	})
 }
 
-// explain returns what a visitor may be told of an error, and logs our own.
+// explain returns what a visitor may be told of an error, and logs the server's own failures.
 func (v *visit) explain(err error) (status int, reason string) {
 	if denial, ok := errors.AsType[*access.Denial](err); ok {
 		return denial.Status, denial.Reason

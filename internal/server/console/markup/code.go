@@ -27,7 +27,7 @@ var languages = sync.OnceValue(func() *chroma.LexerRegistry {
 	return registry
 })
 
-// A borrowed lexer stays with its own registry, to find the lexers that it embeds.
+// A borrowed lexer keeps its original registry, in which it finds the lexers that it embeds.
 type borrowed struct{ chroma.Lexer }
 
 func (b borrowed) SetRegistry(*chroma.LexerRegistry) chroma.Lexer { return b }
@@ -36,7 +36,7 @@ func (b borrowed) SetRegistry(*chroma.LexerRegistry) chroma.Lexer { return b }
 // language, and that can be done before ctx ends.
 func Code(ctx context.Context, name, source string) []template.HTML {
 	if len(source) <= maxHighlightBytes {
-		lines, err := confine(ctx, func() []template.HTML { return highlight(ctx, languages().Match(name), source) })
+		lines, err := runIsolated(ctx, func() []template.HTML { return highlight(ctx, languages().Match(name), source) })
 		if err == nil {
 			return lines
 		}
@@ -44,9 +44,10 @@ func Code(ctx context.Context, name, source string) []template.HTML {
 	return highlight(ctx, nil, source)
 }
 
-// highlight must be confined, unless the lexer is nil.
+// highlight must run inside runIsolated, unless the lexer is nil.
 func highlight(ctx context.Context, lexer chroma.Lexer, source string) []template.HTML {
-	if source = strings.ReplaceAll(source, "\r\n", "\n"); source != "" && !strings.HasSuffix(source, "\n") {
+	source = strings.ReplaceAll(source, "\r\n", "\n")
+	if source != "" && !strings.HasSuffix(source, "\n") {
 		source += "\n"
 	}
 	var out lineWriter
@@ -72,10 +73,12 @@ type lineWriter struct {
 func (w *lineWriter) write(class, text string) {
 	for part := range strings.Lines(text) {
 		part, ends := strings.CutSuffix(part, "\n")
-		if part = html.EscapeString(part); class != "" && part != "" {
+		part = html.EscapeString(part)
+		if class != "" && part != "" {
 			part = `<span class="` + class + `">` + part + `</span>`
 		}
-		if w.line.WriteString(part); ends {
+		w.line.WriteString(part)
+		if ends {
 			w.lines = append(w.lines, template.HTML(w.line.String()))
 			w.line.Reset()
 		}

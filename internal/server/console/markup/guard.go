@@ -14,9 +14,9 @@ import (
 const (
 	// maxTableCells bounds a document's tables, whose short rows are padded.
 	maxTableCells = 50_000
-	// maxBlockMarks bounds the marks of emphasis and links in one block, which
+	// maxBlockDelimiters bounds the delimiters of emphasis and links in one block, which
 	// are matched with each other in one step of quadratic time.
-	maxBlockMarks = 4096
+	maxBlockDelimiters = 4096
 	// maxNesting bounds quotes and lists, for the browser's sake too.
 	maxNesting = 32
 )
@@ -45,7 +45,8 @@ func (blockGuard) CanInterruptParagraph() bool { return true }
 func (g blockGuard) Open(parent ast.Node, _ text.Reader, _ parser.Context) (ast.Node, parser.State) {
 	abandonIf(g.ctx.Err())
 	for depth := 0; parent != nil; parent = parent.Parent() {
-		if depth++; depth > maxNesting {
+		depth++
+		if depth > maxNesting {
 			abandonIf(errTooLarge)
 		}
 	}
@@ -53,9 +54,9 @@ func (g blockGuard) Open(parent ast.Node, _ text.Reader, _ parser.Context) (ast.
 }
 
 type inlineGuard struct {
-	ctx   context.Context
-	block ast.Node
-	marks int
+	ctx        context.Context
+	block      ast.Node
+	delimiters int
 }
 
 func (*inlineGuard) Trigger() []byte { return []byte("*_~[]`<(! ") }
@@ -63,10 +64,11 @@ func (*inlineGuard) Trigger() []byte { return []byte("*_~[]`<(! ") }
 func (g *inlineGuard) Parse(block ast.Node, r text.Reader, _ parser.Context) ast.Node {
 	abandonIf(g.ctx.Err())
 	if block != g.block {
-		g.block, g.marks = block, 0
+		g.block, g.delimiters = block, 0
 	}
 	if bytes.IndexByte([]byte("*_~[]"), r.Peek()) >= 0 {
-		if g.marks++; g.marks > maxBlockMarks {
+		g.delimiters++
+		if g.delimiters > maxBlockDelimiters {
 			abandonIf(errTooLarge)
 		}
 	}
@@ -81,7 +83,8 @@ func (g *tableGuard) Transform(p *ast.Paragraph, r text.Reader, _ parser.Context
 		line := p.Lines().At(i)
 		columns = max(columns, bytes.Count(line.Value(r.Source()), []byte("|")))
 	}
-	if g.cells += columns * p.Lines().Len(); g.cells > maxTableCells {
+	g.cells += columns * p.Lines().Len()
+	if g.cells > maxTableCells {
 		abandonIf(errTooLarge)
 	}
 }

@@ -41,7 +41,7 @@ func Markdown(ctx context.Context, source string, links Links) (template.HTML, e
 	if len(source) > maxMarkdownBytes {
 		return "", errTooLarge
 	}
-	return confine(ctx, func() template.HTML {
+	return runIsolated(ctx, func() template.HTML {
 		d := &document{ctx: ctx, links: links}
 		abandonIf(goldmark.New(
 			goldmark.WithExtensions(

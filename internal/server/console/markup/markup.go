@@ -1,5 +1,5 @@
-// Package markup turns hostile text into safe HTML: source code into highlighted
-// lines, and Markdown into a document.
+// Package markup turns untrusted text into safe HTML: source code into highlighted
+// lines ([Code]), and Markdown into a document ([Markdown]).
 //
 // Both parsers take far more than linear time on some inputs, and neither can be
 // cancelled. So each is given little input, is made to look at the context
@@ -12,27 +12,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // maxWorkers bounds the cores that all rendering in a process can take.
 const maxWorkers = 2
 
-var workers = make(chan struct{}, maxWorkers)
+var workers = semaphore.NewWeighted(maxWorkers)
 
 var errTooLarge = errors.New("too large to render")
 
-// confine returns the result of work, unless it panics or ctx ends first.
-func confine[T any](ctx context.Context, work func() T) (T, error) {
+// runIsolated runs work in a worker's slot. It fails if work panics or ctx ends first.
+func runIsolated[T any](ctx context.Context, work func() T) (T, error) {
 	var none T
-	select {
-	case workers <- struct{}{}:
-	case <-ctx.Done():
-		return none, ctx.Err()
+	if err := workers.Acquire(ctx, 1); err != nil {
+		return none, err
 	}
 	done, failed := make(chan T, 1), make(chan error, 1)
 	go func() {
 		defer func() {
-			<-workers
+			workers.Release(1)
 			if reason := recover(); reason != nil {
 				failed <- fmt.Errorf("render: %v", reason)
 			}
@@ -49,7 +49,7 @@ func confine[T any](ctx context.Context, work func() T) (T, error) {
 	}
 }
 
-// abandonIf unwinds confined work, through a parser that has no other way out.
+// abandonIf panics out to runIsolated, since the parsers cannot be cancelled.
 func abandonIf(err error) {
 	if err != nil {
 		panic(err)

@@ -84,12 +84,13 @@ func TestWorkKeepsItsSlotUntilItStops(t *testing.T) {
 	release := make(chan struct{})
 	for range maxWorkers {
 		ctx, cancel := context.WithCancel(t.Context())
-		if _, err := confine(ctx, func() int { cancel(); <-release; return 0 }); err == nil {
+		if _, err := runIsolated(ctx, func() int { cancel(); <-release; return 0 }); err == nil {
 			t.Fatal("abandoned work gave a result")
 		}
 	}
-	if len(workers) != maxWorkers {
-		t.Errorf("%d slots are taken", len(workers))
+	if workers.TryAcquire(1) {
+		workers.Release(1)
+		t.Error("a slot is free while its work still runs")
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -5,8 +5,8 @@ import {setPulse, whileVisible} from "./console.js";
 import {Plot, element, formatBytes, formatRate, formatSeconds} from "./plot.js";
 
 const gapMillis = 2000, goneMillis = 300_000;
-// maxNamedCopies bounds the servers that are named for one repository.
-const maxNamedCopies = 8;
+// maxNamedReplicas bounds the servers that are named for one repository.
+const maxNamedReplicas = 8;
 const roles = ["primary", "follower", "relay", "resting"];
 
 const rate = name => changes => changes.reduce((sum, change) => sum + change.rate(name), 0);
@@ -71,13 +71,13 @@ function serverRow(server, change) {
 }
 
 function repoRow(repo) {
-  const copies = repo.copies.toSorted((a, b) => roles.indexOf(a.role) - roles.indexOf(b.role) || b.lag - a.lag);
-  const tags = copies.slice(0, maxNamedCopies).map(copy => roleTag(
-    copy.role,
-    copy.server + (copy.lag ? ` −${copy.lag}` : ""),
-    copy.role + (copy.parent ? `, fed by ${copy.parent}` : ""),
+  const replicas = repo.copies.toSorted((a, b) => roles.indexOf(a.role) - roles.indexOf(b.role) || b.lag - a.lag);
+  const tags = replicas.slice(0, maxNamedReplicas).map(replica => roleTag(
+    replica.role,
+    replica.server + (replica.lag ? ` −${replica.lag}` : ""),
+    replica.role + (replica.parent ? `, fed by ${replica.parent}` : ""),
   ));
-  if (copies.length > tags.length) tags.push(`and ${copies.length - tags.length} more`);
+  if (replicas.length > tags.length) tags.push(`and ${replicas.length - tags.length} more`);
   const name = element("a", {href: "/-/repos/" + repo.name}, repo.name);
   return element("tr", {}, cell("strong", name), cell("tags dim", ...tags), cell("end", repo.position));
 }
@@ -88,7 +88,7 @@ let latest = new Map();
 // lastListed keeps a server that has dropped out on the page, for goneMillis.
 const lastListed = new Map();
 
-function withTheGone(servers) {
+function withDeparted(servers) {
   const now = performance.now();
   for (const server of servers) lastListed.set(server.name, {server, time: now});
   for (const [name, {time}] of lastListed) if (now - time > goneMillis) lastListed.delete(name);
@@ -96,7 +96,7 @@ function withTheGone(servers) {
 }
 
 function show(report) {
-  report.servers = withTheGone(report.servers);
+  report.servers = withDeparted(report.servers);
   latest = new Map(report.servers.map(({name, vitals}) => {
     const last = latest.get(name);
     return [name, vitals && vitals.at === last?.vitals?.at ? last : {vitals, change: changeBetween(last?.vitals, vitals)}];
@@ -107,7 +107,7 @@ function show(report) {
   const answered = report.servers.filter(server => server.vitals).length;
   document.getElementById("summary").textContent = `${answered} of ${report.servers.length} servers answering`;
   document.getElementById("servers").replaceChildren(...report.servers.map(s => serverRow(s, latest.get(s.name).change)));
-  const none = element("tr", {}, element("td", {class: "notice", colspan: 3}, "No server has a copy of anything."));
+  const none = element("tr", {}, element("td", {class: "notice", colspan: 3}, "No server has a replica of anything."));
   document.getElementById("repos").replaceChildren(...(report.repos.length ? report.repos.map(repoRow) : [none]));
 }
 

@@ -61,7 +61,7 @@ function followTimeline(list) {
     older.hidden = false;
   }
 
-  // A browser would not connect again by itself after a refusal, which may pass.
+  // After an HTTP error a browser does not reconnect by itself, though the error may be transient.
   function connect() {
     source = new EventSource(url);
     source.onmessage = message => show(JSON.parse(message.data));

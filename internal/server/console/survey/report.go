@@ -16,7 +16,7 @@ const maxRepos = 12
 // A Report is the cluster at about one moment.
 type Report struct {
 	Servers []Server `json:"servers"`
-	// Repos has the repositories that most servers are at work on.
+	// Repos has the repositories that are active on most servers.
 	Repos []*Repo `json:"repos"`
 }
 
@@ -26,28 +26,28 @@ type Server struct {
 	URL  string `json:"url"`
 	// Vitals is nil if the server did not answer.
 	Vitals *Vitals `json:"vitals"`
-	// Roles counts the copies that it told of, and Lag is the greatest of theirs.
+	// Roles counts the replicas that it reported, and Lag is the greatest of theirs.
 	Roles map[replica.Role]int `json:"roles"`
 	Lag   wal.Position         `json:"lag"`
 }
 
-// A Repo is a repository of which some server has a copy.
+// A Repo is a repository of which some server has a replica.
 type Repo struct {
 	Name wal.Repo `json:"name"`
 	// Position is the furthest that any server knows of.
 	Position wal.Position `json:"position"`
-	Replicas []Copy       `json:"copies"`
+	Replicas []Replica    `json:"copies"`
 
 	working int
 }
 
-// A Copy is a repository on one server.
-type Copy struct {
+// A Replica is a repository on one server.
+type Replica struct {
 	Server string       `json:"server"`
 	Role   replica.Role `json:"role"`
 	Parent string       `json:"parent,omitempty"`
 	// Lag is the entries that a primary or follower has yet to apply. Other
-	// copies do not try to keep up. It includes those that were committed between
+	// replicas do not try to keep up. It includes those that were committed between
 	// one server's answer and another's.
 	Lag wal.Position `json:"lag"`
 }
@@ -60,9 +60,9 @@ func compile(members []cluster.Member, answers []*answer) *Report {
 		server := Server{Name: member.Name, URL: member.URL, Roles: map[replica.Role]int{}}
 		if a := answers[i]; a != nil {
 			server.Vitals = &a.Vitals
-			for _, standing := range a.Standings {
-				server.Roles[standing.Role]++
-				server.Lag = max(server.Lag, repos[standing.Repo].add(member.Name, standing))
+			for _, status := range a.Statuses {
+				server.Roles[status.Role]++
+				server.Lag = max(server.Lag, repos[status.Repo].add(member.Name, status))
 			}
 		}
 		report.Servers = append(report.Servers, server)
@@ -80,7 +80,7 @@ func reposOf(answers []*answer) map[wal.Repo]*Repo {
 		if a == nil {
 			continue
 		}
-		for _, s := range a.Standings {
+		for _, s := range a.Statuses {
 			if repos[s.Repo] == nil {
 				repos[s.Repo] = &Repo{Name: s.Repo}
 			}
@@ -93,10 +93,10 @@ func reposOf(answers []*answer) map[wal.Repo]*Repo {
 func (r *Repo) add(server string, s replica.Status) (lag wal.Position) {
 	if s.Role == replica.Primary || s.Role == replica.Follower {
 		r.working++
-		if s.Position > 0 { // A server can commit without a copy.
+		if s.Position > 0 { // A server can commit without a replica.
 			lag = r.Position - s.Position
 		}
 	}
-	r.Replicas = append(r.Replicas, Copy{Server: server, Role: s.Role, Parent: s.Parent, Lag: lag})
+	r.Replicas = append(r.Replicas, Replica{Server: server, Role: s.Role, Parent: s.Parent, Lag: lag})
 	return lag
 }

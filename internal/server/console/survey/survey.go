@@ -1,4 +1,4 @@
-// Package survey asks every server how it is doing.
+// Package survey gathers every server's metrics for the console. Start with [Surveyor.Report].
 //
 // It keeps no history and has no timer, so it costs nothing while nobody looks.
 // A report holds running totals. Whoever wants rates compares two reports, which
@@ -24,7 +24,7 @@ const (
 	maxCalls      = 32
 	callTimeout   = time.Second
 	surveyTimeout = 3 * time.Second
-	// reuseTime is how long a report serves all who look.
+	// reuseTime is how long a report is cached.
 	reuseTime = time.Second
 )
 
@@ -38,9 +38,9 @@ type Peers interface {
 
 // Config is what a Surveyor depends on.
 type Config struct {
-	Peers     Peers
-	Metrics   prometheus.Gatherer
-	Standings func(limit int) []replica.Status
+	Peers    Peers
+	Metrics  prometheus.Gatherer
+	Statuses func(limit int) []replica.Status
 }
 
 // A Surveyor takes surveys, and answers those of its peers.

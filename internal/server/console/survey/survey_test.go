@@ -17,11 +17,11 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// fakePeers are "s0", which is this server, and others that say their standings.
+// fakePeers are "s0", which is this server, and others that say their statuses.
 // Those that have none hang.
 type fakePeers struct {
 	size        int
-	standings   map[string]replica.Status
+	statuses    map[string]replica.Status
 	calls, open atomic.Int64
 	tooMany     atomic.Bool
 }
@@ -43,24 +43,24 @@ func (p *fakePeers) Call(ctx context.Context, to cluster.Member, _ string, _ []b
 		p.tooMany.Store(true)
 	}
 	defer p.open.Add(-1)
-	if standing, ok := p.standings[to.Name]; ok {
-		return json.Marshal(answer{Standings: []replica.Status{standing}})
+	if status, ok := p.statuses[to.Name]; ok {
+		return json.Marshal(answer{Statuses: []replica.Status{status}})
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func newSurveyor(peers *fakePeers, metrics *prometheus.Registry) *Surveyor {
-	return New(Config{Peers: peers, Metrics: metrics, Standings: func(int) []replica.Status { return nil }})
+	return New(Config{Peers: peers, Metrics: metrics, Statuses: func(int) []replica.Status { return nil }})
 }
 
 func TestLagIsBehindTheFurthestKnownPosition(t *testing.T) {
-	report := newSurveyor(&fakePeers{size: 4, standings: map[string]replica.Status{
+	report := newSurveyor(&fakePeers{size: 4, statuses: map[string]replica.Status{
 		"s1": {Repo: "a/b", Role: replica.Primary, Position: 9, Known: 10},
 		"s2": {Repo: "a/b", Role: replica.Follower, Position: 7, Known: 7, Parent: "s1"},
 		"s3": {Repo: "a/b", Role: replica.Resting, Position: 1, Known: 1},
 	}}, prometheus.NewRegistry()).Report()
-	want := []Copy{{"s1", replica.Primary, "", 1}, {"s2", replica.Follower, "s1", 3}, {"s3", replica.Resting, "", 0}}
+	want := []Replica{{"s1", replica.Primary, "", 1}, {"s2", replica.Follower, "s1", 3}, {"s3", replica.Resting, "", 0}}
 	if got := report.Repos[0]; got.Position != 10 || !reflect.DeepEqual(got.Replicas, want) || report.Servers[2].Lag != 3 {
 		t.Errorf("%+v\n%+v", got, report.Servers)
 	}

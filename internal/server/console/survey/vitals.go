@@ -9,8 +9,8 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// maxStandings bounds the copies that one server tells of.
-const maxStandings = 32
+// maxStatuses bounds the replicas that one server reports.
+const maxStatuses = 32
 
 // Vitals are some of one server's metrics, under the names in [sources].
 type Vitals struct {
@@ -21,13 +21,13 @@ type Vitals struct {
 	Histograms map[string][]Bucket `json:"histograms"`
 }
 
-// A Bucket is a number of seconds, and how many things took no longer.
+// A Bucket is a histogram's upper bound in seconds, and its cumulative count.
 type Bucket [2]float64
 
 // An answer is what a server says of itself.
 type answer struct {
-	Vitals    Vitals
-	Standings []replica.Status
+	Vitals   Vitals
+	Statuses []replica.Status
 }
 
 // A source adds up the series of a metric: all, or those with one of some labels.
@@ -71,7 +71,7 @@ func (s *Surveyor) measure() *answer {
 			}
 		}
 	}
-	return &answer{v, s.Standings(maxStandings)}
+	return &answer{v, s.Statuses(maxStatuses)}
 }
 
 // add relies on a series being of one type, and reading as zero for the others.

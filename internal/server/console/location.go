@@ -10,8 +10,8 @@ import (
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
-// A place is where in a repository a visitor is. It makes the links from there.
-type place struct {
+// A location is where in a repository a visitor is. It makes the links from there.
+type location struct {
 	Repo wal.Repo
 	// Ref is the revision that was asked for, or empty for the default branch.
 	Ref string
@@ -22,27 +22,27 @@ type place struct {
 	Public        bool
 }
 
-func (p *place) describe(r *browse.Repository) {
+func (p *location) describe(r *browse.Repository) {
 	p.DefaultBranch, p.Position, p.Public = r.DefaultBranch(), r.Position, r.Now.Settings.PublicRead
 }
 
 // URL returns a page of the repository. Its parameters are names and values in
 // turn, of which the empty ones are left out.
-func (p place) URL(page string, parameters ...string) string {
+func (p location) URL(page string, parameters ...string) string {
 	return link(strings.TrimSuffix("repos/"+string(p.Repo)+"/"+page, "/"), parameters...)
 }
 
 // File returns the page of a file or folder at this revision.
-func (p place) File(path string) string { return p.URL("", "ref", p.Ref, "path", path) }
+func (p location) File(path string) string { return p.URL("", "ref", p.Ref, "path", path) }
 
 // Raw returns the download of a file at this revision.
-func (p place) Raw(path string) string { return p.URL("raw", "ref", p.Ref, "path", path) }
+func (p location) Raw(path string) string { return p.URL("raw", "ref", p.Ref, "path", path) }
 
 // Commit returns the page of a commit.
-func (p place) Commit(id git.ID) string { return p.URL("commits/" + id.String()) }
+func (p location) Commit(id git.ID) string { return p.URL("commits/" + id.String()) }
 
 // Revision returns the short name of what is being shown.
-func (p place) Revision() string {
+func (p location) Revision() string {
 	if id, err := git.ParseID(p.Ref); err == nil {
 		return shortID(id)
 	}
@@ -53,7 +53,7 @@ func (p place) Revision() string {
 type crumb struct{ Name, URL string }
 
 // Crumbs returns the steps to a path, the repository's root first.
-func (p place) Crumbs(path string) []crumb {
+func (p location) Crumbs(path string) []crumb {
 	// maxCrumbs keeps the links of a deep path from growing as its square.
 	const maxCrumbs = 24
 	_, name, _ := strings.Cut(string(p.Repo), "/")

@@ -20,7 +20,7 @@ const (
 	maxShownLines = 20_000
 	// maxImageBytes bounds a file that is shown as a picture.
 	maxImageBytes = 8 << 20
-	// markupTimeout is how long a page waits before it settles for plain text.
+	// markupTimeout is how long a page waits before it falls back to plain text.
 	markupTimeout = 2 * time.Second
 )
 
@@ -31,11 +31,11 @@ var imageTypes = map[string]string{
 
 func extension(name string) string { return strings.ToLower(path.Ext(name)) }
 
-// A file is shown in one way: as a Notice, an image, a Document or Lines.
+// A file is shown in one of four ways: as a Message, an image, a Document or Lines.
 type file struct {
 	browse.Entry
 	Path     string
-	Notice   string
+	Message  string
 	IsImage  bool
 	Document template.HTML
 	Lines    []template.HTML
@@ -47,13 +47,13 @@ func readFile(r *browse.Repository, entry browse.Entry, path string) (*file, err
 	f := &file{Entry: entry, Path: path}
 	switch {
 	case entry.Kind() == "submodule":
-		f.Notice = "This is a submodule, at commit " + entry.ID.String() + "."
+		f.Message = "This is a submodule, at commit " + entry.ID.String() + "."
 	case entry.Size == 0:
-		f.Notice = "This file is empty."
+		f.Message = "This file is empty."
 	case entry.Kind() == "file" && imageTypes[extension(path)] != "" && entry.Size <= maxImageBytes:
 		f.IsImage = true
 	case entry.Size > maxShownBytes:
-		f.Notice = "This file is too large to show."
+		f.Message = "This file is too large to show."
 	default:
 		content, err := r.Content(entry, maxShownBytes)
 		if err != nil {
@@ -67,11 +67,11 @@ func readFile(r *browse.Repository, entry browse.Entry, path string) (*file, err
 func (f *file) setContent(content []byte) {
 	switch text := string(content); {
 	case browse.IsBinary(content):
-		f.Notice = "This file is binary."
+		f.Message = "This file is binary."
 	case f.Kind() == "symlink":
-		f.Notice = "This is a symbolic link to " + clip(maxNameBytes, text)
+		f.Message = "This is a symbolic link to " + clip(maxNameBytes, text)
 	case strings.Count(text, "\n") > maxShownLines:
-		f.Notice = "This file has too many lines to show."
+		f.Message = "This file has too many lines to show."
 	default:
 		f.text = text
 	}
@@ -82,15 +82,15 @@ func (f *file) IsMarkdown() bool {
 	return f.text != "" && (extension(f.Path) == ".md" || extension(f.Path) == ".markdown")
 }
 
-// present does the slow part of showing a file, which needs no snapshot.
-func (f *file) present(ctx context.Context, at place, asSource bool) {
+// render does the slow part of showing a file, which needs no snapshot.
+func (f *file) render(ctx context.Context, at location, asSource bool) {
 	if f.text == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, markupTimeout)
 	defer cancel()
 	if f.IsMarkdown() && !asSource {
-		f.Document, _ = markup.Markdown(ctx, f.text, f.links(at)) // The source will do instead.
+		f.Document, _ = markup.Markdown(ctx, f.text, f.links(at)) // On failure, the source is shown.
 	}
 	if f.Document == "" {
 		f.Lines = markup.Code(ctx, clip(maxNameBytes, f.Name), f.text)
@@ -98,7 +98,7 @@ func (f *file) present(ctx context.Context, at place, asSource bool) {
 }
 
 // links keeps a document's paths inside its repository, at its revision.
-func (f *file) links(at place) markup.Links {
+func (f *file) links(at location) markup.Links {
 	resolve := func(target string) string {
 		if !path.IsAbs(target) {
 			target = path.Join("/", path.Dir(f.Path), target)
@@ -116,10 +116,10 @@ func (f *file) links(at place) markup.Links {
 	}
 }
 
-// raw sends a file of any size, in such a way that no browser makes a page of it.
+// raw sends a file of any size as a download, which no browser renders as a page.
 func (v *visit) raw() error {
 	return v.read(v.Lanes.Bulk, func(r *browse.Repository) error {
-		commit, err := r.Resolve(v.place.Ref)
+		commit, err := r.Resolve(v.location.Ref)
 		if err != nil {
 			return err
 		}
