@@ -39,13 +39,13 @@ type pointer struct {
 }
 
 type batchAnswer struct {
-	Transfer string   `json:"transfer"`
-	Objects  []advice `json:"objects"`
+	Transfer string         `json:"transfer"`
+	Objects  []objectAnswer `json:"objects"`
 }
 
-// An advice says what to do about one object: nothing, if it has neither actions
-// nor an error.
-type advice struct {
+// An objectAnswer says what to do about one object: nothing, if it has neither
+// actions nor an error.
+type objectAnswer struct {
 	pointer
 	Authenticated bool              `json:"authenticated,omitempty"`
 	Actions       map[string]action `json:"actions,omitempty"`
@@ -79,13 +79,13 @@ func readBatch(body io.Reader) (*batchRequest, error) {
 	return b, nil
 }
 
-// admitBatch needs the body to know what access to ask for. It waits for one only
-// from a reader, and counts the wait against that reader's share of the server.
+// admitBatch needs the body to know what access to ask for. It first requires read
+// access, so that the wait for the body is charged to a known account.
 func (x *exchange) admitBatch() (*batchRequest, error) {
 	if err := x.admit(auth.Read); err != nil {
 		return nil, err
 	}
-	request, err := readBatch(promptBody{x})
+	request, err := readBatch(requestBody{x})
 	if err != nil || request.Operation != "upload" {
 		return request, err
 	}
@@ -104,14 +104,14 @@ func (x *exchange) batch() error {
 	}
 	objects, maxBytes, err := x.lookUp(request)
 	if err == nil && request.Operation == "upload" {
-		err = x.check(objects)
+		err = x.verify(objects)
 	}
 	if err != nil {
 		return err
 	}
-	answer := batchAnswer{Transfer: "basic", Objects: make([]advice, len(objects))}
+	answer := batchAnswer{Transfer: "basic", Objects: make([]objectAnswer, len(objects))}
 	for i, p := range request.Objects {
-		answer.Objects[i] = x.advise(request.Operation, p, objects[i], maxBytes)
+		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], maxBytes)
 	}
 	x.reply(http.StatusOK, answer)
 	return nil
@@ -147,10 +147,10 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, maxBytes in
 	return objects, store.maxBytes, group.Wait()
 }
 
-// check reads as many of the objects as it can afford, and marks those that are
-// damaged, before a client is told that it need not send them. The rest are marked
-// when a download finds the damage.
-func (x *exchange) check(objects []*object) error {
+// verify reads up to maxCheckBytes of the objects, and marks those that are damaged,
+// before a client is told that it need not send them. The rest are marked when a
+// download finds the damage.
+func (x *exchange) verify(objects []*object) error {
 	var chosen []*object
 	left := int64(maxCheckBytes)
 	for _, o := range objects {
@@ -179,16 +179,16 @@ func (x *exchange) check(objects []*object) error {
 	return group.Wait()
 }
 
-func (x *exchange) advise(operation string, p pointer, stored *object, maxBytes int64) advice {
-	refused := func(code int, format string, args ...any) advice {
-		return advice{pointer: p, Error: &objectError{code, fmt.Sprintf(format, args...)}}
+func (x *exchange) answerFor(operation string, p pointer, stored *object, maxBytes int64) objectAnswer {
+	refused := func(code int, format string, args ...any) objectAnswer {
+		return objectAnswer{pointer: p, Error: &objectError{code, fmt.Sprintf(format, args...)}}
 	}
 	upload := operation == "upload"
 	switch {
 	case !validOID(p.OID) || p.Size < 0:
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
 	case upload && stored != nil && stored.size == p.Size && !stored.marked:
-		return advice{pointer: p}
+		return objectAnswer{pointer: p}
 	case upload && p.Size > maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", maxBytes)
 	case !upload && stored == nil:
@@ -197,10 +197,10 @@ func (x *exchange) advise(operation string, p pointer, stored *object, maxBytes 
 		return refused(http.StatusUnprocessableEntity,
 			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all", stored.size, p.Size)
 	}
-	return advice{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}
+	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}
 }
 
-// actionFor sends the client back the way it came, with the token that it brought.
+// actionFor returns an object's URL on the host that the client used, with the client's own token.
 func (x *exchange) actionFor(oid string) action {
 	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
 	a := action{Href: href.String()}

@@ -27,7 +27,7 @@ func wanted(t *testing.T, s *testcluster.Server, token, repo, content string) bo
 // damage replaces the bucket's bytes of an object.
 func damage(t *testing.T, c *testcluster.Cluster, content, with string) {
 	t.Helper()
-	b := buckettest.Open(t, c.Bucket, "rot")
+	b := buckettest.Open(t, c.Bucket, "bad")
 	keys, err := b.List(t.Context(), wal.DataPrefix, "", 1000)
 	for _, o := range keys {
 		if strings.Contains(o.Key, oidOf(content)) && o.Size > 0 {
@@ -73,7 +73,7 @@ func TestDamagedObjectIsNeverServedWhole(t *testing.T) {
 	s, small, large := c.Servers[0], noise(1, 100), noise(2, 9<<20)
 	for _, content := range []string{small, large} {
 		put(t, s, c.Token, "acme/web", content, http.StatusOK)
-		damage(t, c, content, "rot"+content[3:])
+		damage(t, c, content, "bad"+content[3:])
 	}
 	get(t, s, c.Token, "acme/web", small, http.StatusInternalServerError)
 

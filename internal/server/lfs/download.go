@@ -29,7 +29,7 @@ func (x *exchange) download(oid string) error {
 		return refuse(http.StatusNotFound, "no such object")
 	}
 	if object.size > maxLightBytes && x.r.Method == http.MethodGet {
-		// It mostly waits, for the bucket and for the client.
+		// A long download mostly waits for the bucket or the client, so it takes memory but no lane.
 		err = x.seat.Reserve(ctx, min(readBytes, object.size))
 	} else {
 		err = x.seat.Take(ctx, x.Lanes.Light)
@@ -73,7 +73,8 @@ func resumesAt(ranges string, size int64) int64 {
 	span, inBytes := strings.CutPrefix(ranges, "bytes=")
 	first, last, isSpan := strings.Cut(span, "-")
 	from, err := strconv.ParseInt(first, 10, 64)
-	if !inBytes || !isSpan || err != nil || from >= size || last != "" && last != strconv.FormatInt(size-1, 10) {
+	toEnd := last == "" || last == strconv.FormatInt(size-1, 10)
+	if !inBytes || !isSpan || err != nil || from >= size || !toEnd {
 		return 0
 	}
 	return from

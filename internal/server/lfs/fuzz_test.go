@@ -26,7 +26,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add([]byte(`{"operation":"upload","objects":[{"oid":"`+strings.Repeat("a", 64)+`","size":1}]}`), "bytes=5-9", int64(10))
 	f.Fuzz(func(t *testing.T, body []byte, text string, size int64) {
 		Match(&http.Request{URL: &url.URL{Path: text}})
-		if from := resumesAt(text, size); from < 0 || from > 0 && from >= size {
+		if from := resumesAt(text, size); from < 0 || (from > 0 && from >= size) {
 			t.Errorf("%q of %d bytes resumes at %d", text, size, from)
 		}
 		batch, err := readBatch(bytes.NewReader(body))

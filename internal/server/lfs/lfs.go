@@ -1,11 +1,12 @@
-// Package lfs serves Git LFS: the batch API and the basic transfer.
+// Package lfs serves Git LFS: the batch API (batch.go) and the basic transfer
+// (upload.go, download.go). Start with [Handler.Serve].
 //
-// An object is one key in the bucket, named by its SHA-256, by the incarnation of
-// the repository that it was uploaded to, and by the position of that repository's
-// log at the time. Neither the log nor any copy has to know of it. Every request
-// first confirms which incarnation has the name now, which keeps a deleted
-// repository's objects from whoever takes the name next. The position keeps a
-// parent's later objects from its forks.
+// An object is one key in the bucket (store.go), named by its SHA-256, by the
+// incarnation of the repository that it was uploaded to, and by the position of that
+// repository's log at the time. Neither the log nor any replica has to know of it.
+// Every request first confirms which incarnation has the name now, which hides a
+// deleted repository's objects from whoever takes the name next. The position hides
+// a parent's later objects from its forks.
 //
 // Only bytes whose hash has been checked are written. They are checked again when
 // they are read, and an object that the bucket has damaged can be pushed again.
@@ -91,7 +92,7 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 	}()
 	switch err := x.serve(route); {
 	case errors.Is(err, bucket.ErrUnavailable) && r.Method == http.MethodPut:
-		// The reason leaves first, since the rest of an upload may be long in coming.
+		// Answer first, since the rest of an upload may take long to arrive.
 		x.w.Header().Set("Connection", "close")
 		x.fail(err)
 		_ = http.NewResponseController(w).Flush() // A client that has gone needs no answer.
@@ -102,7 +103,7 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 	}
 }
 
-// linger reads on for a moment, so that a client which is still sending sees its
+// linger keeps reading for a moment, so that a client which is still sending sees its
 // answer before the connection is reset.
 func linger(body io.Reader) {
 	buffer := make([]byte, 32<<10)
@@ -121,7 +122,7 @@ func (x *exchange) serve(route Route) (err error) {
 	switch method := x.r.Method; {
 	case kind == "locks":
 		return refuse(http.StatusNotImplemented, "Kedge does not support LFS locks")
-	case kind != "objects" || rest != "batch" && !validOID(rest):
+	case kind != "objects" || (rest != "batch" && !validOID(rest)):
 		return refuse(http.StatusNotFound, "no such LFS endpoint")
 	case rest == "batch" && method == http.MethodPost:
 		return x.batch()
@@ -146,9 +147,9 @@ func refuse(status int, format string, args ...any) error {
 }
 
 func (x *exchange) fail(err error) {
-	denial, theirs := errors.AsType[*access.Denial](err)
+	denial, byClient := errors.AsType[*access.Denial](err)
 	switch {
-	case theirs:
+	case byClient:
 	case errors.Is(err, errDamaged):
 		x.warn(err)
 		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() +

@@ -116,7 +116,7 @@ func TestForkHasOnlyTheObjectsThatItWasForkedWith(t *testing.T) {
 	admin(t, c, "repo", "fork", "ann/web", "bob/web")
 	put(t, other, c.Token, "ann/web", "fork's secret", http.StatusOK)
 
-	check := func() {
+	verify := func() {
 		t.Helper()
 		for _, repo := range []string{"ann/web", "bob/web"} {
 			get(t, s, c.Token, repo, "before", http.StatusOK)
@@ -135,7 +135,7 @@ func TestForkHasOnlyTheObjectsThatItWasForkedWith(t *testing.T) {
 			t.Errorf("verify says %s: %v", out, err)
 		}
 	}
-	check()
+	verify()
 
 	// What no fork can see goes with the repository that it was uploaded to.
 	put(t, other, c.Token, "acme/web", "last", http.StatusOK)
@@ -145,5 +145,5 @@ func TestForkHasOnlyTheObjectsThatItWasForkedWith(t *testing.T) {
 		usage, err := c.Store.Usage(t.Context(), "kedge/data/acme/web/lfs/")
 		return err == nil && usage.Objects < 3
 	})
-	check()
+	verify()
 }

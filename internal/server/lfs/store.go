@@ -20,7 +20,7 @@ const (
 	defaultMaxBytes = 64 << 30
 	// readBytes is the size of one read of the bucket, and so of a reader's memory.
 	readBytes = 8 << 20
-	// maxCheckBytes bounds what one request reads only to check it. A client hears
+	// maxCheckBytes bounds what one request reads only to verify it. A client receives
 	// nothing meanwhile, and gives up after 30 s.
 	maxCheckBytes = 256 << 20
 )
@@ -46,8 +46,8 @@ type object struct {
 	bucket bucket.Bucket
 	key    wal.LFSKey
 	size   int64
-	// marked says that a reader found it damaged. That is only advice, since a mark
-	// can land after a repair. It makes the next push send the object again.
+	// marked says that a reader found it damaged and stored a marker key. That is only a hint,
+	// since a marker can land after a repair. It makes the next push send the object again.
 	marked bool
 }
 
@@ -99,9 +99,9 @@ func (s store) find(ctx context.Context, oid string) (*object, error) {
 	return nil, nil
 }
 
-// findIn goes by the earliest stamp. Uploads that race can leave later ones too.
+// findIn takes the key with the earliest position. Uploads that race can leave later ones too.
 func (s store) findIn(ctx context.Context, a wal.Ancestor, oid string) (found *object, err error) {
-	const enough = 4 // The object and its mark, after marks of objects that were lost.
+	const enough = 4 // The object and its marker, after markers of objects that were lost.
 	listed, err := s.bucket.List(ctx, a.LFSPrefix()+oid, "", enough)
 	if err != nil {
 		return nil, fmt.Errorf("look up %s: %w", oid, err)
@@ -153,9 +153,9 @@ func (o *object) setMark(ctx context.Context, damaged bool) {
 	o.marked = damaged
 }
 
-// copyTo writes an object to w from an offset on. It holds back the last piece, and
-// returns errDamaged, unless the whole object has its hash. Only what a client asks
-// for from far into an unmarked object is left to that client to check.
+// copyTo writes an object to w from an offset on. It writes the last piece only if
+// the whole object has its hash, and otherwise returns errDamaged. The exception is a
+// download that resumes far into an unmarked object: the client must check that.
 func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
 	at, checked := int64(0), from <= maxCheckBytes || o.marked
 	if !checked {
@@ -169,7 +169,8 @@ func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
 		}
 		hash.Write(piece)
 		end := at + int64(len(piece))
-		if last = end == o.size; last && checked {
+		last = end == o.size
+		if last && checked {
 			damaged := hex.EncodeToString(hash.Sum(nil)) != o.key.OID
 			o.setMark(ctx, damaged)
 			if damaged {

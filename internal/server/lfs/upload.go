@@ -51,7 +51,7 @@ func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
 	ctx, done := bucket.Wait(x.r.Context())
 	defer done()
 	hash := sha256.New()
-	size, err := io.Copy(io.MultiWriter(untilDone{ctx}, dst, hash), io.LimitReader(promptBody{x}, maxBytes+1))
+	size, err := io.Copy(io.MultiWriter(untilDone{ctx}, dst, hash), io.LimitReader(requestBody{x}, maxBytes+1))
 	switch sum := hex.EncodeToString(hash.Sum(nil)); {
 	case err != nil:
 		return err
@@ -79,7 +79,7 @@ func (x *exchange) createIfAbsent(ctx context.Context) (store, error) {
 	if before.Life == wal.Alive {
 		return x.storeOf(before), nil
 	}
-	// It does not matter whether this entry creates it or a rival's does.
+	// It does not matter whether this entry creates it or a concurrent one does.
 	if _, err := x.caller.Propose(ctx, before.State, wal.Entry{Create: &wal.Create{}}); err != nil {
 		return store{}, err
 	}

@@ -21,7 +21,7 @@ func (x *exchange) version() int {
 	return 0
 }
 
-// listForFetch answers the first request of a fetch.
+// listForFetch answers GET info/refs?service=git-upload-pack, the first request of a fetch.
 func (x *exchange) listForFetch() error {
 	if x.version() == 2 {
 		if err := x.checkExists(); err != nil {
@@ -32,7 +32,7 @@ func (x *exchange) listForFetch() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
-		repo := x.show(s)
+		repo := x.viewOf(s)
 		return x.inLane(x.listingLane(repo, ""), func() error { return upload.AdvertiseV0(x.w, repo) })
 	})
 }
@@ -56,14 +56,15 @@ func (x *exchange) checkExists() error {
 	return x.withSnapshot(x.caller.Read, func(*replica.Snapshot) error { return nil })
 }
 
-// fetch answers a listing or a round of negotiation, perhaps with a pack.
+// fetch answers POST git-upload-pack: a listing in protocol v2, or a round of
+// negotiation, perhaps with a pack.
 func (x *exchange) fetch() error {
 	body, err := x.decode(x.rawBody())
 	if err != nil {
 		return err
 	}
-	lines := &lines{x: x, source: body, freeBytes: maxShortFetchBytes}
-	request, err := upload.ReadRequest(lines, x.version())
+	limited := &reservingReader{x: x, source: body, freeBytes: maxShortFetchBytes}
+	request, err := upload.ReadRequest(limited, x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil
@@ -72,9 +73,9 @@ func (x *exchange) fetch() error {
 	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
-		repo := x.show(s)
+		repo := x.viewOf(s)
 		return x.inLane(x.fetchLane(repo, request), func() error {
-			if err := x.noticeFetched(s, request); err != nil {
+			if err := x.touchFetched(s, request); err != nil {
 				return err
 			}
 			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, s.UploadCache())
@@ -82,7 +83,7 @@ func (x *exchange) fetch() error {
 	})
 }
 
-func (x *exchange) fetchLane(repo shown, request *upload.Request) *admit.Lane {
+func (x *exchange) fetchLane(repo viewedRepo, request *upload.Request) *admit.Lane {
 	switch {
 	case request.Command == upload.CommandListRefs && request.Prefixes == nil:
 		return x.listingLane(repo, "")

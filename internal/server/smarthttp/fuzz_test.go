@@ -20,7 +20,8 @@ func (c *commands) encode() (body []byte) {
 	for _, u := range c.updates {
 		body = pktline.Appendf(body, "%s %s %s\x00%s\n", u.Old, u.New, u.Name, strings.Join(c.capabilities, " "))
 	}
-	if body = append(body, pktline.Flush...); !c.wants("push-options") {
+	body = append(body, pktline.Flush...)
+	if !c.wants("push-options") {
 		return body
 	}
 	for _, option := range c.options {
@@ -70,7 +71,7 @@ func TestMatch(t *testing.T) {
 		"/acme/web.git/info/lfs/objects/batch":     {},
 	} {
 		path, query, _ := strings.Cut(target, "?")
-		if got, ok := match(path, query); ok != (want != Route{}) || ok && got != want {
+		if got, ok := match(path, query); ok != (want != Route{}) || (ok && got != want) {
 			t.Errorf("%s: got %+v, %v", target, got, ok)
 		}
 	}

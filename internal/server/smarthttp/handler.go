@@ -1,9 +1,22 @@
 // Package smarthttp speaks Git's smart HTTP protocol to stock clients.
 //
-// A push is two requests: a listing (listing.go) and the push itself
-// (receive.go). A fetch is a listing and one or more rounds of negotiation, all
-// answered by package upload (fetch.go). Each request stands alone, so each may
-// go to a different server.
+// [Match] recognises a request (route.go). [Handler.Serve] checks its token, and
+// then dispatches it to one of four methods:
+//
+//	push   GET  info/refs?service=git-receive-pack   listForPush in pushlisting.go
+//	       POST git-receive-pack                     receivePush in push.go
+//	fetch  GET  info/refs?service=git-upload-pack    listForFetch in fetch.go
+//	       POST git-upload-pack                      fetch in fetch.go
+//
+// A push begins in push.go, which parses its commands (pushcommands.go), has package
+// repo/push check the pack and commit it to the log, and reports the result
+// (pushreport.go). A fetch begins in fetch.go, which takes a confirmed snapshot from
+// the replica, filters its refs (view.go), and has package git/upload negotiate and
+// send the pack.
+//
+// Each request stands alone, so each may go to a different server. A server whose
+// replica is cold relays the request to one that has it warm (relay*.go). A first
+// reader can skip that, as it changes no answer.
 package smarthttp
 
 import (
@@ -42,10 +55,10 @@ type Handler struct {
 	Limits  ingest.Limits
 	Log     *slog.Logger
 
-	heldBlocks atomic.Int64
+	bufferBlocks atomic.Int64
 }
 
-// An exchange is one request from a caller who has been admitted.
+// An exchange is one request and its answer.
 type exchange struct {
 	*Handler
 	Route
@@ -89,30 +102,32 @@ func (x *exchange) serve() error {
 	x.seat.Identify(x.caller.Account())
 	x.view = newView(x.Route.view, x.caller.Grant)
 
-	return x.relayOr(x.answerHere)
+	return x.relayOr(x.dispatch)
 }
 
-func (x *exchange) answerHere() error {
+// dispatch answers the request on this server.
+func (x *exchange) dispatch() error {
 	switch {
 	case x.service == receivePack && x.listing:
 		return x.listForPush()
 	case x.service == receivePack:
-		return x.receive()
+		return x.receivePush()
 	case x.listing:
 		return x.listForFetch()
 	}
 	return x.fetch()
 }
 
-// fail tells the client of an error, in whatever way will reach a person.
+// fail reports an error in a form that the client will show to its user.
 func (x *exchange) fail(err error) {
 	status, message := x.explain(err)
+	unavailable := status == http.StatusServiceUnavailable && !cluster.Relayed(x.r)
 	switch {
 	case x.w.begun:
-		// Only breaking the connection keeps half an answer from passing for whole.
+		// Abort the connection, so that the client cannot take a part for the whole.
 		x.w.Flush()
 		panic(http.ErrAbortHandler)
-	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusServiceUnavailable && !cluster.Relayed(x.r)):
+	case x.Kind() == "fetch" && (status == http.StatusNotFound || unavailable):
 		// Git does not show the body of a failed POST. A server that relays needs
 		// the status, to know that it should ask elsewhere.
 		x.w.sendError(message)
@@ -124,7 +139,7 @@ func (x *exchange) fail(err error) {
 	}
 }
 
-// explain returns what a client may be told of an error, and logs our own.
+// explain returns what a client may be told of an error, and logs the server's own failures.
 func (x *exchange) explain(err error) (status int, message string) {
 	if denial, ok := errors.AsType[*access.Denial](err); ok {
 		return denial.Status, denial.Reason
@@ -144,8 +159,8 @@ func (x *exchange) withSnapshot(take replica.Source, answer func(*replica.Snapsh
 }
 
 // listingLane returns the lane for a listing of the refs with the prefixes.
-func (x *exchange) listingLane(repo shown, prefixes ...string) *admit.Lane {
-	if repo.many(prefixes...) {
+func (x *exchange) listingLane(repo viewedRepo, prefixes ...string) *admit.Lane {
+	if repo.hasManyRefs(prefixes...) {
 		return x.Lanes.Listing
 	}
 	return x.Lanes.Light

@@ -15,18 +15,18 @@ import (
 )
 
 const (
-	// A warm server is given up after relayPatience, and for a push the time that its
+	// A warm server is given up after relayTimeout, plus for a push the time that its
 	// bytes need at relayBytesPerSecond. This server answers by itself once maxRelays
-	// have failed, or they have taken relayPatience together. Storage may be out for
-	// all, and the client must hear that within 15 s: after 2 s for its challenge, this,
-	// and 8 s for a read of the index.
-	relayPatience       = 3 * time.Second
+	// have failed, or they have taken relayTimeout together. Storage may be down for
+	// all, and the client must hear that within 15 s: 2 s for its 401 challenge, this
+	// timeout, and 8 s for a read of the index.
+	relayTimeout        = 3 * time.Second
 	relayBytesPerSecond = 1 << 20
 	maxRelays           = 3
 	// relayStallTime is how long a warm server that is running may say nothing.
-	relayStallTime   = 30 * time.Second
-	relayBufferBytes = 64 << 10
-	// relaySlackBytes is room for what a request holds besides a pack.
+	relayStallTime  = 30 * time.Second
+	relayChunkBytes = 64 << 10
+	// relaySlackBytes is room for what a request contains besides a pack.
 	relaySlackBytes = 256 << 20
 )
 
@@ -39,8 +39,8 @@ var relayedHeaders = []string{
 // errGone means that a warm server gave no answer, and another should be asked.
 var errGone = errors.New("the warm server is gone")
 
-// relayOr has a warm server answer in the place of this one, if this one is cold.
-// The warm server confirms its copy and checks the token like any other, so
+// relayOr has a warm server answer instead of this one, if this one is cold.
+// The warm server confirms its replica and checks the token as for any request, so
 // relaying changes no promise. The request is kept, so that if that server dies
 // or is paused it can go to another, or in the end to answerHere.
 func (x *exchange) relayOr(answerHere func() error) error {
@@ -57,19 +57,19 @@ func (x *exchange) relayOr(answerHere func() error) error {
 	}
 	space := scratch.NewSpace(x.caller.TempDir(), limit)
 	defer space.Close()
-	body, err := x.keepBody(space)
+	body, err := x.spoolBody(space)
 	if err != nil {
 		return err
 	}
 	relay := x.relayRead
 	if x.Kind() == "push" {
-		if err := x.namePush(); err != nil {
+		if err := x.assignPushID(); err != nil {
 			return err
 		}
 		relay = x.relayPush
 	}
 	var tried []cluster.Member
-	for begun := time.Now(); ok && len(tried) < maxRelays && time.Since(begun) < relayPatience; {
+	for begun := time.Now(); ok && len(tried) < maxRelays && time.Since(begun) < relayTimeout; {
 		if err := relay(peer, body); !errors.Is(err, errGone) {
 			return err
 		}
@@ -80,8 +80,8 @@ func (x *exchange) relayOr(answerHere func() error) error {
 	return answerHere()
 }
 
-// keepBody reads the whole request. A long one takes its turn with other uploads.
-func (x *exchange) keepBody(space *scratch.Space) (*scratch.Spool, error) {
+// spoolBody reads the whole request. A long one takes its turn with other uploads.
+func (x *exchange) spoolBody(space *scratch.Space) (*scratch.Spool, error) {
 	raw, kept := x.rawBody(), space.Spool()
 	_, err := io.CopyN(kept, raw, maxLightPushBytes)
 	if err == nil {
@@ -102,24 +102,27 @@ func (x *exchange) keepBody(space *scratch.Space) (*scratch.Spool, error) {
 func (x *exchange) relayRead(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
-	stopWatching, patience := x.caller.Warmup().Watch(peer, cancel), time.AfterFunc(relayPatience, cancel)
+	stopWatching, timeout := x.caller.Warmup().Watch(peer, cancel), time.AfterFunc(relayTimeout, cancel)
 	answer, err := x.ask(ctx, peer, body)
 	defer stopWatching()
-	if patience.Stop(); err != nil {
+	timeout.Stop()
+	if err != nil {
 		return errGone
 	}
 	defer answer.Close()
-	held := heldAnswer{allBlocks: &x.heldBlocks}
-	defer held.close()
-	err = held.take(answer, x.caller.TempDir())
-	if stopWatching(); err != nil || !held.whole && ctx.Err() != nil {
+	buffered := relayBuffer{allBlocks: &x.bufferBlocks}
+	defer buffered.close()
+	err = buffered.fill(answer, x.caller.TempDir())
+	stopWatching()
+	cutShort := !buffered.whole && ctx.Err() != nil
+	if err != nil || cutShort {
 		return errGone
 	}
-	if err := held.send(x.w); err != nil || held.whole {
+	if err := buffered.send(x.w); err != nil || buffered.whole {
 		return err
 	}
 	x.w.Flush()
-	for buffer := make([]byte, relayBufferBytes); ; x.w.Flush() {
+	for buffer := make([]byte, relayChunkBytes); ; x.w.Flush() {
 		n, err := answer.Read(buffer)
 		if n > 0 {
 			if _, err := x.w.Write(buffer[:n]); err != nil {
@@ -153,7 +156,8 @@ func (x *exchange) ask(ctx context.Context, peer cluster.Member, body *scratch.S
 	}
 	response, err := x.Peers.Forward(peer).RoundTrip(request)
 	if err == nil {
-		if answer.body = response.Body; response.StatusCode == http.StatusOK {
+		answer.body = response.Body
+		if response.StatusCode == http.StatusOK {
 			return answer, nil
 		}
 		err = errors.New(response.Status)

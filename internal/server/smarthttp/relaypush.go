@@ -19,16 +19,16 @@ import (
 )
 
 // A relayed push carries the id of its entry, so it applies at most once however
-// many servers are given it. A warm server that fails says nothing, and leaves the
-// push to the next. That one is told it is not the first, and then refuses only
-// with the log's verdict: its own reasons would not bind the others.
+// many servers are given it. A warm server that fails reports nothing, and the push
+// goes to the next. That one is told that it is a repeat, and then refuses only with
+// the log's verdict: a refusal of its own would not stop the earlier attempt.
 const (
 	pushIDHeader = "Kedge-Push-Id"
 	repeatHeader = "Kedge-Push-Repeated"
 )
 
-// namePush gives the push its id, and sends our headers before it can leave.
-func (x *exchange) namePush() error {
+// assignPushID gives the push its id, and flushes the answer's headers before it is relayed.
+func (x *exchange) assignPushID() error {
 	position, err := x.caller.Position(x.ctx)
 	if err != nil {
 		return err
@@ -37,8 +37,8 @@ func (x *exchange) namePush() error {
 	return x.w.flush()
 }
 
-// mayRefuse reports whether err is a reason that the client can be given for a
-// push that others may have too.
+// mayRefuse reports whether err proves that the push was not applied, here or by
+// another server that it was relayed to, so that the client can be told so.
 func (x *exchange) mayRefuse(err error) bool {
 	refusal, byClient := errors.AsType[*push.Refusal](err)
 	switch {
@@ -52,8 +52,8 @@ func (x *exchange) mayRefuse(err error) bool {
 }
 
 // pushID returns the id that the request was given, if any. A client can set the
-// header too, so it names only this caller's push of these updates, and can
-// neither take nor be told the verdict of any other entry.
+// header too, so the id is hashed with the caller and the updates. It then cannot
+// collide with any other entry, or reveal that entry's verdict.
 func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
 	header := x.r.Header.Get(pushIDHeader)
 	if header == "" {
@@ -78,8 +78,8 @@ func (x *exchange) relayPush(peer cluster.Member, body *scratch.Spool) error {
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
 	defer x.caller.Warmup().Watch(peer, cancel)()
-	patience := relayPatience + time.Duration(body.Len()/(relayBytesPerSecond/1000))*time.Millisecond
-	stuck := time.AfterFunc(patience, cancel)
+	timeout := relayTimeout + time.Duration(body.Len()/(relayBytesPerSecond/1000))*time.Millisecond
+	stuck := time.AfterFunc(timeout, cancel)
 	defer stuck.Stop()
 	answer, err := x.ask(ctx, peer, body)
 	x.r.Header.Set(repeatHeader, "true")
@@ -97,9 +97,9 @@ func (x *exchange) relayPush(peer cluster.Member, body *scratch.Spool) error {
 			return errGone
 		case kind != pktline.KindData:
 			report = append(report, pktline.Flush...)
-		case len(data) == 1 || len(data) > 1 && pktline.Band(data[0]) == pktline.BandProgress:
+		case len(data) == 1 || (len(data) > 1 && pktline.Band(data[0]) == pktline.BandProgress):
 			if len(data) > 1 { // A keep-alive is no sign of progress.
-				stuck.Reset(patience)
+				stuck.Reset(timeout)
 			}
 			if _, err := x.w.Write(pktline.Append(nil, data)); err != nil {
 				return err

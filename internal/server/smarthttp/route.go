@@ -14,9 +14,9 @@ type Route struct {
 // Match reports whether a request is for Git: whether its path is
 // /OWNER/NAME.git, then perhaps /only/PREFIX, then one of Git's endpoints.
 //
-// Any other path that ends so may be that of a file, on some other route. It is
-// taken only if the rest of the request shows it to be from Git, whose user may
-// have left out ".git", or may need to be told what a name looks like.
+// Any other path with such an ending may be that of a file, on some other route. It
+// matches only if the rest of the request shows that it is from Git, whose user may
+// have left out ".git", or may need to be told what a valid name looks like.
 func Match(r *http.Request) (route Route, ok bool) {
 	path, listing := strings.CutSuffix(r.URL.Path, "/info/refs")
 	switch {
@@ -33,8 +33,10 @@ func Match(r *http.Request) (route Route, ok bool) {
 		route.repo, route.view = parts[0]+"/"+parts[1], parts[3]
 	}
 	route.repo, ok = strings.CutSuffix(route.repo, ".git")
-	fromGit := listing && route.service != "" || strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-")
-	return route, ok && strings.Count(route.repo, "/") == 1 || fromGit
+	wellFormed := ok && strings.Count(route.repo, "/") == 1
+	namesService := listing && route.service != ""
+	hasGitBody := strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-")
+	return route, wellFormed || namesService || hasGitBody
 }
 
 // Kind names the route in metrics.

@@ -68,7 +68,7 @@ func TestRememberedListingsAreCurrent(t *testing.T) {
 					}
 				}
 				want.WriteString(pktline.Flush)
-				repo := shown{t.Context(), &replica.Snapshot{State: state}, v}
+				repo := viewedRepo{t.Context(), &replica.Snapshot{State: state}, v}
 				request := &upload.Request{Command: upload.CommandListRefs, Prefixes: []string{prefix}}
 				if err := uploads.Serve(t.Context(), &got, repo, request, &cache); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 					t.Fatalf("round %d, view %q, prefix %q: %d bytes, want %d; error %v", round, v, prefix, got.Len(), want.Len(), err)

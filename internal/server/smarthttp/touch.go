@@ -12,23 +12,25 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// A touch is a log entry that counts refs as recently used without changing them, so
+// that every server includes them in a trimmed push listing (see pushlisting.go).
 const (
-	// The maxFreshRefs that were used last are listed for everyone, will be for
-	// a good while yet, and need no notice.
+	// The maxFreshRefs that were used last are listed for everyone, are far from
+	// dropping out, and so need no touch.
 	maxFreshRefs = maxListedRefs / 2
-	// maxNoticedRefs bounds the refs that one request brings into the listing.
-	maxNoticedRefs = 32
+	// maxTouchedRefs bounds the refs that one request brings into the listing.
+	maxTouchedRefs = 32
 	// A clone of at most maxCloneWants commits is taken to be of one branch.
 	maxCloneWants = 2
-	// freshTrunkValues is how many earlier values of the default branch a clone
+	// freshDefaultTips is how many earlier values of the default branch a clone
 	// may want without being taken for a clone of some other branch.
-	freshTrunkValues = 64
+	freshDefaultTips = 64
 )
 
-// noticeFetched gets the branches that a writer fetches by name into the trimmed
+// touchFetched gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
-func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) error {
+func (x *exchange) touchFetched(s *replica.Snapshot, request *upload.Request) error {
 	if !x.trims(s.State) || x.caller.Grant == nil || !x.caller.Grant.Allows(x.repo, auth.Write) {
 		return nil
 	}
@@ -39,7 +41,7 @@ func (x *exchange) noticeFetched(s *replica.Snapshot, request *upload.Request) e
 			return err
 		}
 	}
-	return x.notice(s.State, names)
+	return x.touch(s.State, names)
 }
 
 // clonedBranches finds the branches that a clone may be of. A clone lists every
@@ -50,10 +52,10 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 		return nil, nil
 	}
 	wants = slices.Clone(wants)
-	trunk := s.Recent.Trunk[max(0, len(s.Recent.Trunk)-freshTrunkValues):]
-	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(trunk, id) })
-	head, _, err := s.Refs.Get(s.DefaultBranch)
-	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == head.ID })
+	earlierTips := s.Recent.Trunk[max(0, len(s.Recent.Trunk)-freshDefaultTips):]
+	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(earlierTips, id) })
+	tip, _, err := s.Refs.Get(s.DefaultBranch)
+	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == tip.ID })
 	for ref := range freshRefs(s) {
 		if len(wants) == 0 {
 			break
@@ -67,27 +69,28 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(wants, ref.ID) && len(names) < maxNoticedRefs {
+		if slices.Contains(wants, ref.ID) && len(names) < maxTouchedRefs {
 			names = append(names, ref.Name)
 		}
 	}
 	return names, nil
 }
 
-// freshRefs yields the refs that need no notice. They are counted in refs, as the
+// freshRefs yields the refs that need no touch. They are counted in refs, as the
 // listing is, and not in positions, since one push may bring in hundreds.
 func freshRefs(s *wal.State) iter.Seq[*wal.RecentRef] {
 	return func(yield func(*wal.RecentRef) bool) {
 		count := 0
 		for ref := range s.Recent.Newest() {
-			if count++; count > maxFreshRefs || !yield(ref) {
+			count++
+			if count > maxFreshRefs || !yield(ref) {
 				return
 			}
 		}
 	}
 }
 
-// isListedForAll reports whether everyone is shown a ref, and will be for a good while.
+// isListedForAll reports whether everyone is shown a ref, and it is far from dropping out.
 func isListedForAll(s *wal.State, name string) bool {
 	if name == s.DefaultBranch || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
 		return true
@@ -102,9 +105,9 @@ func isListedForAll(s *wal.State, name string) bool {
 	return false
 }
 
-// notice logs those of the names that are refs, which the caller may write, and
-// which might not be listed.
-func (x *exchange) notice(s *wal.State, names []string) error {
+// touch logs a touch of those names that are existing refs, that the caller may write,
+// and that might not be listed.
+func (x *exchange) touch(s *wal.State, names []string) error {
 	var unlisted []string
 	for _, name := range names {
 		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
@@ -117,7 +120,7 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 		if err != nil {
 			return err
 		}
-		if exists && len(unlisted) < maxNoticedRefs {
+		if exists && len(unlisted) < maxTouchedRefs {
 			unlisted = append(unlisted, name)
 		}
 	}
@@ -126,16 +129,17 @@ func (x *exchange) notice(s *wal.State, names []string) error {
 	}
 	if _, err := x.caller.Propose(x.ctx, s, wal.Entry{Touch: &wal.Touch{Names: unlisted}}); err != nil {
 		// The worst that follows is one refused push, which says what to do.
-		x.Log.WarnContext(x.ctx, "cannot log a notice", "repo", x.repo, "error", err)
+		x.Log.WarnContext(x.ctx, "cannot log a touch", "repo", x.repo, "error", err)
 	}
 	return nil
 }
 
-// widenListing has the caller shown, on every server, the refs of a refused push.
-// It reports whether the push took one for absent that may not have been listed.
+// widenListing adds the refs of a refused push to the caller's listing on every server.
+// It does so, and returns true, only if the push tried to create a ref that exists and
+// may not have been listed.
 //
 // The refs are logged as a few prefixes, for this caller alone. So a push of any
-// size takes little of the state, and nothing from the listings of others.
+// size adds little to the state, and displaces nothing from the listings of others.
 func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened bool, err error) {
 	var names []string
 	for _, u := range updates {
@@ -151,7 +155,7 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened boo
 	if !widened {
 		return false, nil
 	}
-	notice := &wal.Touch{Prefixes: coverOf(names, wal.MaxTouchedPrefixes)}
-	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Touch: notice})
+	touch := &wal.Touch{Prefixes: coveringPrefixes(names, wal.MaxTouchedPrefixes)}
+	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Touch: touch})
 	return err == nil, err
 }

@@ -43,25 +43,25 @@ func overlap(a, b string) (string, bool) {
 	return a, strings.HasPrefix(a, b)
 }
 
-// shown is a snapshot seen through a view. It is an upload.Repository.
-type shown struct {
+// A viewedRepo is a snapshot seen through a view. It is an upload.Repository.
+type viewedRepo struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
 	view     view
 }
 
-func (x *exchange) show(s *replica.Snapshot) shown { return shown{x.ctx, s, x.view} }
+func (x *exchange) viewOf(s *replica.Snapshot) viewedRepo { return viewedRepo{x.ctx, s, x.view} }
 
-func (s shown) DefaultBranch() string {
+func (s viewedRepo) DefaultBranch() string {
 	if s.snapshot.Facts.DefaultBranch == "" {
 		return "refs/heads/main"
 	}
 	return s.snapshot.Facts.DefaultBranch
 }
 
-func (s shown) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
+func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
 
-func (s shown) Ref(name string) (git.Ref, bool, error) {
+func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 	if name != s.DefaultBranch() && !strings.HasPrefix(name, string(s.view)) {
 		return git.Ref{}, false, nil
 	}
@@ -69,17 +69,20 @@ func (s shown) Ref(name string) (git.Ref, bool, error) {
 	return ref.Ref, ok, err
 }
 
-func (s shown) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
+func (s viewedRepo) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
 		both, some := overlap(prefix, string(s.view))
-		// The default branch is not among the others, so it is before or after all.
-		head := s.DefaultBranch()
-		apart := head >= first && strings.HasPrefix(head, prefix) && !strings.HasPrefix(head, string(s.view))
-		yieldHead := func() bool {
-			ref, ok, err := s.Ref(head)
-			return !ok && err == nil || yield(ref, err) && err == nil
+		// If the default branch is outside the view, it sorts before or after all other refs.
+		branch := s.DefaultBranch()
+		apart := branch >= first && strings.HasPrefix(branch, prefix) && !strings.HasPrefix(branch, string(s.view))
+		yieldDefault := func() bool {
+			ref, ok, err := s.Ref(branch)
+			if !ok && err == nil {
+				return true
+			}
+			return yield(ref, err) && err == nil
 		}
-		if apart && head < both && !yieldHead() {
+		if apart && branch < both && !yieldDefault() {
 			return
 		}
 		if some {
@@ -89,17 +92,17 @@ func (s shown) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 				}
 			}
 		}
-		if apart && head >= both {
-			yieldHead()
+		if apart && branch >= both {
+			yieldDefault()
 		}
 	}
 }
 
-func (s shown) Stamp(first, end string) ([]byte, bool, error) {
+func (s viewedRepo) Stamp(first, end string) ([]byte, bool, error) {
 	return s.snapshot.Refs.AppendStamp(fmt.Appendf(nil, "%q %q", s.view, s.DefaultBranch()), first, end)
 }
 
-func (s shown) TagsVersion() uint64 {
+func (s viewedRepo) TagsVersion() uint64 {
 	prefix, some := overlap("refs/tags/", string(s.view))
 	if !some {
 		return 0
@@ -112,9 +115,9 @@ func (s shown) TagsVersion() uint64 {
 // maxLightRefs is the longest listing that counts as light work.
 const maxLightRefs = 2000
 
-// many reports whether listing the prefixes is more than light work. Finding out costs
-// little, because it stops counting as soon as it knows.
-func (s shown) many(prefixes ...string) bool {
+// hasManyRefs reports whether listing the prefixes is more than light work. It is
+// cheap, because it stops counting at maxLightRefs.
+func (s viewedRepo) hasManyRefs(prefixes ...string) bool {
 	if s.snapshot.RefCount <= maxLightRefs {
 		return false
 	}
@@ -124,7 +127,8 @@ func (s shown) many(prefixes ...string) bool {
 			if err != nil {
 				return false // The listing will meet it too.
 			}
-			if count++; count > maxLightRefs {
+			count++
+			if count > maxLightRefs {
 				return true
 			}
 		}

@@ -5,8 +5,8 @@ import (
 	"io"
 )
 
-// A pack is compressed already, so an honest push gains little from gzip beyond
-// its commands. It may inflate to gzipFreeBytes, plus gzipRatio times what has come.
+// A pack is compressed already, so an honest push gains little from gzip beyond its
+// commands. It may inflate to gzipFreeBytes, plus gzipRatio times the bytes received.
 const (
 	gzipFreeBytes = 64 << 20
 	gzipRatio     = 8

@@ -6,15 +6,15 @@ import (
 	"strings"
 )
 
-// endOfName follows a whole name in a cover. No ref has a space in it, and a space
-// sorts before all that a ref can have.
+// endOfName makes a prefix match one whole name. No ref has a space in it, and a
+// space sorts before every character that a ref can have.
 const endOfName = " "
 
-// A cover is sorted prefixes, none of which starts with another. It stands for the
+// A prefixSet is sorted prefixes, none of which starts with another. It contains the
 // names that, with endOfName added, start with one of them.
-type cover []string
+type prefixSet []string
 
-func newCover(prefixes []string) (c cover) {
+func newPrefixSet(prefixes []string) (c prefixSet) {
 	slices.Sort(prefixes)
 	for _, prefix := range prefixes {
 		if len(c) == 0 || !strings.HasPrefix(prefix, c[len(c)-1]) {
@@ -24,7 +24,7 @@ func newCover(prefixes []string) (c cover) {
 	return c
 }
 
-func (c cover) has(name string) bool {
+func (c prefixSet) has(name string) bool {
 	i, found := slices.BinarySearch(c, name)
 	switch {
 	case found, i > 0 && strings.HasPrefix(name, c[i-1]):
@@ -36,18 +36,18 @@ func (c cover) has(name string) bool {
 	return false
 }
 
-// coverOf returns at most limit prefixes that cover the names, and few others.
-func coverOf(names []string, limit int) cover {
+// coveringPrefixes returns at most limit prefixes that cover the names, and few others.
+func coveringPrefixes(names []string, limit int) prefixSet {
 	ended := make([]string, len(names))
 	for i, name := range names {
 		ended[i] = name + endOfName
 	}
-	return newCover(appendPrefixes(nil, newCover(ended), limit))
+	return newPrefixSet(appendPrefixes(nil, newPrefixSet(ended), limit))
 }
 
-// appendPrefixes splits the names where they first differ, and shares the limit out
-// among the groups. Small groups go first, and leave what they do not need.
-func appendPrefixes(dst []string, names cover, limit int) []string {
+// appendPrefixes splits the names where they first differ, and divides the limit
+// among the groups. Small groups go first, and leave the rest of their share to larger ones.
+func appendPrefixes(dst []string, names prefixSet, limit int) []string {
 	if len(names) <= limit {
 		return append(dst, names...)
 	}
@@ -55,7 +55,7 @@ func appendPrefixes(dst []string, names cover, limit int) []string {
 	for first[shared] == last[shared] {
 		shared++
 	}
-	var groups []cover
+	var groups []prefixSet
 	start := 0
 	for i := 1; i <= len(names); i++ {
 		if i == len(names) || names[i][shared] != names[start][shared] {
@@ -65,7 +65,7 @@ func appendPrefixes(dst []string, names cover, limit int) []string {
 	if len(groups) > limit {
 		return append(dst, first[:shared])
 	}
-	slices.SortStableFunc(groups, func(a, b cover) int { return cmp.Compare(len(a), len(b)) })
+	slices.SortStableFunc(groups, func(a, b prefixSet) int { return cmp.Compare(len(a), len(b)) })
 	end := len(dst) + limit
 	for i, group := range groups {
 		dst = appendPrefixes(dst, group, (end-len(dst))/(len(groups)-i))

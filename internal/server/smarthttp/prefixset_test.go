@@ -8,11 +8,11 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestCoverHasItsNamesWithinItsLimit(t *testing.T) {
+func TestCoveringPrefixesHaveTheirNamesWithinTheLimit(t *testing.T) {
 	name := rapid.StringMatching(`[ab/]{1,5}`)
 	rapid.Check(t, func(t *rapid.T) {
 		names, limit := rapid.SliceOf(name).Draw(t, "names"), rapid.IntRange(1, 20).Draw(t, "limit")
-		c := coverOf(names, limit)
+		c := coveringPrefixes(names, limit)
 		if len(c) > limit || slices.ContainsFunc(names, func(name string) bool { return !c.has(name) }) {
 			t.Fatalf("the cover is %q", c)
 		}
@@ -27,7 +27,7 @@ func TestManyTagsDoNotWidenABranch(t *testing.T) {
 	for i := range 50_000 {
 		names = append(names, fmt.Sprint("refs/tags/v", i))
 	}
-	if c := coverOf(names, 256); c.has("refs/heads/agent/1") || c.has("refs/tags/other") {
+	if c := coveringPrefixes(names, 256); c.has("refs/heads/agent/1") || c.has("refs/tags/other") {
 		t.Errorf("the cover is %q", c)
 	}
 }

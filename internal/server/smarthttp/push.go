@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	// maxLightPushBytes is the largest push that is read whole before it is
-	// given a place, so that a client which stalls in it holds none.
+	// maxLightPushBytes is the largest push that is read whole before it enters
+	// a lane, so that a client which stalls while sending it takes no place.
 	maxLightPushBytes = 256 << 10
 	// maxDrainBytes is how much of a refused push is read, and thrown away. A
 	// client that is cut off while it sends never sees the reason.
 	maxDrainBytes = 1 << 30
 )
 
-// receive answers the second request of a push.
-func (x *exchange) receive() error {
+// receivePush answers POST git-receive-pack, the second request of a push.
+func (x *exchange) receivePush() error {
 	// If a connection closes before a byte of the answer, Git's HTTP library
-	// silently sends the push again, and it could apply twice. So the headers
-	// leave as soon as the request has ended, which is before its entry can.
+	// silently sends the push again, and it could apply twice. So the headers are
+	// flushed as soon as the request has ended, which is before its entry is proposed.
 	raw, report := x.rawBody(), &report{w: x.w}
 	raw.atEnd = report.begin
 	defer report.stop()
@@ -52,7 +52,8 @@ func (x *exchange) receive() error {
 	return report.refuse(c, x.refusal(c, err, report))
 }
 
-// push reads and applies a push.
+// push takes a place in a lane, parses the commands, and passes them and the pack to
+// package push, which returns once the log has accepted or refused them.
 func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
 	if err != nil {
@@ -69,7 +70,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if busy != nil {
 		body = bytes.NewReader(start)
 	}
-	c, err := readCommands(&lines{x: x, source: body, freeBytes: maxShortCommandsBytes})
+	c, err := readCommands(&reservingReader{x: x, source: body, freeBytes: maxShortCommandsBytes})
 	report.sideband = c.wants("side-band-64k")
 	if busy != nil {
 		return c, busy
@@ -100,7 +101,7 @@ func (x *exchange) refuseUnread(err error, report *report) error {
 	return nil
 }
 
-// refusal puts any error that means "not applied" into words.
+// refusal turns any error that means "not applied" into a refusal, and adds advice.
 func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal {
 	refusal, ok := errors.AsType[*push.Refusal](err)
 	if !ok {
@@ -117,9 +118,9 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	return refusal
 }
 
-// explainUnlisted helps a client that may have been refused for not being shown a ref.
-// Any refusal can come of that: Git sends the tags that it was not shown, and a token
-// may not be allowed to write them.
+// explainUnlisted advises a client whose push may have been refused because the listing
+// left out a ref. That can cause any kind of refusal: Git sends the tags that it was not
+// shown, and a token may not be allowed to write them.
 func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, report *report) {
 	createsSome := slices.ContainsFunc(updates, func(u wal.Update) bool { return u.Old.IsZero() })
 	if !createsSome || refusal.Update == push.Whole {
@@ -127,14 +128,14 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 	}
 	take := x.caller.ReadRecentToWrite
 	if refusal.Verdict.Position == 0 {
-		take = x.caller.ReadToWrite // Without a verdict, the copy may be behind or cold.
+		take = x.caller.ReadToWrite // Without a verdict, the replica may be behind or cold.
 	}
 	widened := false
 	// The push is refused in any case, so a failure here only loses the advice.
 	_ = x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) (err error) {
 		refused := updates[refusal.Update]
 		if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
-			if _, shown, _ := x.show(s).Ref(refused.Name); !shown {
+			if _, shown, _ := x.viewOf(s).Ref(refused.Name); !shown {
 				report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
 			}
 		}

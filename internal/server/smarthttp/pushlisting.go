@@ -14,13 +14,13 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A push has to be shown refs before it says which one it wants. A repository
-// with more than maxOrdinaryRefs shows only these:
+// A client must be shown a ref's value before it can update it, but does not say which
+// refs it will push. A repository with more than maxOrdinaryRefs trims its listing to:
 //
 //   - the default branch;
 //   - all branches and tags, unless there are more than maxOrdinaryRefs of those too;
-//   - the refs for want of which the caller's pushes were lately refused;
-//   - up to maxListedRefs that were lately used: the maxCommonRefs that anyone used
+//   - the refs whose absence from the listing recently got the caller's push refused;
+//   - up to maxListedRefs that were recently used: the maxCommonRefs that anyone used
 //     last, and then older ones that the caller did.
 const (
 	maxOrdinaryRefs = 10_000
@@ -31,13 +31,13 @@ const (
 const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options " +
 	"object-format=sha1 agent=kedge"
 
-// trims reports whether the caller's push listing leaves refs out unasked.
+// trims reports whether the push listing is trimmed for this caller.
 func (x *exchange) trims(s *wal.State) bool {
 	return x.view == "" && s.RefCount > maxOrdinaryRefs && !s.Settings.ListAllOnPush
 }
 
-// listForPush answers the first request of a push. A repository that does not
-// exist is listed as empty, since the push will create it.
+// listForPush answers GET info/refs?service=git-receive-pack, the first request of a
+// push. A repository that does not exist is listed as empty, since the push will create it.
 func (x *exchange) listForPush() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
@@ -45,7 +45,7 @@ func (x *exchange) listForPush() error {
 			return writeListing(x.w, func(func(git.Ref, error) bool) {}, nil)
 		}
 		x.caller.Warmup().Preload()
-		repo := x.show(s)
+		repo := x.viewOf(s)
 		if x.trims(s.State) {
 			covered := x.alwaysListed(s.State)
 			refs := trimmedRefs(repo, covered, x.caller.Actor())
@@ -59,17 +59,17 @@ func (x *exchange) listForPush() error {
 func listsBranchesAndTags(s *wal.State) bool { return s.BranchesAndTags <= maxOrdinaryRefs }
 
 // alwaysListed returns the refs that the caller is shown, recent or not.
-func (x *exchange) alwaysListed(s *wal.State) cover {
+func (x *exchange) alwaysListed(s *wal.State) prefixSet {
 	prefixes := s.Recent.Prefixes(x.caller.Actor(), time.Now())
 	if listsBranchesAndTags(s) {
 		prefixes = append(prefixes, "refs/heads/", "refs/tags/")
 	}
-	return newCover(prefixes)
+	return newPrefixSet(prefixes)
 }
 
 // trimmedRefs yields the default branch, the covered refs and the recent refs that fit.
-func trimmedRefs(repo shown, covered cover, actor string) iter.Seq2[git.Ref, error] {
-	listed := newCover(append(slices.Clone(covered), repo.DefaultBranch()+endOfName))
+func trimmedRefs(repo viewedRepo, covered prefixSet, actor string) iter.Seq2[git.Ref, error] {
+	listed := newPrefixSet(append(slices.Clone(covered), repo.DefaultBranch()+endOfName))
 	recent := repo.snapshot.Recent
 	ownSince, othersSince := recentCutoffs(recent, actor)
 	return func(yield func(git.Ref, error) bool) {
@@ -92,8 +92,8 @@ func trimmedRefs(repo shown, covered cover, actor string) iter.Seq2[git.Ref, err
 	}
 }
 
-// coveredRefs yields the refs that one prefix of a cover stands for.
-func coveredRefs(repo shown, prefix string) iter.Seq2[git.Ref, error] {
+// coveredRefs yields the refs that match one prefix of a prefixSet.
+func coveredRefs(repo viewedRepo, prefix string) iter.Seq2[git.Ref, error] {
 	name, exact := strings.CutSuffix(prefix, endOfName)
 	if !exact {
 		return repo.Refs(prefix, "")
@@ -129,9 +129,9 @@ const listingBufferBytes = 64 << 10
 var listingBuffers = sync.Pool{New: func() any { return new([listingBufferBytes + 2048]byte) }}
 
 // writeListing writes refs, and then earlier values of the default branch. A
-// client that holds none of the listed commits uploads all its history, and one
-// whose default branch has moved on holds only an earlier one.
-func writeListing(w io.Writer, refs iter.Seq2[git.Ref, error], trunk []git.ID) error {
+// client that has none of the listed commits uploads all its history, and one
+// that is behind the default branch has only an earlier value of it.
+func writeListing(w io.Writer, refs iter.Seq2[git.Ref, error], earlierTips []git.ID) error {
 	buffer := listingBuffers.Get().(*[listingBufferBytes + 2048]byte)
 	defer listingBuffers.Put(buffer)
 	out, first := buffer[:0], true
@@ -159,7 +159,7 @@ func writeListing(w io.Writer, refs iter.Seq2[git.Ref, error], trunk []git.ID) e
 	if first {
 		_ = line(git.ID{}, "capabilities^{}") // The buffer is empty, so nothing is written.
 	}
-	for _, id := range trunk {
+	for _, id := range earlierTips {
 		if err := line(id, ".have"); err != nil {
 			return err
 		}

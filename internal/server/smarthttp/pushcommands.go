@@ -35,15 +35,16 @@ func readCommands(body io.Reader) (*commands, error) {
 		case kind == pktline.KindFlush:
 			return c, c.readOptions(r)
 		case bytes.HasPrefix(line, []byte("shallow ")) && shallows < maxShallowLines:
-			// What the client lacks proves nothing. The push must connect to
-			// what is stored, wherever its own history ends.
+			// The client's shallow boundary is ignored: the push must connect to
+			// stored history, wherever the client's own history ends.
 			shallows++
 			continue
 		}
 		if err := c.addUpdate(line); err != nil {
 			return c, err
 		}
-		if nameBytes += len(c.updates[len(c.updates)-1].Name); len(c.updates) > push.MaxUpdates || nameBytes > push.MaxNameBytes {
+		nameBytes += len(c.updates[len(c.updates)-1].Name)
+		if len(c.updates) > push.MaxUpdates || nameBytes > push.MaxNameBytes {
 			return c, push.ErrTooManyRefs
 		}
 	}

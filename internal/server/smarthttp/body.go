@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 )
 
-// An answer is the response to one request. Its headers leave with its first
+// An answer is the response to one request. Its headers are sent with its first
 // byte, so until then it can still become an error.
 type answer struct {
 	http.ResponseWriter

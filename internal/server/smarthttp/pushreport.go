@@ -9,11 +9,11 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// keepAliveGap is how often a waiting client, and any proxy, hears from us.
+// keepAliveGap is how often a waiting client, and any proxy, is sent a packet.
 const keepAliveGap = 2 * time.Second
 
-// A report is all that is said to the client of a push. Once keepAlive has been
-// called, nothing else may use the answer.
+// A report writes the answer to a push: progress, keep-alives and the status of each
+// ref. Once keepAlive has been called, nothing else may write to the answer.
 type report struct {
 	sideband bool
 
@@ -51,7 +51,8 @@ func (r *report) keepAlive() {
 func (r *report) stop() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped = true; r.timer != nil {
+	r.stopped = true
+	if r.timer != nil {
 		r.timer.Stop()
 	}
 }
@@ -68,7 +69,8 @@ func (r *report) say(text string) {
 
 // abort gives the client a message in place of a report.
 func (r *report) abort(message string) {
-	if r.stop(); r.sideband {
+	r.stop()
+	if r.sideband {
 		_, _ = r.w.Write(pktline.AppendBand(nil, pktline.BandError, message+"\n"))
 	} else {
 		r.w.sendError(message)
@@ -111,7 +113,8 @@ func (r *report) refuse(c *commands, refusal *push.Refusal) error {
 
 func (r *report) finish(c *commands, status []byte) error {
 	r.stop()
-	if status = append(status, pktline.Flush...); !c.wants("report-status") {
+	status = append(status, pktline.Flush...)
+	if !c.wants("report-status") {
 		status = nil
 	}
 	if r.sideband {
