@@ -64,7 +64,7 @@ func (a *answer) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// WriteTo spares [io.Copy] a copy.
+// WriteTo saves [io.Copy] a buffer.
 func (a *answer) WriteTo(w io.Writer) (written int64, err error) {
 	for {
 		if _, err := a.Read(nil); err == io.EOF { //nolint:errorlint // A broken connection may wrap one.
@@ -73,7 +73,8 @@ func (a *answer) WriteTo(w io.Writer) (written int64, err error) {
 			return written, err
 		}
 		n, err := w.Write(a.unread)
-		if written, a.unread = written+int64(n), a.unread[n:]; err != nil {
+		written, a.unread = written+int64(n), a.unread[n:]
+		if err != nil {
 			return written, err
 		}
 	}

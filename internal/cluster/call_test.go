@@ -145,11 +145,12 @@ func TestChangedRequestsNeverReachAHandler(t *testing.T) {
 		request, response := newRequest("a"), httptest.NewRecorder()
 		change(request)
 		a.Handler().ServeHTTP(response, request)
-		if unread, _ := io.ReadAll(request.Body); response.Code == http.StatusOK || handled.Load() > 0 || len(unread) == 0 && name != "swap body" {
+		if unread, _ := io.ReadAll(request.Body); response.Code == http.StatusOK || handled.Load() > 0 || (len(unread) == 0 && name != "swap body") {
 			t.Errorf("%s: status %d, %d handled, %d bytes unread", name, response.Code, handled.Load(), len(unread))
 		}
 	}
-	if a.Handler().ServeHTTP(httptest.NewRecorder(), newRequest("a")); handled.Load() != 1 {
+	a.Handler().ServeHTTP(httptest.NewRecorder(), newRequest("a"))
+	if handled.Load() != 1 {
 		t.Error("the honest request was refused")
 	}
 }
@@ -223,7 +224,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(requestSeal(key).appendFrame(nil, frameLast, []byte("honest")))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		kind, payload, err := requestSeal(key).readFrame(bytes.NewReader(data), nil, maxStreamFrameBytes)
-		if errors.Is(err, io.EOF) || err == nil && (kind != frameLast || string(payload) != "honest") {
+		if errors.Is(err, io.EOF) || (err == nil && (kind != frameLast || string(payload) != "honest")) {
 			t.Errorf("read %d %q, %v", kind, payload, err)
 		}
 	})

@@ -8,12 +8,13 @@
 //     servers first meet, and it is read seldom afterwards.
 //   - Gossip, by hashicorp/memberlist, spreads joins, deaths and changes of
 //     status at a cost that does not grow with the cluster (gossip.go).
-//   - A ping over HTTP settles every doubt (probe.go): about a peer that a
-//     caller suspects, and about one that gossip does not vouch for.
+//   - Pings over HTTP (probe.go) decide about a doubtful peer: one that a caller
+//     suspects, or that gossip does not know to be alive.
 //
 // Only a server's own failure to get an answer takes a peer out of its
-// rankings, so they hold the peers that it can really use, even with no gossip
-// at all, and a peer is back as soon as it answers.
+// rankings, so they list the peers that it can really use, even with no gossip
+// at all, and a peer is back as soon as it answers. A caller who is waiting for
+// a peer has a [Watchdog] ping it meanwhile.
 //
 // Calls between peers travel on the main port, under /peer/, sealed with keys
 // that are derived from the cluster's secret (seal.go).
@@ -65,7 +66,7 @@ type Config struct {
 	Gossip GossipConfig
 	// TLS is used to dial peers whose URLs are https.
 	TLS *tls.Config
-	// OnHint hears that a repository which this server holds has reached a
+	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
 	// ForgetAfter is how long a server must be silent before its entry is
@@ -74,7 +75,7 @@ type Config struct {
 	Log         *slog.Logger
 }
 
-// A Cluster is one server's view of the others. It is safe for concurrent use.
+// A Cluster is what one server knows of the others. It is safe for concurrent use.
 type Cluster struct {
 	self      Member
 	log       *slog.Logger
@@ -110,10 +111,10 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c.stop = stop
 	met := make(chan struct{})
 	c.tasks.Go(func() { c.discover(running, sync.OnceFunc(func() { close(met) })) })
-	c.tasks.Go(func() { c.probeDoubts(running) })
-	c.tasks.Go(func() { c.scout(running) })
+	c.tasks.Go(func() { c.probeDoubtful(running) })
+	c.tasks.Go(func() { c.testIsolation(running) })
 	c.tasks.Go(func() { c.gossip.publish(running) })
-	c.tasks.Go(func() { c.gossip.mend(running) })
+	c.tasks.Go(func() { c.gossip.rejoin(running) })
 	c.tasks.Go(func() { c.sendHints(running) })
 	select {
 	case <-met:
@@ -158,17 +159,17 @@ func (c *Cluster) Members() []Member { return c.roster.ranking().members }
 
 // Rank returns the servers that can work on the repository, the preferred one
 // first. Servers that see the same members agree on the order. It is never
-// empty: with nobody else, it holds this server. The slice is shared and must
+// empty: with nobody else, it is just this server. The slice is shared and must
 // not be changed.
 func (c *Cluster) Rank(repo string) []Member { return c.roster.ranking().order(repo).all }
 
-// WarmPeers returns the ranked servers that say they hold a copy of the
+// WarmPeers returns the ranked servers that say they have a warm replica of the
 // repository, in the order of Rank. The slice is shared and must not be changed.
-func (c *Cluster) WarmPeers(repo string) []Member { return c.roster.ranking().order(repo).holders }
+func (c *Cluster) WarmPeers(repo string) []Member { return c.roster.ranking().order(repo).warm }
 
-// SetWarm tells the peers, soon, whether this server keeps a copy of a repository.
-// It is for large or busy ones: peers hear only of the oldest few dozen holds.
-func (c *Cluster) SetWarm(repo string, held bool) { c.roster.hold(repo, held) }
+// SetWarm tells the peers, soon, whether this server has a warm replica of a repository.
+// It is for large or busy ones: peers hear only of the first few dozen.
+func (c *Cluster) SetWarm(repo string, warm bool) { c.roster.setWarm(repo, warm) }
 
 // Suspect takes a peer that did not answer out of this server's rankings, until
 // it answers again. A mistake lasts for one round trip.

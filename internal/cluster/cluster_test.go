@@ -35,7 +35,7 @@ func hasEntry(t *testing.T, b bucket.Bucket, n *node) bool {
 	return err == nil
 }
 
-func TestServersMeetAndAgreeOnHolders(t *testing.T) {
+func TestServersMeetAndAgreeOnWarmPeers(t *testing.T) {
 	inAllWeathers(t, func(t *testing.T, weather option) {
 		nodes := startNodes(t, buckettest.NewMemory(), 6, weather)
 		for _, n := range nodes[:3] {
@@ -47,7 +47,7 @@ func TestServersMeetAndAgreeOnHolders(t *testing.T) {
 			return m != nodes[1].Self() && m != nodes[2].Self()
 		})
 		for _, n := range nodes {
-			eventually(t, "the holders are known", func() bool { return slices.Equal(n.WarmPeers(testRepo), want) })
+			eventually(t, "the warm are known", func() bool { return slices.Equal(n.WarmPeers(testRepo), want) })
 		}
 	})
 }
@@ -93,7 +93,8 @@ func TestUnreadyServerIsNotRanked(t *testing.T) {
 		a, b := startPair(t, weather)
 		b.SetReady(false)
 		eventually(t, "both prefer the other", func() bool { return !a.ranks(b) && !b.ranks(b) })
-		if a.SetReady(false); len(a.Rank(testRepo)) == 0 {
+		a.SetReady(false)
+		if len(a.Rank(testRepo)) == 0 {
 			t.Error("an empty ranking")
 		}
 		a.SetReady(true)
@@ -112,7 +113,7 @@ func TestSuspectIsBackOnceItAnswers(t *testing.T) {
 	})
 	a.Suspect(b.Self())
 	b.SetWarm(testRepo, true) // gossip from it is no answer
-	eventually(t, "it is probed patiently", func() bool {
+	eventually(t, "it is probed slowly", func() bool {
 		if a.ranks(b) || !a.Isolated() {
 			t.Fatal("a silent peer is ranked")
 		}
@@ -126,7 +127,7 @@ func TestIsolationEndsWhenAnyPeerAnswers(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, buckettest.NewMemory(), 3+isolationFailures)
 	self, alive, dead := nodes[0], nodes[1:3], nodes[3:]
-	eventually(t, "gossip vouches for all", func() bool {
+	eventually(t, "gossip knows of all", func() bool {
 		return !slices.ContainsFunc(nodes[1:], func(n *node) bool {
 			_, gossiped := self.roster.lookup(n.Self().Name)
 			return !gossiped
@@ -161,7 +162,7 @@ func TestStaleEntriesAreRemovedAndLiveOnesRestored(t *testing.T) {
 		t.Fatal(err)
 	}
 	var dead []*node
-	for i := range strangersAtOnce + 1 {
+	for i := range unknownAtOnce + 1 {
 		dead = append(dead, startNode(t, b, fmt.Sprint("dead", i)))
 		dead[i].crash()
 	}
@@ -175,7 +176,7 @@ func TestStaleEntriesAreRemovedAndLiveOnesRestored(t *testing.T) {
 	})
 }
 
-func TestHintsReachHolders(t *testing.T) {
+func TestHintsReachWarmPeers(t *testing.T) {
 	t.Parallel()
 	var heard atomic.Uint64
 	a, b := startPair(t, func(c *Config, _ *httptest.Server) {

@@ -28,9 +28,9 @@ const (
 	listPageEntries = 1000
 	maxEntries      = 10_000
 
-	// strangersAtOnce is how many entries are read before looking again at who
+	// unknownAtOnce is how many entries are read before looking again at who
 	// is still unknown. With gossip, the first peer met tells of all the others.
-	strangersAtOnce = 4
+	unknownAtOnce = 4
 
 	// The pause between listings doubles from the minimum while they bring
 	// nothing new. Its ceiling grows with the cluster, so that even a large one
@@ -62,9 +62,9 @@ func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {
 	}
 }
 
-// A directory is the servers' entries in the bucket. Each server writes its own
-// before it lists the others, so of two that start together, at least one sees
-// the other. An entry is a lead, not a sign of life: it is never refreshed, and
+// A directory is the servers' entries in the bucket. Each server writes its own before it
+// lists the others, so of two that start together, at least one sees the other. An entry
+// says where to look for a server, and not that it is alive: it is never refreshed, and
 // one that is removed by mistake is written again by its owner.
 type directory struct {
 	bucket      bucket.Bucket
@@ -103,16 +103,17 @@ func (d *directory) list(ctx context.Context) ([]bucket.Info, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list members: %w", err)
 		}
-		if entries = append(entries, page...); len(page) < listPageEntries {
+		entries = append(entries, page...)
+		if len(page) < listPageEntries {
 			break
 		}
 	}
 	return entries, nil
 }
 
-// tidy removes the entries of servers long silent, restores this server's own
+// reconcile removes the entries of servers long silent, restores this server's own
 // if someone did that to it, and returns the entries that have not been read.
-func (d *directory) tidy(ctx context.Context, entries []bucket.Info) ([]bucket.Info, error) {
+func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]bucket.Info, error) {
 	forgotten := make(map[string]bool)
 	for _, name := range d.roster.forget(time.Now().Add(-d.forgetAfter)) {
 		forgotten[entryKey(name)] = true
@@ -172,9 +173,9 @@ func (c *Cluster) discover(ctx context.Context, done func()) {
 	}
 }
 
-// discoverOnce lists the entries and tries the strangers among them, and reports
-// whether any answered. It gives up for this round on a group of which none
-// does, so that neither stale entries nor a cut network cause many reads.
+// discoverOnce lists the entries and tries the unknown servers among them, a few at a
+// time, and reports whether any answered. If none of a group does, the round ends, so that
+// neither stale entries nor a cut network cause many reads.
 func (c *Cluster) discoverOnce(ctx context.Context) (met bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxRoundTime)
 	defer cancel()
@@ -182,17 +183,17 @@ func (c *Cluster) discoverOnce(ctx context.Context) (met bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	strangers, err := c.directory.tidy(ctx, entries)
-	// Newest first, as the likeliest to be alive; else in an order of our own.
-	mathrand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
-	slices.SortStableFunc(strangers, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
+	unknown, err := c.directory.reconcile(ctx, entries)
+	// Newest first, as the likeliest to be alive; ties are broken at random.
+	mathrand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
+	slices.SortStableFunc(unknown, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
 	for {
-		strangers = slices.DeleteFunc(strangers, c.directory.gossiped)
-		group := strangers[:min(strangersAtOnce, len(strangers))]
+		unknown = slices.DeleteFunc(unknown, c.directory.gossiped)
+		group := unknown[:min(unknownAtOnce, len(unknown))]
 		if !c.meetGroup(ctx, group) {
 			return met, err
 		}
-		met, strangers = true, strangers[len(group):]
+		met, unknown = true, unknown[len(group):]
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 	// minPublishPause gathers a burst of changes into one broadcast.
 	minPublishPause = 200 * time.Millisecond
 
-	// minRepairPause bounds the exchanges of member lists that pings set off.
-	minRepairPause = time.Second
+	// minRejoinPause bounds the exchanges of member lists that pings set off.
+	minRejoinPause = time.Second
 
 	maxGoodbyeWait = 500 * time.Millisecond
 )
@@ -89,8 +89,8 @@ func startGossip(config GossipConfig, keys [][]byte, r *roster, onMessage func([
 func memberlistConfig(self status, addr netip.AddrPort) *memberlist.Config {
 	config := memberlist.DefaultLANConfig()
 	// memberlist refuses a known name at a new address until it has found the
-	// old one dead. To it, therefore, each life of a server is another node.
-	config.Name = fmt.Sprintf("%s#%x", self.Name, self.Life)
+	// old one dead. To it, therefore, each run of a server is another node.
+	config.Name = fmt.Sprintf("%s#%x", self.Name, self.Run)
 	config.AdvertiseAddr, config.AdvertisePort = addr.Addr().String(), int(addr.Port())
 	config.TCPTimeout = gossipStreamTimeout
 	config.EnableCompression = false // messages are small, and LZW allocates for each
@@ -117,9 +117,9 @@ func (g *gossip) invite(name string) {
 	}
 }
 
-// mend joins invited peers until ctx ends.
-func (g *gossip) mend(ctx context.Context) {
-	for clock.Sleep(ctx, minRepairPause) {
+// rejoin joins invited peers until ctx ends.
+func (g *gossip) rejoin(ctx context.Context) {
+	for clock.Sleep(ctx, minRejoinPause) {
 		select {
 		case <-ctx.Done():
 		case name := <-g.invited:
@@ -151,7 +151,7 @@ func (g *gossip) send(peer status, message []byte) {
 	}
 }
 
-// sayGoodbye spares the peers finding out that this server has gone.
+// sayGoodbye tells the peers that this server is leaving, so they need not find out.
 func (g *gossip) sayGoodbye() {
 	if g.list == nil {
 		return

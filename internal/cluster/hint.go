@@ -15,12 +15,12 @@ const (
 	maxPendingHints = 1024
 
 	// The pause after a round of hints grows with the packets sent, so that a
-	// server sends at most a thousand a second however many copies there are.
+	// server sends at most a thousand a second however many replicas there are.
 	minHintPause       = 50 * time.Millisecond
 	hintPausePerPacket = time.Millisecond
 
 	// The last round is sent again if no other follows within hintRepeatPause,
-	// since nothing else would tell a copy that missed it.
+	// since nothing else would tell a replica that missed it.
 	hintRepeatPause = 2 * time.Second
 )
 
@@ -42,7 +42,7 @@ func newHints(onHint func(string, uint64)) *hints {
 	return &hints{onHint: onHint, added: newSignal(), pending: make(map[string]uint64)}
 }
 
-// Hint tells the repository's other holders that its log has reached a
+// Hint tells the repository's other warm peers that its log has reached a
 // position, so that they can catch up before anyone asks. It never blocks, and
 // of many hints in quick succession only the latest is sent.
 func (c *Cluster) Hint(repo string, position uint64) {
@@ -90,9 +90,9 @@ func (c *Cluster) sendRound(ctx context.Context, round map[string]uint64) bool {
 	var pause time.Duration
 	for repo, position := range round {
 		message := encode(hint{Repo: repo, Position: position})
-		for _, holder := range c.WarmPeers(repo) {
-			if holder != c.self {
-				peer, _ := c.roster.lookup(holder.Name)
+		for _, member := range c.WarmPeers(repo) {
+			if member != c.self {
+				peer, _ := c.roster.lookup(member.Name)
 				c.gossip.send(peer, message)
 				pause += hintPausePerPacket
 			}

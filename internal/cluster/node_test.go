@@ -79,7 +79,8 @@ func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *n
 	}
 	config.Self = Member{Name: name, URL: n.server.URL}
 	var err error
-	if n.Cluster, err = Join(context.Background(), config); err != nil {
+	n.Cluster, err = Join(context.Background(), config)
+	if err != nil {
 		panic(err)
 	}
 	close(joined)

@@ -16,17 +16,17 @@ const (
 	// the rankings the moment it gets round to answering.
 	pingTimeout = time.Second
 
-	// The first eagerProbes of a silent peer go out unconditionally, with a pause
-	// that doubles from the minimum. Later ones, and those that check on a peer
-	// for want of gossip, pause for the maximum and then wait for a turn, which
-	// bounds their rate however many peers are in doubt.
+	// The first eagerProbes of a silent peer go out unconditionally, with a pause that
+	// doubles from the minimum. Later ones, and those of a peer that answers but is
+	// unknown to gossip, pause for the maximum and then wait for a turn. That bounds their
+	// rate however many peers are doubtful.
 	minProbePause     = 25 * time.Millisecond
 	maxProbePause     = time.Second
 	eagerProbes       = 4
 	probeTurnInterval = 200 * time.Millisecond
 
-	// scoutPeers is how many peers a server that seems cut off tries at once.
-	scoutPeers = 3
+	// isolationProbes is how many peers a server that seems cut off tries at once.
+	isolationProbes = 3
 )
 
 // Ping checks that a peer is running, and exchanges statuses with it. It is for a peer
@@ -59,10 +59,10 @@ func (c *Cluster) answerPing(_ context.Context, _ Member, body []byte) ([]byte, 
 	return encode(c.roster.ownStatus()), nil
 }
 
-// probeDoubts keeps one goroutine probing each doubtful peer.
-func (c *Cluster) probeDoubts(ctx context.Context) {
+// probeDoubtful keeps one goroutine probing each doubtful peer.
+func (c *Cluster) probeDoubtful(ctx context.Context) {
 	for c.roster.doubted.wait(ctx) {
-		for _, p := range c.roster.claimDoubts() {
+		for _, p := range c.roster.claimDoubtful() {
 			c.tasks.Go(func() { c.probe(ctx, p) })
 		}
 	}
@@ -73,7 +73,7 @@ func (c *Cluster) probeDoubts(ctx context.Context) {
 func (c *Cluster) probe(ctx context.Context, p *peer) {
 	failures := 0
 	for ctx.Err() == nil {
-		s, doubtful := c.roster.doubt(p)
+		s, doubtful := c.roster.needsProbe(p)
 		if !doubtful {
 			return
 		}
@@ -83,11 +83,12 @@ func (c *Cluster) probe(ctx context.Context, p *peer) {
 			c.gossip.invite(s.Name)
 		} else if ctx.Err() == nil {
 			c.roster.suspect(s.Name)
-			if failures++; failures < eagerProbes {
+			failures++
+			if failures < eagerProbes {
 				pause, eager = minProbePause<<failures, true
 			}
 		}
-		if _, doubtful := c.roster.doubt(p); !doubtful {
+		if _, doubtful := c.roster.needsProbe(p); !doubtful {
 			return
 		}
 		if await(ctx, p.wake, time.After(pause)) && !eager {
@@ -96,13 +97,13 @@ func (c *Cluster) probe(ctx context.Context, p *peer) {
 	}
 }
 
-// scout tests the conclusion that this server is cut off, for as long as it
-// stands, on peers that played no part in it: those that did may all be dead.
-func (c *Cluster) scout(ctx context.Context) {
+// testIsolation keeps pinging while this server believes that it is cut off. It tries
+// peers that have not yet failed, since those that have may simply be dead.
+func (c *Cluster) testIsolation(ctx context.Context) {
 	for c.roster.cutOff.wait(ctx) {
 		for untried := c.roster.untried(); len(untried) > 0; untried = c.roster.untried() {
 			var pings sync.WaitGroup
-			for _, i := range rand.Perm(len(untried))[:min(scoutPeers, len(untried))] {
+			for _, i := range rand.Perm(len(untried))[:min(isolationProbes, len(untried))] {
 				pings.Go(func() {
 					if err := c.ping(ctx, untried[i].member(), closeConnection); err != nil {
 						c.log.Debug("still cut off", "error", err)
@@ -110,7 +111,7 @@ func (c *Cluster) scout(ctx context.Context) {
 				})
 			}
 			pings.Wait()
-			if len(c.roster.untried()) > 0 && !clock.Sleep(ctx, scoutPeers*probeTurnInterval) {
+			if len(c.roster.untried()) > 0 && !clock.Sleep(ctx, isolationProbes*probeTurnInterval) {
 				return
 			}
 		}

@@ -26,11 +26,11 @@ type ranking struct {
 type candidate struct {
 	member Member
 	seed   uint64
-	holds  []holdTag
+	warm   []repoTag
 }
 
 // An order is the candidates by preference for one repository.
-type order struct{ all, holders []Member }
+type order struct{ all, warm []Member }
 
 // newRanking ranks those of this server and the reachable peers that are fit
 // for work.
@@ -51,7 +51,7 @@ func newRanking(self status, reachable []status, isolated bool) *ranking {
 }
 
 func newCandidate(s status) candidate {
-	return candidate{member: s.member(), seed: hashName(s.Name), holds: s.Holds}
+	return candidate{member: s.member(), seed: hashName(s.Name), warm: s.Warm}
 }
 
 func (r *ranking) order(repo string) order {
@@ -87,15 +87,15 @@ func rendezvous(candidates []candidate, repo string) order {
 	slices.SortFunc(scores, func(a, b scored) int { return cmp.Compare(b.score, a.score) })
 
 	all := make([]Member, len(scores))
-	var holders []Member
+	var warm []Member
 	for i, s := range scores {
 		c := &candidates[s.index]
 		all[i] = c.member
-		if slices.Contains(c.holds, tag) {
-			holders = append(holders, c.member)
+		if slices.Contains(c.warm, tag) {
+			warm = append(warm, c.member)
 		}
 	}
-	return order{all: all, holders: slices.Clip(holders)}
+	return order{all: all, warm: slices.Clip(warm)}
 }
 
 func hashName(name string) uint64 { return xxhash.Sum64String(name) }

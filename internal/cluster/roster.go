@@ -20,8 +20,8 @@ const (
 	wakesPerRecovery = 2
 )
 
-// A roster is all that a server believes about itself and its peers. It does no
-// I/O: it takes evidence, and raises signals for those who do.
+// A roster is all that a server believes about itself and its peers. It does no I/O: it
+// takes in evidence, and signals the goroutines that ping and gossip.
 type roster struct {
 	log *slog.Logger
 
@@ -34,7 +34,7 @@ type roster struct {
 
 	mu    sync.Mutex
 	self  status
-	holds []string // oldest first
+	warm  []string // the repositories, oldest first
 	peers map[string]*peer
 	// failures counts the peers that fell silent since anyone last answered,
 	// the first of them at failingSince.
@@ -44,14 +44,14 @@ type roster struct {
 
 type peer struct {
 	status status
-	// lives holds the runs of this server that gossip believes alive. There are
-	// two after a restart, until the first is found dead.
-	lives map[uint64]status
+	// runs has the runs of this server that gossip believes alive. There are two after a
+	// restart, until the first is found dead.
+	runs map[uint64]status
 	// silentSince is zero while the peer counts as reachable.
 	silentSince time.Time
-	// failedLife is the latest life that failed to answer this server.
-	failedLife uint64
-	// probing is set while a goroutine probes the peer; wake hurries it.
+	// failedRun is the latest run that failed to answer this server.
+	failedRun uint64
+	// probing is set while a goroutine probes the peer; wake ends its pause.
 	probing bool
 	wake    signal
 }
@@ -59,7 +59,7 @@ type peer struct {
 func (p *peer) silent() bool { return !p.silentSince.IsZero() }
 
 func (p *peer) gossiped() bool {
-	_, ok := p.lives[p.status.Life]
+	_, ok := p.runs[p.status.Run]
 	return ok
 }
 
@@ -71,7 +71,7 @@ func newRoster(self Member, log *slog.Logger) *roster {
 		selfChanged: newSignal(),
 		doubted:     newSignal(),
 		cutOff:      newSignal(),
-		self:        status{Name: self.Name, URL: self.URL, Life: uint64(time.Now().UnixMicro())},
+		self:        status{Name: self.Name, URL: self.URL, Run: uint64(time.Now().UnixMicro())},
 		peers:       make(map[string]*peer),
 	}
 }
@@ -85,15 +85,14 @@ func (r *roster) ranking() *ranking {
 	if r.current.Load() == nil {
 		var reachable []status
 		if r.failures < isolationFailures {
-			reachable = r.reachable()
+			reachable = r.reachableLocked()
 		}
 		r.current.Store(newRanking(r.self, reachable, len(reachable) == 0 && len(r.peers) > 0))
 	}
 	return r.current.Load()
 }
 
-// reachable requires r.mu.
-func (r *roster) reachable() []status {
+func (r *roster) reachableLocked() []status {
 	var all []status
 	for _, p := range r.peers {
 		if !p.silent() {
@@ -122,22 +121,22 @@ func (r *roster) updateSelf(change func(*status) bool) bool {
 	return true
 }
 
-func (r *roster) hold(repo string, held bool) {
+func (r *roster) setWarm(repo string, warm bool) {
 	r.updateSelf(func(self *status) bool {
-		switch i := slices.Index(r.holds, repo); {
-		case held == (i >= 0):
+		switch i := slices.Index(r.warm, repo); {
+		case warm == (i >= 0):
 			return false
-		case held:
-			r.holds = append(r.holds, repo)
+		case warm:
+			r.warm = append(r.warm, repo)
 		default:
-			r.holds = slices.Delete(r.holds, i, i+1)
+			r.warm = slices.Delete(r.warm, i, i+1)
 		}
-		before := self.Holds
-		self.Holds = nil
-		for _, repo := range r.holds[:min(len(r.holds), maxHolds)] {
-			self.Holds = append(self.Holds, tagOf(repo))
+		before := self.Warm
+		self.Warm = nil
+		for _, repo := range r.warm[:min(len(r.warm), maxWarmTags)] {
+			self.Warm = append(self.Warm, tagOf(repo))
 		}
-		return !slices.Equal(before, self.Holds)
+		return !slices.Equal(before, self.Warm)
 	})
 }
 
@@ -151,7 +150,7 @@ func (r *roster) update(s status, evidence func(*peer)) {
 	}
 	p := r.peers[s.Name]
 	if p == nil {
-		p = &peer{status: s, lives: make(map[uint64]status), silentSince: time.Now(), wake: newSignal()}
+		p = &peer{status: s, runs: make(map[uint64]status), silentSince: time.Now(), wake: newSignal()}
 		r.peers[s.Name] = p
 		r.current.Store(nil)
 	}
@@ -160,7 +159,7 @@ func (r *roster) update(s status, evidence func(*peer)) {
 		p.status = s
 	}
 	evidence(p)
-	if p.status.Life != before.Life || p.status.Revision != before.Revision {
+	if p.status.Run != before.Run || p.status.Revision != before.Revision {
 		r.current.Store(nil)
 	}
 	if p.doubtful() && !p.probing {
@@ -178,26 +177,26 @@ func (r *roster) heardOf(s status) {
 	})
 }
 
-// gossipAlive takes gossip's word that a server is up, unless this life of it has
+// gossipAlive takes gossip's word that a server is up, unless this run of it has
 // failed to answer: gossip may get through where calls do not.
 func (r *roster) gossipAlive(s status) {
 	r.update(s, func(p *peer) {
-		p.lives[s.Life] = s
-		if s.Life == p.status.Life && s.Life != p.failedLife {
-			r.restore(p)
+		p.runs[s.Run] = s
+		if s.Run == p.status.Run && s.Run != p.failedRun {
+			r.markReachableLocked(p)
 		}
 	})
 }
 
-// gossipDead takes gossip's word that a run of a server has ended. That only
-// casts doubt, unless the server said it would go.
+// gossipDead takes gossip's word that a run of a server has ended. That only makes the
+// peer doubtful, unless it had said that it was draining.
 func (r *roster) gossipDead(s status) {
 	r.update(s, func(p *peer) {
-		delete(p.lives, s.Life)
-		if s.Life != p.status.Life {
+		delete(p.runs, s.Run)
+		if s.Run != p.status.Run {
 			return
 		}
-		for _, other := range p.lives {
+		for _, other := range p.runs {
 			p.status = other
 		}
 		if p.status.Draining {
@@ -207,11 +206,11 @@ func (r *roster) gossipDead(s status) {
 	})
 }
 
-// pinged takes the answer to a ping, which comes from the life that runs now
+// pinged takes the answer to a ping, which comes from the present run,
 // even if the clock made it look older.
 func (r *roster) pinged(s status) {
 	r.update(s, func(p *peer) {
-		if s.Life != p.status.Life {
+		if s.Run != p.status.Run {
 			p.status = s
 		}
 	})
@@ -227,7 +226,7 @@ func (r *roster) answered(name string, sent time.Time) {
 	if !sent.Before(r.failingSince) {
 		recovered, r.failures = r.failures >= isolationFailures, 0
 	}
-	if p := r.peers[name]; p != nil && !sent.Before(p.silentSince) && r.restore(p) {
+	if p := r.peers[name]; p != nil && !sent.Before(p.silentSince) && r.markReachableLocked(p) {
 		recovered = true
 	}
 	if !recovered {
@@ -243,9 +242,8 @@ func (r *roster) answered(name string, sent time.Time) {
 	}
 }
 
-// restore ends a peer's silence, and reports whether it was silent. It requires
-// r.mu.
-func (r *roster) restore(p *peer) bool {
+// markReachableLocked ends a peer's silence, and reports whether it was silent.
+func (r *roster) markReachableLocked(p *peer) bool {
 	if !p.silent() {
 		return false
 	}
@@ -266,7 +264,8 @@ func (r *roster) suspect(name string) {
 	if p == nil {
 		return
 	}
-	if p.failedLife = p.status.Life; p.silent() {
+	p.failedRun = p.status.Run
+	if p.silent() {
 		return
 	}
 	r.current.Store(nil)
@@ -278,7 +277,8 @@ func (r *roster) suspect(name string) {
 	p.silentSince = time.Now()
 	p.wake.raise()
 	r.doubted.raise()
-	switch r.failures++; r.failures {
+	r.failures++
+	switch r.failures {
 	case 1:
 		r.failingSince = p.silentSince
 	case isolationFailures:
@@ -286,7 +286,7 @@ func (r *roster) suspect(name string) {
 	}
 }
 
-// untried returns, while the server takes itself for cut off, the peers that it
+// untried returns, while the server believes it is cut off, the peers that it
 // has given up on without trying them.
 func (r *roster) untried() []status {
 	r.mu.Lock()
@@ -294,12 +294,12 @@ func (r *roster) untried() []status {
 	if r.failures < isolationFailures {
 		return nil
 	}
-	return r.reachable()
+	return r.reachableLocked()
 }
 
-// claimDoubts returns the peers that need a probe and have none. The caller
-// must probe each until doubt returns false.
-func (r *roster) claimDoubts() []*peer {
+// claimDoubtful returns the peers that need a probe and have none. The caller
+// must probe each until needsProbe returns false.
+func (r *roster) claimDoubtful() []*peer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var claimed []*peer
@@ -312,15 +312,15 @@ func (r *roster) claimDoubts() []*peer {
 	return claimed
 }
 
-// doubt returns a claimed peer's status, or false once it needs no probe.
-func (r *roster) doubt(p *peer) (status, bool) {
+// needsProbe returns a claimed peer's status, or false once it needs no probe.
+func (r *roster) needsProbe(p *peer) (status, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.probing = p.doubtful() && r.peers[p.status.Name] == p
 	return p.status, p.probing
 }
 
-// lookup returns a peer's status, and whether gossip vouches for it.
+// lookup returns a peer's status, and whether gossip believes it alive.
 func (r *roster) lookup(name string) (s status, gossiped bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -337,7 +337,7 @@ func (r *roster) forget(before time.Time) []string {
 	defer r.mu.Unlock()
 	var names []string
 	for name, p := range r.peers {
-		if p.silent() && p.silentSince.Before(before) && len(p.lives) == 0 {
+		if p.silent() && p.silentSince.Before(before) && len(p.runs) == 0 {
 			delete(r.peers, name)
 			r.current.Store(nil)
 			names = append(names, name)

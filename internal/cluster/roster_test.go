@@ -15,7 +15,7 @@ import (
 func rosterOf(peers int) *roster {
 	r := newRoster(Member{Name: "self", URL: "http://self"}, slog.New(slog.DiscardHandler))
 	for i := range peers {
-		r.gossipAlive(status{Name: fmt.Sprint("10.0.0.", i, ":7401"), Life: 1})
+		r.gossipAlive(status{Name: fmt.Sprint("10.0.0.", i, ":7401"), Run: 1})
 	}
 	return r
 }
@@ -47,26 +47,26 @@ func TestRankingIsEvenAndStable(t *testing.T) {
 
 func TestOldNewsDoesNotUndoNew(t *testing.T) {
 	r := rosterOf(0)
-	first, second := status{Name: "a", URL: "first", Life: 1}, status{Name: "a", URL: "second", Life: 2}
+	first, second := status{Name: "a", URL: "first", Run: 1}, status{Name: "a", URL: "second", Run: 2}
 	r.gossipAlive(second)
 	r.gossipAlive(first)
 	r.heardOf(first)
 	r.gossipDead(first)
-	if got, gossiped := r.lookup("a"); got.URL != "second" || !gossiped || len(r.claimDoubts()) > 0 {
+	if got, gossiped := r.lookup("a"); got.URL != "second" || !gossiped || len(r.claimDoubtful()) > 0 {
 		t.Errorf("got %+v, gossiped %v", got, gossiped)
 	}
 }
 
 func TestRestartWithTheClockSetBack(t *testing.T) {
-	before, after := status{Name: "a", URL: "before", Life: 2}, status{Name: "a", URL: "after", Life: 1}
-	for name, settle := range map[string]func(*roster){
+	before, after := status{Name: "a", URL: "before", Run: 2}, status{Name: "a", URL: "after", Run: 1}
+	for name, resolve := range map[string]func(*roster){
 		"a ping": func(r *roster) { r.pinged(after) },
 		"gossip": func(r *roster) { r.gossipDead(before) },
 	} {
 		r := rosterOf(0)
 		r.gossipAlive(before)
 		r.gossipAlive(after)
-		settle(r)
+		resolve(r)
 		if got := r.ranking().members[0]; got != after.member() {
 			t.Errorf("after %s: %v", name, got)
 		}
@@ -96,42 +96,45 @@ func TestOnlyFailuresInARowIsolate(t *testing.T) {
 }
 
 func TestOnlyALaterCallEndsSuspicion(t *testing.T) {
-	r, peer := rosterOf(0), status{Name: "a", Life: 1}
+	r, peer := rosterOf(0), status{Name: "a", Run: 1}
 	r.heardOf(peer)
 	r.answered(peer.Name, time.Now())
 	earlier := time.Now().Add(-time.Millisecond)
 	r.suspect(peer.Name)
-	if r.gossipAlive(peer); !r.ranking().isolated {
+	r.gossipAlive(peer)
+	if !r.ranking().isolated {
 		t.Error("gossip ended it")
 	}
-	if r.answered(peer.Name, earlier); !r.ranking().isolated {
+	r.answered(peer.Name, earlier)
+	if !r.ranking().isolated {
 		t.Error("a late answer to an earlier call ended it")
 	}
-	if r.answered(peer.Name, time.Now()); r.ranking().isolated {
+	r.answered(peer.Name, time.Now())
+	if r.ranking().isolated {
 		t.Error("an answer to a later call did not")
 	}
 }
 
 func TestLargestStatusFitsInGossip(t *testing.T) {
 	r := rosterOf(0)
-	for i := range 2 * maxHolds {
-		r.hold(fmt.Sprint("acme/", i), true)
+	for i := range 2 * maxWarmTags {
+		r.setWarm(fmt.Sprint("acme/", i), true)
 	}
-	r.hold("acme/0", false)
+	r.setWarm("acme/0", false)
 	s := r.ownStatus()
-	if !slices.Contains(s.Holds, tagOf(fmt.Sprint("acme/", maxHolds))) {
+	if !slices.Contains(s.Warm, tagOf(fmt.Sprint("acme/", maxWarmTags))) {
 		t.Error("a waiting hold did not take the free place")
 	}
 	s.URL, s.GossipAddr = "https://"+strings.Repeat("u", 50), strings.Repeat("g", 50)
 	s.Name = strings.Repeat("n", maxIdentityBytes-len(s.URL)-len(s.GossipAddr))
-	s.Life, s.Revision, s.Unready, s.Draining = math.MaxUint64, math.MaxUint64, true, true
+	s.Run, s.Revision, s.Unready, s.Draining = math.MaxUint64, math.MaxUint64, true, true
 	if _, err := decodeStatus(encode(s)); err != nil || len(encode(s)) > memberlist.MetaMaxSize {
 		t.Errorf("%d bytes: %v", len(encode(s)), err)
 	}
 }
 
 func FuzzGossipMessages(f *testing.F) {
-	f.Add(encode(status{Name: "a", URL: "http://a:1", Life: 1, Holds: []holdTag{1}}))
+	f.Add(encode(status{Name: "a", URL: "http://a:1", Run: 1, Warm: []repoTag{1}}))
 	f.Add(encode(hint{Repo: testRepo, Position: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		newHints(func(string, uint64) {}).receive(data)

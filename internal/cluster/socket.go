@@ -30,7 +30,8 @@ func listenGossip(config GossipConfig, serverURL string, logger *log.Logger) (*f
 	}
 	advertise := listen
 	if config.Advertise != "" || listen.Addr().IsUnspecified() {
-		if advertise, err = resolve(cmp.Or(config.Advertise, besideServer)); err != nil {
+		advertise, err = resolve(cmp.Or(config.Advertise, besideServer))
+		if err != nil {
 			return nil, netip.AddrPort{}, err
 		}
 	}

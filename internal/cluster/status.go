@@ -11,7 +11,7 @@ import (
 
 // These bounds keep a status within the 512 bytes that memberlist carries.
 const (
-	maxHolds         = 48
+	maxWarmTags      = 48
 	maxIdentityBytes = 220 // of the name, the URL and the gossip address together
 )
 
@@ -22,28 +22,29 @@ type status struct {
 	URL  string `cbor:"2,keyasint"`
 	// GossipAddr is empty if the server does not gossip.
 	GossipAddr string `cbor:"3,keyasint,omitempty"`
-	// Life tells one run of the server from another. It is the time of the
-	// start, so the greater is likely the later; a ping says for certain.
-	Life uint64 `cbor:"4,keyasint"`
-	// Revision counts the changes within a life.
+	// Run tells one run of the server from another. It is the time of the
+	// start, so the greater is likely the later; a ping decides.
+	Run uint64 `cbor:"4,keyasint"`
+	// Revision counts the changes within a run.
 	Revision uint64 `cbor:"5,keyasint,omitempty"`
 	Unready  bool   `cbor:"6,keyasint,omitempty"`
 	Draining bool   `cbor:"7,keyasint,omitempty"`
-	// Holds is never changed in place, so copies of a status can share it.
-	Holds []holdTag `cbor:"8,keyasint,omitempty"`
+	// Warm is the repositories of which the server has a warm replica. It is never changed
+	// in place, so copies of a status can share it.
+	Warm []repoTag `cbor:"8,keyasint,omitempty"`
 }
 
-// A holdTag stands for a repository's name. A collision makes a server look as
-// if it held a copy, which is a wrong hint like any other.
-type holdTag uint32
+// A repoTag stands for a repository's name. A collision makes a server look as
+// if it were warm, which is a wrong hint like any other.
+type repoTag uint32
 
-func tagOf(repo string) holdTag { return holdTag(hashName(repo)) }
+func tagOf(repo string) repoTag { return repoTag(hashName(repo)) }
 
 func (s status) member() Member { return Member{Name: s.Name, URL: s.URL} }
 
 func (s status) newerThan(other status) bool {
-	if s.Life != other.Life {
-		return s.Life > other.Life
+	if s.Run != other.Run {
+		return s.Run > other.Run
 	}
 	return s.Revision > other.Revision
 }
@@ -52,16 +53,25 @@ func (s status) check() error {
 	if s.Name == "" {
 		return errors.New("server has no name")
 	}
-	if u, err := url.Parse(s.URL); err != nil || u.Host == "" || s.URL != u.Scheme+"://"+u.Host || u.Scheme != "http" && u.Scheme != "https" {
+	if !isOrigin(s.URL) {
 		return fmt.Errorf("server URL %q is not http://HOST:PORT or https://HOST:PORT", s.URL)
 	}
 	if len(s.Name)+len(s.URL)+len(s.GossipAddr) > maxIdentityBytes {
 		return fmt.Errorf("server name and addresses exceed %d bytes", maxIdentityBytes)
 	}
-	if len(s.Holds) > maxHolds {
-		return fmt.Errorf("more than %d holds", maxHolds)
+	if len(s.Warm) > maxWarmTags {
+		return fmt.Errorf("more than %d warm repositories", maxWarmTags)
 	}
 	return nil
+}
+
+// isOrigin reports whether a URL is a scheme for HTTP, a host, and nothing more.
+func isOrigin(text string) bool {
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" {
+		return false
+	}
+	return text == "http://"+u.Host || text == "https://"+u.Host
 }
 
 func decodeStatus(data []byte) (status, error) {

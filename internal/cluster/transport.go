@@ -35,7 +35,8 @@ func newTransport(config *tls.Config) *http.Transport {
 		Timeout:         dialTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second, Count: keepAliveProbes},
 	}
-	if config = config.Clone(); config != nil {
+	config = config.Clone()
+	if config != nil {
 		config.NextProtos = nil
 	}
 	return &http.Transport{

@@ -66,7 +66,7 @@ var bugs = []bug{
 		// A swap that got no answer is reported as one that did not happen.
 		"unknown-swap-is-lost", regexp.MustCompile(`client was told`),
 		[]edit{
-			{"log/commit/swap.go", "\tc.noAnswer()\n", "c.noAnswer()\nc.failAll(bucket.ErrConflict)\n"},
+			{"log/commit/swap.go", "\tc.noAnswerLocked()\n", "c.noAnswerLocked()\nc.failAllLocked(bucket.ErrConflict)\n"},
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"replica/propose.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
@@ -141,7 +141,7 @@ var bugs = []bug{
 	},
 	{
 		"never-adopt", regexp.MustCompile(`peerless push`),
-		[]edit{{"log/commit/announce.go", "c.adoptMarker(info.Key)", "_ = info"}},
+		[]edit{{"log/commit/announce.go", "c.adoptMarkerLocked(info.Key)", "_ = info"}},
 	},
 	{
 		"leak-replaced-pack", regexp.MustCompile(`idle s\d has`),

@@ -32,7 +32,7 @@ func TestProposalsOfAllServersShareTheSwapsOfOne(t *testing.T) {
 	})
 }
 
-func TestSwapIsSettledWhateverBecameOfIt(t *testing.T) {
+func TestProposalIsCommittedWhateverBecameOfItsSwap(t *testing.T) {
 	for name, mishap := range map[string]buckettest.Hook{
 		"never sent": fail,
 		"409":        func(context.Context, buckettest.Call, func() error) error { return bucket.ErrConflict },
@@ -50,7 +50,8 @@ func TestSwapIsSettledWhateverBecameOfIt(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
 				w.servers[0].once(is(buckettest.Swap), mishap)
 				w.servers[0].submit(newProposal())
-				if time.Sleep(time.Minute); w.head().Index.Position != 1 {
+				time.Sleep(time.Minute)
+				if w.head().Index.Position != 1 {
 					w.Fatalf("the log is at %d", w.head().Index.Position)
 				}
 			})
@@ -77,7 +78,7 @@ func TestFailedReadOrWriteIsTriedAgain(t *testing.T) {
 func TestRecordIsWrittenAnewIfItsGenerationCloses(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
-		b.lonely.Store(true)
+		b.peerless.Store(true)
 		// Between b's record and its swap, a closes the generation and sweeps.
 		b.once(is(buckettest.Put), func(ctx context.Context, call buckettest.Call, apply func() error) error {
 			apply()
@@ -111,7 +112,8 @@ func TestTailIsSpilledWithoutACheckpoint(t *testing.T) {
 		a.once(func(call buckettest.Call) bool { return strings.HasSuffix(call.Key, string(wal.KindPage)) }, fail)
 		defer a.keepBusy()()
 		for range 100 {
-			if time.Sleep(100 * time.Millisecond); w.head().Size() >= wal.MaxIndexBytes {
+			time.Sleep(100 * time.Millisecond)
+			if w.head().Size() >= wal.MaxIndexBytes {
 				w.Fatalf("the index has %d bytes", w.head().Size())
 			}
 		}
@@ -136,7 +138,7 @@ func TestPeerlessServerIsAdoptedByABusyCommitter(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
 				a, b := w.servers[0], w.servers[1]
 				arrange(a, b)
-				b.lonely.Store(true)
+				b.peerless.Store(true)
 				defer a.keepBusy()()
 				ctx, cancel := context.WithTimeout(w.Context(), 3*time.Second)
 				defer cancel()
@@ -191,7 +193,8 @@ func TestRivalCheckpointsAreAnsweredAndOneIsInstalled(t *testing.T) {
 				}
 			})
 		}
-		if rivals.Wait(); installed.Load() != 1 {
+		rivals.Wait()
+		if installed.Load() != 1 {
 			w.Fatalf("%d were installed", installed.Load())
 		}
 	})
@@ -212,7 +215,8 @@ func TestWaitingProposalsAreBoundedAndLetGoOf(t *testing.T) {
 		if _, err := a.commit(ctx, testRepo, &request{proposal: newProposal()}, Head{}); !errors.Is(err, ErrBusy) {
 			w.Fatalf("got %v", err)
 		}
-		if a.submit(newProposal()); w.head().Index.Position != 1 {
+		a.submit(newProposal())
+		if w.head().Index.Position != 1 {
 			w.Fatal("an abandoned proposal was committed")
 		}
 	})

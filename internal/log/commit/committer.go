@@ -20,24 +20,24 @@ const (
 	maxRecordBytes = 4 << 20
 	// maxRecordWrites bounds the records on their way to the bucket.
 	maxRecordWrites = 8
-	// linger is how long a committer outlives its last request. It remembers
-	// the head and how the races have been going.
+	// linger is how long a committer outlives its last request, so that the next request
+	// finds the head and the recent wins and losses still known.
 	linger = 5 * time.Second
 )
 
-// A committer commits to one repository. Requests move through three stages,
-// which overlap:
+// A committer commits to one repository. Requests move through three stages, which
+// overlap:
 //
 //	queue     waiting for a record
 //	writing   their record is on its way to the bucket
 //	ready     their record is durable; the next swap links all such records
 //
-// So a push costs two writes and the wait for the swap in flight, and swaps run
-// back to back however many pushes there are. Taking turns, with one record and
-// then its swap, would halve the swaps and double the wait.
+// So a push costs two writes and the wait for the swap in flight, and swaps run back to
+// back however many pushes there are. Taking turns, with one record and then its swap,
+// would halve the swaps and double the wait.
 //
-// There is no goroutine that loops. Every event takes the lock, notes what
-// happened and calls pump, which starts whatever can now start.
+// There is no goroutine that loops. Every event takes the lock, notes what happened and
+// calls pumpLocked, which starts whatever can now start.
 type committer struct {
 	*Service
 	repo    wal.Repo
@@ -80,7 +80,7 @@ type request struct {
 	ctx        context.Context
 	proposal   wal.Proposal
 	checkpoint *wal.Checkpoint
-	// recent vouches for the checkpoint.
+	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
 	origin origin
 	// skips counts the records that were linked, or given up, before it was submitted.
@@ -93,9 +93,9 @@ type request struct {
 type origin uint8
 
 const (
-	local origin = iota
-	forwarded
-	adopted
+	local     origin = iota // submitted on this server
+	forwarded               // sent by a peer
+	adopted                 // found in a marker
 	// A prewritten request has not been submitted, and may not be linked or announced.
 	prewritten
 )
@@ -127,28 +127,28 @@ func (c *committer) add(r *request, known Head) bool {
 	if known.After(c.head) {
 		c.head = known
 	}
-	c.enqueue(r)
-	c.pump()
+	c.enqueueLocked(r)
+	c.pumpLocked()
 	return true
 }
 
-func (c *committer) enqueue(r *request) {
+func (c *committer) enqueueLocked(r *request) {
 	c.lastActive = time.Now()
 	switch {
 	case r.checkpoint != nil:
 		c.checkpoints = append(c.checkpoints, r)
-	case c.submitPrewritten(r):
+	case c.submitPrewrittenLocked(r):
 	case c.waitingBytes+len(r.proposal.Bytes) > maxWaitingBytes:
 		r.finish(result{err: ErrBusy})
 	default:
-		c.arrive(r)
+		c.arriveLocked(r)
 		c.waitingBytes += len(r.proposal.Bytes)
 		c.queue, c.open[r.proposal.ID] = append(c.queue, r), r
 	}
 }
 
-// answer ends requests.
-func (c *committer) answer(requests []*request, res result) {
+// answerLocked gives requests their result, and forgets them.
+func (c *committer) answerLocked(requests []*request, res result) {
 	for _, r := range requests {
 		c.waitingBytes -= len(r.proposal.Bytes)
 		if c.open[r.proposal.ID] == r {
@@ -157,41 +157,42 @@ func (c *committer) answer(requests []*request, res result) {
 		if r.origin == prewritten {
 			c.prewritten--
 		}
-		c.settleMarker(r, res.err == nil)
+		c.countLoggedLocked(r, res.err == nil)
 		r.finish(res)
 	}
 }
 
-func (c *committer) hasWork() bool { return len(c.queue)+len(c.ready)+len(c.checkpoints) > 0 }
+func (c *committer) hasWorkLocked() bool { return len(c.queue)+len(c.ready)+len(c.checkpoints) > 0 }
 
-// pump starts everything that can start.
-func (c *committer) pump() {
+// pumpLocked starts everything that can start.
+func (c *committer) pumpLocked() {
 	if c.retired.Load() {
 		return
 	}
-	c.dropAbandoned()
+	c.dropAbandonedLocked()
 	if !c.swapping {
-		c.skipUnsubmitted()
+		c.skipUnsubmittedLocked()
 	}
-	c.adopt()
+	c.adoptLocked()
 	switch {
-	case !c.hasWork():
-	case c.yielding():
-		c.announce()
+	case !c.hasWorkLocked():
+	case c.yieldingLocked():
+		c.announceLocked()
 	case c.stale || !c.head.Known():
-		c.read()
+		c.readLocked()
 	default:
-		c.writeRecord()
-		c.writePage()
-		c.swap()
+		c.writeRecordLocked()
+		c.writePageLocked()
+		c.swapLocked()
 	}
-	if !c.hasWork() {
-		c.rest()
+	if !c.hasWorkLocked() {
+		c.retireIfIdleLocked()
 	}
 }
 
-// start runs a storage operation without the lock, then what it returns, with.
-func (c *committer) start(operation func(ctx context.Context) (then func())) {
+// startLocked runs a storage operation in a goroutine, without the lock. The function that
+// the operation returns then runs with the lock held.
+func (c *committer) startLocked(operation func(ctx context.Context) (then func())) {
 	c.tasks++
 	c.work.Go(func() {
 		then := operation(c.ctx)
@@ -199,12 +200,13 @@ func (c *committer) start(operation func(ctx context.Context) (then func())) {
 		defer c.mu.Unlock()
 		c.tasks--
 		then()
-		c.pump()
+		c.pumpLocked()
 	})
 }
 
-// due reports whether the time has come. If not, pump will run when it has.
-func (c *committer) due(at time.Time) bool {
+// dueLocked reports whether the time has come. If not, it sets the alarm, so
+// that pumpLocked runs when it has.
+func (c *committer) dueLocked(at time.Time) bool {
 	wait := time.Until(at)
 	if wait <= 0 {
 		return true
@@ -223,32 +225,32 @@ func (c *committer) wake() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.alarmAt = time.Time{}
-	c.pump()
+	c.pumpLocked()
 }
 
-// rest retires the committer once it has been idle for long enough.
-func (c *committer) rest() {
-	if c.tasks == 0 && c.due(c.lastActive.Add(linger)) {
-		c.retire()
+// retireIfIdleLocked retires the committer once it has been idle for long enough.
+func (c *committer) retireIfIdleLocked() {
+	if c.tasks == 0 && c.dueLocked(c.lastActive.Add(linger)) {
+		c.retireLocked()
 		go c.forget(c)
 	}
 }
 
-func (c *committer) retire() {
+func (c *committer) retireLocked() {
 	c.retired.Store(true)
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}
 }
 
-// dropAbandoned lets go of what nobody waits for any more.
-func (c *committer) dropAbandoned() {
+// dropAbandonedLocked lets go of what nobody waits for any more.
+func (c *committer) dropAbandonedLocked() {
 	wanted := func(r *request) bool { return r.ctx.Err() == nil }
 	drop := func(r *request) bool {
 		if wanted(r) {
 			return false
 		}
-		c.answer([]*request{r}, result{err: r.ctx.Err()})
+		c.answerLocked([]*request{r}, result{err: r.ctx.Err()})
 		return true
 	}
 	// The queue is in order of age, so looking at its front is enough.
@@ -260,41 +262,42 @@ func (c *committer) dropAbandoned() {
 		if slices.ContainsFunc(b.requests, wanted) {
 			return false
 		}
-		c.answer(b.requests, result{err: context.Canceled})
+		c.answerLocked(b.requests, result{err: context.Canceled})
 		return true
 	})
 }
 
-// failAll answers every request that no operation holds.
-func (c *committer) failAll(err error) {
+// failAllLocked answers every request that is not part of a write or swap in flight.
+func (c *committer) failAllLocked(err error) {
 	for _, b := range c.ready {
-		c.answer(b.requests, result{err: err})
+		c.answerLocked(b.requests, result{err: err})
 	}
-	c.answer(slices.Concat(c.queue, c.checkpoints), result{err: err})
+	c.answerLocked(slices.Concat(c.queue, c.checkpoints), result{err: err})
 	c.queue, c.ready, c.checkpoints = nil, nil, nil
 }
 
-// recordDue keeps records in step with swaps. A record that is begun with one
+// recordDueLocked keeps records in step with swaps. A record that is begun with one
 // swap is ready just in time for the next, and takes all that could possibly make
 // that swap. Another is begun sooner only if a write is overdue.
-func (c *committer) recordDue() bool {
-	if c.holding() {
-		return c.due(c.lastRecord.Add(c.crowdGap()))
+func (c *committer) recordDueLocked() bool {
+	if c.pacingLocked() {
+		return c.dueLocked(c.lastRecord.Add(c.recordGapLocked()))
 	}
 	swapBegins := len(c.ready) > 0 && !c.swapping
 	idle := len(c.ready) == 0 && c.writing == 0
-	return swapBegins || idle || c.due(c.lastRecord.Add(c.writeTime*5/4))
+	return swapBegins || idle || c.dueLocked(c.lastRecord.Add(c.writeTime*5/4))
 }
 
-// writeRecord sends the front of the queue to the bucket.
-func (c *committer) writeRecord() {
-	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDue() {
+// writeRecordLocked sends the front of the queue to the bucket.
+func (c *committer) writeRecordLocked() {
+	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDueLocked() {
 		return
 	}
 	var proposals []wal.Proposal
 	size := 0
 	for _, r := range c.queue {
-		if size += len(r.proposal.Bytes); size > maxRecordBytes && len(proposals) > 0 {
+		size += len(r.proposal.Bytes)
+		if size > maxRecordBytes && len(proposals) > 0 {
 			break
 		}
 		proposals = append(proposals, r.proposal)
@@ -305,7 +308,7 @@ func (c *committer) writeRecord() {
 	c.lastRecord = time.Now()
 	generation := c.head.Index.Generation
 
-	c.start(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context) func() {
 		var data []byte
 		b.record, data = wal.NewRecord(generation, proposals)
 		key := b.record.Link(c.repo).Key
@@ -314,7 +317,7 @@ func (c *committer) writeRecord() {
 		return func() {
 			c.writing--
 			if err != nil {
-				c.answer(b.requests, result{err: fmt.Errorf("write record: %w", err)})
+				c.answerLocked(b.requests, result{err: fmt.Errorf("write record: %w", err)})
 				return
 			}
 			c.metrics.records.Inc()
@@ -330,20 +333,20 @@ type spill struct {
 	generation wal.Generation
 }
 
-// writePage stores the old part of a long tail, for a later swap to link.
-func (c *committer) writePage() {
+// writePageLocked stores the old part of a long tail, for a later swap to link.
+func (c *committer) writePageLocked() {
 	page := c.head.Index.Overflow()
 	if page == nil || c.page != nil || c.spilling || c.swapping {
 		return
 	}
 	c.spilling = true
 	generation := c.head.Index.Generation
-	c.start(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context) func() {
 		link, err := bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode())
 		return func() {
 			c.spilling = false
 			if err != nil {
-				c.failAll(fmt.Errorf("write page: %w", err))
+				c.failAllLocked(fmt.Errorf("write page: %w", err))
 				return
 			}
 			c.page = &spill{page: page, link: link, generation: generation}

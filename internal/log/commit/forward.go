@@ -57,7 +57,8 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 		}
 		s.metrics.failovers.Inc()
 		s.config.Log.Debug("committer failed", "repo", repo, "committer", to.Name, "error", err)
-		if tried = append(tried, to); to == self {
+		tried = append(tried, to)
+		if to == self {
 			tried = nil
 			if !clock.Sleep(ctx, jitter(retryPause)) {
 				return Head{}, to, err

@@ -29,7 +29,7 @@ func FuzzHead(f *testing.F) {
 	})
 }
 
-// A call that is taken must make a record that every copy can read.
+// A call that is taken must make a record that every replica can read.
 func FuzzCommitCall(f *testing.F) {
 	for _, known := range []Head{{}, sampleHead()} {
 		body := wal.AppendField(wal.AppendField(nil, []byte(testRepo)), known.AppendTo(nil))

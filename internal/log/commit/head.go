@@ -55,16 +55,16 @@ func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (
 	return Head{Index: index, Version: info.Version, Modified: info.Modified, encoded: data}, nil
 }
 
-// lately holds a few indexes, by their last byte, which is of a checksum. A server
-// is sent each index many times: by its parent, in the answer to each push, and by
+// decoded caches a few indexes, in slots chosen by the last byte of their checksum. A
+// server is sent each index many times: by its parent, in the answer to each push, and by
 // the bucket.
-var lately [16]atomic.Pointer[Head]
+var decoded [16]atomic.Pointer[Head]
 
 func decodeIndex(encoded []byte) (*wal.Index, error) {
 	if len(encoded) == 0 {
 		return wal.DecodeIndex(encoded)
 	}
-	slot := &lately[int(encoded[len(encoded)-1])%len(lately)]
+	slot := &decoded[int(encoded[len(encoded)-1])%len(decoded)]
 	if h := slot.Load(); h != nil && bytes.Equal(h.encoded, encoded) {
 		return h.Index, nil
 	}
@@ -104,7 +104,7 @@ func ParseHead(data []byte) (Head, error) {
 
 // CheckFormat fails with [wal.ErrOldVersion] if a bucket was written by a build whose
 // logs this one cannot read. It writes nothing. No build adds to a bucket that fails
-// the check, so one index speaks for all.
+// the check, so it is enough to read one index.
 func CheckFormat(ctx context.Context, b bucket.Bucket) error {
 	first, err := b.List(ctx, wal.IndexPrefix, "", 1)
 	if err != nil || len(first) == 0 {
@@ -112,7 +112,7 @@ func CheckFormat(ctx context.Context, b bucket.Bucket) error {
 	}
 	_, err = ReadHead(ctx, b, wal.Repo(strings.TrimPrefix(first[0].Key, wal.IndexPrefix)), Head{})
 	if errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrOldVersion) {
-		return nil // That is one repository's trouble.
+		return nil // That concerns one repository, and not the bucket.
 	}
 	return err
 }

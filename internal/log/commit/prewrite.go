@@ -11,14 +11,14 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A receiver may submit a push only once the bucket has answered it, and has the
-// push's pack if that is large. A record takes longer to write than either. So the
-// receiver foretells the push first, and the committer writes it into a record on
-// trust. If the push has been submitted by the time that record is linked, it has
-// saved the wait. If not, the index says to skip it.
+// A receiver may submit a push only once the bucket has confirmed its snapshot, and has
+// stored the push's pack if that is large. Writing a record takes longer than either. So
+// the receiver first sends the push as a prewrite, and the committer writes it into a
+// record optimistically. If the push has been submitted by the time that record is linked,
+// it has saved the wait. If not, the index says to skip it.
 //
-// Only a submitted proposal ever enters the log. So a push that was merely
-// foretold can still be refused, and foretelling may fail in any way.
+// Only a submitted proposal ever enters the log. So a push that was only prewritten can
+// still be refused, and a prewrite may fail in any way.
 const (
 	prewriteCall    = "commit-prewrite"
 	prewriteTimeout = 250 * time.Millisecond
@@ -51,13 +51,13 @@ func (s *Service) Prewrite(repo wal.Repo, p wal.Proposal) {
 func (s *Service) servePrewrite(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 	repo, _, p, err := parseCommitCall(body)
 	if err != nil {
-		return nil, fmt.Errorf("malformed foretelling: %w", err)
+		return nil, fmt.Errorf("malformed prewrite: %w", err)
 	}
 	s.acceptPrewrite(repo, p)
 	return nil, nil
 }
 
-// acceptPrewrite takes a push on trust if records are being written anyway.
+// acceptPrewrite queues a push that has not been submitted, if records are being written anyway.
 func (s *Service) acceptPrewrite(repo wal.Repo, p wal.Proposal) {
 	c := s.peek(repo)
 	if c == nil || !p.IsPush() {
@@ -65,31 +65,32 @@ func (s *Service) acceptPrewrite(repo wal.Repo, p wal.Proposal) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	underWay := c.busy() && (c.swapping || c.writing > 0)
+	underWay := c.busyLocked() && (c.swapping || c.writing > 0)
 	if !underWay || c.retired.Load() || c.prewritten >= maxPrewritten || c.open[p.ID] != nil {
 		return
 	}
-	c.enqueue(&request{ctx: c.ctx, proposal: p, origin: prewritten, finish: func(result) {}})
-	c.pump()
+	c.enqueueLocked(&request{ctx: c.ctx, proposal: p, origin: prewritten, finish: func(result) {}})
+	c.pumpLocked()
 }
 
-// submitPrewritten reports whether r was foretold, and has taken the place that was kept
-// for it. Servers that share a push's id may differ in its bytes.
-func (c *committer) submitPrewritten(r *request) bool {
+// submitPrewrittenLocked reports whether r was prewritten, and if so puts r in the place
+// of its prewrite. The bytes are compared because two servers can send different entries
+// under one id, as when Git posts a push again.
+func (c *committer) submitPrewrittenLocked(r *request) bool {
 	kept := c.open[r.proposal.ID]
 	if kept == nil || kept.origin != prewritten || !bytes.Equal(kept.proposal.Bytes, r.proposal.Bytes) {
 		return false
 	}
 	c.prewritten--
 	c.metrics.prewritten.Inc()
-	c.arrive(r)
+	c.arriveLocked(r)
 	*kept = *r
 	return true
 }
 
-// skipUnsubmitted readies durable records for a swap, by taking out the pushes that
+// skipUnsubmittedLocked readies durable records for a swap, by taking out the pushes that
 // have not been submitted. Those may try for the next record.
-func (c *committer) skipUnsubmitted() {
+func (c *committer) skipUnsubmittedLocked() {
 	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
 		submitted := b.requests[:0]
 		for n, r := range b.requests {
@@ -98,10 +99,11 @@ func (c *committer) skipUnsubmitted() {
 				continue
 			}
 			b.record.Skip(n)
-			if r.skips++; r.skips < maxPrewriteRecords {
+			r.skips++
+			if r.skips < maxPrewriteRecords {
 				c.queue = append(c.queue, r)
 			} else {
-				c.answer([]*request{r}, result{err: context.Canceled})
+				c.answerLocked([]*request{r}, result{err: context.Canceled})
 			}
 		}
 		b.requests = submitted

@@ -31,7 +31,7 @@ func timeSubmit(s *server, before func(wal.Proposal)) (longest time.Duration) {
 	return longest
 }
 
-func TestForetoldPushHasItsRecordWrittenWhileItWaits(t *testing.T) {
+func TestPrewrittenPushHasItsRecordWrittenWhileItWaits(t *testing.T) {
 	for _, wait := range []time.Duration{writeTime / 3, writeTime, 2 * writeTime, 10 * writeTime} {
 		inWorld(t, 2, func(w *world) {
 			a, b := w.servers[0], w.servers[1]
@@ -46,13 +46,13 @@ func TestForetoldPushHasItsRecordWrittenWhileItWaits(t *testing.T) {
 				saved = 0
 			}
 			if prewritten > plain-saved+writeTime/5 {
-				w.Errorf("foretold by %v, a push took %v against %v", wait, prewritten, plain)
+				w.Errorf("prewritten by %v, a push took %v against %v", wait, prewritten, plain)
 			}
 		})
 	}
 }
 
-func TestPushThatIsOnlyForetoldIsNeverLogged(t *testing.T) {
+func TestPushThatIsOnlyPrewrittenIsNeverLogged(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		stop := a.keepBusy()
@@ -70,7 +70,8 @@ func TestPushThatIsOnlyForetoldIsNeverLogged(t *testing.T) {
 				w.Fatal("a push was logged that nobody submitted")
 			}
 		}
-		if time.Sleep(2 * linger); a.peek(testRepo) != nil {
+		time.Sleep(2 * linger)
+		if a.peek(testRepo) != nil {
 			w.Error("the committer still waits for it")
 		}
 	})

@@ -7,26 +7,26 @@ import (
 )
 
 const (
-	// A committer with busyWins swaps to its name, each within busyGap of the
-	// last, is one against which others can starve.
+	// A committer is busy once it has won busyWins swaps in a row, each within busyGap of
+	// the last. Other servers can starve against a busy committer.
 	busyWins = 4
 	busyGap  = time.Second
-	// boldLosses is how many swaps in a row a rightful committer may lose
-	// before it yields.
-	boldLosses = 2
-	// A committer yields for yieldWrites writes' time, about twice what adoption
-	// takes, and longer for each further loss.
+	// maxPreferredLosses is how many swaps in a row a committer may lose before it yields,
+	// if it has reason to think itself the preferred one.
+	maxPreferredLosses = 2
+	// To yield is to make no swap for a while. That lasts as long as yieldWrites writes,
+	// about twice what adoption takes, and longer for each further loss.
 	yieldWrites = 12
 	maxYield    = 2 * time.Second
-	// One that has announced goes on yielding, for up to adoptionPatience, while
-	// the index moves by steadySwaps during each yield.
-	adoptionPatience = time.Second
-	steadySwaps      = 2
+	// A committer that has announced goes on yielding, for up to maxAdoptionWait, as long
+	// as others make steadySwaps swaps during each yield.
+	maxAdoptionWait = time.Second
+	steadySwaps     = 2
 )
 
-// race is how a committer's swaps have been going. It decides who presses on
-// after a lost swap and who steps back. If everyone pressed on, most swaps would
-// be lost, and nobody would win long enough to adopt the others' entries.
+// race is a committer's recent wins and losses. They decide who tries again after a lost
+// swap, and who yields. If everyone tried again, most swaps would be lost, and nobody
+// would win for long enough to adopt the others' entries.
 type race struct {
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
@@ -36,13 +36,13 @@ type race struct {
 	yieldUntil  time.Time
 }
 
-func (r *race) busy() bool { return r.wins >= busyWins && time.Since(r.lastWin) < busyGap }
+func (r *race) busyLocked() bool { return r.wins >= busyWins && time.Since(r.lastWin) < busyGap }
 
-func (r *race) leading() bool {
+func (r *race) leadingLocked() bool {
 	return r.wins > 0 && r.losses == 0 && (r.wins >= busyWins || time.Since(r.lastLoss) > linger)
 }
 
-func (c *committer) won() {
+func (c *committer) wonLocked() {
 	if time.Since(c.lastWin) > busyGap {
 		c.wins = 0
 	}
@@ -50,25 +50,25 @@ func (c *committer) won() {
 	c.losses, c.unanswered, c.lastWin, c.yieldUntil = 0, 0, time.Now(), time.Time{}
 }
 
-func (c *committer) lost() {
+func (c *committer) lostLocked() {
 	c.losses++
 	c.lastLoss = time.Now()
-	rightful := c.busy() || time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
-	if !rightful || c.losses > boldLosses {
-		c.yield()
+	preferred := c.busyLocked() || time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
+	if !preferred || c.losses > maxPreferredLosses {
+		c.yieldLocked()
 	}
 }
 
-// noAnswer spaces out the attempts on a store that is failing or throttling.
-func (c *committer) noAnswer() {
+// noAnswerLocked spaces out the attempts on a store that is failing or throttling.
+func (c *committer) noAnswerLocked() {
 	c.unanswered++
 	if c.unanswered > 1 {
 		c.yieldUntil = time.Now().Add(jitter(c.writeTime << min(c.unanswered, 5)))
 	}
 }
 
-// arrive notes a new proposal.
-func (c *committer) arrive(r *request) {
+// arriveLocked notes a new proposal.
+func (c *committer) arriveLocked(r *request) {
 	switch {
 	case r.origin == prewritten:
 		c.prewritten++
@@ -77,32 +77,32 @@ func (c *committer) arrive(r *request) {
 		if time.Since(c.lastLoss) > busyGap {
 			c.losses = 0
 		}
-	case r.origin == local && c.losses > 0 && c.wins == 0 && !c.hasWork() && !c.swapping:
+	case r.origin == local && c.losses > 0 && c.wins == 0 && !c.hasWorkLocked() && !c.swapping:
 		// Someone else was winning a moment ago, and probably still is.
 		c.losses = 1
-		c.yield()
+		c.yieldLocked()
 	}
 }
 
-// awaitAdoption yields again if someone is committing steadily, and so is about to
-// adopt what this server has announced. To win a swap in one of its pauses would
-// only unsettle it, and give every copy another record to read.
-func (c *committer) awaitAdoption(before, now Head) {
+// awaitAdoptionLocked yields again if another server is committing steadily, and so is
+// about to adopt what this one has announced. Winning a swap in one of its pauses would
+// only make it lose one, and give every replica another record to read.
+func (c *committer) awaitAdoptionLocked(before, now Head) {
 	if c.losses == 0 || len(c.queue) == 0 || !before.Known() || now.Index.Swaps < before.Index.Swaps+steadySwaps {
 		return
 	}
-	if m := c.queue[0].marker; m != nil && time.Since(m.since) < adoptionPatience {
+	if m := c.queue[0].marker; m != nil && time.Since(m.since) < maxAdoptionWait {
 		c.losses = 1
-		c.yield()
+		c.yieldLocked()
 	}
 }
 
-func (c *committer) yield() {
+func (c *committer) yieldLocked() {
 	c.wins, c.stale = 0, true
 	c.yieldUntil = time.Now().Add(jitter(min(maxYield, c.writeTime*yieldWrites*time.Duration(c.losses))))
 }
 
-func (c *committer) yielding() bool { return !c.due(c.yieldUntil) }
+func (c *committer) yieldingLocked() bool { return !c.dueLocked(c.yieldUntil) }
 
 // jitter returns between three and five quarters of d.
 func jitter(d time.Duration) time.Duration { return d*3/4 + random.Below(d/2+1) }

@@ -1,19 +1,18 @@
-// Package commit puts proposals into a repository's log.
+// Package commit puts proposals into a repository's log. Start reading at
+// [Service.Submit].
 //
-// A store allows about thirty swaps a second on one key, so the pushes of all
-// servers have to share them. Each server forwards its proposals to the
+// Object storage allows about thirty compare-and-swaps a second on one key, so the pushes
+// of all servers have to share them. Each server forwards its proposals to the
 // repository's first-ranked server (forward.go), which commits them in batches
-// (committer.go), and can begin on one before it is submitted (foretell.go).
-// A server that reaches no peer, and so loses every race with
-// that busy committer, leaves its proposals in the bucket for the winner to
-// adopt (announce.go).
+// (committer.go), and can begin to write one before it is submitted (prewrite.go). A
+// server that reaches no peer would lose every race with that busy committer, so it leaves
+// its proposals in the bucket for the winner to adopt (announce.go).
 //
-// All of this only decides how fast things happen. The swap orders the log, and
-// an entry that is logged twice applies once, so any number of servers may
-// commit the same proposal at once, and nothing here ever has to learn whether
-// a swap that timed out has landed. It tries again until one is known to have.
-// For the same reason this package gives no verdicts: the proposer reads its
-// own from the log.
+// All of this only decides how fast things happen. The swap orders the log, and an entry
+// that is logged twice applies once. So any number of servers may commit the same proposal
+// at once, and a swap that timed out is simply made again, until one is known to have
+// landed. For the same reason this package gives no verdicts: the proposer reads its own
+// from the log.
 package commit
 
 import (
@@ -45,10 +44,10 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
-	// OnRecord hears of each record as it is sent to the bucket, so that copies
-	// can have it by the time it is committed, if it ever is.
+	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
+	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
-	// OnCommit hears of each swap that this server wins.
+	// OnCommit is called for each swap that this server wins.
 	OnCommit func(repo wal.Repo, head Head, recordBytes int64)
 }
 
@@ -59,7 +58,7 @@ var ErrBusy = errors.New("too many pushes are waiting to be committed")
 type Service struct {
 	config  Config
 	metrics metrics
-	// prewriteCalls counts the calls of Foretell that are under way.
+	// prewriteCalls counts the calls of Prewrite that are under way.
 	prewriteCalls atomic.Int64
 
 	ctx  context.Context
@@ -85,7 +84,7 @@ func (s *Service) Close() {
 	s.mu.Lock()
 	for _, c := range s.committers {
 		c.mu.Lock()
-		c.retire()
+		c.retireLocked()
 		c.mu.Unlock()
 	}
 	s.mu.Unlock()
@@ -109,7 +108,7 @@ func (s *Service) Leading(repo wal.Repo) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leading()
+	return c.leadingLocked()
 }
 
 // commit hands a request to this server's own committer and waits for it.

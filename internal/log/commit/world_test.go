@@ -51,7 +51,8 @@ func inWorld(t *testing.T, servers int, story func(*world)) {
 		story(w)
 		time.Sleep(time.Minute)
 		for _, s := range w.servers {
-			if s.mu.Lock(); len(s.committers) > 0 {
+			s.mu.Lock()
+			if len(s.committers) > 0 {
 				t.Errorf("idle %s still has a committer", s.self.Name)
 			}
 			s.mu.Unlock()
@@ -65,10 +66,10 @@ type server struct {
 	w        *world
 	self     cluster.Member
 	handlers map[string]func(context.Context, cluster.Member, []byte) ([]byte, error)
-	// A silent server answers no call, and a lonely one knows of no peer.
-	silent, lonely atomic.Bool
-	suspected      sync.Map
-	swaps          atomic.Int64
+	// A silent server answers no call, and a peerless one knows of no peer.
+	silent, peerless atomic.Bool
+	suspected        sync.Map
+	swaps            atomic.Int64
 	// fault, if set, stands between each call of the store and its effect.
 	fault buckettest.Hook
 }
@@ -85,7 +86,8 @@ func newServer(w *world, name string) *server {
 			latency = 0 // The hook runs for each key, where a store takes them all at once.
 		}
 		if call.Op == buckettest.Swap {
-			if s.swaps.Add(1); s.lonely.Load() && slices.ContainsFunc(w.servers, (*server).hasPeers) {
+			s.swaps.Add(1)
+			if s.peerless.Load() && slices.ContainsFunc(w.servers, (*server).hasPeers) {
 				latency *= 2 // So that luck never wins it a race.
 			}
 		}
@@ -106,11 +108,11 @@ func newServer(w *world, name string) *server {
 func (s *server) Self() cluster.Member     { return s.self }
 func (s *server) Suspect(m cluster.Member) { s.suspected.Store(m, true) }
 
-func (s *server) hasPeers() bool { return !s.lonely.Load() }
+func (s *server) hasPeers() bool { return !s.peerless.Load() }
 
 func (s *server) Rank(string) (rank []cluster.Member) {
 	for _, peer := range s.w.servers {
-		if _, suspected := s.suspected.Load(peer.self); peer == s || !suspected && !s.lonely.Load() {
+		if _, suspected := s.suspected.Load(peer.self); peer == s || (!suspected && !s.peerless.Load()) {
 			rank = append(rank, peer.self)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 
 // Every record is read by every server that has no peer, so their number matters
 // as much as the waits. Both are by the world's fake clock.
-func TestCrowdWithoutPeersFindsOneCommitterAndWritesFewRecords(t *testing.T) {
-	const servers, perSecond, seconds, patience = 300, 250, 12, 2 * time.Second
+func TestManyServersWithoutPeersFindOneCommitterAndWriteFewRecords(t *testing.T) {
+	const servers, perSecond, seconds, maxWait = 300, 250, 12, 2 * time.Second
 	inWorld(t, servers, func(w *world) {
 		var (
 			log     = watchLog(w)
@@ -35,13 +35,13 @@ func TestCrowdWithoutPeersFindsOneCommitterAndWritesFewRecords(t *testing.T) {
 		slices.Sort(waits)
 		p99 := waits[len(waits)*99/100]
 		w.Logf("p50 %v, p99 %v, worst %v, %d records", waits[len(waits)/2], p99, waits[len(waits)-1], log.records)
-		if p99 > patience || log.records > 50*seconds {
+		if p99 > maxWait || log.records > 50*seconds {
 			w.Fail()
 		}
 	})
 }
 
-// A watchedLog ends each submission when its entry is logged, as a copy would.
+// A watchedLog ends each submission when its entry is logged, as a replica would.
 type watchedLog struct {
 	w       *world
 	waiting sync.Map // of context.CancelFunc, by wal.EntryID
@@ -54,7 +54,7 @@ type watchedLog struct {
 func watchLog(w *world) *watchedLog {
 	l := &watchedLog{w: w}
 	for _, s := range w.servers {
-		s.lonely.Store(true)
+		s.peerless.Store(true)
 		s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 			err := apply()
 			if err == nil && call.Op == buckettest.Swap {
