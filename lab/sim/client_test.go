@@ -183,7 +183,7 @@ func (c *client) push(s *server, a *attempt) error {
 	r.attempts[a.name] = a
 	before, wasRetained := r.now.state, a.leansOn.IsZero() || r.retains(a.leansOn)
 	r.mu.Unlock()
-	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}}
+	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}, Rights: wal.MayChangeDefault}
 	if c.expiry > 0 {
 		request.Rights = pick(c.d, 0, wal.MayChooseDefault)
 	}

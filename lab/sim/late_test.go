@@ -124,14 +124,25 @@ func (r *referee) judgeExpiry(e *wal.Entry) {
 	r.update(&attempt{name: "expiry", updates: e.Push.Updates, acceptedAt: r.now.state.Position})
 }
 
-// checkHead fails unless the default branch was chosen once, by a push that may.
+// checkHead fails unless the default branch was chosen once, by a push that may,
+// or renamed by an administrator.
 func (r *referee) checkHead(before wal.Facts, e *wal.Entry) {
 	now := r.now.state
 	if now.Born != before.Born {
 		before.DefaultBranch = ""
 	}
 	mayChoose := before.DefaultBranch == "" && e.Push != nil && e.Push.Rights >= wal.MayChooseDefault
-	if now.DefaultBranch != before.DefaultBranch && !mayChoose {
+	if now.DefaultBranch != before.DefaultBranch && !mayChoose && !renames(e.Push, before.DefaultBranch, now.DefaultBranch) {
 		r.w.violation("the default branch went from %q to %q at %d", before.DefaultBranch, now.DefaultBranch, now.Position)
 	}
+}
+
+func renames(p *wal.Push, from, to string) bool {
+	if p == nil || p.Rights != wal.MayChangeDefault {
+		return false
+	}
+	deleted := slices.IndexFunc(p.Updates, func(u wal.Update) bool { return u.Name == from && u.New.IsZero() })
+	return deleted >= 0 && slices.ContainsFunc(p.Updates, func(u wal.Update) bool {
+		return u.Name == to && u.Old.IsZero() && u.New == p.Updates[deleted].Old
+	})
 }

@@ -229,7 +229,13 @@ func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
 			r.w.violation("push %s was refused though %s had its old value", a.name, u.Name)
 		}
 		a.refusedAt = verdict.Position
-	case wal.Clash, wal.DeletesDefault:
+	case wal.DeletesDefault:
+		u := a.updates[verdict.Update]
+		if u.Name != r.now.state.DefaultBranch || !u.New.IsZero() || e.Push.Rights == wal.MayChangeDefault {
+			r.w.violation("push %s was refused though it may change %s", a.name, u.Name)
+		}
+		a.refusedAt = verdict.Position
+	case wal.Clash:
 		a.refusedAt = verdict.Position
 	case wal.Accepted:
 		if a.acceptedAt != 0 || a.refusedAt != 0 {

@@ -21,6 +21,11 @@ func (b shelf) checkpoint(s *State) Checkpoint {
 	keep := must(s.Refs.Flush(&table))
 	m := &Manifest{Position: s.Position, Facts: s.Facts}
 	m.Tables = append(slices.Clip(s.Tables[:keep]), must(b.write(KindTable, table.Bytes())))
+	m.Receipts = s.StoredReceipts()
+	if fresh := s.ReceiptsFrom(s.Base + 1); len(fresh) > 0 {
+		link := must(b.write(KindReceipts, EncodeReceipts(fresh)))
+		m.Receipts = append(m.Receipts, Segment{Link: link, First: fresh[0].Verdict.Position, Last: fresh[len(fresh)-1].Verdict.Position})
+	}
 	if memory := s.EncodeMemory(); memory != nil {
 		m.Memory = must(b.write(KindMemory, memory))
 	}
@@ -37,7 +42,20 @@ func (b shelf) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
 
 func (b shelf) restore(c Checkpoint) *State {
 	m, tables := b.open(c)
-	return must(Restore(testRepo, m, tables, b[m.Memory.Key]))
+	s := must(Restore(testRepo, m, tables, b[m.Memory.Key]))
+	return must(s, s.LoadReceipts(context.Background(), b.fetch))
+}
+
+// append stores a record of one entry, and returns the index that links it.
+func (b shelf) append(ix *Index, e *Entry) *Index {
+	ix = ix.Next()
+	if page := ix.Overflow(); page != nil {
+		ix.Spill(page, must(b.write(KindPage, page.Encode())), ix.Generation)
+	}
+	record, data := NewRecord(ix.Generation, []Proposal{must(Propose(e))})
+	b[record.Link(testRepo).Key] = data
+	ix.Append(record)
+	return ix
 }
 
 // meaning is all of a state that can bear on a verdict or an answer.
@@ -46,21 +64,24 @@ func meaning(s *State) []byte {
 	for ref, err := range s.Refs.Scan("", "") {
 		all = append(all, must(ref, err))
 	}
-	return must(encoding.Marshal([]any{s.Position, s.Facts, all, s.EncodeMemory()}))
+	return must(encoding.Marshal([]any{s.Position, s.Facts, all, s.EncodeMemory(), s.Fingerprint(), s.ReceiptsFrom(0)}))
 }
 
 // drawEntry makes an entry that has a fair chance against s.
 func drawEntry(t *rapid.T, s *State) *Entry {
 	e := &Entry{
 		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
-		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2},
+		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2 * 600}, After: s.Fingerprint(), Since: s.Position,
 	}
+	once := onceFor(rapid.Uint32Range(0, 9).Draw(t, "key"), 1)
 	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})
 	name := rapid.SampledFrom([]string{main, topic, topic + "/x", "refs/tags/v1"})
 	pack := &Pack{Link: bucket.NewLink(testRepo.NewKey(s.Generation, KindPack), []byte("pack"))}
 	start := rapid.IntRange(0, len(s.Packs)).Draw(t, "start")
 	run := namesOf(s.Packs[start:rapid.IntRange(start, len(s.Packs)).Draw(t, "end")]...)
 	switch rapid.IntRange(0, 19).Draw(t, "operation") {
+	case 9:
+		e.Refuse = &Refuse{Once: once}
 	case 10:
 		e.Create = &Create{}
 	case 11:
@@ -78,7 +99,10 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	case 17:
 		e.Configure = &Configure{Settings: Settings{Revision: s.Settings.Revision, DefaultBranch: name.Draw(t, "name")}}
 	default:
-		e.Push = &Push{Pack: pack}
+		e.Push = &Push{Pack: pack, Rights: rapid.SampledFrom([]DefaultBranchRights{MayChangeDefault, MayChooseDefault, 0}).Draw(t, "rights")}
+		if rapid.IntRange(0, 3).Draw(t, "keyed") == 3 {
+			e.Push.Once = &once
+		}
 		for _, name := range rapid.SliceOfNDistinct(name, 1, 3, rapid.ID).Draw(t, "names") {
 			old := rapid.OneOf(rapid.Just(refsOf(s)[name]), rapid.Just(refsOf(s)[name]), value)
 			e.Push.Updates = append(e.Push.Updates, set(name, old.Draw(t, "old"), value.Draw(t, "new")))
@@ -89,12 +113,15 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 
 // A copy that is checkpointed, rebased and restored at any moments must stay the
 // same as a twin that only ever applies entries, and as a plain map of the refs.
+// The index alone must tell whether they hold a repository.
 func TestCheckpointsChangeNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var (
 			twin, copied = NewState(testRepo), NewState(testRepo)
 			plain        = map[string]git.ID{}
-			log          []*Entry
+			log, delayed []*Entry
+			records      []RecordRef
+			index        = new(Index)
 			bucket       = shelf{}
 			latest       Checkpoint
 		)
@@ -105,6 +132,10 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			if got := must(copied.Apply(e)); got != verdict {
 				t.Fatalf("the verdict is %+v, and the twin's %+v", got, verdict)
 			}
+			index = bucket.append(index, e)
+			records = append(records, index.Tail[len(index.Tail)-1])
+			twin.EndRecord(records[len(records)-1])
+			copied.EndRecord(records[len(records)-1])
 			if !bytes.Equal(meaning(earlier), was) {
 				t.Fatal("a state was changed through its clone")
 			}
@@ -127,6 +158,13 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 					apply(drawEntry(t, twin))
 				}
 			},
+			"delay": func(t *rapid.T) { delayed = append(delayed, drawEntry(t, twin)) },
+			"land late": func(*rapid.T) {
+				if len(delayed) > 0 {
+					apply(delayed[0])
+					delayed = delayed[1:]
+				}
+			},
 			"repeat": func(t *rapid.T) {
 				if len(log) > 0 {
 					apply(rapid.SampledFrom(log).Draw(t, "entry"))
@@ -134,7 +172,10 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			},
 			"checkpoint": func(*rapid.T) {
 				if copied.Base == latest.Position && copied.Position > latest.Position {
-					latest = bucket.checkpoint(copied)
+					latest, index = bucket.checkpoint(copied), index.Next()
+					if !index.Install(latest, copied.Fingerprint()) {
+						t.Fatal("the checkpoint was refused")
+					}
 				}
 			},
 			"rebase": func(*rapid.T) {
@@ -145,13 +186,17 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			},
 			"restore": func(*rapid.T) {
 				copied = bucket.restore(latest)
-				for _, e := range log[latest.Position:] {
-					must(copied.Apply(e))
+				for i := int(latest.Position); i < len(log); i++ {
+					must(copied.Apply(log[i]))
+					copied.EndRecord(records[i])
 				}
 			},
 			"": func(t *rapid.T) {
 				if !bytes.Equal(meaning(copied), meaning(twin)) || !maps.Equal(refsOf(copied), plain) {
 					t.Fatalf("the copy has %+v %v\nits twin has %+v %v", copied.Facts, refsOf(copied), twin.Facts, plain)
+				}
+				if alive := must(index.Alive(t.Context(), testRepo, bucket.fetch)); alive != (twin.Life == Alive) {
+					t.Fatalf("the index says %v of %+v", alive, twin.Facts)
 				}
 			},
 		})

@@ -65,7 +65,8 @@ func TestProtectionBindsThePushesOrderedAfterIt(t *testing.T) {
 	s.log(pushOf(set(main, valueA, none)), ProtectedFromDelete)
 	s.log(pushOf(set(main, valueA, valueB), set(main+"line", valueA, none)), Accepted)
 	s.log(by("agent", set("refs/tags/v1", none, valueA)), ProtectedFromWriter)
-	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsVersion == 0 {
+	untagged := s.TagsVersion
+	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsVersion == untagged {
 		t.Fatal("the change of a tag was not noted")
 	}
 }
