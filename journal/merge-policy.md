@@ -48,5 +48,5 @@ two and a half minutes; we take the machine to be the cause. With 2 million refs
 of the run, its loading included. Every survey and rescue looks up every ref, which is the next thing to make cheaper.
 
 A run of 30 minutes is still to be done. That counts level off is so far shown by
-`TestBusyRepositoryLevelsOffUntended`: over ten minutes of a fake clock, at most 770 keys in the first half and 769 in
+`TestBusyRepositoryLevelsOffByItself`: over ten minutes of a fake clock, at most 770 keys in the first half and 769 in
 the second, and 8 packs in each.

@@ -1,6 +1,7 @@
 // Package access decides whether an HTTP request may use a repository. Every
 // route that clients can reach asks it, and none of its answers to someone
-// without access depends on whether the repository exists.
+// without access depends on whether the repository exists. Start at [Gate.Admit],
+// which returns the [Caller] that handlers work with.
 package access
 
 import (
@@ -61,7 +62,8 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 		}
 		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 	}
-	if need != auth.Read || grant == nil && auth.FromRequest(r) != "" {
+	badToken := grant == nil && auth.FromRequest(r) != ""
+	if need != auth.Read || badToken {
 		return nil, denial
 	}
 	caller := &Caller{replica: g.Replicas.Open(repo), denial: denial}
@@ -82,13 +84,14 @@ func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
 	return err
 }
 
-// checkPublic may go on saying no for [replica.Lately] after a repository is opened
-// to all. Git's every fetch starts with a request that has no token, and reading
-// the index to refuse it would add a read to the main job. A yes only admits the
-// caller: [Caller.Read] checks it against the snapshot that is served.
+// checkPublic may still deny for [replica.RecentAge] after a repository is made public.
+// Every Git fetch starts with a request that has no token, and a fresh read of the
+// index to refuse it would add a read to each fetch. Success only admits the caller:
+// [Caller.Read] checks again, against the snapshot that is served.
 //
-// An outage is reported as such. After a denial, Git would send its token and wait
-// as long again. No other failure is, since it would show that the repository exists.
+// An outage is reported as such, since after a denial Git would send its token and wait
+// as long again. Any other failure becomes a denial, since it would show that the
+// repository exists.
 func (c *Caller) checkPublic(ctx context.Context) error {
 	head, err := c.replica.RecentHead(ctx)
 	if errors.Is(err, replica.ErrUnconfirmed) {

@@ -22,7 +22,7 @@ type Caller struct {
 	Grant *auth.Grant
 
 	replica *replica.Replica
-	// denial is what a caller without a grant is told if it turns out not to be.
+	// denial is what a caller without a grant is told if the repository is not public.
 	denial error
 }
 
@@ -173,9 +173,9 @@ func (c *Caller) Actor() string {
 // Account is [AccountOf] the caller's grant.
 func (c *Caller) Account() string { return AccountOf(c.Grant) }
 
-// AccountOf returns what a share of a busy server is counted by. A token and those
-// narrowed from it by its holder have one, or minting would jump queues. So have
-// all strangers, whose grant is nil.
+// AccountOf returns the key by which a busy server shares its capacity. A token and
+// those narrowed from it have the same key, so that minting tokens gains no extra
+// share. Anonymous callers, whose grant is nil, all have one key too.
 func AccountOf(grant *auth.Grant) string {
 	if grant == nil {
 		return ""

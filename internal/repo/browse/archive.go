@@ -38,15 +38,16 @@ const (
 
 // Archive writes a commit's files, under a folder of the given name. Attributes
 // such as export-ignore have no effect. The bounds are checked before any output.
-// Then charge is told roughly how much memory the writing will hold.
+// Then charge is told roughly how much memory the writing will use.
 func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format, charge func(bytes int64)) error {
 	root := Entry{Mode: git.ModeTree, ID: c.Tree}
 	var entries, pathBytes, bytes, largest int64
 	err := r.walk(folder, root, func(path string, e Entry) error {
 		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(path)), bytes+e.Size
 		largest = max(largest, e.Size)
-		if entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes ||
-			len(path) > maxPathBytes || e.Mode == git.ModeSymlink && e.Size > maxPathBytes {
+		tooLarge := entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes
+		longLink := e.Mode == git.ModeSymlink && e.Size > maxPathBytes
+		if tooLarge || longLink || len(path) > maxPathBytes {
 			return fmt.Errorf("the tree is %w: clone it", ErrTooLarge)
 		}
 		return r.checkUnpackable(e)
@@ -56,18 +57,18 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 	}
 	out := bufio.NewWriterSize(output{r, w}, archiveBufferBytes)
 	// The writer holds the folders that it is in. The walk above read each twice.
-	write, held := r.writeTar, compressorBytes+largest+int64(r.parsedBytes)/2
+	write, memoryBytes := r.writeTar, compressorBytes+largest+int64(r.parsedBytes)/2
 	if format == Zip {
-		write, held = r.writeZip, held+pathBytes+entries*zipEntryBytes
+		write, memoryBytes = r.writeZip, memoryBytes+pathBytes+entries*zipEntryBytes
 	}
-	charge(held)
+	charge(memoryBytes)
 	if err := write(out, folder, root, c.Committer.Time); err != nil {
 		return err
 	}
 	return out.Flush()
 }
 
-// checkUnpackable turns down a folder that an administrator has admitted, and that
+// checkUnpackable rejects a folder that an administrator has admitted, and that
 // would make an archive write outside itself, or into .git.
 func (r *Repository) checkUnpackable(e Entry) error {
 	if e.Mode != git.ModeTree {
@@ -85,7 +86,7 @@ func (r *Repository) checkUnpackable(e Entry) error {
 }
 
 // walk visits an entry and all beneath it. A folder's path ends in a slash, and
-// a submodule passes for an empty folder.
+// a submodule is treated as an empty folder.
 func (r *Repository) walk(path string, e Entry, visit func(string, Entry) error) error {
 	if e.Mode.Type() != git.TypeBlob {
 		path += "/"

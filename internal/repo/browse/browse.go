@@ -1,5 +1,5 @@
 // Package browse reads a repository for people: refs, commits, trees, files,
-// differences and archives, at the head or at any retained position.
+// differences and archives, at the latest position or any retained one. Start at [Read].
 //
 // Content is hostile. A few kilobytes of trees can name billions of paths, so
 // every walk has a bound, and says so when it is reached. Names, messages and
@@ -37,7 +37,7 @@ var (
 type Repository struct {
 	// Position is where the refs are read.
 	Position wal.Position
-	// Now is the head of the log, whatever the position.
+	// Now is the latest snapshot, whatever the position.
 	Now *replica.Snapshot
 
 	ctx   context.Context
@@ -50,14 +50,14 @@ type Repository struct {
 	streaming bool
 }
 
-// Read calls fn with a fresh view of the caller's repository, at a position, or
-// at the head if that is zero. If a file turns out to be damaged or swept, and
+// Read calls fn with a fresh snapshot of the caller's repository, at a position, or
+// at the latest if that is zero. If a file turns out to be damaged or swept, and
 // no file or archive has begun to be written, it calls fn again.
 func Read(ctx context.Context, caller *access.Caller, at wal.Position, fn func(*Repository) error) error {
 	return read(ctx, caller, caller.Read, at, fn)
 }
 
-// Follow is Read for one who follows the log, and has made a fresh read already.
+// Follow is Read for a caller that follows the log, and has made a fresh read already.
 // It may be a moment behind, and so needs no read of the index of its own.
 func Follow(ctx context.Context, caller *access.Caller, fn func(*Repository) error) error {
 	return read(ctx, caller, caller.ReadRecent, 0, fn)
@@ -74,7 +74,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 	})
 }
 
-// open returns the head of a snapshot that the caller has taken, and holds.
+// open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
 	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.Fetch}
 	if caller.Grant != nil && caller.Grant.View != "" {
@@ -99,7 +99,7 @@ func (r *Repository) rewind(at wal.Position) error {
 // Oldest returns the earliest position that can be read.
 func (r *Repository) Oldest() wal.Position { return history.OldestReadable(r.Now.State) }
 
-// Objects returns the stored objects. A copy downloads none until this is called.
+// Objects returns the stored objects. A replica downloads none until this is called.
 func (r *Repository) Objects() *pack.Set {
 	if r.objects == nil {
 		r.objects = r.Now.Objects(r.ctx)

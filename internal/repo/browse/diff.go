@@ -47,7 +47,7 @@ func (c Change) Status() string {
 // errPageFull ends a walk that has found enough.
 var errPageFull = errors.New("page is full")
 
-// A differ is one page of a diff in the making.
+// A differ is one page of a diff being built.
 type differ struct {
 	*Repository
 	after string
@@ -83,7 +83,8 @@ func (d *differ) trees(prefix string, from, to git.ID) error {
 		return err
 	}
 	for moreA, moreB := a.Next(), b.Next(); moreA || moreB; {
-		if d.steps++; d.steps > maxDiffSteps {
+		d.steps++
+		if d.steps > maxDiffSteps {
 			return fmt.Errorf("the trees are %w", ErrTooLarge)
 		}
 		var before, after git.TreeEntry
@@ -119,7 +120,8 @@ func (d *differ) entries(prefix string, before, after git.TreeEntry) (err error)
 	case len(path) > maxPathBytes:
 		return fmt.Errorf("a path is %w", ErrTooLarge)
 	case either.Mode.Type() == git.TypeTree:
-		if path += "/"; path < d.after && !strings.HasPrefix(d.after, path) {
+		path += "/"
+		if path < d.after && !strings.HasPrefix(d.after, path) {
 			return nil
 		}
 		return d.trees(path, before.ID, after.ID)
@@ -157,7 +159,8 @@ func (d *differ) patch(c *Change) error {
 		if err != nil {
 			return err
 		}
-		if d.bytes += side.Size; IsBinary(content) {
+		d.bytes += side.Size
+		if IsBinary(content) {
 			c.Omitted = "binary"
 			return nil
 		}

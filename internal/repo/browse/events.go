@@ -118,7 +118,8 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 		if e.Position <= q.After || e.Position > r.Position {
 			break
 		}
-		if page.Offer(e); page.Full() {
+		page.Offer(e)
+		if page.Full() {
 			break
 		}
 	}

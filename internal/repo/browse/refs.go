@@ -45,16 +45,16 @@ func (r *Repository) shows(name string) bool {
 // Refs returns a page of refs in order of name, and whether there are more. A
 // ref that has changed since the position has no time of writing.
 func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
-	apart, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
+	past, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
 	if err != nil {
 		return nil, false, err
 	}
-	if page, err = r.scan(q, apart); err != nil {
+	if page, err = r.scan(q, past); err != nil {
 		return nil, false, err
 	}
-	maps.DeleteFunc(apart, func(_ string, id git.ID) bool { return id.IsZero() })
-	for _, name := range slices.Sorted(maps.Keys(apart))[:min(len(apart), q.Limit+1)] {
-		ref, err := r.pastRef(name, apart[name])
+	maps.DeleteFunc(past, func(_ string, id git.ID) bool { return id.IsZero() })
+	for _, name := range slices.Sorted(maps.Keys(past))[:min(len(past), q.Limit+1)] {
+		ref, err := r.pastRef(name, past[name])
 		if err != nil {
 			return nil, false, err
 		}
@@ -64,21 +64,21 @@ func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
 	return page[:min(len(page), q.Limit)], len(page) > q.Limit, nil
 }
 
-// scan returns enough of the present refs for a page, but for those set apart.
-func (r *Repository) scan(q RefQuery, apart map[string]git.ID) (page []refs.Ref, err error) {
+// scan returns enough of the present refs for a page, leaving out those in past.
+func (r *Repository) scan(q RefQuery, past map[string]git.ID) (page []refs.Ref, err error) {
 	add := func(ref refs.Ref) {
 		if q.matches(ref.Name) && r.shows(ref.Name) {
-			if _, changed := apart[ref.Name]; !changed {
+			if _, changed := past[ref.Name]; !changed {
 				page = append(page, ref)
 			}
 		}
 	}
 	if !strings.HasPrefix(r.DefaultBranch(), r.view) {
-		head, ok, err := r.Now.Refs.Get(r.DefaultBranch())
+		branch, ok, err := r.Now.Refs.Get(r.DefaultBranch())
 		if err != nil {
 			return nil, err
 		} else if ok {
-			add(head)
+			add(branch)
 		}
 	}
 	if !strings.HasPrefix(q.Prefix, r.view) && !strings.HasPrefix(r.view, q.Prefix) {
@@ -88,7 +88,8 @@ func (r *Repository) scan(q RefQuery, apart map[string]git.ID) (page []refs.Ref,
 		if err != nil {
 			return nil, err
 		}
-		if add(ref); len(page) > q.Limit+1 {
+		add(ref)
+		if len(page) > q.Limit+1 {
 			break
 		}
 	}
@@ -168,7 +169,8 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		id = ref.ID
 	}
 	id, kind, err := walk.Peel(r.Objects(), id)
-	if errors.Is(err, pack.ErrMissing) || errors.Is(err, walk.ErrTagChain) || err == nil && kind != git.TypeCommit {
+	notACommit := err == nil && kind != git.TypeCommit
+	if notACommit || errors.Is(err, pack.ErrMissing) || errors.Is(err, walk.ErrTagChain) {
 		return Commit{}, fmt.Errorf("commit %.200q %w", revision, ErrNotFound)
 	} else if err != nil {
 		return Commit{}, err

@@ -18,7 +18,7 @@ import (
 const (
 	// listReads bounds the indexes that one listing reads at once.
 	listReads = 32
-	// maxLifeAttempts bounds the sweeps that may overtake the look at one log.
+	// maxLifeAttempts bounds the sweeps that may overtake the read of one log.
 	maxLifeAttempts = 3
 )
 
@@ -32,7 +32,7 @@ type Listed struct {
 
 // Repos returns the repositories that a grant covers among the next limit names
 // with a prefix, and the name after which the next page starts, if there is one.
-// Deleted ones are left out, so a page may be short, or empty. It builds no copy.
+// Deleted ones are left out, so a page may be short, or empty. It builds no replica.
 func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (page []Listed, next string, err error) {
 	names, err := coveredNames(ctx, b, grant, prefix, after, limit+1)
 	if err != nil {
@@ -51,7 +51,8 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 		}
 		group.Go(func() (err error) {
 			for range maxLifeAttempts {
-				if page[i], err = lookAt(reading, b, repo); !errors.Is(err, bucket.ErrNotFound) {
+				page[i], err = readListed(reading, b, repo)
+				if !errors.Is(err, bucket.ErrNotFound) {
 					break
 				}
 			}
@@ -90,8 +91,8 @@ func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefi
 	return names[:min(len(names), limit)], nil
 }
 
-// lookAt returns the zero Listed unless the repository exists.
-func lookAt(ctx context.Context, b bucket.Bucket, repo wal.Repo) (Listed, error) {
+// readListed returns the zero Listed unless the repository exists.
+func readListed(ctx context.Context, b bucket.Bucket, repo wal.Repo) (Listed, error) {
 	head, err := commit.ReadHead(ctx, b, repo, commit.Head{})
 	if err != nil {
 		return Listed{}, err

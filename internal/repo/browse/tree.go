@@ -39,7 +39,7 @@ func (e Entry) Kind() string {
 // object finds an object that a client named.
 func (r *Repository) object(id git.ID, kind git.Type) (pack.Object, error) {
 	o, err := r.Objects().Get(id)
-	if errors.Is(err, pack.ErrMissing) || err == nil && o.Type != kind {
+	if errors.Is(err, pack.ErrMissing) || (err == nil && o.Type != kind) {
 		return o, fmt.Errorf("%s %s %w", kind, id, ErrNotFound)
 	}
 	return o, err

@@ -17,8 +17,8 @@ import (
 const expiryBatch = 1000
 
 // expireBranches deletes the branches that have gone too long without a push, by the
-// bucket's clock. The deletions are ordinary pushes: one that races with a user's is refused, and
-// one that is regretted can be undone while it is retained.
+// bucket's clock. The deletions are ordinary pushes: one that races with a user's push
+// is refused, and any can be undone within the retention window.
 func (j *job) expireBranches(ctx context.Context, now time.Time) error {
 	return j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive {
@@ -32,11 +32,15 @@ func (j *job) expireBranches(ctx context.Context, now time.Time) error {
 					return err
 				}
 				deletion := wal.Update{Name: ref.Name, Old: ref.ID}
-				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule ||
-					ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch) || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
 					continue
 				}
-				if batch = append(batch, deletion); len(batch) == expiryBatch {
+				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
+				if isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+					continue
+				}
+				batch = append(batch, deletion)
+				if len(batch) == expiryBatch {
 					if err := j.deleteBranches(ctx, snap.State, batch); err != nil {
 						return err
 					}
@@ -52,7 +56,7 @@ func (j *job) deleteBranches(ctx context.Context, s *wal.State, batch []wal.Upda
 	if len(batch) == 0 {
 		return nil
 	}
-	j.say("Deleting %d expired branches", len(batch))
+	j.progressf("Deleting %d expired branches", len(batch))
 	_, err := push.Do(ctx, j.replica, push.Request{
 		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
 		Since: s.Position, Untouched: true,

@@ -32,7 +32,7 @@ func (s *server) checkBranches(want ...string) {
 	}
 }
 
-func TestTourExpiresTheBranchesOfAnIdleRepository(t *testing.T) {
+func TestSweepAllExpiresTheBranchesOfAnIdleRepository(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
@@ -40,16 +40,16 @@ func TestTourExpiresTheBranchesOfAnIdleRepository(t *testing.T) {
 		for _, name := range []string{"main", "kept", "old", "used", "slow/one"} {
 			s.push(name, git.ID{}, first)
 		}
-		tour := func(after time.Duration) {
+		sweepAll := func(after time.Duration) {
 			time.Sleep(after)
 			must(w.start().SweepAll(w.Context(), 100, func(string) {}))
 		}
-		tour(90 * time.Minute)
+		sweepAll(90 * time.Minute)
 		s.checkBranches("kept", "main", "old", "slow/one", "used")
 		s.push("used", first.id, adding(blob(2, 10), first.id))
-		tour(90 * time.Minute)
+		sweepAll(90 * time.Minute)
 		s.checkBranches("kept", "main", "slow/one", "used")
-		tour(3 * time.Hour)
+		sweepAll(3 * time.Hour)
 		s.checkBranches("kept", "main")
 	})
 }
@@ -166,11 +166,13 @@ func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
 		cursor := s.state().Position
 		s.push("main", main, adding(blob(2, 10)))
 		w.outliveRetention()
-		if s.gc(); history.Oldest(s.state()) > cursor {
+		s.gc()
+		if history.Oldest(s.state()) > cursor {
 			t.Error("an event expired before it was delivered")
 		}
 		time.Sleep(hookGrace)
-		if s.gc(); history.Oldest(s.state()) <= cursor {
+		s.gc()
+		if history.Oldest(s.state()) <= cursor {
 			t.Error("a receiver that is gone keeps events for ever")
 		}
 	})

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A new segment swallows the last one if that is no larger, or is below
+	// A new segment absorbs the last one if that is no larger, or is below
 	// smallSegmentBytes, but grows to no more than maxSegmentBytes by doing so.
 	smallSegmentBytes = 32 << 10
 	maxSegmentBytes   = 4 << 20
@@ -104,7 +104,7 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
 	}
 	for size := int64(len(wal.EncodeEvents(events))); len(segments) > 0; {
 		last := segments[len(segments)-1]
-		if !swallows(size, last) {
+		if !absorbs(size, last) {
 			break
 		}
 		older, err := history.Read(ctx, fetch, last)
@@ -118,8 +118,8 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
 	return append(segments, wal.Segment{Link: link, First: events[0].Position, Last: events[len(events)-1].Position}), err
 }
 
-// swallows reports whether a new segment of some size should take in the last one.
-func swallows(size int64, last wal.Segment) bool {
+// absorbs reports whether a new segment of some size should take in the last one.
+func absorbs(size int64, last wal.Segment) bool {
 	return last.Link.Size <= max(size, smallSegmentBytes) && size+last.Link.Size <= maxSegmentBytes
 }
 
@@ -132,7 +132,7 @@ func flushReceipts(s *wal.State, write func(wal.Kind, []byte) (bucket.Link, erro
 	}
 	for size := int64(len(wal.EncodeReceipts(fresh))); len(segments) > 0; {
 		last := segments[len(segments)-1]
-		if !swallows(size, last) {
+		if !absorbs(size, last) {
 			break
 		}
 		segments, size, from = segments[:len(segments)-1], size+last.Link.Size, last.First

@@ -24,15 +24,16 @@ const (
 	deeperOdds     = 8
 	deeperFactor   = 4
 
-	// trunkPackBytes is how much of the default branch earns a pack of its own.
-	trunkPackBytes = 1 << 20
+	// defaultBranchPackBytes is the size from which what the default branch reaches gets a
+	// pack of its own.
+	defaultBranchPackBytes = 1 << 20
 
-	// Copies are given time to download staged packs at this rate, which is half of
-	// the pace at which they pass them on. One that is slower keeps its pushes waiting.
+	// Replicas are given time to download staged packs at this rate, which is half the
+	// rate at which they pass them on. Pushes to a slower replica have to wait for it.
 	downloadBytesPerSecond = 24 << 20
 	maxDownloadPause       = time.Minute
 
-	// hookGrace bounds the garbage that a receiver who is gone can cause.
+	// hookGrace bounds how long undelivered webhook events delay collection.
 	hookGrace = 7 * 24 * time.Hour
 )
 
@@ -54,10 +55,10 @@ func (j *job) horizon(s *wal.State, now time.Time) wal.Position {
 	return max(history.Oldest(s), horizon)
 }
 
-// collectYoung closes the generation, and begins a collection if one pays.
+// collectYoung closes the generation, and begins a collection if one is worthwhile.
 //
-// A collection reads all that is retained, so it waits until half as much again
-// has expired. It writes no more than it frees, so all collections together
+// A collection reads all that is retained, so it waits until the newly expired
+// positions number half the retained ones. It writes no more than it frees, so all collections together
 // write no more than was pushed.
 func (j *job) collectYoung(ctx context.Context, snap *replica.Snapshot, horizon wal.Position) error {
 	if 2*(horizon-snap.Expired) < snap.Position-horizon {
@@ -66,7 +67,7 @@ func (j *job) collectYoung(ctx context.Context, snap *replica.Snapshot, horizon 
 	if collecting(snap.State) {
 		return errOvertaken
 	}
-	v, err := j.survey(ctx, snap, surveyStart(snap.State), len(settled(snap.State)), horizon)
+	v, err := j.survey(ctx, snap, surveyStart(snap.State), len(mergeable(snap.State)), horizon)
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (j *job) collectYoung(ctx context.Context, snap *replica.Snapshot, horizon 
 
 // surveyStart returns the oldest pack that a routine collection looks at.
 func surveyStart(s *wal.State) int {
-	packs := settled(s)
+	packs := mergeable(s)
 	var young int64
 	for _, p := range slices.Backward(packs) {
 		if p.Repacked && p.Newest <= s.Expired {
@@ -95,11 +96,11 @@ func surveyStart(s *wal.State) int {
 	return start
 }
 
-// condemn closes the generation. If the surveyed packs from start up to end are
-// any, it first stages their survivors, and the closing condemns those packs.
+// condemn closes the generation. If the run of surveyed packs from start up to end is
+// not empty, it first stages the run's live objects, and the same entry condemns it.
 //
-// Staging is not what makes a collection safe. It spares the pushes that follow
-// from each copying the run's live objects.
+// Staging is only an optimisation: without it, each later push would have to copy
+// the live objects that it needs from the run.
 func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 	run := v.packs[start:end]
 	if start < end {
@@ -118,19 +119,19 @@ func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
 	return nil
 }
 
-// stage puts the survivors of some surveyed packs ahead of them, and returns how
-// long copies need to download them. Freight comes first, and then what the default
-// branch reaches, so that a clone reads whole files. Either gets a pack only if it is
-// large enough.
+// stage writes the live objects of some surveyed packs into new packs ahead of them,
+// and returns how long replicas need to download those. Large blobs come first, and
+// then what the default branch reaches, so that a clone reads whole files. Each of
+// the two gets its own pack only if it is large enough.
 func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Duration, error) {
 	rest := v.live.Slice(start, end)
 	if rest.Len() == 0 {
 		return 0, nil
 	}
-	j.say("Writing %d live objects", rest.Len())
+	j.progressf("Writing %d live objects", rest.Len())
 	space := j.newSpace()
 	defer space.Close()
-	r := &repack{inputs: v.packs[start:end], stage: true, beneath: v.state.Packs[:v.first+start]}
+	r := &repack{inputs: v.packs[start:end], stage: true, dependsOn: v.state.Packs[:v.first+start]}
 	before := pack.NewSet(nil, v.files[:v.first+start]...)
 	setApart := func(part prune.Selection, minBytes int64) error {
 		size, err := part.Bytes()
@@ -140,23 +141,23 @@ func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Durati
 		}
 		return err
 	}
-	freight, err := rest.Only(pack.Object.IsLargeBlob)
+	largeBlobs, err := rest.Only(pack.Object.IsLargeBlob)
 	if err != nil {
 		return 0, err
 	}
-	if err := setApart(freight, minFreightPackBytes); err != nil {
+	if err := setApart(largeBlobs, minLargeBlobPackBytes); err != nil {
 		return 0, err
 	}
-	r.freight = len(r.drafts)
-	freightBytes := r.bytes()
-	if err := setApart(rest.Within(v.trunk.Slice(start, end)), trunkPackBytes); err != nil {
+	r.largeBlobDrafts = len(r.drafts)
+	largeBlobBytes := r.bytes()
+	if err := setApart(rest.Within(v.defaultBranch.Slice(start, end)), defaultBranchPackBytes); err != nil {
 		return 0, err
 	}
 	if err := setApart(rest, 0); err != nil {
 		return 0, err
 	}
 	pause := time.Duration(r.bytes()/(downloadBytesPerSecond/1000)) * time.Millisecond
-	return pause + j.replica.DistributionLag(r.bytes()-freightBytes), j.publish(ctx, v.state, r)
+	return pause + j.replica.DistributionLag(r.bytes()-largeBlobBytes), j.publish(ctx, v.state, r)
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues
@@ -166,7 +167,7 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if start == end {
 		return nil
 	}
-	j.say("Rescuing what is still needed from %d condemned packs", end-start)
+	j.progressf("Rescuing what is still needed from %d condemned packs", end-start)
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
@@ -182,7 +183,7 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	space := j.newSpace()
 	defer space.Close()
 	// Nothing else can be condemned before this run is dropped, so the earlier
-	// packs keep all that they have, and need not be named as beneath.
+	// packs keep all their objects, and need not be listed in dependsOn.
 	r := &repack{inputs: snap.Packs[start:end]}
 	if _, err := r.keep(ctx, space, before, source, marker.Marked()); err != nil {
 		return err
@@ -190,7 +191,8 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	return j.publish(ctx, snap.State, r)
 }
 
-// keep drafts a selection as packs that follow before, and returns before with them.
+// keep writes a selection as draft packs that follow before, and returns before plus
+// those packs.
 func (r *repack) keep(ctx context.Context, space *scratch.Space, before, source *pack.Set, selection prune.Selection) (*pack.Set, error) {
 	parts, err := selection.Split(maxPackBytes)
 	if err != nil {

@@ -1,21 +1,27 @@
-// Package maintain keeps a repository fast and bounded: it folds pushes into
-// packs, writes checkpoints, merges packs, collects garbage and sweeps the
-// bucket.
+// Package maintain keeps a repository fast and its storage bounded. Its steps are:
 //
-// The work is driven by commits, on the server that is winning the swaps
+//	fold        combine the small packs of recent pushes into one (merge.go)
+//	checkpoint  store the state, so that a cold start replays little (checkpoint.go)
+//	merge       combine packs into larger ones (merge.go)
+//	condemn     mark a run of consecutive packs for removal (collect.go)
+//	drop        rescue what is still needed from that run, and remove it (collect.go)
+//	sweep       delete from the bucket the keys that nothing names (sweep.go)
+//
+// It also makes forks (fork.go) and verifies what is stored (verify.go). Start with
+// job.gc in gc.go, which runs every step in order.
+//
+// Routine work is driven by commits, on the server that is winning the swaps
 // (schedule.go). Every result is published through the log and applies only if
-// what it replaces is still there, so a rival or a paused primary wastes work
-// and nothing more. No step relies on the one before it having been done by the
-// same server, or lately.
+// what it replaces is still there, so a competing or paused primary can only waste
+// work. No step assumes that the one before it ran on the same server, or recently.
 //
-// Two steps destroy anything, and each has one reason to be safe.
+// Only two steps destroy anything.
 //
-// A drop (collect.go) removes a condemned run of packs. Every push accepted
-// after the run was condemned brings its own copy of what it needs from the
-// run. So all that can ever need the run is visible in any state from then on,
-// and the rescue, which is worked out from such a state, keeps it.
+// A drop is safe because every push accepted after the run was condemned brings
+// its own copy of what it needs from the run. So all that can ever need the run is
+// visible in any later state, and the rescue is computed from such a state.
 //
-// A sweep (sweep.go) deletes keys of closed generations that one confirmed
-// state does not name. Nothing of a closed generation is newly linked, so no
-// later state names them either.
+// A sweep is safe because each key carries the generation in which it was written,
+// and the log accepts no new link to a key of a closed generation. So if one
+// confirmed state does not name such a key, no later state does.
 package maintain

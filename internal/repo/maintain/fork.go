@@ -19,19 +19,19 @@ import (
 const (
 	// forkAttempts bounds the repacks and checkpoints that may overtake one fork.
 	forkAttempts = 12
-	// A parent that changes in every busyGap is busy enough for its primary to be
+	// A parent that changes at least once per busyGap is busy enough for its primary to be
 	// writing checkpoints.
 	busyGap = roundGap / dueEntries
 )
 
-// ErrTooManyForks means that a fork would pass a bound of the log's.
+// ErrTooManyForks means that a fork would exceed one of the log's limits.
 var ErrTooManyForks = errors.New("the repository has too many forks, or too long a line of ancestors")
 
 // A ForkRequest asks for a new repository with the refs and objects of another.
 type ForkRequest struct {
 	Parent, Child wal.Repo
 	Actor         string
-	// Born is that of the parent which the caller was found to have access to.
+	// Born identifies the incarnation of the parent that the caller was given access to.
 	Born wal.Position
 }
 
@@ -47,11 +47,11 @@ type Forked struct {
 // they were at some moment during the call. It reads and writes only what the
 // parent has gained since its last checkpoint.
 //
-// The files are first held in their owners' logs, and then seen to be still in
-// the parent's use. What falls out of use never comes back, so no sweep that was
-// planned before the holds can doom them, and every later one sees the holds.
+// The fork first logs a hold on the files with their owners, and then checks that the
+// parent still uses them. A file that falls out of use is never used again, so no
+// sweep planned before the holds can delete them, and every later sweep sees the holds.
 //
-// An error that wraps [replica.ErrUnknown] means that the child may be made.
+// An error that wraps [replica.ErrUnknown] means that the child may have been created.
 func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
 	f := &forker{ForkRequest: r, parent: s.newJob(r.Parent, forkAttempts, func(string) {})}
 	defer f.parent.close()
@@ -87,25 +87,27 @@ func (f *forker) attempt(ctx context.Context, child *replica.Replica, base *wal.
 	holder := wal.Holder{Repo: f.Child, Generation: base.Generation, Nonce: wal.NewNonce()}
 	fork, from, err := f.prepare(ctx)
 	if err != nil {
-		return result, certain(err)
+		return result, definite(err)
 	}
 	keys := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
 	if err = f.hold(ctx, holder, keys); err == nil {
 		err = f.checkInUse(ctx, keys)
 	}
-	if err = certain(err); err == nil {
+	err = definite(err)
+	if err == nil {
 		result.From = from
 		result.Verdict, err = child.Propose(ctx, base, wal.Entry{Actor: f.Actor, Fork: fork})
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
-		// If this fails, the owners' collections will find the holds idle.
+		// If this fails, the owners' collections will release the unused holds.
 		_ = f.tellOwners(ctx, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
 	}
 	return result, err
 }
 
-// certain hides that an entry's outcome is unknown, where the fork's is not.
-func certain(err error) error {
+// definite strips replica.ErrUnknown from the failure of a preparatory entry. That
+// entry's outcome is unknown, but the fork has definitely not been made.
+func definite(err error) error {
 	if errors.Is(err, replica.ErrUnknown) {
 		return errors.New(err.Error())
 	}
@@ -169,8 +171,9 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 }
 
 // yieldToPrimary waits for the next checkpoint of a repository that is taking
-// pushes, and reports whether one came. Its primary writes one in any case. More
-// would cost every copy a download, and keep replacing what other forks have held.
+// pushes, and reports whether one came. Its primary writes one in any case. Extra
+// ones would cost every replica a download, and keep replacing the files on which
+// other forks have just taken holds.
 func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced bool, err error) {
 	var seen wal.Position
 	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
@@ -179,7 +182,8 @@ func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced 
 			return false, err
 		}
 		snap.Release() // Only its facts are used.
-		if replaced = snap.Head.Index.Checkpoint.Position > after; replaced || snap.Changed == seen {
+		replaced = snap.Head.Index.Checkpoint.Position > after
+		if replaced || snap.Changed == seen {
 			return replaced, nil
 		}
 		seen = snap.Changed
@@ -209,7 +213,7 @@ func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned
 			defer j.close()
 			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 				e := entry(owned)
-				code, err := j.ask(ctx, snap.State, e)
+				code, err := j.submit(ctx, snap.State, e)
 				switch {
 				case err != nil:
 					return err
@@ -225,8 +229,8 @@ func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned
 	return group.Wait()
 }
 
-// checkInUse covers the keys that the parent has only borrowed, too: its own holds
-// are not released while it uses them.
+// checkInUse fails unless the parent still uses all the keys. That covers those that
+// the parent has borrowed too, since its own holds last while it uses them.
 func (f *forker) checkInUse(ctx context.Context, keys []string) error {
 	var used []string
 	err := f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {

@@ -203,8 +203,8 @@ func TestForkIntoAnAncestorsName(t *testing.T) {
 	})
 }
 
-// A copy that moves to a checkpoint from before a fork must keep the fork's tables.
-func TestForkIsFollowedByAWarmCopy(t *testing.T) {
+// A replica that moves to a checkpoint from before a fork must keep the fork's tables.
+func TestForkIsFollowedByAWarmReplica(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent, follower := w.start(), w.start().on(child)
 		l := parent.litter()
@@ -274,15 +274,15 @@ func TestForkerPausedAtEveryStepWhileItsParentIsDestroyed(t *testing.T) {
 func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
 	t.Parallel()
 	atEveryStep(t, func(w *world, n int) bool {
-		doomed, heir := w.start(), w.start()
-		l := heir.litter()
-		ctx := doomed.killAt(n)
-		err := doomed.tryFork(ctx, child, heir.state().Born)
-		heir.destroy()
-		if heir.on(child).state().Life == wal.Alive {
+		killed, successor := w.start(), w.start()
+		l := successor.litter()
+		ctx := killed.killAt(n)
+		err := killed.tryFork(ctx, child, successor.state().Born)
+		successor.destroy()
+		if successor.on(child).state().Life == wal.Alive {
 			w.checkFork(child, l.main)
-		} else if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 || len(heir.state().Holds) > 0 {
-			w.Fatalf("%d keys are left, and the holds %v", keys, heir.state().Holds)
+		} else if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 || len(successor.state().Holds) > 0 {
+			w.Fatalf("%d keys are left, and the holds %v", keys, successor.state().Holds)
 		}
 		return err != nil
 	})
@@ -303,7 +303,8 @@ func TestCollectorPausedAtEveryStepWhileItsForkIsMadeAgain(t *testing.T) {
 				fork.log(wal.Entry{Revoke: &wal.Revoke{}})
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
 				reached := paused.pauseAt(n, anyCall, func() {
-					if parent.fork(child); condemnAgain {
+					parent.fork(child)
+					if condemnAgain {
 						fork.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(fork.state().Packs)}})
 					}
 				})

@@ -31,7 +31,7 @@ type Report struct {
 	Oldest    wal.Position `json:"oldest_position"`
 	Packs     int          `json:"packs"`
 	PackBytes int64        `json:"pack_bytes"`
-	// Purged says that a deleted repository is let go of.
+	// Purged says that a deleted repository was removed for good.
 	Purged bool `json:"purged"`
 	// Garbage is the stored objects that no retained ref reached.
 	GarbageObjects int   `json:"garbage_objects"`
@@ -64,7 +64,7 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	}
 	err := s.inHeavyLane(ctx, repo, func() error {
 		if o.DryRun {
-			return j.rehearse(ctx)
+			return j.dryRun(ctx)
 		}
 		return j.gc(ctx)
 	})
@@ -95,7 +95,7 @@ func (j *job) gc(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.say("Writing a checkpoint")
+	j.progressf("Writing a checkpoint")
 	if err := j.checkpoint(ctx); err != nil {
 		return err
 	}
@@ -108,8 +108,8 @@ func (j *job) gc(ctx context.Context) error {
 }
 
 // readClock returns the bucket's time, which only a write reveals. The entry
-// that it writes also dates all before it, which nothing else may have done if
-// the repository was idle.
+// that it writes also gives a time to all earlier ones, which in an idle repository
+// may have none yet.
 func (j *job) readClock(ctx context.Context) (now time.Time, err error) {
 	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if err := j.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
@@ -129,18 +129,19 @@ func (j *job) purgeable(s *wal.State, now time.Time) bool {
 	return s.Life != wal.Alive && s.Changed <= j.horizon(s, now)
 }
 
-// purge lets go of a repository that has been deleted for the retention window,
-// or never came to be.
+// purge removes a repository that has been deleted for the retention window, or
+// whose creation never completed.
 func (j *job) purge(ctx context.Context, now time.Time) (purged bool, err error) {
 	var proposedAt wal.Position
 	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
-		if purged = proposedAt > 0 && snap.Purged > proposedAt; purged || !j.purgeable(snap.State, now) {
+		purged = proposedAt > 0 && snap.Purged > proposedAt
+		if purged || !j.purgeable(snap.State, now) {
 			return nil
 		}
 		proposedAt = snap.Position
 		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: snap.Timeline.Reached(now.Add(-wal.KeyLifetime))}
-		_, err := j.ask(ctx, snap.State, wal.Entry{Purge: purge})
+		_, err := j.submit(ctx, snap.State, wal.Entry{Purge: purge})
 		return cmp.Or(err, errOvertaken)
 	})
 	j.report.Purged = purged
@@ -157,7 +158,7 @@ func (j *job) collectAll(ctx context.Context, now time.Time) error {
 		if collecting(snap.State) {
 			return cmp.Or(j.drop(ctx, snap), errOvertaken)
 		}
-		v, err := j.survey(ctx, snap, 0, len(settled(snap.State)), j.horizon(snap.State, now))
+		v, err := j.survey(ctx, snap, 0, len(mergeable(snap.State)), j.horizon(snap.State, now))
 		if err != nil {
 			return err
 		}
@@ -178,9 +179,9 @@ func (j *job) collectAll(ctx context.Context, now time.Time) error {
 	})
 }
 
-// rehearse fills in the report of a dry run. It cannot read the bucket's clock
-// without writing, and so goes by this server's.
-func (j *job) rehearse(ctx context.Context) error {
+// dryRun fills in the report of a dry run. It cannot read the bucket's clock
+// without writing, and so uses this server's.
+func (j *job) dryRun(ctx context.Context) error {
 	now := time.Now()
 	err := j.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})

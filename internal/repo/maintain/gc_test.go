@@ -22,7 +22,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-func TestDryRunForetellsAndWritesNothing(t *testing.T) {
+func TestDryRunPredictsAndWritesNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.litter()
@@ -88,16 +88,16 @@ func (u *unfinished) Abort(_ context.Context, upload bucket.Upload) error {
 	return nil
 }
 
-func TestSweepTakesLeftoversAndNothingOfOthers(t *testing.T) {
+func TestSweepTakesUnusedKeysAndNothingOfOthers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		put := func(key string) string { return must(bucket.Write(w.Context(), w.bucket, key, []byte("x"))).Key }
 		gone := []string{put(testRepo.NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "old")}
 		s.litter()
 		stay := []string{put((testRepo + "2").NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "new")}
-		shielded := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack)}
-		s.log(wal.Entry{Intend: &wal.Intend{Key: shielded.Key}})
-		parts := &unfinished{s.client, []bucket.Upload{shielded, {Key: testRepo.NewKey(0, wal.KindPack)}}}
+		intended := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack)}
+		s.log(wal.Entry{Intend: &wal.Intend{Key: intended.Key}})
+		parts := &unfinished{s.client, []bucket.Upload{intended, {Key: testRepo.NewKey(0, wal.KindPack)}}}
 		s.config.Bucket = parts
 		s.gc()
 		for _, key := range slices.Concat(gone, stay) {
@@ -105,7 +105,7 @@ func TestSweepTakesLeftoversAndNothingOfOthers(t *testing.T) {
 				w.Errorf("%d keys are %s", n, key)
 			}
 		}
-		if !slices.Equal(parts.uploads, []bucket.Upload{shielded}) {
+		if !slices.Equal(parts.uploads, []bucket.Upload{intended}) {
 			w.Errorf("the uploads left are %v", parts.uploads)
 		}
 	})
@@ -115,9 +115,9 @@ func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.log(wal.Entry{Create: &wal.Create{Settings: wal.Settings{DefaultBranch: git.DefaultBranch}}})
-		side := s.push("side", git.ID{}, adding(blob(8, 2*trunkPackBytes)))
+		side := s.push("side", git.ID{}, adding(blob(8, 2*defaultBranchPackBytes)))
 		l := s.litter()
-		l.main = s.push("main", l.main, adding(blob(9, trunkPackBytes), l.main))
+		l.main = s.push("main", l.main, adding(blob(9, defaultBranchPackBytes), l.main))
 		s.gc()
 		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
@@ -159,7 +159,7 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, rival := w.start(), w.start()
 		var main git.ID
-		for i := range shieldedBytes/(standaloneBytes/2) + 1 {
+		for i := range intentBytes/(standaloneBytes/2) + 1 {
 			main = s.push(fmt.Sprint(i), git.ID{}, adding(blob(i, standaloneBytes/2)))
 		}
 		var uploads atomic.Int64
@@ -171,7 +171,7 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 			}
 			return err
 		})
-		// One pack is of the freight, and one of the rest.
+		// One pack is of the large blobs, and one of the rest.
 		if report := s.gc(); uploads.Load() != 2 || report.Packs != 2 {
 			w.Errorf("%d uploads made %d packs", uploads.Load(), report.Packs)
 		}
@@ -179,7 +179,7 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 	})
 }
 
-func TestRottedDraftIsNotPublished(t *testing.T) {
+func TestCorruptDraftIsNotPublished(t *testing.T) {
 	inWorld(t, func(w *world) {
 		j := w.start().newJob(testRepo, 1, func(string) {})
 		defer j.close()
@@ -236,7 +236,7 @@ func TestVerifyFindsDamage(t *testing.T) {
 	}
 }
 
-func TestTourIsResumableAndLeavesTidyRepositoriesAlone(t *testing.T) {
+func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		for i := range 5 {
@@ -264,13 +264,14 @@ func TestTourIsResumableAndLeavesTidyRepositoriesAlone(t *testing.T) {
 				w.Errorf("%s has %d keys", repo, keys)
 			}
 		}
-		if w.check(l.main); s.stores(l.garbage) {
+		w.check(l.main)
+		if s.stores(l.garbage) {
 			w.Error("the garbage is still there")
 		}
 
 		w.outliveRetention()
 		if again := must(s.SweepAll(w.Context(), 10, func(string) {})); again != (SweepReport{Visited: 6}) {
-			w.Errorf("the next tour did %+v", again)
+			w.Errorf("the next SweepAll did %+v", again)
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// routineHolders bounds the forks that a routine collection looks at, which it
-	// picks at random. One that is asked for looks at all.
+	// picks at random. A requested one looks at all.
 	routineHolders = 64
 	holderChecks   = 8
 )
@@ -89,8 +89,8 @@ func (j *job) releaseHolds(ctx context.Context, limit int) error {
 
 // stillNeeded returns the keys of a hold that its fork may ever read again.
 //
-// A fork that has not been made may only be slow. So its generation is closed
-// first, which makes it start again, with new holds, if it is still being made.
+// A fork that does not exist may still be in the making. So its generation is closed
+// first, which forces any such attempt to start again, with new holds.
 func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string, err error) {
 	j := s.newJob(hold.Holder.Repo, backgroundAttempts+1, func(string) {})
 	defer j.close()
@@ -112,7 +112,8 @@ func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string
 	return keep, err
 }
 
-// copyHold stores a hold, unless it is nil, where a restore of the index leaves it.
+// copyHold stores a hold, unless it is nil, under a key of its own, so that it
+// survives a restore of the index.
 func (j *job) copyHold(ctx context.Context, hold *wal.Hold) error {
 	if hold == nil {
 		return nil
@@ -122,8 +123,8 @@ func (j *job) copyHold(ctx context.Context, hold *wal.Hold) error {
 }
 
 // honourCopiedHolds goes through the copies of holds that the plan's log does not
-// have. As a rule they have been released, and the sweep may delete them. If the log
-// has been restored to before a fork, it must spare what that fork still uses.
+// have. Usually they have been released, and the sweep may delete them. If the log
+// has been restored to before a fork, the sweep must keep what that fork still uses.
 func (j *job) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	logged := make(map[string]bool)
 	for _, share := range plan.state.Holds {

@@ -62,7 +62,7 @@ func TestUploadsCannotStopACollection(t *testing.T) {
 	long(t)
 	inWorld(t, func(w *world) {
 		s := w.start()
-		large, stray := adding(blob(2, shieldedBytes)), blob(3, 100)
+		large, stray := adding(blob(2, intentBytes)), blob(3, 100)
 		large.objects = append(large.objects, stray)
 		s.push("main", git.ID{}, large)
 		w.outliveRetention()
@@ -82,7 +82,8 @@ func TestUploadsCannotStopACollection(t *testing.T) {
 		}
 
 		s.client.Intercept(nil)
-		if s.gc(); s.stores(stray.id()) {
+		s.gc()
+		if s.stores(stray.id()) {
 			t.Error("the garbage is still stored")
 		}
 	})
@@ -99,11 +100,13 @@ func TestIntentsAgeByTheBucketsClock(t *testing.T) {
 			key := testRepo.NewKey(skewed.state().Generation, wal.KindPack)
 			skewed.log(wal.Entry{Intend: &wal.Intend{Key: key}})
 			time.Sleep(abandonedAfter - time.Hour)
-			if primary.gc(); !primary.state().Intends(key) {
+			primary.gc()
+			if !primary.state().Intends(key) {
 				t.Errorf("with a skew of %v, a young intent was revoked", skew)
 			}
 			time.Sleep(2 * time.Hour)
-			if primary.gc(); primary.state().Intends(key) {
+			primary.gc()
+			if primary.state().Intends(key) {
 				t.Errorf("with a skew of %v, an abandoned intent stays", skew)
 			}
 		})

@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// How often a step is tried, when nobody waits for it and when somebody does.
+	// How often a step is tried, in background work and in work that was requested.
 	backgroundAttempts = 3
 	requestedAttempts  = 40
 
-	// Rivals back off from each other by up to backoffStep more each time.
+	// The longest random wait before a retry grows by backoffStep with each attempt.
 	backoffStep = 50 * time.Millisecond
 
-	// actor is who maintenance's entries are from.
+	// actor is the author that maintenance's entries are logged under.
 	actor = "kedge"
 )
 
@@ -53,7 +53,7 @@ func (s *Service) newJob(repo wal.Repo, attempts int, progress func(string)) *jo
 
 func (j *job) close() { j.replica.Close() }
 
-func (j *job) say(format string, args ...any) { j.progress(fmt.Sprintf(format, args...)) }
+func (j *job) progressf(format string, args ...any) { j.progress(fmt.Sprintf(format, args...)) }
 
 // step runs fn on a fresh snapshot, and again on another if the log moved on or
 // the disk failed it. So fn must work out from the snapshot what is left to do.
@@ -67,7 +67,8 @@ func (j *job) step(ctx context.Context, t task, fn func(context.Context, *replic
 		if err == nil {
 			return nil
 		}
-		if !j.passing(err) || attempt == j.attempts || !clock.Sleep(ctx, random.Below(backoffStep*time.Duration(attempt))) {
+		giveUp := !j.retryable(err) || attempt == j.attempts
+		if giveUp || !clock.Sleep(ctx, random.Below(backoffStep*time.Duration(attempt))) {
 			j.metrics.failures.WithLabelValues(string(t)).Inc()
 			return fmt.Errorf("%s %s: %w", t, j.repo, err)
 		}
@@ -85,8 +86,8 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 	return fn(ctx, snap)
 }
 
-// passing reports whether a newer snapshot may fare better.
-func (j *job) passing(err error) bool {
+// retryable reports whether a step that failed with err may succeed on a newer snapshot.
+func (j *job) retryable(err error) bool {
 	if errors.Is(err, bucket.ErrUnavailable) {
 		return false // Someone may be waiting for the job.
 	}
@@ -96,14 +97,14 @@ func (j *job) passing(err error) bool {
 
 // propose logs an entry that was prepared from base. A refusal is errOvertaken.
 func (j *job) propose(ctx context.Context, base *wal.State, e wal.Entry) error {
-	code, err := j.ask(ctx, base, e)
+	code, err := j.submit(ctx, base, e)
 	if err == nil && code != wal.Accepted {
 		err = fmt.Errorf("%w (%v)", errOvertaken, code)
 	}
 	return err
 }
 
-func (j *job) ask(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
+func (j *job) submit(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
 	e.Actor = actor
 	verdict, err := j.replica.Propose(ctx, base, e)
 	return verdict.Code, err

@@ -12,21 +12,21 @@ import (
 )
 
 const (
-	// maxPackBytes caps what is written as one pack, since every copy must
+	// maxPackBytes caps what is written as one pack, since every replica must
 	// download it.
 	maxPackBytes = 1 << 30
 	// standaloneBytes is the size from which a pushed pack is not folded.
 	standaloneBytes = 16 << 20
 
 	// A merge must yield a pack mergeGrowth times the size of its largest
-	// input, which bounds how often a byte is rewritten. Beyond crowdedPacks,
-	// lookups matter more, and crowdedGrowth will do.
+	// input, which bounds how often a byte is rewritten. Beyond manyPacks,
+	// lookups matter more, and reducedGrowth will do.
 	mergeGrowth   = 8
-	crowdedGrowth = 2
-	crowdedPacks  = 48
-	// A pack over strandedBytes can never grow by mergeGrowth. Smaller ones will,
-	// so they are not hurried merely because a large repository has many others.
-	strandedBytes = maxPackBytes / mergeGrowth
+	reducedGrowth = 2
+	manyPacks     = 48
+	// A pack over largePackBytes can never grow by mergeGrowth. Smaller ones can, so
+	// they are not merged early just because a repository has many large packs.
+	largePackBytes = maxPackBytes / mergeGrowth
 	// Any merge that writes at most trivialBytes is worth a request saved on
 	// each cold start.
 	trivialBytes = 256 << 10
@@ -36,8 +36,8 @@ const (
 // alone, so the two lanes never want the same pack.
 func loose(p *wal.Pack) bool { return !p.Repacked && !p.Condemned && p.Link.Size < standaloneBytes }
 
-// settled returns the packs before the first loose one.
-func settled(s *wal.State) []*wal.Pack {
+// mergeable returns the packs that merges and collections may take: those before the first loose one.
+func mergeable(s *wal.State) []*wal.Pack {
 	if i := slices.IndexFunc(s.Packs, loose); i >= 0 {
 		return s.Packs[:i]
 	}
@@ -45,7 +45,7 @@ func settled(s *wal.State) []*wal.Pack {
 }
 
 // fold turns each run of loose packs into one, which frees the records that
-// they rode in, and the memory in which every copy holds them.
+// carry them, and the memory that they take on every replica.
 func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
 	for start := 0; start < len(snap.Packs); {
 		end, total := start, int64(0)
@@ -66,8 +66,9 @@ func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
 func (j *job) mergeAll(ctx context.Context) error {
 	for more := true; more; {
 		err := j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
-			r := planMerge(settled(snap.State))
-			if more = r != nil && !collecting(snap.State); !more {
+			r := planMerge(mergeable(snap.State))
+			more = r != nil && !collecting(snap.State)
+			if !more {
 				return nil
 			}
 			return j.merge(ctx, snap, r)
@@ -81,12 +82,12 @@ func (j *job) mergeAll(ctx context.Context) error {
 
 // planMerge returns a merge that is worthwhile, with no drafts yet, or nil.
 func planMerge(packs []*wal.Pack) *repack {
-	ordinary := withoutFreight(packs)
+	ordinary := withoutLargeBlobPacks(packs)
 	if start, end := chooseMerge(sizes(ordinary)); start < end {
 		run := packs[slices.Index(packs, ordinary[start]) : slices.Index(packs, ordinary[end-1])+1]
 		return &repack{inputs: run, keepLargeBlobs: true}
 	}
-	if len(packs)-len(ordinary) > crowdedFreightPacks {
+	if len(packs)-len(ordinary) > maxLargeBlobPacks {
 		if start, end := longestRun(sizes(packs), mergeGrowth, 0); start < end {
 			return &repack{inputs: packs[start:end]}
 		}
@@ -97,9 +98,9 @@ func planMerge(packs []*wal.Pack) *repack {
 func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
 	rewritten := r.inputs
 	if r.keepLargeBlobs {
-		rewritten = withoutFreight(r.inputs)
+		rewritten = withoutLargeBlobPacks(r.inputs)
 	}
-	j.say("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))
+	j.progressf("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))
 	files, err := snap.Files(ctx, rewritten)
 	if err != nil {
 		return err
@@ -127,13 +128,14 @@ func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) erro
 
 // chooseMerge returns the longest run that is worth merging, or an empty one.
 func chooseMerge(sizes []int64) (start, end int) {
-	if start, end = longestRun(sizes, mergeGrowth, 0); start < end || len(sizes) <= crowdedPacks {
+	start, end = longestRun(sizes, mergeGrowth, 0)
+	if start < end || len(sizes) <= manyPacks {
 		return start, end
 	}
-	if small := slices.DeleteFunc(slices.Clone(sizes), func(n int64) bool { return n > strandedBytes }); len(small) > crowdedPacks {
-		return longestRun(sizes, crowdedGrowth, 0)
+	if small := slices.DeleteFunc(slices.Clone(sizes), func(n int64) bool { return n > largePackBytes }); len(small) > manyPacks {
+		return longestRun(sizes, reducedGrowth, 0)
 	}
-	return longestRun(sizes, crowdedGrowth, strandedBytes)
+	return longestRun(sizes, reducedGrowth, largePackBytes)
 }
 
 // longestRun looks only at runs that have a pack of more than overBytes.

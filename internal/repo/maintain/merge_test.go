@@ -35,7 +35,7 @@ func TestMergingWritesLittleAndLeavesFewPacks(t *testing.T) {
 		name := fmt.Sprintf("%d folds of %.1f MB", load.folds, load.foldBytes/1e6)
 		writes, packs := simulate(load.folds, load.foldBytes, chooseMerge)
 		t.Logf("%s: as shipped writes %.2f times, with up to %d packs", name, writes, packs)
-		if writes > load.maxWrites || packs > crowdedPacks+16 {
+		if writes > load.maxWrites || packs > manyPacks+16 {
 			t.Errorf("%s: %.2f times the bytes are written, and there are %d packs", name, writes, packs)
 		}
 		for _, growth := range []float64{1.5, 2, 4, 8, 16} {
@@ -45,7 +45,7 @@ func TestMergingWritesLittleAndLeavesFewPacks(t *testing.T) {
 	}
 }
 
-func TestOldPacksDoNotHurryTheMergingOfNewOnes(t *testing.T) {
+func TestOldPacksDoNotCauseEarlyMergesOfNewOnes(t *testing.T) {
 	for _, old := range []int{34, 46, 60} {
 		large := slices.Repeat([]int64{maxPackBytes}, old)
 		writes, packs := simulate(720, 2.5e6, func(young []int64) (int, int) {
@@ -53,7 +53,7 @@ func TestOldPacksDoNotHurryTheMergingOfNewOnes(t *testing.T) {
 			return start - old, end - old
 		})
 		t.Logf("after %d large packs: writes %.2f times, with up to %d more packs", old, writes, packs)
-		if writes > 4 || packs > crowdedPacks {
+		if writes > 4 || packs > manyPacks {
 			t.Errorf("after %d large packs, %.2f times the bytes are written, into %d packs", old, writes, packs)
 		}
 	}

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// shieldedBytes is the size from which a repack logs intents. A smaller one
-	// is quicker to upload again than to shield.
-	shieldedBytes = 64 << 20
-	// abandonedAfter is when an intent is taken to have lost its owner.
+	// intentBytes is the size from which a repack logs intents, which protect its
+	// uploads from a sweep. A smaller repack is quicker to upload again.
+	intentBytes = 64 << 20
+	// abandonedAfter is the age at which an intent's server is assumed to have died.
 	abandonedAfter = 24 * time.Hour
 	// maxScratchBytes bounds the scratch files of one step.
 	maxScratchBytes = 1 << 40
@@ -32,8 +32,8 @@ func (j *job) newSpace() *scratch.Space {
 // A draft is a pack on its way to the bucket, valid while its Space is.
 type draft struct {
 	*scratch.Spool
-	// skeleton is the pack's, if it has one. It is on the heap.
-	skeleton []byte
+	// partial is its partial pack, if it has one. It is on the heap.
+	partial []byte
 }
 
 func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (bucket.Link, error) {
@@ -53,17 +53,17 @@ func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (b
 type repack struct {
 	inputs []*wal.Pack
 	drafts []draft
-	// freight is how many of the drafts, from the first, are freight packs.
-	freight int
-	// keepLargeBlobs leaves the freight among the inputs as it is.
+	// largeBlobDrafts is how many of the drafts, from the first, hold only large blobs.
+	largeBlobDrafts int
+	// keepLargeBlobs leaves the large-blob packs among the inputs as they are.
 	keepLargeBlobs bool
 	// stage keeps the inputs, behind the drafts.
 	stage bool
-	// beneath is the packs that must stay live, and as they are, until the
-	// repack is logged: those on which the drafts may lean in ways that the
-	// inputs did not, which a rival's rescue would know nothing of.
-	beneath []*wal.Pack
-	// forked is that of the state from which it was prepared.
+	// dependsOn lists the packs that must stay live and unchanged until the repack is
+	// logged. The drafts may need objects from them that the inputs did not, and
+	// another server's rescue would not know to keep those.
+	dependsOn []*wal.Pack
+	// forked is State.Forked of the state from which it was prepared.
 	forked wal.Position
 	// intended is the keys for which an intent may have been logged.
 	intended []string
@@ -79,8 +79,8 @@ func (r *repack) add(space *scratch.Space, write func(io.Writer, *scratch.Space)
 	if err != nil {
 		return nil, err
 	}
-	skeleton, err := file.Partial(wal.MaxInlinePackBytes)
-	r.drafts = append(r.drafts, draft{content, skeleton})
+	partial, err := file.Partial(wal.MaxInlinePackBytes)
+	r.drafts = append(r.drafts, draft{content, partial})
 	return file, err
 }
 
@@ -91,27 +91,27 @@ func (r *repack) bytes() (total int64) {
 	return total
 }
 
-// fits reports whether the repack may be proposed from s. Only a new generation
+// appliesTo reports whether the repack may be proposed from s. Only a new generation
 // can condemn anything, so what s shows holds for as long as the entry is valid.
-func (r *repack) fits(s *wal.State) bool {
+func (r *repack) appliesTo(s *wal.State) bool {
 	same := func(a, b *wal.Pack) bool {
 		return a.Link.Key == b.Link.Key && a.Link.Offset == b.Link.Offset && a.Condemned == b.Condemned
 	}
-	holds := func(start int, packs []*wal.Pack) bool {
+	hasRun := func(start int, packs []*wal.Pack) bool {
 		end := start + len(packs)
 		return start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], packs, same)
 	}
 	start := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return same(p, r.inputs[0]) })
-	return holds(0, r.beneath) && holds(start, r.inputs)
+	return hasRun(0, r.dependsOn) && hasRun(start, r.inputs)
 }
 
 // publish uploads and logs a repack that was prepared from base. If generations
-// close meanwhile it repeats no more than the uploads that were not shielded.
+// close meanwhile it repeats no more than the uploads that have no intent.
 func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err error) {
 	r.forked = base.Forked
 	outputs := make([]*wal.Pack, len(r.drafts))
 	for i := range outputs {
-		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), LargeBlobs: i < r.freight}
+		outputs[i] = &wal.Pack{Repacked: true, Newest: newest(base, r.inputs), LargeBlobs: i < r.largeBlobDrafts}
 	}
 	defer func() { j.replica.Withdraw(r.intended) }()
 	code := wal.Stale
@@ -120,7 +120,7 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 			if !snap.Continues(base) {
 				return errOvertaken
 			}
-			code, err = j.offer(ctx, snap.State, r, outputs)
+			code, err = j.uploadAndPropose(ctx, snap.State, r, outputs)
 			return err
 		})
 	}
@@ -130,9 +130,9 @@ func (j *job) publish(ctx context.Context, base *wal.State, r *repack) (err erro
 	return err
 }
 
-// offer uploads the outputs that s could not link, and proposes the repack.
-func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal.Pack) (wal.Code, error) {
-	if !r.fits(s) {
+// uploadAndPropose uploads the outputs that s could not link, and proposes the repack.
+func (j *job) uploadAndPropose(ctx context.Context, s *wal.State, r *repack, outputs []*wal.Pack) (wal.Code, error) {
+	if !r.appliesTo(s) {
 		return wal.Outdated, nil
 	}
 	for i, out := range outputs {
@@ -140,9 +140,9 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 			continue
 		}
 		key := j.repo.NewKey(s.Generation, wal.KindPack)
-		if r.bytes() >= shieldedBytes {
+		if r.bytes() >= intentBytes {
 			r.intended = append(r.intended, key)
-			if code, err := j.ask(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key, Repack: true}}); err != nil || code != wal.Accepted {
+			if code, err := j.submit(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key, Repack: true}}); err != nil || code != wal.Accepted {
 				return code, err
 			}
 		}
@@ -155,10 +155,10 @@ func (j *job) offer(ctx context.Context, s *wal.State, r *repack, outputs []*wal
 	e := wal.Entry{Repack: &wal.Repack{
 		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepLargeBlobs: r.keepLargeBlobs, Forked: r.forked,
 	}}
-	for i, out := range outputs[:r.freight] {
-		e.Carry(out, r.drafts[i].skeleton)
+	for i, out := range outputs[:r.largeBlobDrafts] {
+		e.Carry(out, r.drafts[i].partial)
 	}
-	return j.ask(ctx, s, e)
+	return j.submit(ctx, s, e)
 }
 
 // revokeAbandoned revokes the intents that their servers never withdrew, given a

@@ -103,14 +103,14 @@ func TestPushPausedForAWholeCollection(t *testing.T) {
 func TestPrimaryKilledAtEveryStep(t *testing.T) {
 	t.Parallel()
 	atEveryStep(t, func(w *world, n int) bool {
-		doomed, heir := w.start(), w.start()
-		l := doomed.litter()
-		ctx := doomed.killAt(n)
-		_, err := doomed.GC(ctx, testRepo, Options{}, func(string) {})
+		killed, successor := w.start(), w.start()
+		l := killed.litter()
+		ctx := killed.killAt(n)
+		_, err := killed.GC(ctx, testRepo, Options{}, func(string) {})
 		w.check(l.main)
 
-		l.main = heir.push("main", l.main, adding(blob(9, 100), l.main))
-		heir.gc()
+		l.main = successor.push("main", l.main, adding(blob(9, 100), l.main))
+		successor.gc()
 		w.check(l.main)
 		w.checkFreed()
 		return err != nil
@@ -182,7 +182,7 @@ func TestSlowCloneOutlastsACollection(t *testing.T) {
 			w.outliveRetention()
 			primary.gc()
 			if reader.stores(first) || !reader.stores(second) {
-				w.Fatal("the reader's copy has not followed the collection")
+				w.Fatal("the reader's replica has not followed the collection")
 			}
 			time.Sleep(time.Minute)
 			if err := read(clone.Objects(w.Context()), first); err != nil {
@@ -211,7 +211,8 @@ func TestListedRefCanBeFetchedElsewhereForTheWholeWindow(t *testing.T) {
 			w.check(listed)
 		}
 		time.Sleep(3 * time.Second)
-		if ahead.gc(); ahead.stores(listed) {
+		ahead.gc()
+		if ahead.stores(listed) {
 			w.Error("the old commit has outlived the window")
 		}
 	})
@@ -255,7 +256,7 @@ func TestColdRebuildRacesACollectionAtEveryRead(t *testing.T) {
 	})
 }
 
-func TestWarmCopyDownloadsWhileACollectionSweeps(t *testing.T) {
+func TestWarmReplicaDownloadsWhileACollectionSweeps(t *testing.T) {
 	t.Parallel()
 	atEveryStep(t, func(w *world, n int) bool {
 		primary, follower := w.start(), w.start()
@@ -330,7 +331,7 @@ func TestImportOutlastsSeveralCollections(t *testing.T) {
 
 func TestEachOfSeveralCollectionsFreesTheSpaceUnderPushes(t *testing.T) {
 	inWorld(t, func(w *world) {
-		// The pusher's copy outlasts this, so its first read after the lull has
+		// The pusher's replica outlasts this, so its first read after the lull has
 		// nothing new to download, and must still learn how old the index is.
 		w.retain = time.Minute
 		pusher := w.start()

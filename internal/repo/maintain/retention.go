@@ -36,7 +36,7 @@ func ReadRetention(ctx context.Context, b bucket.Bucket) (time.Duration, error) 
 	}
 	retain, err := time.ParseDuration(string(text))
 	if err != nil || retain < 0 {
-		return 0, fmt.Errorf("%s does not hold a duration; start a server to put it right", retentionKey)
+		return 0, fmt.Errorf("%s does not hold a duration; start a server to rewrite it", retentionKey)
 	}
 	return retain, nil
 }

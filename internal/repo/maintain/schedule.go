@@ -17,7 +17,7 @@ import (
 const (
 	// A round is a fold and a checkpoint. One is due when a cold start would
 	// replay dueEntries or dueBytes. It waits for roundGap since the last, or
-	// for urgentGap if there are urgentEntries or urgentBytes, which every copy
+	// for urgentGap if there are urgentEntries or urgentBytes, which every replica
 	// holds in memory.
 	dueEntries    = 64
 	dueBytes      = 1 << 20
@@ -28,9 +28,9 @@ const (
 	// A fork waits for the next round, so a repository that has forks gets more.
 	forkedRoundGap = 4 * time.Second
 
-	// maxTended bounds the repositories that have a goroutine. The others ask
+	// maxWorkers bounds the repositories that have a goroutine. The others ask
 	// again with their next commit.
-	maxTended = 4096
+	maxWorkers = 4096
 
 	// Closing a generation makes the pushes in flight start again, so it is
 	// done closingsPerWindow times in a retention window, within these bounds.
@@ -38,7 +38,7 @@ const (
 	minClosingGap     = time.Minute
 	maxClosingGap     = time.Hour
 
-	// sweepGrace lets a copy that is a moment behind read what has just been
+	// sweepGrace lets a replica that is a moment behind read what has just been
 	// superseded. One that misses it starts again from a newer state.
 	sweepGrace = 15 * time.Second
 )
@@ -65,32 +65,32 @@ func backlogOf(ix *wal.Index) backlog {
 func (b backlog) due() bool    { return b.entries >= dueEntries || b.bytes >= dueBytes }
 func (b backlog) urgent() bool { return b.entries >= urgentEntries || b.bytes >= urgentBytes }
 
-// overdue means that no server has been leading for long enough to see to it.
+// overdue means that no server has led for long enough to run a round, so any may.
 func (b backlog) overdue() bool { return b.entries >= 4*urgentEntries || b.bytes >= 2*urgentBytes }
 
-// A tending is the goroutine of a repository that has work due.
-type tending struct {
-	backlog   backlog // guarded by Service.mu
-	committed chan struct{}
-	tidying   atomic.Bool
+// A worker is the state of the goroutine of a repository that has work due.
+type worker struct {
+	backlog      backlog // guarded by Service.mu
+	committed    chan struct{}
+	heavyRunning atomic.Bool
 	// gap belongs to the goroutine.
 	gap time.Duration
 }
 
-// OnCommit hears of each swap that this server wins. It does not block, and
-// leaves no trace unless the index shows that work is due.
+// OnCommit is called for each swap that this server wins. It does not block, and
+// keeps no state unless the index shows that work is due.
 func (s *Service) OnCommit(repo wal.Repo, head commit.Head, recordBytes int64) {
 	b := backlogOf(head.Index)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t, running := s.tended[repo]
+	t, running := s.workers[repo]
 	if !running {
-		if !b.due() || len(s.tended) >= maxTended || s.ctx.Err() != nil {
+		if !b.due() || len(s.workers) >= maxWorkers || s.ctx.Err() != nil {
 			return
 		}
-		t = &tending{committed: make(chan struct{}, 1), gap: roundGap}
-		s.tended[repo] = t
-		s.work.Go(func() { s.tend(repo, t) })
+		t = &worker{committed: make(chan struct{}, 1), gap: roundGap}
+		s.workers[repo] = t
+		s.work.Go(func() { s.runWorker(repo, t) })
 	}
 	if b.checkpoint == t.backlog.checkpoint {
 		b.bytes = max(b.bytes, t.backlog.bytes+recordBytes)
@@ -102,18 +102,18 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, recordBytes int64) {
 	}
 }
 
-// tend runs rounds until a whole gap passes in which none is asked for.
-func (s *Service) tend(repo wal.Repo, t *tending) {
+// runWorker runs rounds until a whole gap passes in which none is asked for.
+func (s *Service) runWorker(repo wal.Repo, t *worker) {
 	for !s.retire(repo, t) {
 		for wanted, _ := s.takeCommit(repo, t); wanted; wanted = s.awaitRound(repo, t) {
 			s.background(repo, func(ctx context.Context, j *job) error {
 				defer func() { t.gap = j.roundGap() }()
 				return s.light.run(ctx, func() error { return j.round(ctx) })
 			})
-			if t.tidying.CompareAndSwap(false, true) {
+			if t.heavyRunning.CompareAndSwap(false, true) {
 				s.work.Go(func() {
-					defer t.tidying.Store(false)
-					s.background(repo, func(ctx context.Context, j *job) error { return j.tidy(ctx) })
+					defer t.heavyRunning.Store(false)
+					s.background(repo, func(ctx context.Context, j *job) error { return j.heavyWork(ctx) })
 				})
 			}
 		}
@@ -121,18 +121,18 @@ func (s *Service) tend(repo wal.Repo, t *tending) {
 }
 
 // retire forgets a repository, unless a commit is waiting to be looked at.
-func (s *Service) retire(repo wal.Repo, t *tending) bool {
+func (s *Service) retire(repo wal.Repo, t *worker) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(t.committed) > 0 && s.ctx.Err() == nil {
 		return false
 	}
-	delete(s.tended, repo)
+	delete(s.workers, repo)
 	return true
 }
 
 // takeCommit says what the latest commit asks of this server.
-func (s *Service) takeCommit(repo wal.Repo, t *tending) (wanted, urgent bool) {
+func (s *Service) takeCommit(repo wal.Repo, t *worker) (wanted, urgent bool) {
 	select {
 	case <-t.committed:
 	default:
@@ -146,7 +146,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *tending) (wanted, urgent bool) {
 
 // awaitRound waits out the gap between rounds, and reports whether a commit
 // during it asked for another.
-func (s *Service) awaitRound(repo wal.Repo, t *tending) (wanted bool) {
+func (s *Service) awaitRound(repo wal.Repo, t *worker) (wanted bool) {
 	if !clock.Sleep(s.ctx, urgentGap) {
 		return false
 	}
@@ -169,7 +169,7 @@ func (s *Service) background(repo wal.Repo, work func(context.Context, *job) err
 	j := s.newJob(repo, backgroundAttempts, func(string) {})
 	defer j.close()
 	if err := work(bucket.InBackground(s.ctx), j); err != nil && s.ctx.Err() == nil {
-		s.config.Log.Warn("maintenance is put off", "repo", repo, "error", err)
+		s.config.Log.Warn("maintenance failed and will be tried again later", "repo", repo, "error", err)
 	}
 }
 
@@ -185,8 +185,8 @@ func (j *job) roundGap() time.Duration {
 	return roundGap
 }
 
-// tidy is the heavy work. Collection comes first, so that garbage is not merged.
-func (j *job) tidy(ctx context.Context) error {
+// heavyWork is the heavy work. Collection comes first, so that garbage is not merged.
+func (j *job) heavyWork(ctx context.Context) error {
 	var plan *sweepPlan
 	err := j.inHeavyLane(ctx, j.repo, func() (err error) {
 		plan, err = j.collectIfDue(ctx)
@@ -227,7 +227,7 @@ func (j *job) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if err := j.step(ctx, taskRescue, j.drop); err != nil {
 		return nil, err
 	}
-	chores := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, routineHolders))
+	errOther := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, routineHolders))
 	plan, err := j.planSweep(ctx)
-	return plan, errors.Join(err, chores)
+	return plan, errors.Join(err, errOther)
 }

@@ -20,7 +20,7 @@ func (s *server) busy() bool {
 	synctest.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.tended)+len(s.repacking) > 0
+	return len(s.workers)+len(s.repacking) > 0
 }
 
 func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
@@ -47,7 +47,8 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 			w.Fatalf("the checkpoint is at %d, with %d packs", state.Base, len(state.Packs))
 		}
 		touched := s.pauseAt(0, anyCall, func() {})
-		if time.Sleep(24 * time.Hour); touched() {
+		time.Sleep(24 * time.Hour)
+		if touched() {
 			w.Error("an idle repository caused a request")
 		}
 		w.check(tip)
@@ -55,7 +56,7 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 }
 
 // Branches live for a few seconds, and one push in twenty stays.
-func TestBusyRepositoryLevelsOffUntended(t *testing.T) {
+func TestBusyRepositoryLevelsOffByItself(t *testing.T) {
 	long(t)
 	inWorld(t, func(w *world) {
 		w.retain = 20 * time.Second
@@ -69,14 +70,15 @@ func TestBusyRepositoryLevelsOffUntended(t *testing.T) {
 		const pushes, fileBytes = 2400, 4 << 10
 		for i := range pushes {
 			tips = append(tips, s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(1000+i, fileBytes), main)))
-			if pushed += fileBytes; i >= 20 {
+			pushed += fileBytes
+			if i >= 20 {
 				s.delete(fmt.Sprint("agent/", i-20), tips[i-20])
 			}
 			if i%20 == 0 {
 				main = s.pushMany(main, 100000+i, 1)
 				n, _ := w.usage("")
 				state, half := s.state(), 2*i/pushes
-				keys[half], packs[half] = max(keys[half], n), max(packs[half], len(settled(state)))
+				keys[half], packs[half] = max(keys[half], n), max(packs[half], len(mergeable(state)))
 				largest = max(largest, sum(sizes(state.Packs)))
 			}
 			time.Sleep(250 * time.Millisecond)
@@ -115,7 +117,8 @@ func TestCheckpointsGoOnWhileACollectionIsStuck(t *testing.T) {
 			w.Errorf("at position %d the checkpoint is at %d", state.Position, state.Base)
 		}
 		close(stuck)
-		if time.Sleep(time.Minute); collecting(s.state()) {
+		time.Sleep(time.Minute)
+		if collecting(s.state()) {
 			w.Error("the primary did not finish the collection that it found open")
 		}
 		w.check(l.main)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -15,7 +16,7 @@ import (
 )
 
 // Work runs in two lanes, so that a long merge or collection never holds up the
-// checkpoints that bound every copy's memory. These bound the repositories that
+// checkpoints that bound every replica's memory. These bound the repositories that
 // each lane works on at once.
 const (
 	lightSlots = 8
@@ -37,15 +38,15 @@ type Config struct {
 type Service struct {
 	config       Config
 	metrics      metrics
-	light, heavy semaphore
+	light, heavy lane
 	forkRounds   singleflight.Group
 
 	ctx  context.Context
 	stop context.CancelFunc
 	work sync.WaitGroup
 
-	mu     sync.Mutex
-	tended map[wal.Repo]*tending
+	mu      sync.Mutex
+	workers map[wal.Repo]*worker
 	// repacking has, for each repository in the heavy lane, a channel that is
 	// closed when it leaves.
 	repacking map[wal.Repo]chan struct{}
@@ -59,9 +60,9 @@ func New(config Config) *Service {
 	s := &Service{
 		config:    config,
 		metrics:   newMetrics(config.Metrics),
-		light:     make(semaphore, lightSlots),
-		heavy:     make(semaphore, heavySlots),
-		tended:    make(map[wal.Repo]*tending),
+		light:     lane{semaphore.NewWeighted(lightSlots)},
+		heavy:     lane{semaphore.NewWeighted(heavySlots)},
+		workers:   make(map[wal.Repo]*worker),
 		repacking: make(map[wal.Repo]chan struct{}),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -105,14 +106,13 @@ func (s *Service) inHeavyLane(ctx context.Context, repo wal.Repo, fn func() erro
 	return s.heavy.run(ctx, fn)
 }
 
-type semaphore chan struct{}
+// A lane bounds how many jobs run at once.
+type lane struct{ slots *semaphore.Weighted }
 
-func (s semaphore) run(ctx context.Context, fn func() error) error {
-	select {
-	case s <- struct{}{}:
-		defer func() { <-s }()
-		return fn()
-	case <-ctx.Done():
-		return ctx.Err()
+func (l lane) run(ctx context.Context, fn func() error) error {
+	if err := l.slots.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer l.slots.Release(1)
+	return fn()
 }

@@ -20,9 +20,8 @@ func newSource(files []*pack.File) *pack.Set {
 	return pack.NewSet(pack.NewCache(walkCacheBytes), files...)
 }
 
-// A survey tells the live objects of a run of packs from the garbage.
-// It is an estimate, which the rescue corrects, and is valid while its snapshot
-// is held.
+// A survey is the result of marking: which objects of a run of packs are live. It is
+// an estimate, which the rescue corrects, and is valid until its snapshot is released.
 type survey struct {
 	state   *wal.State
 	horizon wal.Position
@@ -33,25 +32,25 @@ type survey struct {
 	// packs are the surveyed ones, which start at state.Packs[first].
 	packs []*wal.Pack
 	first int
-	// trunk is the part of live that the default branch reaches.
-	live, trunk prune.Selection
-	liveBytes   []int64
+	// defaultBranch is the part of live that the default branch reaches.
+	live, defaultBranch prune.Selection
+	liveBytes           []int64
 }
 
 // survey marks what the refs have reached since the horizon, in the packs from
 // first up to end.
 func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
 	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
-	j.say("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
+	j.progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
 		return nil, err
 	}
 	v.source = newSource(v.files)
 	marker := prune.NewMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
-	if err := marker.Reach(ctx, trunkValues(snap.State)); err != nil {
+	if err := marker.Reach(ctx, defaultBranchValues(snap.State)); err != nil {
 		return nil, err
 	}
-	v.trunk = marker.Marked()
+	v.defaultBranch = marker.Marked()
 	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.Fetch, horizon)); err != nil {
 		return nil, err
 	}
@@ -65,17 +64,17 @@ func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int
 	return v, nil
 }
 
-// trunkValues yields the default branch's value after some earlier ones, since
+// defaultBranchValues yields the default branch's value after some earlier ones, since
 // the latest may be in a pack that is not surveyed.
-func trunkValues(s *wal.State) iter.Seq2[git.ID, error] {
+func defaultBranchValues(s *wal.State) iter.Seq2[git.ID, error] {
 	return func(yield func(git.ID, error) bool) {
 		for _, id := range s.Recent.Trunk {
 			if !yield(id, nil) {
 				return
 			}
 		}
-		if head, ok, err := s.Refs.Get(s.DefaultBranch); ok || err != nil {
-			yield(head.ID, err)
+		if ref, ok, err := s.Refs.Get(s.DefaultBranch); ok || err != nil {
+			yield(ref.ID, err)
 		}
 	}
 }
@@ -85,18 +84,22 @@ func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liv
 // mostlyGarbage returns the run whose garbage outweighs its live bytes by most,
 // or an empty one.
 //
-// Freight is named by the ordinary packs that follow it, and would be rescued for
-// their sake, even from dead trees. So a run with freight takes those too.
+// Large blobs are named by the ordinary packs that follow them, and would be rescued
+// for those packs, even for their dead trees. So a run with large blobs takes in the
+// ordinary packs that follow.
 func (v *survey) mostlyGarbage() (start, end int) {
 	var best, gain int64
-	from, freighted := 0, false
+	from, hasLargeBlobs := 0, false
 	for i, p := range v.packs {
 		if gain <= 0 {
-			from, gain, freighted = i, 0, false
+			from, gain, hasLargeBlobs = i, 0, false
 		}
-		freighted = freighted || p.LargeBlobs
-		mayEnd := !freighted || i+1 == len(v.packs) || !p.LargeBlobs && v.packs[i+1].LargeBlobs
-		if gain += v.garbageBytes(i) - v.liveBytes[i]; gain > best && mayEnd {
+		hasLargeBlobs = hasLargeBlobs || p.LargeBlobs
+		isLast := i+1 == len(v.packs)
+		endsOrdinaryPacks := !isLast && !p.LargeBlobs && v.packs[i+1].LargeBlobs
+		mayEnd := !hasLargeBlobs || isLast || endsOrdinaryPacks
+		gain += v.garbageBytes(i) - v.liveBytes[i]
+		if gain > best && mayEnd {
 			start, end, best = from, i+1, gain
 		}
 	}
@@ -107,9 +110,12 @@ func (v *survey) mostlyGarbage() (start, end int) {
 // pack of all, since even a clean one may hold deltas on the garbage. A fork
 // keeps a borrowed pack that is mostly live, since a copy of its own costs more.
 func (v *survey) anyGarbage() (start, end int) {
-	for start < len(v.packs) && (v.garbageBytes(start) == 0 ||
-		borrowed(v.state, v.packs[start]) && v.garbageBytes(start) < v.liveBytes[start]) {
-		start++
+	for ; start < len(v.packs); start++ {
+		garbage := v.garbageBytes(start)
+		worthSharing := borrowed(v.state, v.packs[start]) && garbage < v.liveBytes[start]
+		if garbage != 0 && !worthSharing {
+			break
+		}
 	}
 	return start, len(v.packs)
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// listKeys is the page size of listings and the batch size of deletions.
 	listKeys = 1000
-	// staleMarkerAge is when an announcement is deleted. That is always safe,
+	// staleMarkerAge is the age at which an announcement is deleted. That is always safe,
 	// because its owner, if alive, goes on trying.
 	staleMarkerAge = 10 * time.Minute
 )
@@ -33,15 +33,16 @@ type sweepPlan struct {
 	// born is where the latest repository of the name began. LFS objects of an
 	// earlier one are looked for only by forks, which see no stamp beyond their hold.
 	born wal.Position
-	// heldAt has the position of the last hold of each key.
+	// heldAt has the position of the last hold on each key.
 	heldAt map[string]wal.Position
 	// released is the copies of holds that no fork needs.
 	released map[string]bool
-	// now is a time that the bucket's clock had reached, and made is ours.
+	// now is a time that the bucket's clock had reached, and made is by this server's.
 	now, made time.Time
 }
 
-func (p *sweepPlan) dooms(key string) bool {
+// mayDelete reports whether the sweep may delete key.
+func (p *sweepPlan) mayDelete(key string) bool {
 	if k, isLFS := p.repo.ParseLFSKey(key); isLFS {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
@@ -96,7 +97,8 @@ func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link,
 		links = append(links, record.Link(j.repo))
 	}
 	for _, p := range snap.Packs {
-		if links = append(links, p.Link); !p.Partial.IsZero() {
+		links = append(links, p.Link)
+		if !p.Partial.IsZero() {
 			links = append(links, p.Partial)
 		}
 	}
@@ -113,9 +115,9 @@ func checkpointLinks(c wal.Checkpoint, m *wal.Manifest) []bucket.Link {
 
 // sweep carries out a plan.
 func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
-	j.say("Sweeping the bucket")
-	doomed := func(o bucket.Info) bool { return plan.dooms(o.Key) }
-	if err := j.deleteWhere(ctx, j.pagesUnder(ctx, plan), doomed, &j.report); err != nil {
+	j.progressf("Sweeping the bucket")
+	shouldDelete := func(o bucket.Info) bool { return plan.mayDelete(o.Key) }
+	if err := j.deleteWhere(ctx, j.pagesUnder(ctx, plan), shouldDelete, &j.report); err != nil {
 		return err
 	}
 	stale := func(o bucket.Info) bool { return plan.now.Sub(o.Modified) > staleMarkerAge }
@@ -127,7 +129,7 @@ func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
 		return fmt.Errorf("list uploads: %w", err)
 	}
 	for _, upload := range uploads {
-		if !plan.dooms(upload.Key) {
+		if !plan.mayDelete(upload.Key) {
 			continue
 		}
 		j.report.AbortedUploads++
@@ -142,9 +144,9 @@ func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
 }
 
 // pagesUnder lists the repository's data, and checks after each page that the plan
-// still holds. A restored log writes to generations that the plan takes for closed.
+// is still valid. A restored log writes to generations that the plan takes for closed.
 func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucket.Info, error] {
-	holds := func(_ context.Context, snap *replica.Snapshot) error {
+	stillValid := func(_ context.Context, snap *replica.Snapshot) error {
 		if !snap.Continues(plan.state) || snap.Head.Index.Contradicts(plan.index) {
 			return errOvertaken
 		}
@@ -153,7 +155,7 @@ func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucke
 	return func(yield func([]bucket.Info, error) bool) {
 		for page, err := range pages(ctx, j.config.Bucket, j.repo.DataPrefix(), "") {
 			if err == nil {
-				err = j.confirmed(ctx, holds)
+				err = j.confirmed(ctx, stillValid)
 			}
 			if !yield(page, err) {
 				return
@@ -162,7 +164,7 @@ func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucke
 	}
 }
 
-func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.Info, error], doomed func(bucket.Info) bool, r *Report) error {
+func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool, r *Report) error {
 	for page, err := range listing {
 		if err != nil {
 			return err
@@ -170,7 +172,7 @@ func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.In
 		var keys []string
 		var size int64
 		for _, o := range page {
-			if doomed(o) {
+			if shouldDelete(o) {
 				keys, size = append(keys, o.Key), size+o.Size
 			}
 		}

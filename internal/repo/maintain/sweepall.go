@@ -8,17 +8,19 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
-	// cursorKey holds the key after which a tour goes on, or nothing.
+	// cursorKey holds the key after which SweepAll resumes, or nothing.
 	cursorKey = "maintain/cursor"
 	// pastGenerations sorts after all that follows a repository's prefix.
 	pastGenerations = "z"
-	// cursorRepos is how many repositories a tour may have to visit again.
+	// The cursor is saved after every cursorRepos repositories, at least.
 	cursorRepos = 256
 )
 
@@ -30,8 +32,8 @@ type SweepReport struct {
 	DeletedBytes int64 `json:"deleted_bytes"`
 }
 
-// A holding is what one repository has in the bucket, by a listing.
-type holding struct {
+// An inventory is what one repository has in the bucket, by a listing.
+type inventory struct {
 	repo wal.Repo
 	// keys does not count LFS objects. Of those, lfsBorn is the earliest
 	// incarnation that has any, or zero.
@@ -40,14 +42,14 @@ type holding struct {
 	newest  time.Time
 }
 
-func (h *holding) add(o bucket.Info) {
-	if k, isLFS := h.repo.ParseLFSKey(o.Key); !isLFS {
-		h.keys++
-	} else if h.lfsBorn == 0 || k.Born < h.lfsBorn {
-		h.lfsBorn = k.Born
+func (inv *inventory) add(o bucket.Info) {
+	if k, isLFS := inv.repo.ParseLFSKey(o.Key); !isLFS {
+		inv.keys++
+	} else if inv.lfsBorn == 0 || k.Born < inv.lfsBorn {
+		inv.lfsBorn = k.Born
 	}
-	if o.Modified.After(h.newest) {
-		h.newest = o.Modified
+	if o.Modified.After(inv.newest) {
+		inv.newest = o.Modified
 	}
 }
 
@@ -56,43 +58,42 @@ func (h *holding) add(o bucket.Info) {
 // the bucket, so the next call carries on where an interrupted one stopped.
 //
 // A repository with nothing to collect costs one read, and a tombstone none.
-func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (t SweepReport, err error) {
+func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (report SweepReport, err error) {
 	after, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return t, fmt.Errorf("read cursor: %w", err)
+		return report, fmt.Errorf("read cursor: %w", err)
 	}
 	now, err := s.saveCursor(ctx, string(after))
 	if err != nil {
-		return t, err
+		return report, err
 	}
-	pace := time.NewTicker(max(time.Duration(float64(time.Second)/perSecond), 1))
-	defer pace.Stop()
-	for h, err := range s.holdings(ctx, string(after)) {
+	limiter := rate.NewLimiter(rate.Limit(perSecond), 1)
+	limiter.Allow() // The first visit does not wait, but takes its token.
+	for inv, err := range s.inventories(ctx, string(after)) {
 		if err != nil {
-			return t, err
+			return report, err
 		}
-		collected, err := s.visit(ctx, h, now, &t)
+		collected, err := s.visit(ctx, inv, now, &report)
 		if err != nil && ctx.Err() == nil {
-			t.Failed++
-			progress(fmt.Sprintf("Passing over %s: %v", h.repo, err))
+			report.Failed++
+			progress(fmt.Sprintf("Skipping %s: %v", inv.repo, err))
 		}
-		if t.Visited++; collected || t.Visited%cursorRepos == 0 {
-			if now, err = s.saveCursor(ctx, h.repo.DataPrefix()+pastGenerations); err != nil {
-				return t, err
+		report.Visited++
+		if collected || report.Visited%cursorRepos == 0 {
+			if now, err = s.saveCursor(ctx, inv.repo.DataPrefix()+pastGenerations); err != nil {
+				return report, err
 			}
-			progress(fmt.Sprintf("Visited %d repositories, up to %s", t.Visited, h.repo))
+			progress(fmt.Sprintf("Visited %d repositories, up to %s", report.Visited, inv.repo))
 		}
-		select {
-		case <-pace.C:
-		case <-ctx.Done():
-			return t, ctx.Err()
+		if err := limiter.Wait(ctx); err != nil {
+			return report, err
 		}
 	}
-	if err := s.sweepStrays(ctx, now); err != nil {
-		return t, err
+	if err := s.sweepOrphans(ctx, now); err != nil {
+		return report, err
 	}
 	_, err = s.saveCursor(ctx, "")
-	return t, err
+	return report, err
 }
 
 // saveCursor also returns the bucket's time.
@@ -104,28 +105,28 @@ func (s *Service) saveCursor(ctx context.Context, after string) (time.Time, erro
 	return info.Modified, err
 }
 
-// holdings walks the data and not the indexes, which passes over tombstones and
+// inventories lists the data and not the indexes, which skips tombstones and
 // finds what a first push left behind if its server died before the swap.
-func (s *Service) holdings(ctx context.Context, after string) iter.Seq2[holding, error] {
-	return func(yield func(holding, error) bool) {
-		var h holding
+func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inventory, error] {
+	return func(yield func(inventory, error) bool) {
+		var inv inventory
 		for page, err := range pages(ctx, s.config.Bucket, wal.DataPrefix, after) {
 			if err != nil {
-				yield(holding{}, err)
+				yield(inventory{}, err)
 				return
 			}
 			for _, o := range page {
-				if repo := ownerOf(o.Key); repo != h.repo {
-					if h.repo != "" && !yield(h, nil) {
+				if repo := ownerOf(o.Key); repo != inv.repo {
+					if inv.repo != "" && !yield(inv, nil) {
 						return
 					}
-					h = holding{repo: repo}
+					inv = inventory{repo: repo}
 				}
-				h.add(o)
+				inv.add(o)
 			}
 		}
-		if h.repo != "" {
-			yield(h, nil)
+		if inv.repo != "" {
+			yield(inv, nil)
 		}
 	}
 }
@@ -138,32 +139,32 @@ func ownerOf(key string) wal.Repo {
 	return repo
 }
 
-func (s *Service) visit(ctx context.Context, h holding, now time.Time, t *SweepReport) (collected bool, err error) {
-	if now.Sub(h.newest) <= s.config.Retain+time.Second {
+func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, report *SweepReport) (collected bool, err error) {
+	if now.Sub(inv.newest) <= s.config.Retain+time.Second {
 		return false, nil
 	}
-	head, err := commit.ReadHead(ctx, s.config.Bucket, h.repo, commit.Head{})
+	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.repo, commit.Head{})
 	if err != nil {
 		return false, err
 	}
-	if spotless, err := s.spotless(ctx, head.Index, h); spotless || err != nil {
+	if clean, err := s.nothingToCollect(ctx, head.Index, inv); clean || err != nil {
 		return false, err
 	}
-	j := s.newJob(h.repo, requestedAttempts, func(string) {})
+	j := s.newJob(inv.repo, requestedAttempts, func(string) {})
 	defer j.close()
-	if err := s.inHeavyLane(ctx, h.repo, func() error { return j.gc(ctx) }); err != nil {
+	if err := s.inHeavyLane(ctx, inv.repo, func() error { return j.gc(ctx) }); err != nil {
 		return false, err
 	}
-	t.Collected++
-	t.DeletedBytes += j.report.DeletedBytes
+	report.Collected++
+	report.DeletedBytes += j.report.DeletedBytes
 	return true, nil
 }
 
-// spotless guesses, from the index, that collecting would gain nothing.
-func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool, error) {
+// nothingToCollect guesses, from the index, that collecting would gain nothing.
+func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inventory) (bool, error) {
 	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeChores {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
-		return h.keys == len(ix.Tail) && !backlogOf(ix).due(), nil
+		return inv.keys == len(ix.Tail) && !backlogOf(ix).due(), nil
 	}
 	if ix.Checkpoint.Position < ix.Position {
 		return false, nil
@@ -174,7 +175,7 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 	if err != nil {
 		return false, err
 	}
-	if h.lfsBorn != 0 && h.lfsBorn < m.Facts.Born {
+	if inv.lfsBorn != 0 && inv.lfsBorn < m.Facts.Born {
 		return false, nil
 	}
 	if len(m.Facts.Holds) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
@@ -182,16 +183,16 @@ func (s *Service) spotless(ctx context.Context, ix *wal.Index, h holding) (bool,
 	}
 	named := 0
 	for _, key := range sharedKeys(m.Facts.Packs, checkpointLinks(ix.Checkpoint, m), nil) {
-		if ownerOf(key) == h.repo {
+		if ownerOf(key) == inv.repo {
 			named++
 		}
 	}
-	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && h.keys == named, nil
+	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && inv.keys == named, nil
 }
 
-// sweepStrays removes what no listing of data shows: old announcements, and
+// sweepOrphans removes what no listing of data shows: old announcements, and
 // unfinished uploads that were begun long ago.
-func (s *Service) sweepStrays(ctx context.Context, now time.Time) error {
+func (s *Service) sweepOrphans(ctx context.Context, now time.Time) error {
 	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge }
 	if err := s.deleteWhere(ctx, pages(ctx, s.config.Bucket, wal.MarkerPrefix, ""), stale, new(Report)); err != nil {
 		return err

@@ -71,13 +71,13 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 	return v, err
 }
 
-// verifyFiles reads from the bucket itself, since copies prove nothing about it.
+// verifyFiles reads from the bucket itself, since a replica's files prove nothing about it.
 func (j *job) verifyFiles(ctx context.Context, snap *replica.Snapshot, v *Verification) error {
 	links, err := j.links(ctx, snap)
 	if err != nil {
 		return err
 	}
-	j.say("Reading %d files from the bucket", len(links))
+	j.progressf("Reading %d files from the bucket", len(links))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
 	for _, link := range links {
@@ -111,7 +111,7 @@ func (j *job) verifyChunk(ctx context.Context, link bucket.Link, i int) error {
 
 // verifyRefs replays the events. It holds a value for each ref that they change.
 func (j *job) verifyRefs(ctx context.Context, s *wal.State, objects *pack.Set, v *Verification) error {
-	j.say("Checking %d refs and their history", s.RefCount)
+	j.progressf("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
 	for event, err := range history.After(ctx, s, j.replica.Fetch, history.Oldest(s)) {
 		if err != nil {
@@ -162,7 +162,7 @@ func stored(objects *pack.Set, name string, id git.ID) error {
 
 // verifyPacks checks each pack against no more than the packs up to it.
 func (j *job) verifyPacks(ctx context.Context, packs []*wal.Pack, files []*pack.File, v *Verification) error {
-	j.say("Checking the objects of %d packs", len(packs))
+	j.progressf("Checking the objects of %d packs", len(packs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	growing := pack.NewSet(pack.NewCache(walkCacheBytes))
@@ -197,7 +197,7 @@ func verifyObject(prefix *pack.Set, o pack.Object) error {
 	if e.IsDelta() {
 		form, err := prefix.Base(o, e)
 		if err == nil && o.Type == git.TypeTree {
-			base, err = prefix.Body(form) // Its entries are checked where it is.
+			base, err = prefix.Body(form) // The base's entries are checked with its own pack.
 		}
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ import (
 // verifyLFS checks that each LFS object which the repository would serve has the
 // hash in its key. The log names none of them, so it cannot tell that one is lost.
 func (j *job) verifyLFS(ctx context.Context, s *wal.State, v *Verification) error {
-	j.say("Checking LFS objects")
+	j.progressf("Checking LFS objects")
 	// Of several keys with one oid, only the first is ever served.
 	seen := make(map[string]bool)
 	for _, a := range s.Lineage() {

@@ -328,7 +328,7 @@ func packOf(objects []object) []byte {
 }
 
 // A littered repository has a live branch and an expired one. Both are large
-// enough that copies keep them on disk.
+// enough that replicas keep them on disk.
 type littered struct {
 	main, garbage git.ID
 	garbageFile   object

@@ -12,8 +12,9 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// receive checks the push while the copy is being confirmed. An older snapshot
-// will do for a push that passes, since the log judges it, but not for a refusal.
+// receive checks the push while the replica is being confirmed. A push that passes
+// may be checked against an unconfirmed snapshot, since the log decides it later. A
+// refusal needs a confirmed one.
 func (p *pusher) receive(ctx context.Context) (err error) {
 	if err := p.begin(ctx); err != nil {
 		return err
@@ -22,7 +23,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	p.limits = lower(p.Limits, p.snapshot.Settings)
+	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
 	tips := make([]git.ID, len(p.Updates))
 	for i, u := range p.Updates {
 		tips[i] = u.New
@@ -31,7 +32,8 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Copyable(ctx), Tips: tips,
 		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
-			if again := p.mend(ctx, err) || p.useConfirmedSnapshot(); !again {
+			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
+			if !again {
 				return nil, nil, false
 			}
 			return p.snapshot.Live(ctx), p.snapshot.Copyable(ctx), true
@@ -41,7 +43,8 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return cmp.Or(p.awaitConfirmation(), err)
 	}
 	for {
-		if err = p.describeUpdates(ctx); !p.mend(ctx, err) {
+		err = p.describeUpdates(ctx)
+		if repaired := p.repair(ctx, err); !repaired {
 			return err
 		}
 	}
@@ -72,7 +75,7 @@ func (r Request) admission() (admitted git.Admission, err error) {
 // begin takes the first snapshot, and sets Since.
 func (p *pusher) begin(ctx context.Context) (err error) {
 	if p.ID != (wal.EntryID{}) {
-		// Whoever named the push confirmed its stamp, which may be newer than the copy.
+		// The server that chose the id confirmed its stamp, which may be ahead of this replica.
 		p.Since, p.Untouched = p.ID.Stamp, true
 		p.snapshot, err = p.replica.Confirm(ctx)
 		return err
@@ -84,12 +87,12 @@ func (p *pusher) begin(ctx context.Context) (err error) {
 	return err
 }
 
-// confirmed returns the snapshot for which confirm waits, if the push was read
-// under the limits that it sets. A failure is final: were it to pass, a refusal
-// that rests on the presumed snapshot could seem to have been confirmed.
+// confirmed waits for the confirmed snapshot, and fails if its size limits differ from
+// those under which the push was read. A failure is remembered. If a later call could
+// succeed, a refusal based on the unconfirmed snapshot would seem to be confirmed.
 func (p *pusher) confirmed() (*replica.Snapshot, error) {
 	snapshot, began, err := p.confirm()
-	if err == nil && lower(p.Limits, snapshot.Settings) != p.limits {
+	if err == nil && effectiveLimits(p.Limits, snapshot.Settings) != p.limits {
 		snapshot.Release()
 		err = errLimitsChanged
 	}
@@ -103,7 +106,7 @@ func (p *pusher) confirmed() (*replica.Snapshot, error) {
 	return snapshot, nil
 }
 
-// useConfirmedSnapshot reports whether a presumed snapshot has been replaced by a
+// useConfirmedSnapshot reports whether an unconfirmed snapshot has been replaced by a
 // confirmed one, against which the push has yet to be checked.
 func (p *pusher) useConfirmedSnapshot() bool {
 	if p.confirm == nil {
@@ -119,7 +122,7 @@ func (p *pusher) useConfirmedSnapshot() bool {
 }
 
 // awaitConfirmation comes before any entry is submitted, because that is the last
-// moment at which a push can be refused for want of storage.
+// moment at which a push can be refused because storage is unreachable.
 func (p *pusher) awaitConfirmation() error {
 	if p.confirm == nil {
 		return nil
@@ -132,11 +135,13 @@ func (p *pusher) awaitConfirmation() error {
 	return err
 }
 
-// mend reports whether err came of a damaged local file, and the snapshot has
-// been replaced by one that will have it afresh. The new one is of the same
-// generation, so whatever was checked against the old still holds.
-func (p *pusher) mend(ctx context.Context, err error) bool {
-	if p.repairs++; !p.replica.Repair(err) || p.repairs > maxRepairs {
+// repair reports whether err was caused by a damaged local file, and the snapshot has
+// been replaced by one that will download the file again. The new snapshot is of the
+// same generation, so whatever was checked against the old one is still valid.
+func (p *pusher) repair(ctx context.Context, err error) bool {
+	p.repairs++
+	damaged := p.replica.Repair(err)
+	if !damaged || p.repairs > maxRepairs {
 		return false
 	}
 	snapshot, err := p.replica.Recent(ctx)
@@ -152,8 +157,8 @@ func (p *pusher) mend(ctx context.Context, err error) bool {
 	return true
 }
 
-// lower applies a repository's limits to the server's.
-func lower(limits ingest.Limits, settings wal.Settings) ingest.Limits {
+// effectiveLimits applies a repository's limits to the server's.
+func effectiveLimits(limits ingest.Limits, settings wal.Settings) ingest.Limits {
 	least := func(a, b int64) int64 {
 		if a == 0 || b == 0 {
 			return max(a, b)

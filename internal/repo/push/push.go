@@ -1,5 +1,5 @@
 // Package push checks a push and puts it into the log. Every change of a ref
-// comes this way, whether from a Git client, the API or an import.
+// comes this way, whether from a Git client, the API or an import. Start at [Do].
 package push
 
 import (
@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// A pack of intentBytes or more is uploaded under an intent. So is one that
-	// has already lost a race with a collection.
+	// A pack of intentBytes or more is uploaded under an intent: a log entry that
+	// protects its key from a sweep. So is one that has lost a race with a collection.
 	intentBytes = 32 << 20
-	// A pack of bulkBytes or more is given no skeleton. It is likely to be history
-	// that all will want, so every copy downloads it.
+	// A pack of bulkBytes or more gets no partial pack. It is likely to be history
+	// that every reader needs, so every replica downloads it whole.
 	bulkBytes = 16 << 20
 	// maxAttempts bounds the collections that may overtake one push.
 	maxAttempts = 8
@@ -66,7 +66,7 @@ type Request struct {
 //
 // If the error wraps [replica.ErrUnknown], the push may have been applied, or
 // may yet be. After any other error it has not been and never will be. A
-// [*Refusal] is the client's doing, and the rest are ours.
+// [*Refusal] is the client's fault, and any other error is the server's.
 func Do(ctx context.Context, c *replica.Replica, r Request) (wal.Position, error) {
 	if err := checkForm(r); err != nil {
 		return 0, err
@@ -77,14 +77,15 @@ func Do(ctx context.Context, c *replica.Replica, r Request) (wal.Position, error
 		p.shared = &sharedID{r.ID}
 	}
 	position, err := p.do(ctx)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && r.Repeated && p.shared != nil {
-		return p.settle(ctx, refusal)
+	mayBeElsewhere := r.Repeated && p.shared != nil
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && mayBeElsewhere {
+		return p.commitRefusal(ctx, refusal)
 	}
 	return position, err
 }
 
 func (p *pusher) do(ctx context.Context) (wal.Position, error) {
-	if err := p.shared.keepUp(ctx, p.replica, func() error { return p.receive(ctx) }); err != nil {
+	if err := p.shared.followDuring(ctx, p.replica, func() error { return p.receive(ctx) }); err != nil {
 		return 0, explain(err)
 	}
 	for attempt := range maxAttempts {
@@ -104,10 +105,11 @@ func (p *pusher) do(ctx context.Context) (wal.Position, error) {
 	return 0, errors.New("collections kept overtaking the push")
 }
 
-// settle makes this server's refusal bind any other that has the push, by spending
-// the shared id on an entry that cannot apply. If the other's came first, its
-// verdict stands. A stale id binds nobody, so its successor must be spent too.
-func (p *pusher) settle(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
+// commitRefusal makes this server's refusal final for any other server that has the push, by
+// using up the shared id on an entry that cannot apply. If the other server's entry
+// came first, its verdict stands. A stale verdict decides nothing, so then the next
+// id must be used up too.
+func (p *pusher) commitRefusal(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var verdict wal.Verdict
 		p.Since = p.snapshot.Position
@@ -137,9 +139,9 @@ type pusher struct {
 	result   *ingest.Result
 	// limits are those under which it was read.
 	limits ingest.Limits
-	// confirm, unless nil, waits for the snapshot that is to replace a presumed one.
+	// confirm, unless nil, waits for the snapshot that is to replace an unconfirmed one.
 	confirm replica.Confirmation
-	// sinceUnconfirmed says that Since is the presumed snapshot's position.
+	// sinceUnconfirmed says that Since is the unconfirmed snapshot's position.
 	sinceUnconfirmed bool
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
@@ -186,11 +188,11 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 	}
 	e.Push.Pack = &wal.Pack{Link: link}
 	if len(data) < bulkBytes {
-		skeleton, err := p.result.File.Partial(wal.MaxInlinePackBytes)
+		partial, err := p.result.File.Partial(wal.MaxInlinePackBytes)
 		if err != nil {
 			return wal.Verdict{}, scratch.ErrDamaged
 		}
-		e.Carry(e.Push.Pack, skeleton)
+		e.Carry(e.Push.Pack, partial)
 	}
 	return p.decide(ctx, e, func() error {
 		if err := p.replica.Upload(ctx, link, stored); err != nil {
@@ -201,7 +203,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 	})
 }
 
-// intend shields a key from the sweep, unless its generation has closed.
+// intend protects a key from the sweep, unless its generation has closed.
 func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
 	if err := p.awaitConfirmation(); err != nil {
 		return false, err
@@ -215,7 +217,7 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 	return verdict.Code == wal.Stale, nil
 }
 
-// decide has the log judge an entry, once upload, if it is not nil, has succeeded.
+// decide has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since = p.Since
 	if p.shared != nil {

@@ -10,7 +10,7 @@ import (
 
 // A sharedID is the id of a push that several servers may have been given. Each moves
 // on from an id only when the log has called it stale or void, and all move to the
-// same next one. So no two ever have different ids of one push open.
+// same next one. So two servers never have different ids of one push pending.
 type sharedID struct{ wal.EntryID }
 
 // next moves on from the id, and reports true, if its verdict leaves the push undecided.
@@ -26,9 +26,9 @@ func (id *sharedID) next(code wal.Code) bool {
 	return true
 }
 
-// keepUp moves the id on with the log while slow work runs. Afterwards the log might
-// no longer remember whether another server had used it.
-func (id *sharedID) keepUp(ctx context.Context, c *replica.Replica, work func() error) error {
+// followDuring advances the id as the log decides it, while slow work runs. By the end of the
+// work, the log might no longer remember whether another server had used the first id.
+func (id *sharedID) followDuring(ctx context.Context, c *replica.Replica, work func() error) error {
 	if id == nil {
 		return work()
 	}
@@ -57,7 +57,7 @@ func (id *sharedID) await(ctx context.Context, c *replica.Replica) (_ wal.Code, 
 		return outcome != wal.Pending
 	})
 	if err != nil {
-		return 0, false // The push itself will meet the failure.
+		return 0, false // The push itself will report the failure.
 	}
 	defer s.Release()
 	outcome, verdict := s.Outcome(awaited)
@@ -71,7 +71,7 @@ func (p *pusher) decideShared(ctx context.Context, e wal.Entry, upload func() er
 		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
 	}
 	if upload != nil {
-		if err := p.shared.keepUp(ctx, p.replica, upload); err != nil {
+		if err := p.shared.followDuring(ctx, p.replica, upload); err != nil {
 			return wal.Verdict{}, err
 		}
 	}

@@ -55,7 +55,8 @@ func checkForm(r Request) error {
 			return refuse(i, "the push names this ref twice")
 		}
 		seen[u.Name] = true
-		if nameBytes += len(u.Name); i >= MaxUpdates || nameBytes > MaxNameBytes {
+		nameBytes += len(u.Name)
+		if i >= MaxUpdates || nameBytes > MaxNameBytes {
 			return ErrTooManyRefs
 		}
 	}
@@ -71,7 +72,8 @@ func (p *pusher) describeUpdates(ctx context.Context) error {
 	}
 	for i := range p.Updates {
 		u := &p.Updates[i]
-		if u.Peeled, u.Forced = (git.ID{}), false; u.New.IsZero() {
+		u.Peeled, u.Forced = git.ID{}, false
+		if u.New.IsZero() {
 			continue
 		}
 		target, kind, err := walk.Peel(objects, u.New)
@@ -97,7 +99,7 @@ func isForced(objects *pack.Set, u wal.Update) (bool, error) {
 	if u.Old.IsZero() || u.Old == u.New {
 		return false, nil
 	}
-	// All of New's history is stored, so an Old that is not is no part of it.
+	// All of New's history is stored, so an Old that is missing is not an ancestor.
 	if _, err := objects.Get(u.Old); errors.Is(err, pack.ErrMissing) {
 		return true, nil
 	}

@@ -15,15 +15,15 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-func freightOf(s *wal.State) []string {
+func largeBlobPacksOf(s *wal.State) []string {
 	return names(slices.DeleteFunc(slices.Clone(s.Packs), func(p *wal.Pack) bool { return !p.LargeBlobs }))
 }
 
-// ship pushes enough freight for a pack, with a delta on it, and folds that.
-func (s *server) ship(branch string, seed int) git.ID {
-	file := blob(seed, minFreightPackBytes/2+1)
+// pushLargeBlobs pushes enough large blobs for a pack, with a delta on it, and folds that.
+func (s *server) pushLargeBlobs(branch string, seed int) git.ID {
+	file := blob(seed, minLargeBlobPackBytes/2+1)
 	tip := s.push(branch, git.ID{}, adding(file))
-	tip = s.push(branch, tip, adding(blob(seed+1000, minFreightPackBytes/2), tip))
+	tip = s.push(branch, tip, adding(blob(seed+1000, minLargeBlobPackBytes/2), tip))
 	tip = s.push(branch, tip, adding(file.edited("more"), tip))
 	j := s.newJob(s.repo, 1, func(string) {})
 	defer j.close()
@@ -31,55 +31,55 @@ func (s *server) ship(branch string, seed int) git.ID {
 	return tip
 }
 
-func TestMergesGoAroundFreight(t *testing.T) {
+func TestMergesSkipLargeBlobPacks(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		tips := []git.ID{s.ship("a", 1), s.ship("b", 2), s.ship("c", 3)}
-		freight := freightOf(s.state())
+		tips := []git.ID{s.pushLargeBlobs("a", 1), s.pushLargeBlobs("b", 2), s.pushLargeBlobs("c", 3)}
+		large := largeBlobPacksOf(s.state())
 		if report := s.gc(); report.WrittenBytes >= pack.MinLargeBlobBytes {
 			t.Errorf("merging wrote %d bytes", report.WrittenBytes)
 		}
-		if state := s.state(); len(freight) != 3 || !slices.Equal(freightOf(state), freight) || len(state.Packs) != 4 {
-			t.Errorf("the freight was %v, and now the packs are %v", freight, names(state.Packs))
+		if state := s.state(); len(large) != 3 || !slices.Equal(largeBlobPacksOf(state), large) || len(state.Packs) != 4 {
+			t.Errorf("the large-blob packs were %v, and now the packs are %v", large, names(state.Packs))
 		}
 		w.check(tips...)
 	})
 }
 
-func TestCollectionKeepsFreightApart(t *testing.T) {
+func TestCollectionKeepsLargeBlobsApart(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		s.delete("old", s.ship("old", 1))
-		tip := s.ship("main", 2)
+		s.delete("old", s.pushLargeBlobs("old", 1))
+		tip := s.pushLargeBlobs("main", 2)
 		w.outliveRetention()
 		s.gc()
 		state := s.state()
 		if len(state.Packs) != 2 || !state.Packs[0].LargeBlobs || state.Packs[1].LargeBlobs || state.Packs[1].Link.Size >= pack.MinLargeBlobBytes {
-			t.Errorf("packs of sizes %v are left, of which %v are freight", sizes(state.Packs), freightOf(state))
+			t.Errorf("packs of sizes %v are left, of which %v hold large blobs", sizes(state.Packs), largeBlobPacksOf(state))
 		}
 		w.check(tip)
 	})
 }
 
-func TestFreightIsMergedOnlyInACrowd(t *testing.T) {
+func TestLargeBlobPacksAreMergedOnlyWhenTooMany(t *testing.T) {
 	var packs []*wal.Pack
-	for i := range crowdedFreightPacks + 1 {
+	for i := range maxLargeBlobPacks + 1 {
 		if planMerge(packs) != nil {
-			t.Fatalf("%d freight packs would be merged", i)
+			t.Fatalf("%d large-blob packs would be merged", i)
 		}
-		packs = append(packs, &wal.Pack{Link: bucket.Link{Key: fmt.Sprint(i), Size: minFreightPackBytes}, LargeBlobs: true})
+		packs = append(packs, &wal.Pack{Link: bucket.Link{Key: fmt.Sprint(i), Size: minLargeBlobPackBytes}, LargeBlobs: true})
 	}
 	if r := planMerge(packs); r == nil || r.keepLargeBlobs || sum(sizes(r.inputs)) != maxPackBytes {
-		t.Errorf("a crowd is merged by %+v", r)
+		t.Errorf("too many large-blob packs are merged by %+v", r)
 	}
 }
 
-// foldApart is a fold that sets freight apart however little there is.
+// foldApart is a fold that sets large blobs apart however few there are.
 func (s *server) foldApart() {
 	j := s.newJob(s.repo, 1, func(string) {})
 	defer j.close()
 	must(0, j.step(s.Context(), taskFold, func(ctx context.Context, snap *replica.Snapshot) error {
-		r, space := &repack{inputs: snap.Packs[len(settled(snap.State)):], freight: 1}, j.newSpace()
+		r, space := &repack{inputs: snap.Packs[len(mergeable(snap.State)):], largeBlobDrafts: 1}, j.newSpace()
 		defer space.Close()
 		files := must(snap.Files(ctx, r.inputs))
 		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsLargeBlob} {
@@ -91,9 +91,9 @@ func (s *server) foldApart() {
 	}))
 }
 
-// litterFreight is litter in which three freight packs alternate with packs that
+// litterLargeBlobs is litter in which three large-blob packs alternate with packs that
 // are worth merging. The middle one is garbage.
-func (s *server) litterFreight() (l littered) {
+func (s *server) litterLargeBlobs() (l littered) {
 	first, last := blob(1, litterBytes), blob(3, litterBytes)
 	l.main = s.push("main", git.ID{}, adding(first))
 	s.foldApart()
@@ -127,19 +127,20 @@ func (s *server) tryCollect() {
 	_ = j.step(s.Context(), taskRescue, j.drop)
 }
 
-// The dead trees that name the freight are in a pack that is mostly live.
-func TestRoutineCollectionFreesFreight(t *testing.T) {
+// The dead trees that name the large blobs are in a pack that is mostly live.
+func TestRoutineCollectionFreesLargeBlobs(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		l := s.litterFreight()
-		if s.tryCollect(); s.stores(l.garbageFile.id()) || !s.stores(l.main) {
-			t.Errorf("the garbage is still in packs of %v bytes, of which %d are freight", sizes(s.state().Packs), len(freightOf(s.state())))
+		l := s.litterLargeBlobs()
+		s.tryCollect()
+		if s.stores(l.garbageFile.id()) || !s.stores(l.main) {
+			t.Errorf("the garbage is still in packs of %v bytes, of which %d hold large blobs", sizes(s.state().Packs), len(largeBlobPacksOf(s.state())))
 		}
 		w.check(l.main)
 	})
 }
 
-func TestMergeAroundFreightRacesACollectionAtEveryStep(t *testing.T) {
+func TestMergeAroundLargeBlobsRacesACollectionAtEveryStep(t *testing.T) {
 	for name, c := range map[string]struct{ paused, meanwhile func(*server) }{
 		"merge paused":      {(*server).tryMerge, (*server).tryCollect},
 		"collection paused": {(*server).tryCollect, (*server).tryMerge},
@@ -148,7 +149,7 @@ func TestMergeAroundFreightRacesACollectionAtEveryStep(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(w *world, n int) bool {
 				paused, rival := w.start(), w.start()
-				l := paused.litterFreight()
+				l := paused.litterLargeBlobs()
 				kept := []git.ID{l.main}
 				reached := paused.pauseAt(n, isWrite, func() {
 					c.meanwhile(rival)
