@@ -1,8 +1,11 @@
 // Package api serves the JSON API, which openapi.json describes.
 //
-// It adds nothing to the log's promises and takes nothing from them. A read
-// confirms a snapshot as a fetch does, and a change of refs is a push. The table
-// in routes.go says what access each route needs, and no handler runs without it.
+// Start with the table in routes.go. It names each route's handler and the access
+// that it needs, which is checked before the handler runs.
+//
+// The API has the same guarantees as Git's routes: a read confirms a snapshot as a
+// fetch does, and a change of refs is a push (refchange.go). Other changes, such as
+// settings, are log entries of their own (propose.go).
 package api
 
 import (
@@ -22,8 +25,8 @@ import (
 // Prefix is what the path of every route starts with.
 const Prefix = "/api/v1/"
 
-// maxWatchers bounds the long polls and event streams of one server, which would
-// otherwise use up its room for requests.
+// maxWatchers bounds the long polls and event streams of one server, which could
+// otherwise use up its limit on open requests.
 const maxWatchers = 1024
 
 // Config is what a Handler depends on.

@@ -16,10 +16,10 @@ const (
 	maxSmallBodyBytes = 64 << 10
 	// maxChangeBytes bounds the body of a request that changes refs.
 	maxChangeBytes = 16 << 20
-	// bodyCopies is how many times its length a body takes while it is handled.
-	bodyCopies = 4
+	// bodyMemoryFactor is how many times its length a body takes in memory while it is handled.
+	bodyMemoryFactor = 4
 	// maxValues bounds the values in such a body, since "{}" takes thirty times its
-	// length once it is parsed. It leaves room for [push.MaxUpdates] updates.
+	// length once it is parsed. It allows for [push.MaxUpdates] updates.
 	maxValues = 3*push.MaxUpdates + 1000
 )
 
@@ -33,7 +33,7 @@ func (x *exchange) body(limit int64) ([]byte, error) {
 		if x.r.ContentLength > 0 {
 			length = min(limit, x.r.ContentLength)
 		}
-		if err := x.seat.Reserve(x.ctx, bodyCopies*length); err != nil {
+		if err := x.seat.Reserve(x.ctx, bodyMemoryFactor*length); err != nil {
 			return nil, err
 		}
 		data, err = io.ReadAll(io.MultiReader(bytes.NewReader(data), body))
@@ -54,7 +54,7 @@ func (x *exchange) decode(v any) error {
 	return parse(data, v)
 }
 
-// parse takes an empty body for an empty object. It refuses unknown fields,
+// parse treats an empty body as an empty object. It refuses unknown fields,
 // since a misspelled condition would otherwise be no condition at all.
 func parse(data []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))

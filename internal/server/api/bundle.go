@@ -21,8 +21,8 @@ import (
 const DefaultBranchHeader = "Kedge-Default-Branch"
 
 // bundle sends every ref of a position, and what they reach, as a Git bundle.
-// Nothing is sent until all the packs are here and pinned. Up to then a collection
-// costs a restart, which keeps what has arrived. After that it has no effect.
+// Nothing is sent until all the packs are local and pinned. A collection before then
+// forces a retry, which reuses what was downloaded. One after that has no effect.
 func (x *exchange) bundle() error {
 	at, err := x.position("at")
 	if err != nil {
@@ -66,13 +66,13 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 }
 
 // writeBundleRefs returns the distinct values of the refs.
-func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], head string) (tips []git.ID, err error) {
+func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], defaultBranch string) (tips []git.ID, err error) {
 	fmt.Fprintln(out, "# v2 git bundle")
 	for ref, err := range refs {
 		if err != nil {
 			return nil, err
 		}
-		if ref.Name == head {
+		if ref.Name == defaultBranch {
 			fmt.Fprintln(out, ref.ID, "HEAD")
 		}
 		if _, err := fmt.Fprintln(out, ref.ID, ref.Name); err != nil {

@@ -67,7 +67,7 @@ func (x *exchange) listTree() error {
 	})
 }
 
-// getFile never names a file's real type, lest a browser run it.
+// getFile never sends a file's real content type, so that no browser runs it.
 func (x *exchange) getFile() error {
 	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
 		c, file, err := x.locate(r)

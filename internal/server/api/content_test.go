@@ -23,7 +23,8 @@ func all[T any](c caller, path string, page func(T) (Page, []string)) string {
 	var lines []string
 	for after := ""; ; {
 		p, more := page(get[T](c, "%s/%s&limit=3&after=%s", web, path, url.QueryEscape(after)))
-		if lines, after = append(lines, more...), p.Next; after == "" {
+		lines, after = append(lines, more...), p.Next
+		if after == "" {
 			return strings.Join(lines, "\n")
 		}
 	}

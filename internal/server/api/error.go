@@ -83,13 +83,14 @@ func refusal(v wal.Verdict) *Error {
 	default:
 	}
 	e := problem(status, "%s", v.Code)
-	if e.Position = v.Position; code != "" {
+	e.Position = v.Position
+	if code != "" {
 		e.Code = code
 	}
 	return e
 }
 
-// explain returns what a client may be told of an error, and logs our own.
+// explain returns what a client may be told of an error, and logs the server's own failures.
 func (x *exchange) explain(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e

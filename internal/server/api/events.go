@@ -26,9 +26,9 @@ type Events struct {
 	Position wal.Position   `json:"position"`
 	Oldest   wal.Position   `json:"oldest_position"`
 	Events   []browse.Event `json:"events"`
-	// Cursor is the "after" with which to go on, or newest first, the "before".
+	// Cursor is the "after" of the next page, or with order=desc, its "before".
 	Cursor wal.Position `json:"cursor"`
-	// More says that going on need not wait for a new event.
+	// More says that the next page can be read without waiting for a new event.
 	More bool `json:"more"`
 }
 
@@ -121,16 +121,17 @@ func (page *Events) filler(q browse.EventQuery) func(*browse.Repository) error {
 	}
 }
 
-// awaitEvents reads the events after a page once there may be some, or patience has
-// run out. The token may have expired or been revoked meanwhile.
-func (x *exchange) awaitEvents(patience context.Context, q browse.EventQuery, last Events) (page Events, err error) {
-	if q.After = last.Cursor; !last.More {
+// awaitEvents reads the events after a page once there may be some, or the waiting
+// context has ended. It checks the token again, which may have expired or been revoked.
+func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, last Events) (page Events, err error) {
+	q.After = last.Cursor
+	if !last.More {
 		time.Sleep(pageGap)
 	}
-	patience, cancel := context.WithCancel(patience)
+	waiting, cancel := context.WithCancel(waiting)
 	defer cancel()
 	defer context.AfterFunc(x.watching, cancel)()
-	if err := x.caller.AwaitChange(patience, q.After); err != nil {
+	if err := x.caller.AwaitChange(waiting, q.After); err != nil {
 		return Events{}, err
 	}
 	if err := x.Gate.Readmit(x.r, x.caller.Repo()); err != nil {
@@ -162,8 +163,8 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 		if err := x.w.Send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
 			return nil
 		}
-		patience, cancel := context.WithTimeout(x.ctx, keepAliveGap)
-		page, err = x.awaitEvents(patience, q, page)
+		waiting, cancel := context.WithTimeout(x.ctx, keepAliveGap)
+		page, err = x.awaitEvents(waiting, q, page)
 		cancel()
 	}
 	data, _ := json.Marshal(Failure{x.explain(err)})

@@ -20,7 +20,7 @@ const (
 // A NewHook asks for a repository's events to be sent to a URL.
 type NewHook struct {
 	URL string `json:"url"`
-	// Secret is made up if it is empty.
+	// Secret is generated if it is empty.
 	Secret string `json:"secret,omitempty"`
 	Ref    string `json:"ref,omitempty"`
 }
@@ -50,8 +50,9 @@ type CreatedHook struct {
 func (n NewHook) check() (hook wal.Hook, err error) {
 	hook = wal.Hook{URL: n.URL, Secret: cmp.Or(n.Secret, rand.Text())}
 	target, err := url.Parse(n.URL)
+	isWebURL := err == nil && target.Hostname() != "" && (target.Scheme == "http" || target.Scheme == "https")
 	switch {
-	case err != nil || len(n.URL) > maxURLBytes || target.Hostname() == "" || target.Scheme != "http" && target.Scheme != "https":
+	case !isWebURL || len(n.URL) > maxURLBytes:
 		return hook, invalid("url must be an http or https URL of up to %d bytes", maxURLBytes)
 	case target.User != nil:
 		return hook, invalid("url may not hold a user or password; check the signature instead")
@@ -107,6 +108,6 @@ func (x *exchange) deleteHook() error {
 	if err != nil {
 		return err
 	}
-	_ = x.Bucket.Delete(x.ctx, x.caller.Repo().HookKey(id)) // A search for work deletes it otherwise.
+	_ = x.Bucket.Delete(x.ctx, x.caller.Repo().HookKey(id)) // If this fails, package webhook deletes the marker later.
 	return x.reply(http.StatusOK, Logged{verdict.Position})
 }

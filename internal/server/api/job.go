@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// keepAliveGap is how often a stream with nothing to say shows that it is alive.
+// keepAliveGap is how often an idle stream sends a keep-alive.
 const keepAliveGap = 10 * time.Second
 
 const jobLinesType = "application/x-ndjson"

@@ -14,8 +14,8 @@ import (
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
-// primaryPatience is how long the primary has to take on a collection.
-const primaryPatience = 3 * time.Second
+// primaryTimeout is how long the primary has to accept a relayed collection.
+const primaryTimeout = 3 * time.Second
 
 // Peers is what the API needs of a [cluster.Cluster].
 type Peers interface {
@@ -47,7 +47,7 @@ func (x *exchange) collect() error {
 	return nil
 }
 
-// requireLog lets a deleted repository pass.
+// requireLog fails if the repository never existed. A deleted one passes.
 func (x *exchange) requireLog() error {
 	position, err := x.caller.Position(x.ctx)
 	if err == nil && position == 0 {
@@ -57,7 +57,7 @@ func (x *exchange) requireLog() error {
 }
 
 // relayToPrimary has the first-ranked server run a job, where no background
-// repack can overtake it, and reports whether that server took it on. A job that
+// repack can race with it, and reports whether that server accepted it. A job that
 // runs in both places only wastes work.
 func (x *exchange) relayToPrimary(query string) (bool, error) {
 	if x.Peers == nil || cluster.Relayed(x.r) {
@@ -69,7 +69,7 @@ func (x *exchange) relayToPrimary(query string) (bool, error) {
 	}
 	ctx, cancel := context.WithCancel(x.ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(primaryPatience, cancel)
+	watchdog := time.AfterFunc(primaryTimeout, cancel)
 	defer watchdog.Stop()
 	request, err := http.NewRequestWithContext(ctx, x.r.Method, primary.URL+x.r.URL.Path+"?"+query, http.NoBody)
 	if err != nil {
@@ -120,7 +120,8 @@ func (x *exchange) sweep() error {
 	}
 	rate := maintain.DefaultSweepRate
 	if text := x.query.Get("rate"); text != "" {
-		if rate, _ = strconv.Atoi(text); rate <= 0 {
+		rate, _ = strconv.Atoi(text)
+		if rate <= 0 {
 			return invalid("rate must be a positive number of repositories a second")
 		}
 	}

@@ -19,7 +19,7 @@ type Page struct {
 	Next string `json:"next,omitempty"`
 }
 
-// pageOf names the last item as where to go on, if there are more.
+// pageOf makes the last item the cursor of the next page, if there are more.
 func pageOf[T any](r *browse.Repository, items []T, more bool, name func(T) string) Page {
 	if !more {
 		return Page{Position: r.Position}

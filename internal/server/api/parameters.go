@@ -11,8 +11,8 @@ import (
 // keyHeader carries an idempotency key.
 const keyHeader = "Idempotency-Key"
 
-// valueChecks covers the parameters whose readers would take a bad value for the
-// default. An empty value always passes.
+// valueChecks covers the parameters for which a bad value would otherwise be read as
+// the default. An empty value always passes.
 var valueChecks = map[string]func(string) bool{
 	"dry_run":    isBool,
 	"merge_base": isBool,

@@ -6,7 +6,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// maxProposals bounds the rivals that may overtake one change.
+// maxProposals bounds the retries of a change that loses races with other changes.
 const maxProposals = 16
 
 // A draft makes an entry from a fresh state.
@@ -22,9 +22,9 @@ func ifAlive(next draft) draft {
 	}
 }
 
-// inOneLife keeps a request that is drafted again from acting on a later repository
+// inOneIncarnation keeps a request that is retried from acting on a later repository
 // of the same name.
-func inOneLife(next draft) draft {
+func inOneIncarnation(next draft) draft {
 	var first *wal.State
 	return func(s *wal.State) (wal.Entry, error) {
 		first = cmp.Or(first, s)
@@ -35,13 +35,13 @@ func inOneLife(next draft) draft {
 	}
 }
 
-// propose logs an entry, and drafts it again if it is overtaken. It fails unless
+// propose logs an entry, and drafts it again if it loses a race. It fails unless
 // the entry is accepted.
 func (x *exchange) propose(prepare draft) (verdict wal.Verdict, err error) {
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return verdict, err
 	}
-	prepare = inOneLife(prepare)
+	prepare = inOneIncarnation(prepare)
 	for range maxProposals {
 		if verdict, err = x.proposeOnce(prepare); err != nil {
 			return verdict, err

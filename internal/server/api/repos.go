@@ -42,7 +42,7 @@ func (x *exchange) describeRepo() error {
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings),
 		}
-		// The parent's name is no secret only from those who may read it.
+		// The parent's name is shown only to those who may read the parent.
 		if parents := r.Now.Ancestors; len(parents) > 0 && x.grant != nil && x.grant.Allows(string(parents[0].Repo), auth.Read) {
 			repo.Parent = parents[0].Repo
 		}

@@ -109,7 +109,8 @@ func (x *exchange) admitTo(name string, need need) error {
 	if x.caller, err = x.Gate.Admit(x.r, repo, auth.Access(need)); err != nil {
 		return err
 	}
-	if x.grant = x.caller.Grant; need == admin {
+	x.grant = x.caller.Grant
+	if need == admin {
 		return x.requireAllRefs()
 	}
 	return nil

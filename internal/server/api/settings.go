@@ -13,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
-// Every copy checks every update against every protection.
+// These are bounded because every replica checks every update against every protection.
 const (
 	maxRules   = 64
 	maxWriters = 256
@@ -161,8 +161,8 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 	return next.Settings, err
 }
 
-// awaitPublic waits until no server can still refuse a stranger on the strength of an
-// index from before the settings made the repository public.
+// awaitPublic waits until no server can still refuse an anonymous client because of an
+// index that it read before the repository became public.
 func awaitPublic(settings wal.Settings) {
 	if settings.PublicRead {
 		time.Sleep(replica.RecentAge)

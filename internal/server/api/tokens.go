@@ -11,7 +11,7 @@ import (
 	"kedge.dev/kedge/internal/server/revocation"
 )
 
-// never is when a token expires if nothing is known of it.
+// never is the expiry that is assumed for a token known only by its id.
 var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A Scope is what a token allows. In a request, what is left out is inherited.
@@ -46,11 +46,11 @@ type Revocation struct {
 	ID    string `json:"id,omitempty"`
 }
 
-// Revoked says that a revocation is durable, and when it binds.
+// Revoked says that a revocation is durable, and when it takes effect.
 type Revoked struct {
 	Position wal.Position `json:"position"`
-	// Unheard counts the known servers that did not confirm it. It binds those,
-	// and any that are not known, within BindsWithinSeconds.
+	// Unheard counts the known servers that did not confirm it. It takes effect on
+	// those, and on any that are not known, within BindsWithinSeconds.
 	Unheard            int `json:"servers_unheard"`
 	BindsWithinSeconds int `json:"binds_within_seconds"`
 }

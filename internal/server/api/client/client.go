@@ -1,4 +1,4 @@
-// Package client calls the JSON API.
+// Package client is a Go client for the JSON API. Start with [Client].
 package client
 
 import (

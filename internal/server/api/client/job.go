@@ -13,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// GC repacks and collects a repository, and tells progress of each step.
+// GC repacks and collects a repository, and calls progress at each step.
 func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progress func(string)) (maintain.Report, error) {
 	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", url.Values{"dry_run": {strconv.FormatBool(o.DryRun)}}, progress)
 }

@@ -163,13 +163,14 @@ func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits [
 var errOldIsGone = errors.New("the expected value is not stored")
 
 // start returns the branch's expected value, and the parent, which may be zero.
-// A value that is not the present one is left for the log to refuse.
+// An expected value that is not the current one is left for the log to refuse.
 func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit, err error) {
 	current, _, err := r.Now.Refs.Get(n.Branch)
 	if err != nil {
 		return old, parent, err
 	}
-	if old = *cmp.Or(n.Old, &current.ID); old.IsZero() {
+	old = *cmp.Or(n.Old, &current.ID)
+	if old.IsZero() {
 		if parent, err = r.Resolve(n.Base); n.Base == "" && errors.Is(err, browse.ErrNotFound) {
 			err = nil
 		}

@@ -42,8 +42,8 @@ func digest(data []byte) wal.Digest {
 	return wal.Digest(sum[:])
 }
 
-// accountsOf charges a key to the subject, to each token in the grant's line, and
-// to the token's own use, as opposed to its descendants'. Minting thus gains no room.
+// accountsOf charges a key to the subject, to each token in the grant's lineage, and
+// to the token's own use, as opposed to its descendants'. Minting tokens thus gains no quota.
 func accountsOf(g *auth.Grant) (accounts []wal.Account) {
 	var sum wal.Digest
 	for _, name := range slices.Concat([]string{g.Subject}, g.Lineage(), []string{""}) {
@@ -53,8 +53,8 @@ func accountsOf(g *auth.Grant) (accounts []wal.Account) {
 	return accounts
 }
 
-// replay returns the first answer to a key, or nil if there has been none. Own is
-// the position of this request's last entry, if it has had one.
+// replay returns the first answer to a key, or nil if there has been none. own is the
+// position of this request's last entry, if any: an answer from there is not a replay.
 func (x *exchange) replay(s *wal.State, once *wal.Once, own wal.Position) (*wal.Receipt, error) {
 	if once == nil {
 		return nil, nil
@@ -74,9 +74,9 @@ func (x *exchange) replay(s *wal.State, once *wal.Once, own wal.Position) (*wal.
 	return receipt, nil
 }
 
-// settle returns the answer to a key whose request has just been refused. If the key
+// logRefusal returns the answer to a key whose request has just been refused. If the key
 // has none, it logs that refusal, so that no other attempt can apply afterwards.
-func (x *exchange) settle(once *wal.Once, refused Error) (*wal.Receipt, error) {
+func (x *exchange) logRefusal(once *wal.Once, refused Error) (*wal.Receipt, error) {
 	if len(refused.Ref) > git.MaxRefNameBytes {
 		refused.Ref = ""
 	}

@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// maxRebuilds bounds the pushes that may overtake a commit with no old value.
+// maxRebuilds bounds how often a commit with no old value is rebuilt after losing a race.
 const maxRebuilds = 64
 
 // A RefUpdate changes one ref. The zero ID, null or nothing means "absent".
@@ -23,7 +23,7 @@ type RefUpdate struct {
 	Ref string `json:"ref"`
 	Old git.ID `json:"old,omitzero"`
 	New git.ID `json:"new,omitzero"`
-	// Delete must stand in for New, so that a slip cannot delete a ref.
+	// Delete must be set if New is not, so that leaving out New cannot delete a ref.
 	Delete bool `json:"delete,omitempty"`
 	// Force allows a New that does not descend from Old, and moving a tag.
 	Force bool `json:"force,omitempty"`
@@ -64,15 +64,15 @@ func (x *exchange) updateRefs() error {
 // A change is a request that becomes a push.
 type change struct {
 	refs []string
-	// key is from the body. Request is the rest of it.
+	// key is the idempotency key in the body, and request is the rest of the body.
 	key     string
 	request any
-	// anyOld says that prepare takes the old values from what it is shown.
+	// anyOld says that prepare uses the refs' current values as the old ones.
 	anyOld  bool
 	prepare func(*browse.Repository) (push.Request, error)
 }
 
-// change makes a change, or finds that its key already has an answer.
+// change applies a change, or returns the first answer to its idempotency key.
 func (x *exchange) change(c change) (*wal.Receipt, error) {
 	for _, name := range c.refs {
 		if !x.grant.MayWrite(name) {
@@ -86,14 +86,14 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := x.decide(c, once)
+	receipt, err := x.pushOrReplay(c, once)
 	if err != nil && once != nil {
-		// The other errors answer this attempt only, and ask for a repeat.
+		// A transient error answers only this attempt. Any other is logged as the key's answer.
 		e := x.explain(err)
 		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests {
 			return nil, e
 		}
-		receipt, err = x.settle(once, *e)
+		receipt, err = x.logRefusal(once, *e)
 	}
 	switch {
 	case err != nil:
@@ -112,10 +112,10 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 	return nil, e
 }
 
-// decide returns the receipt of a push that it has made, or the key's first answer.
-// The key is looked up before anything is prepared, since after the first time the
-// same request may no longer make sense.
-func (x *exchange) decide(c change, once *wal.Once) (*wal.Receipt, error) {
+// pushOrReplay makes the push and returns its receipt, or else the key's first answer.
+// The key is looked up before anything is prepared, since once a request has been
+// applied, preparing it again may fail.
+func (x *exchange) pushOrReplay(c change, once *wal.Once) (*wal.Receipt, error) {
 	var first *wal.State
 	for range maxRebuilds {
 		var (
