@@ -71,7 +71,7 @@ An automated review, which had written neither test nor the server, checked both
 Both passed three times running as they are now.
 
 Two later changes were checked in the same way, when damaged packs came to be mended in place. `TestDamagedCache` lost
-its allowance for "try again", which is stricter. `TestRottenPackIsFetchedAgain` asserts what it did, but removes the
+its allowance for "try again", which is stricter. `TestCorruptPackIsFetchedAgain` asserts what it did, but removes the
 files so that it still reaches the fallback; its old staging is now a test in which the read must succeed. That is
 right. One case has lost its test: a repair that has to discard a damaged pack which is still on disk.
 

@@ -24,7 +24,7 @@ next record ready, its swaps are back to back and it cannot lose.
 **Too many records.** Without a feed, each record costs a read on every server. So the leader holds records back, by
 up to 150 ms when there are hundreds of markers. Any pause would let a racer in, so it swaps meanwhile with nothing to link.
 
-`TestCrowdWithoutPeersFindsOneCommitterAndWritesFewRecords` plays this on a fake clock in two seconds, and should have
+`TestManyServersWithoutPeersFindOneCommitterAndWriteFewRecords` plays this on a fake clock in two seconds, and should have
 been written before the runs. Over twelve runs its p99 was 448 to 636 ms.
 
 **The stagger** spreads the download of each fold over six seconds. We thought that nobody waits for a fold. But a copy

@@ -41,6 +41,6 @@ instructions for operators, and made the simulated operator follow them: put bac
 3,000 schedules, half of them with a restore, then passed.
 
 With the fingerprint planted out again, 2 of 300 schedules catch it. A copy must stay idle and warm until the new log
-has overtaken it, which in a storm is rare. `TestWarmCopyFollowsARestoredLog` stages it directly.
+has overtaken it, which in a storm is rare. `TestWarmReplicaFollowsARestoredLog` stages it directly.
 
 The earlier checks missed all this for a plain reason: no fault ever took the bucket backwards.

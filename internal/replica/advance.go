@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxReplayPositions is how far behind the checkpoint a copy may be and
+	// maxReplayPositions is how far behind the checkpoint a replica may be and
 	// still replay the log, rather than start again from the checkpoint.
 	maxReplayPositions = 2 * wal.Window
 	// maxAdvanceAttempts bounds the restarts when files vanish under a reader.
@@ -39,7 +39,7 @@ type step struct {
 	state *wal.State
 	// tables, unless nil, are the state's ref tables, which are new.
 	tables []*localTable
-	// inline holds the packs and skeletons that rode in the records, by name.
+	// inline holds the packs and partial packs that rode in the records, by name.
 	inline map[string][]byte
 }
 
@@ -53,12 +53,13 @@ func (s *step) keepInline(e *wal.Entry) {
 	maps.Copy(s.inline, e.PartialPacks)
 }
 
-// Preload starts to build the copy, packs included, if its index is known to
+// Preload starts to build the replica, packs included, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
 func (c *Replica) Preload() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.head.Version == bucket.Absent || c.current != nil && c.current.state.Life != wal.Alive {
+	gone := c.current != nil && c.current.state.Life != wal.Alive
+	if c.head.Version == bucket.Absent || gone {
 		return false
 	}
 	c.wanted = true
@@ -71,7 +72,7 @@ func (c *Replica) behindLocked() bool {
 	return c.wanted && c.head.Known() && (c.current == nil || c.head.After(c.current.head) || c.rebase != nil)
 }
 
-// startAdvanceLocked is called, with the lock held, whenever there may be work.
+// startAdvanceLocked is called whenever there may be work.
 func (c *Replica) startAdvanceLocked() {
 	if !c.running && c.behindLocked() {
 		c.running = true
@@ -112,7 +113,7 @@ func (c *Replica) worthRetrying(err error) bool {
 	return c.Repair(err)
 }
 
-// advanceOnceLocked is called with the lock held, and lets go of it while it works.
+// advanceOnceLocked takes one step towards the head. It releases the lock while it reads.
 func (c *Replica) advanceOnceLocked() error {
 	if c.rebase != nil {
 		c.applyRebaseLocked()
@@ -148,11 +149,11 @@ func (c *Replica) advanceOnceLocked() error {
 	return nil
 }
 
-// restartDivergedLocked starts again from the checkpoint of a head that does not continue the
-// view.
+// restartDivergedLocked starts again from the checkpoint, because the head does not
+// continue the log that the replica has applied.
 func (c *Replica) restartDivergedLocked() {
-	c.set.config.Log.Error("the index does not continue the log that this copy has applied, "+
-		"as after a restore of the bucket; rebuilding the copy", "repo", c.repo)
+	c.set.config.Log.Error("the index does not continue the log that this replica has applied, "+
+		"as after a restore of the bucket; rebuilding the replica", "repo", c.repo)
 	c.resetLocked()
 }
 

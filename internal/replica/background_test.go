@@ -9,7 +9,7 @@ import (
 )
 
 func TestStagedPackMayTakeItsTimeUntilTheGenerationCloses(t *testing.T) {
-	c := newCopies(t, buckettest.NewMemory(), nil).Open("team/app")
+	c := newSet(t, buckettest.NewMemory(), nil).Open("team/app")
 	defer c.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -20,10 +20,12 @@ func TestStagedPackMayTakeItsTimeUntilTheGenerationCloses(t *testing.T) {
 	old := &wal.Pack{Link: bucket.NewLink("old", []byte{1}), Repacked: true}
 	staged := &wal.Pack{Link: bucket.NewLink("staged", []byte{2}), Repacked: true}
 	list(0, old)
-	if list(0, staged, old); !c.isBackgroundLocked(c.listed[0]) || c.isBackgroundLocked(c.listed[1]) {
+	list(0, staged, old)
+	if !c.isBackgroundLocked(c.listed[0]) || c.isBackgroundLocked(c.listed[1]) {
 		t.Error("only the staged pack has another to stand in for it")
 	}
-	if list(1, staged, old); c.isBackgroundLocked(c.listed[0]) {
+	list(1, staged, old)
+	if c.isBackgroundLocked(c.listed[0]) {
 		t.Error("pushes may now need the staged pack")
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 )
 
-// maxBlobBudgetBytes bounds the hauled blobs that a server has in memory.
+// maxBlobBudgetBytes bounds the large blobs that a server has in memory.
 const maxBlobBudgetBytes = 512 << 20
 
 var errBlobBudgetFull = errors.New("too many large blobs are on their way to clients")
 
-// blobBudget counts the hauled blobs in memory. Each lasts until its slowest client has
+// A blobBudget counts the large blobs in memory. Each lasts until its slowest client has
 // read it, and only the garbage collector knows when that is.
 type blobBudget struct {
 	bytes atomic.Int64

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 )
 
-func TestCargoIsBoundedUntilItIsLetGo(t *testing.T) {
+func TestLargeBlobsInMemoryAreBounded(t *testing.T) {
 	var (
 		c    blobBudget
 		held []byte

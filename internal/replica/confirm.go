@@ -16,11 +16,12 @@ const (
 	// readGap is the least time between two reads of one index that are in
 	// flight together. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
-	// With over eagerReads unanswered the store has stalled, and each holds one of
-	// its connections. The gap then doubles with every read, up to maxGapDoublings times.
+	// More than eagerReads unanswered reads mean that the store has stalled, and each
+	// takes one of its connections. The gap then doubles with every read, up to
+	// maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
-	// RecentAge is how old a head [Replica.RecentHead] accepts.
+	// RecentAge is the greatest age of a head that [Replica.RecentHead] returns.
 	RecentAge = time.Second
 )
 
@@ -42,8 +43,8 @@ type confirming struct {
 	// rolledBack says that the log has not grown since an older index was put back.
 	// Until it does, a head of the abandoned log would pass for a later one.
 	rolledBack bool
-	// seen is the latest head that the bucket has put a time to. Entries carry that
-	// time into the log, where retention is counted from it.
+	// seen is the latest head whose modification time is known. Entries carry it into the
+	// log as a time mark, from which retention is counted.
 	seen   commit.Head
 	seenAt time.Time
 }
@@ -77,7 +78,8 @@ func (c *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error
 			return snapshot, err
 		}
 		snapshot.Release()
-		if head, err = c.ConfirmHead(ctx); err != nil {
+		head, err = c.ConfirmHead(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -117,7 +119,7 @@ func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 // for a confirmed one. Otherwise that function is nil, and the snapshot is
 // confirmed. The caller must Release each.
 //
-// A presumed snapshot waits for a pack only once it has been confirmed, since
+// An unconfirmed snapshot waits for a pack only once it has been confirmed, since
 // without storage that pack may never come.
 func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm Confirmation, err error) {
 	c.mu.Lock()
@@ -143,7 +145,7 @@ func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confi
 // when the caller began. The snapshot can be much later, if the caller's work was slow.
 type Confirmation func() (s *Snapshot, began wal.Position, err error)
 
-// busyLocked reports whether the copy is following a stream of commits.
+// busyLocked reports whether the replica is following a stream of commits.
 func (c *Replica) busyLocked() bool {
 	return c.current != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < RecentAge
 }
@@ -211,7 +213,8 @@ func (c *Replica) send(read *indexRead) {
 	switch {
 	case i < 0: // A later read has answered for this one.
 	case err != nil:
-		if read.err = err; !errors.Is(err, wal.ErrFormat) && !errors.Is(err, ErrUnconfirmed) {
+		read.err = err
+		if !errors.Is(err, wal.ErrFormat) && !errors.Is(err, ErrUnconfirmed) {
 			read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 		}
 		close(read.done)
@@ -228,7 +231,8 @@ func (c *Replica) send(read *indexRead) {
 	}
 }
 
-// applyIndexReadLocked takes in what the bucket answered when known was the latest head.
+// applyIndexReadLocked takes in the answer to a read that was sent when known was the
+// latest head.
 func (c *Replica) applyIndexReadLocked(known, head commit.Head) {
 	c.confirmed = time.Now()
 	if !head.Modified.IsZero() && head.Version != c.seen.Version {
@@ -269,8 +273,8 @@ func (c *Replica) setHeadLocked(head commit.Head) {
 	c.head = head
 }
 
-// Hinted hears gossip that a repository has reached a position. It can cause a
-// read of the index, and nothing else.
+// Hinted takes gossip that a repository has reached a position. It can cause a read of the
+// index, and nothing else.
 func (s *Set) Hinted(repo string, position uint64) {
 	c := s.peek(wal.Repo(repo))
 	if c == nil {

@@ -33,12 +33,14 @@ func TestRequestsShareTheNextReadAndNeverThePresentOne(t *testing.T) {
 		for range 100 {
 			requests.Go(func() {
 				snap := reader.confirm()
-				if snap.Release(); snap.Position != 2 {
+				snap.Release()
+				if snap.Position != 2 {
 					t.Errorf("position %d is served after 2 was acknowledged", snap.Position)
 				}
 			})
 		}
-		if requests.Wait(); reads.Load() != 2 {
+		requests.Wait()
+		if reads.Load() != 2 {
 			t.Errorf("the index was read %d times", reads.Load())
 		}
 	})
@@ -82,13 +84,14 @@ func TestStalledStoreIsNotFloodedWithReads(t *testing.T) {
 		}
 		close(stall)
 		resumed := time.Now()
-		if requests.Wait(); time.Since(resumed) > 0 {
+		requests.Wait()
+		if time.Since(resumed) > 0 {
 			t.Errorf("requests waited %v longer than the store", time.Since(resumed))
 		}
 	})
 }
 
-func TestWarmCopyRefusesWhileItCannotConfirm(t *testing.T) {
+func TestWarmReplicaRefusesWhileItCannotConfirm(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, 100))
 		reader.serves(b)
@@ -101,7 +104,7 @@ func TestWarmCopyRefusesWhileItCannotConfirm(t *testing.T) {
 	})
 }
 
-func TestCopyFollowsABucketThatWasPutBack(t *testing.T) {
+func TestReplicaFollowsABucketThatWasPutBack(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		kept := writer.push(newBlob(1, 100))
 		backup, _, _ := writer.store.Get(t.Context(), testRepo.IndexKey(), bucket.Absent)

@@ -21,20 +21,20 @@ const (
 	// downloadFailureGrace is how long a download may keep failing before those who
 	// wait for it are told.
 	downloadFailureGrace = 8 * time.Second
-	// A cold copy takes packs of over longDownloadBytes a few at a time, oldest
-	// first. If all shared the line, none would be of use until the very end.
+	// A cold replica takes packs of over longDownloadBytes a few at a time, oldest
+	// first. If all shared the network, none would be of use until the very end.
 	longDownloadBytes = 128 << 20
 	maxLongDownloads  = 8
-	// A checkpoint lists the hundreds of small packs that were pushed during its
-	// fold. Each download needs a connection, so only so many run at once.
+	// A checkpoint lists the hundreds of small packs that were pushed during the repack
+	// before it. Each download needs a connection, so only so many run at once.
 	maxSmallDownloads = 8
-	// maxForegroundBytes covers a push that is not a bulk one, and a fold.
+	// maxForegroundBytes covers an ordinary push, and the merge of recent pushes.
 	maxForegroundBytes = 16 << 20
-	// maxStagger bounds how long an isolated copy puts off a download.
+	// maxStagger bounds how long an isolated replica puts off a download.
 	maxStagger = 6 * time.Second
 )
 
-// startDownloadsLocked makes the copy fetch its packs, from now on. One that is only
+// startDownloadsLocked makes the replica fetch its packs, from now on. One that is only
 // asked for refs never does.
 func (c *Replica) startDownloadsLocked() {
 	c.downloading = true
@@ -45,7 +45,8 @@ func (c *Replica) downloadPendingLocked() {
 	long := 0
 	for _, p := range c.pending {
 		if !c.warm && p.link.Size > longDownloadBytes {
-			if long++; long > maxLongDownloads {
+			long++
+			if long > maxLongDownloads {
 				continue
 			}
 		}
@@ -64,7 +65,7 @@ func (c *Replica) startDownloadLocked(p *localPack) {
 	// A pack takes a while to reach the bottom of the tree. It is often wanted at
 	// once, but on one server or two, which take it from the bucket.
 	delay := c.staggerLocked(p)
-	if delay > 0 || c.warm && p.link.Size <= maxForegroundBytes {
+	if delay > 0 || (c.warm && p.link.Size <= maxForegroundBytes) {
 		p.promoted, p.promote = context.WithCancel(context.Background())
 	}
 	c.spawnLocked(func() {
@@ -85,7 +86,7 @@ func (c *Replica) isBackgroundLocked(p *localPack) bool {
 	return c.warm && !p.pushed && (p.staged || len(c.superseded) > 0)
 }
 
-// staggerLocked returns how long a download should wait, unless it is hurried. Servers
+// staggerLocked returns how long a download should wait, unless it is promoted. Servers
 // that reach no peer all take a repack's output from the bucket, and should not
 // do so at the same moment.
 func (c *Replica) staggerLocked(p *localPack) time.Duration {
@@ -101,7 +102,8 @@ func (c *Replica) download(ctx context.Context, p *localPack) {
 		var file *pack.File
 		local, err := c.loadInTurn(ctx, p.link)
 		if err == nil {
-			if file, err = c.open(p, local); err == nil {
+			file, err = c.open(p, local)
+			if err == nil {
 				c.arrived(p, local, file)
 				return
 			}
@@ -133,7 +135,7 @@ func (c *Replica) repairInPlace(file *cache.File) bool {
 	ctx, done := c.set.storage.Wait(c.ctx)
 	defer done()
 	err := file.Repair(ctx, c.fetchChunk)
-	c.set.config.Log.Warn("local file is damaged", "repo", c.repo, "mended", err == nil, "error", err)
+	c.set.config.Log.Warn("local file is damaged", "repo", c.repo, "repaired", err == nil, "error", err)
 	return err == nil
 }
 
@@ -145,12 +147,13 @@ func (c *Replica) arrived(p *localPack, local localFile, file *pack.File) {
 		return
 	}
 	p.stopDownload()
-	local.name = p.name // A skeleton goes by the name of its pack.
+	local.name = p.name // A partial pack goes by the name of its pack.
 	p.localFile, p.file = local, file
 	c.pending = slices.DeleteFunc(slices.Clone(c.pending), func(other *localPack) bool { return other == p })
 	c.arrivals++
 	c.filesChanged = c.filesChanged || local.mapped != nil
-	c.setsChanged = c.setsChanged || p.mayReplace() && !p.pushed || p.condemned
+	replaces := p.mayReplace() && !p.pushed
+	c.setsChanged = c.setsChanged || replaces || p.condemned
 	c.added = append(c.added, file)
 	c.republishLocked()
 }
@@ -182,7 +185,7 @@ func (c *Replica) failed(p *localPack, err error) {
 	c.notifyLocked()
 }
 
-// Prefetch hears of refs that a client is about to fetch. If their objects are not
+// Prefetch is told of refs that a client is about to fetch. If their objects are not
 // here it sends for them now, two reads of the index before the fetch would. Names
 // that are not refs are ignored.
 func (c *Replica) Prefetch(names []string) {
@@ -195,7 +198,7 @@ func (c *Replica) Prefetch(names []string) {
 	}
 	defer s.Release()
 	for _, name := range names {
-		ref, exists, _ := s.Refs.Get(name) // The request itself will meet any damage.
+		ref, exists, _ := s.Refs.Get(name) // The request itself will report any damage.
 		if !exists {
 			continue
 		}
@@ -209,7 +212,7 @@ func (c *Replica) Prefetch(names []string) {
 	}
 }
 
-// waitForPacksLocked is [Replica.wait] for someone who needs a download to finish. Only
+// waitForPacksLocked is [Replica.waitLocked] for someone who needs a download to finish. Only
 // a failure during the wait counts: a long download may well have begun badly.
 func (c *Replica) waitForPacksLocked(ctx context.Context) error {
 	c.packWaiters.Add(1)

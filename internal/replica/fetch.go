@@ -22,7 +22,7 @@ const (
 
 	maxPackReads = 4
 
-	// A parent waits up to expectTime for its own copy to start on a file,
+	// A parent waits up to expectTime for its own replica to start on a file,
 	// since its children hear of the file at the same moment as it does.
 	expectTime = 250 * time.Millisecond
 	expectGap  = 3 * time.Millisecond
@@ -48,7 +48,7 @@ func (c *Replica) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if link.Offset == 0 && (c.set.feeds.fed(c.repo) || isLog(link) && c.hasSeed()) {
+	if link.Offset == 0 && (c.set.feeds.fed(c.repo) || (isLog(link) && c.hasSeed())) {
 		c.set.recent.put(link.Key, data)
 	}
 	return data, nil
@@ -76,8 +76,8 @@ func (c *Replica) fetchChunk(ctx context.Context, link bucket.Link, i int, dst c
 	})
 }
 
-// awaitTurn bounds the small packs that a warm copy reads from the bucket at once.
-// After a burst of pushes, every copy may turn to it for dozens of them.
+// awaitTurn bounds the small packs that a warm replica reads from the bucket at once.
+// After a burst of pushes, every replica may turn to it for dozens of them.
 func (c *Replica) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
 	c.mu.Lock()
 	warm := c.warm
@@ -116,9 +116,9 @@ type chunkRequest struct {
 	Chunk  int
 	// Expect says that the peer is about to have the file, if it has not yet.
 	Expect bool
-	// Seeded says that the peer is this copy's seed.
+	// Seeded says that the peer is this replica's seed.
 	Seeded bool
-	// Pace, unless zero, says that there is no hurry. It is the bytes a second that
+	// Pace, unless zero, asks for a background transfer. It is the bytes a second that
 	// the peer should send to all its children together.
 	Pace int64
 }
@@ -185,7 +185,7 @@ func (s *Set) serveChunk(ctx context.Context, from cluster.Member, body []byte, 
 			return err
 		}
 		if r.Expect {
-			s.Hinted(string(r.Repo), math.MaxUint64) // The child may have heard what this copy missed.
+			s.Hinted(string(r.Repo), math.MaxUint64) // The child may have heard what this replica missed.
 		}
 		if c == nil || !r.Expect || time.Now().After(deadline) || !clock.Sleep(ctx, expectGap) {
 			return errNotHere
@@ -193,7 +193,7 @@ func (s *Set) serveChunk(ctx context.Context, from cluster.Member, body []byte, 
 	}
 }
 
-// smallFile returns a pack or table that the copy keeps in memory, or a skeleton.
+// smallFile returns a pack or table that the replica keeps in memory, or a partial pack.
 func (c *Replica) smallFile(link bucket.Link) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

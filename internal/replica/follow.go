@@ -15,35 +15,35 @@ const (
 	// for quietTime.
 	busyHeads = 4
 	quietTime = 20 * time.Second
-	// feedFanout is how many children a copy feeds with records. With 400 copies
+	// feedFanout is how many children a replica feeds with records. With 400 replicas
 	// the tree has five levels below its root, which a record passes long before
 	// its swap lands. Each child costs its parent a write for each record.
 	feedFanout = 4
 	// packFanout is the same for packs, which are large and seldom waited for, so
-	// half of the copies share the sending.
+	// half of the replicas share the sending.
 	packFanout = 2
 	// A parent may be off its place in the order by one part in parentSlack.
 	parentSlack = 4
-	// largeBytes is the size from which a copy is worth telling peers of, even
+	// largeBytes is the size from which a replica is worth telling peers of, even
 	// when it is quiet.
 	largeBytes = 64 << 20
 )
 
-// following is a copy's place among the other copies. The copies of a busy
+// following is a replica's place among the other replicas. The replicas of a busy
 // repository form a tree, in order of rank, with the committer at its root.
 // Records flow down it, and packs down a narrower one, so no server feeds more than
 // a few others and the bucket is asked once.
 type following struct {
 	heads        int
 	lastActivity time.Time
-	// warm says that all packs have been here at some time, and advertised that the
-	// peers have been told.
+	// warm says that all packs have been here at some time, and advertised that the peers
+	// have been told.
 	warm, advertised bool
 
-	// parent feeds this copy. It is zero if nobody does.
+	// parent feeds this replica. It is zero if nobody does.
 	parent   cluster.Member
 	stopFeed context.CancelFunc
-	// committer is the peer that last committed for this copy.
+	// committer is the peer that last committed for this replica.
 	committer     cluster.Member
 	committerSeen time.Time
 	// Until backOffUntil, no peer is asked for what must come within backOffWithin.
@@ -59,18 +59,21 @@ func (c *Replica) noteActivityLocked() {
 		c.heads = 0
 	}
 	c.lastActivity = time.Now()
-	if c.heads++; c.heads == busyHeads {
+	c.heads++
+	if c.heads == busyHeads {
 		c.updateFeedLocked()
 	}
 }
 
-// updateFeedLocked keeps the copy in its place in the tree.
+// updateFeedLocked keeps the replica in its place in the tree.
 func (c *Replica) updateFeedLocked() {
 	if c.current == nil {
 		return
 	}
 	busy := c.heads >= busyHeads && time.Since(c.lastActivity) < quietTime
-	c.warm = c.warm || c.downloading && c.covers(c.current.state.Base+1)
+	if !c.warm {
+		c.warm = c.downloading && c.covers(c.current.state.Base+1)
+	}
 	c.costly.Store(busy || sizeOf(c.current.state, largeBytes) >= largeBytes)
 	c.advertiseLocked(c.warm && c.costly.Load())
 	var parent cluster.Member
@@ -83,7 +86,8 @@ func (c *Replica) updateFeedLocked() {
 	if c.stopFeed != nil {
 		c.stopFeed()
 	}
-	if c.parent, c.stopFeed = parent, nil; parent.Name == "" {
+	c.parent, c.stopFeed = parent, nil
+	if parent.Name == "" {
 		return
 	}
 	var ctx context.Context

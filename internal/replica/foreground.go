@@ -7,16 +7,16 @@ import (
 	"kedge.dev/kedge/internal/base/random"
 )
 
-// A copy that keeps a request waiting turns from its parent to the bucket. But when
-// the tree is behind, every copy keeps one waiting. Together they would fill the
-// bucket's lines, in which commits and the top of the tree wait too, and so stay
-// behind. Impatience is therefore shared out among a repository's copies.
+// A replica that keeps a request waiting moves its downloads to the foreground: it
+// bypasses its parent and reads from the bucket. When the tree lags, every replica has a
+// request waiting. So replicas share one budget for this, and a lagging tree cannot
+// overload the bucket, which commits need too.
 const (
-	// All copies together hurry foregroundBytesPerSecond, and each may be foregroundBurst
-	// ahead of its share.
+	// All replicas together may read foregroundBytesPerSecond, and each may be
+	// foregroundBurst ahead of its share.
 	foregroundBytesPerSecond = 96 << 20
 	foregroundBurst          = 10 * time.Second
-	// In a crowd, copies give up a slow parent at different times within
+	// When there are many replicas, they give up a slow parent at different times within
 	// giveUpSpread. Each then feeds those below it.
 	giveUpSpread = 2 * time.Second
 )
@@ -26,7 +26,7 @@ func (c *Replica) otherReplicas() int64 {
 }
 
 // promoteDownloadsLocked has pending packs read from the bucket, the newest first, as far
-// as this copy's share goes.
+// as this replica's share goes.
 func (c *Replica) promoteDownloadsLocked() {
 	for _, p := range slices.Backward(c.pending) {
 		if p.promote != nil && p.promoted.Err() == nil && c.foreground.spend(p.link.Size*c.otherReplicas()) {
@@ -35,7 +35,7 @@ func (c *Replica) promoteDownloadsLocked() {
 	}
 }
 
-// An foregroundBudget is the time by which what has been hurried will be paid for.
+// A foregroundBudget is the time by which the reads so far will be within the rate.
 type foregroundBudget struct{ paid time.Time }
 
 func (a *foregroundBudget) spend(bytes int64) bool {

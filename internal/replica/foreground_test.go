@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestHurryingIsHeldToItsShare(t *testing.T) {
+func TestForegroundReadsKeepToTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var a foregroundBudget
 		spent := 0

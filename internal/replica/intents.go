@@ -15,17 +15,17 @@ const (
 	withdrawTimeout = time.Hour
 )
 
-// Withdraw revokes whatever intents are left for the keys of an upload that has
-// ended, well or badly. That is safe even if its entry may yet land: the log never
-// links a key that a sweep may have taken.
+// Withdraw revokes any intents that are left for the keys of an upload that has ended,
+// whether or not it succeeded. That is safe even if its entry may yet land: the log never
+// links a key that a sweep may have deleted.
 //
-// It returns at once, and goes on trying through an outage. What it misses, a
-// collection revokes once it is old.
+// It returns at once, and goes on trying through an outage. An intent that it misses is
+// revoked by a collection once it is old.
 func (c *Replica) Withdraw(keys []string) {
 	if len(keys) == 0 {
 		return
 	}
-	c.set.Open(c.repo) // The copy must not be evicted meanwhile.
+	c.set.Open(c.repo) // The replica must not be evicted meanwhile.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.spawnLocked(func() {

@@ -18,25 +18,26 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// Most large blobs are wanted on one server or two, and then never again. So only
-// a repository's first few copies download them. The others hold the skeleton of
-// each pack, which rides in the log and answers every lookup, and haul a blob from
-// the bucket when a request reads it.
+// Most large blobs are wanted on one server or two, and then never again. So only a
+// repository's first few replicas download them. The others keep a partial pack: all but
+// the large blobs. It travels in the log and answers every lookup. When a request needs a
+// large blob, the replica gets it with a range read of the bucket.
 const (
-	// DefaultFullReplicas covers the primary, which repacks, and its next two heirs.
+	// DefaultFullReplicas covers the primary, which repacks, and the two that would take over.
 	DefaultFullReplicas = 3
-	// A copy downloads a pack after all once it has hauled passesBeforeDownload times its
-	// size. One pass over a pack, as by a clone or a collection, is not enough.
+	// A replica downloads a pack after all once its range reads add up to
+	// passesBeforeDownload times its size. One pass, as by a clone or a collection, is not
+	// enough.
 	passesBeforeDownload = 2
 	// maxRangeReads bounds the blobs that one server reads from the bucket at once.
 	maxRangeReads = 16
 )
 
-// A partial is a pack that a copy holds without its freight.
+// A partial describes a pack that the replica has without its large blobs.
 type partial struct {
 	whole          bucket.Link
 	rangeReadBytes atomic.Int64
-	// filling says that the whole pack is on its way. It belongs to the copy's lock.
+	// filling says that the whole pack is on its way. It belongs to the replica's lock.
 	filling bool
 }
 
@@ -48,8 +49,9 @@ type rangeReads struct {
 	blobBudget blobBudget
 }
 
-// skipsLargeBlobsLocked reports whether the copy makes do with a pack's skeleton. Servers
-// that reach no peer do too, or each would take every pack from the bucket.
+// skipsLargeBlobsLocked reports whether the replica should take only the partial pack. A
+// server that reaches no peer does too, or each such server would take every pack from the
+// bucket.
 func (c *Replica) skipsLargeBlobsLocked(p *wal.Pack) bool {
 	uploadedHere := func(f keptFile) bool { return f.name == p.Link.Name() }
 	if p.Partial.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
@@ -57,11 +59,11 @@ func (c *Replica) skipsLargeBlobsLocked(p *wal.Pack) bool {
 	}
 	peers, full := c.set.config.Peers, c.set.config.FullReplicas
 	warmPeers := peers.WarmPeers(string(c.repo))
-	return len(warmPeers) >= full && !slices.Contains(warmPeers[:full], peers.Self()) ||
-		peers.Isolated() && c.heads >= busyHeads
+	othersAreFull := len(warmPeers) >= full && !slices.Contains(warmPeers[:full], peers.Self())
+	return othersAreFull || (peers.Isolated() && c.heads >= busyHeads)
 }
 
-// readAbsent returns an entry that the skeleton of p lacks.
+// readAbsent returns an entry that the partial pack of p lacks.
 func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
 	if e, ok := c.copyEntry(o); ok {
 		return e, nil
@@ -104,7 +106,7 @@ func (c *Replica) readFromSuccessor(o pack.Object) (e pack.Entry, err error) {
 	return e, err
 }
 
-// findCurrent gives use an object as it is stored now.
+// findCurrent calls use with an object as the present packs store it.
 func (c *Replica) findCurrent(id git.ID, use func(*pack.Set, pack.Object) error) error {
 	s, err := c.Confirm(c.ctx)
 	if err != nil {
@@ -198,10 +200,10 @@ func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, erro
 	}
 }
 
-// prefetchLargeBlobs starts on the freight of a push that is about to be fetched.
+// prefetchLargeBlobs starts to read the large blobs of a push that is about to be fetched.
 func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
 	if tip.Type != git.TypeCommit {
-		return // It may lie in a gigabyte of freight.
+		return // It may lie in a pack with a gigabyte of them.
 	}
 	absent := slices.Collect(tip.File.Absent())
 	if len(absent) == 0 {
@@ -212,14 +214,14 @@ func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
 	c.spawnLocked(func() {
 		for _, o := range absent {
 			if _, err := o.Entry(); err != nil {
-				return // The request itself will meet it.
+				return // The request itself will report the error.
 			}
 		}
 	})
 }
 
 // partialPackLocked returns the listed pack with the given key, if it is here as a
-// skeleton.
+// partial pack.
 func (c *Replica) partialPackLocked(key string) *localPack {
 	for _, p := range slices.Backward(c.listed) {
 		if p.partial != nil && p.file != nil && p.link.Key == key {
@@ -230,7 +232,7 @@ func (c *Replica) partialPackLocked(key string) *localPack {
 }
 
 // fillFor downloads a pack for a child that is waiting for it. So a pack that many
-// copies turn out to need comes down the tree, and not from the bucket to each.
+// replicas turn out to need comes down the tree, and not from the bucket to each.
 func (c *Replica) fillFor(key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -239,8 +241,8 @@ func (c *Replica) fillFor(key string) {
 	}
 }
 
-// startFillingLocked downloads the whole of a pack, to take its skeleton's place. Nobody
-// waits for that, so after a failure the hauls are just counted anew.
+// startFillingLocked downloads the whole of a pack, to take its partial pack's place. Nobody
+// waits for that, so after a failure the range reads are just counted anew.
 func (c *Replica) startFillingLocked(p *localPack) {
 	if p.partial.filling || !slices.Contains(c.listed, p) {
 		return
@@ -266,7 +268,7 @@ func (c *Replica) startFillingLocked(p *localPack) {
 	})
 }
 
-// filledLocked puts a whole pack in the place of its skeleton.
+// filledLocked puts a whole pack in the place of its partial pack.
 func (c *Replica) filledLocked(p, whole *localPack) {
 	i := slices.Index(c.listed, p)
 	if i < 0 {

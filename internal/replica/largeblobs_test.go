@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// outranked is the peers of a server that is not among the full copies, and can
+// outranked is the peers of a server that is not among the full replicas, and can
 // get nothing from them.
 type outranked struct{}
 
@@ -45,8 +45,8 @@ func (outranked) Handle(string, func(context.Context, cluster.Member, []byte) ([
 func (outranked) HandleStream(string, func(context.Context, cluster.Member, []byte, io.Writer) error) {
 }
 
-// withSkeletons is inWorld with a reader that leaves freight in the bucket.
-func withSkeletons(t *testing.T, story func(t *testing.T, writer, reader *server)) {
+// withPartialPacks is inWorld with a reader that leaves large blobs in the bucket.
+func withPartialPacks(t *testing.T, story func(t *testing.T, writer, reader *server)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
 		writer, reader := start(t, store), startAmong(t, store, outranked{})
@@ -68,8 +68,8 @@ func (s *server) hold() (*pack.Set, func()) {
 	return snap.Objects(s.t.Context()), snap.Release
 }
 
-func TestFreightIsReadOnlyWhenItIsAskedFor(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+func TestLargeBlobIsReadOnlyWhenItIsAskedFor(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		reads := reader.count(packReads)
 		wanted, unwanted := writer.push(newBlob(1, largeBytes)), writer.push(newBlob(2, largeBytes))
 		objects, release := reader.hold()
@@ -78,29 +78,31 @@ func TestFreightIsReadOnlyWhenItIsAskedFor(t *testing.T) {
 			t.Fatalf("found: %v, after %d reads of packs", found, reads.Load())
 		}
 		reader.serves(wanted, wanted, writer.push(wanted.edited()))
-		if synctest.Wait(); reads.Load() != 1 || len(reader.files()) > 0 {
+		synctest.Wait()
+		if reads.Load() != 1 || len(reader.files()) > 0 {
 			t.Errorf("%d reads of packs have left the files %v", reads.Load(), reader.files())
 		}
 	})
 }
 
-func TestColdCopyReadsOnlySkeletons(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, _ *server) {
+func TestColdReplicaReadsOnlyPartialPacks(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, _ *server) {
 		var blobs []blob
 		for seed := range byte(3) {
 			blobs = append(blobs, writer.push(newBlob(seed, 20*largeBytes)))
 		}
 		writer.gc()
 		cold := startAmong(t, writer.store, outranked{})
-		if cold.serves(blobs[1]); cold.rangeReadBytes() != 20 || len(cold.files()) > 0 {
-			t.Errorf("it has hauled %d, and has the files %v", cold.rangeReadBytes(), cold.files())
+		cold.serves(blobs[1])
+		if cold.rangeReadBytes() != 20 || len(cold.files()) > 0 {
+			t.Errorf("its range reads are %d, and has the files %v", cold.rangeReadBytes(), cold.files())
 		}
 		cold.checkEviction()
 	})
 }
 
-func TestPackThatIsHauledAgainAndAgainIsDownloaded(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+func TestPackWithManyRangeReadsIsDownloaded(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		before, release := reader.hold()
 		defer release()
@@ -110,13 +112,13 @@ func TestPackThatIsHauledAgainAndAgainIsDownloaded(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		if reader.rangeReadBytes() != 3 || len(reader.files()) != 1 {
-			t.Errorf("it has hauled %d times, and has the files %v", reader.rangeReadBytes(), reader.files())
+			t.Errorf("its range reads are %d times, and has the files %v", reader.rangeReadBytes(), reader.files())
 		}
 	})
 }
 
-func TestSlowRequestFindsFreightAfterItsPackIsSwept(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+func TestSlowRequestFindsALargeBlobAfterItsPackIsSwept(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		kept, garbage := writer.push(newBlob(1, 60*largeBytes/2)), writer.push(newBlob(2, 60*largeBytes/2))
 		objects, release := reader.hold()
 		defer release()
@@ -131,8 +133,8 @@ func TestSlowRequestFindsFreightAfterItsPackIsSwept(t *testing.T) {
 	})
 }
 
-func TestHaulOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+func TestRangeReadOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		for outage, want := range map[time.Duration]error{3 * time.Second: nil, time.Hour: replica.ErrUnconfirmed} {
 			reader.store.Intercept(nil)
 			b := writer.push(newBlob(byte(outage.Seconds()), largeBytes))
@@ -148,8 +150,8 @@ func TestHaulOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
 	})
 }
 
-func TestFreightThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+func TestLargeBlobThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		objects, release := reader.hold()
 		defer release()
@@ -165,7 +167,7 @@ func TestFreightThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
 }
 
 func TestSlowRequestReadsADeltaWhoseBaseHasBeenCollected(t *testing.T) {
-	withSkeletons(t, func(t *testing.T, writer, reader *server) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		base := writer.push(newBlob(1, largeBytes))
 		delta := writer.push(base.edited())
 		objects, release := reader.hold()

@@ -18,16 +18,17 @@ const (
 	// minBackgroundBytes is the size below which a pack is not worth slowing.
 	minBackgroundBytes = 1 << 20
 
-	// In a crowd, the last copy's parent sends a repack's output at minPaceBytesPerSecond,
-	// or as much faster as will have all that the copy lacks there within maxDistributionLag.
+	// With many replicas, the last one's parent sends a repack's output at
+	// minPaceBytesPerSecond, or as much faster as will have all that the replica lacks
+	// there within maxDistributionLag.
 	minPaceBytesPerSecond = 5 << 20
 	maxDistributionLag    = 20 * time.Second
 )
 
-// backgroundPaceLocked returns the pace for a pack that others stand in for. Hundreds of copies
+// backgroundPaceLocked returns the pace for a pack that others stand in for. Hundreds of replicas
 // share machines, disks and switches, and together would take it at gigabytes a
 // second. Each level of the tree has twice as many as the one above, so it gets half
-// the pace, and the whole crowd takes the pack in one low, even stream.
+// the pace, and all of them take the pack in one low, even stream.
 func (c *Replica) backgroundPaceLocked() int64 {
 	peers := c.set.config.Peers
 	warmPeers := peers.WarmPeers(string(c.repo))
@@ -42,8 +43,8 @@ func lastPace(missingBytes int64) int64 {
 	return max(minPaceBytesPerSecond, packFanout*missingBytes/int64(maxDistributionLag/time.Second))
 }
 
-// DistributionLag returns how much longer a repack's output takes to reach every copy, for
-// there being many. The upper levels of the tree take as long in all as the last.
+// DistributionLag returns how much longer a repack's output takes to reach every replica
+// when there are many. The upper levels of the tree take as long in all as the last.
 func (c *Replica) DistributionLag(bytes int64) time.Duration {
 	if c.otherReplicas() < manyReplicas {
 		return 0
@@ -55,7 +56,7 @@ func timeAt(bytes, bytesPerSecond int64) time.Duration {
 	return time.Duration(float64(bytes) / float64(bytesPerSecond) * float64(time.Second))
 }
 
-// A pacer spreads out the sending of packs. Every copy asks for one at
+// A pacer spreads out the sending of packs. Every replica asks for one at
 // the same moment, and at full speed they would fill the queues in which records
 // and commits wait too.
 type pacer struct {

@@ -9,7 +9,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 )
 
-// placed is a server that has a place among the copies of every repository.
+// placed is a server that has a place among the replicas of every repository.
 type placed struct {
 	alone
 	place, set int
@@ -34,7 +34,7 @@ func TestPaceFallsDownTheTreeAndRisesWithTheBacklog(t *testing.T) {
 		{placed{place: 399, set: 400}, 6, 1, 96},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := newCopies(t, buckettest.NewMemory(), test.peers).Open(peerRepo)
+			c := newSet(t, buckettest.NewMemory(), test.peers).Open(peerRepo)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.pending = []*localPack{{link: bucket.Link{Size: test.missingMiB << 20}}}

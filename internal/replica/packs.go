@@ -17,10 +17,10 @@ import (
 var ErrSuperseded = errors.New("pack has been replaced")
 
 // A localPack is one of the state's packs, here or on its way. Its fields belong
-// to the copy's lock, but file never changes once it is set.
+// to the replica's lock, but file never changes once it is set.
 type localPack struct {
 	localFile
-	// link is what the copy holds: the pack, or only its skeleton, if that is set.
+	// link is what the replica holds: the pack, or its partial pack if partial is set.
 	link    bucket.Link
 	partial *partial
 	file    *pack.File
@@ -34,12 +34,13 @@ type localPack struct {
 	// liveIn is the generation in which the pack was last seen live.
 	liveIn    wal.Generation
 	condemned bool
-	// successors, for a leftover, is live packs that together took over its objects.
+	// successors, for a superseded pack, are the live packs that took over its objects.
 	successors []*localPack
 
 	stopDownload context.CancelFunc
-	// promoted ends once a request is waiting for the pack. It is nil if that
-	// would change nothing, as for a pack too large to take from the bucket.
+	// promoted ends once a request is waiting for the pack, which moves the download to
+	// the foreground. It is nil if that would change nothing, as for a pack too large to
+	// take from the bucket.
 	promoted     context.Context
 	promote      context.CancelFunc
 	dropped      bool
@@ -77,13 +78,13 @@ func (o *objects) missingBytes() (total int) {
 	return total
 }
 
-// localFiles is the files that a copy holds.
+// localFiles is the files that a replica has.
 //
-// A repack must never make a request wait, so the packs that it replaces stay on
-// as leftovers until its outputs have arrived. But only the listed packs say that an
-// object exists, so a leftover stays only while all of its objects are sure to be in
-// live ones. Within a generation they are, unless it was condemned. Once the
-// generation closes, they are only if all of its heirs are still live.
+// A repack must never make a request wait, so the packs that it replaces are kept, as
+// superseded packs, until its outputs have arrived. But only the listed packs say that an
+// object exists, so a superseded pack is kept only while all of its objects are sure to be
+// in live ones. Within a generation they are, unless it was condemned. Once the generation
+// closes, they are only if all of its successors are still live.
 type localFiles struct {
 	objects
 	// of is the state for which objects was computed.
@@ -96,7 +97,7 @@ type localFiles struct {
 	foreground  foregroundBudget
 	// packWaiters counts the requests that are waiting for a download.
 	packWaiters atomic.Int64
-	// downloadFailure is the last that came after [downloadPatience] had run out.
+	// downloadFailure is the last that came after [downloadFailureGrace] had run out.
 	downloadFailure  error
 	downloadFailures int
 	// added is the live packs that the sets do not have yet.
@@ -106,12 +107,12 @@ type localFiles struct {
 	filesChanged, setsChanged bool
 }
 
-// listPacksLocked brings the holdings in step with a state.
+// listPacksLocked brings the local files in step with a state.
 func (c *Replica) listPacksLocked(state *wal.State, inline map[string][]byte) {
 	old := c.of
 	c.of = state
 	if old != nil && !state.Continues(old) {
-		old = nil // What the copy holds may be of another log, and stands in for nothing.
+		old = nil // The local packs may be of another log, so none can stand in for a listed one.
 	}
 	if old != nil && old.Generation == state.Generation && old.Born == state.Born &&
 		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
@@ -155,7 +156,8 @@ func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 	for _, listed := range c.of.Packs {
 		name := listed.Link.Name()
 		p := unlisted[name]
-		if delete(unlisted, name); p == nil {
+		delete(unlisted, name)
+		if p == nil {
 			p = c.newPackLocked(listed, inline)
 			fresh = append(fresh, p)
 		}
@@ -169,9 +171,11 @@ func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 		}
 	}
 	for _, p := range local {
+		arrivesSoon := p.promote != nil && p.pushed
+		sameRepository := old != nil && old.Born == c.of.Born
 		switch {
 		case unlisted[p.name] == nil:
-		case p.file == nil && (p.promote == nil || !p.pushed) || old == nil || old.Born != c.of.Born:
+		case !sameRepository, p.file == nil && !arrivesSoon:
 			c.dropPackLocked(p)
 		default:
 			c.superseded = append(c.superseded, p)
@@ -198,8 +202,9 @@ func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 	c.setsChanged = true
 }
 
-// renewSupersededLocked carries into a new generation the leftovers whose heirs live on.
-// Else every push would wait for a download whenever a generation closes.
+// renewSupersededLocked keeps, in a new generation, the superseded packs whose successors
+// are all live. Otherwise every push would wait for a download whenever a generation
+// closes.
 func (c *Replica) renewSupersededLocked(from wal.Generation) {
 	lost := func(successor *localPack) bool { return successor.condemned || successor.liveIn != c.of.Generation }
 	for _, p := range c.superseded {
@@ -291,7 +296,7 @@ func (c *Replica) sortFilesLocked() (all, live []*pack.File) {
 	return all, live
 }
 
-// pinFilesLocked returns a pin on every mapped file that the copy holds.
+// pinFilesLocked returns a pin on every mapped file that the replica holds.
 func (c *Replica) pinFilesLocked() *pin {
 	if c.current != nil && !c.filesChanged {
 		return c.current.pin.retain()

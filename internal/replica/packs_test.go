@@ -20,7 +20,8 @@ func TestRefsAreServedWithNoPack(t *testing.T) {
 		downloads := reader.count(packReads)
 		snap := reader.confirm()
 		defer snap.Release()
-		if synctest.Wait(); snap.RefCount != 1 || downloads.Load() > 0 {
+		synctest.Wait()
+		if snap.RefCount != 1 || downloads.Load() > 0 {
 			t.Fatalf("%d refs cost %d downloads", snap.RefCount, downloads.Load())
 		}
 	})
@@ -36,7 +37,7 @@ func TestOnlyARequestThatNeedsAPackWaitsForIt(t *testing.T) {
 	})
 }
 
-func TestColdCopyTakesHugePacksAFewAtATime(t *testing.T) {
+func TestColdReplicaTakesHugePacksAFewAtATime(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		const packs, chunks = 20, 32
 		small := writer.push(newBlob(1, 100))
@@ -60,7 +61,7 @@ func TestColdCopyTakesHugePacksAFewAtATime(t *testing.T) {
 	})
 }
 
-func TestColdCopyTakesSmallPacksAFewAtATime(t *testing.T) {
+func TestColdReplicaTakesSmallPacksAFewAtATime(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		var blobs []blob
 		for seed := range byte(30) {
@@ -75,7 +76,8 @@ func TestColdCopyTakesSmallPacksAFewAtATime(t *testing.T) {
 		})
 		reader.confirm().Release()
 		reader.Preload()
-		if synctest.Wait(); begun.Load() == 0 || begun.Load() > 8 {
+		synctest.Wait()
+		if begun.Load() == 0 || begun.Load() > 8 {
 			t.Errorf("%d downloads at once", begun.Load())
 		}
 		close(held)
@@ -83,7 +85,7 @@ func TestColdCopyTakesSmallPacksAFewAtATime(t *testing.T) {
 	})
 }
 
-func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
+func TestReplicaThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		first := writer.push(newBlob(1, 100))
 		reader.serves(first)
@@ -91,7 +93,7 @@ func TestCopyThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 		writer.gc()
 		reader.serves(first, second)
 		if n := reader.metric("kedge_replica_restores_total"); n != 2 {
-			t.Fatalf("the copy was built %d times", n)
+			t.Fatalf("the replica was built %d times", n)
 		}
 	})
 }
@@ -114,7 +116,8 @@ func TestReplacedPacksAreServedUntilTheirSuccessorArrives(t *testing.T) {
 		writer.log(wal.Entry{Condemn: &wal.Condemn{}}) // The successor outlives the generation.
 		reader.serves(b)
 		letGo()
-		if synctest.Wait(); len(reader.files()) != 1 {
+		synctest.Wait()
+		if len(reader.files()) != 1 {
 			t.Fatalf("the disk holds %v", reader.files())
 		}
 	})
@@ -172,7 +175,8 @@ func TestSnapshotKeepsItsFilesThroughACollection(t *testing.T) {
 		if err := read(snap.Objects(t.Context()), b); err != nil {
 			t.Fatal(err)
 		}
-		if snap.Release(); len(writer.files()) > 0 {
+		snap.Release()
+		if len(writer.files()) > 0 {
 			t.Fatalf("the disk holds %v", writer.files())
 		}
 	})
@@ -264,7 +268,7 @@ func TestPackThatIsSweptOnItsWayIsGivenUp(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		reader.serves(writer.push(newBlob(1, 100)))
 		reader.Preload()
-		time.Sleep(2 * time.Second) // The copy is warm.
+		time.Sleep(2 * time.Second) // The replica is warm.
 		letGo := reader.holdBack(packReads)
 		garbage := writer.push(newBlob(2, largeBytes))
 		writer.log(wal.Entry{Condemn: &wal.Condemn{}})
@@ -277,7 +281,7 @@ func TestPackThatIsSweptOnItsWayIsGivenUp(t *testing.T) {
 		snap := reader.confirm()
 		defer snap.Release()
 		if !snap.Complete() {
-			t.Fatal("the copy is still waiting for a pack")
+			t.Fatal("the replica is still waiting for a pack")
 		}
 	})
 }

@@ -40,7 +40,7 @@ func (p onePeer) Stream(ctx context.Context, _ cluster.Member, _ string, body []
 	return io.NopCloser(&answer), err
 }
 
-func newCopies(t testing.TB, store bucket.Bucket, peers Peers) *Set {
+func newSet(t testing.TB, store bucket.Bucket, peers Peers) *Set {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
@@ -69,10 +69,10 @@ func TestPageComesFromTheBucketIfThePeerFails(t *testing.T) {
 			}
 		},
 		"lacks it": func(t *testing.T) func(context.Context, []byte, io.Writer) error {
-			holder := newCopies(t, buckettest.NewMemory(), nil)
-			holder.Open(peerRepo)
+			other := newSet(t, buckettest.NewMemory(), nil)
+			other.Open(peerRepo)
 			return func(ctx context.Context, body []byte, w io.Writer) error {
-				return holder.serveChunk(context.WithoutCancel(ctx), peer, body, w)
+				return other.serveChunk(context.WithoutCancel(ctx), peer, body, w)
 			}
 		},
 	} {
@@ -81,7 +81,7 @@ func TestPageComesFromTheBucketIfThePeerFails(t *testing.T) {
 			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPage), []byte("right"))
 			ctx, cancel := context.WithTimeout(t.Context(), 2*recordTimeout)
 			defer cancel()
-			data, err := newCopies(t, store, onePeer{answer: failure(t)}).Open(peerRepo).Fetch(ctx, link)
+			data, err := newSet(t, store, onePeer{answer: failure(t)}).Open(peerRepo).Fetch(ctx, link)
 			if string(data) != "right" {
 				t.Errorf("a peer that %s: %q, %v", name, data, err)
 			}
@@ -98,7 +98,7 @@ func recordMessage(key string) []byte {
 }
 
 func TestMessageThatComesRoundAgainIsNotPassedOn(t *testing.T) {
-	s := newCopies(t, buckettest.NewMemory(), nil)
+	s := newSet(t, buckettest.NewMemory(), nil)
 	child := s.feeds.join(peerRepo)
 	for _, message := range [][]byte{headMessage(), recordMessage("key")} {
 		for range 3 {
@@ -130,7 +130,7 @@ func TestWithheldHeadsEndWithTheLatest(t *testing.T) {
 }
 
 func TestChildThatFallsBehindIsCutOff(t *testing.T) {
-	s := newCopies(t, buckettest.NewMemory(), nil)
+	s := newSet(t, buckettest.NewMemory(), nil)
 	s.feeds.join(peerRepo)
 	for range maxQueuedMessages + 1 {
 		s.spreadRecord(peerRepo, wal.NewNonce().String(), []byte("record"))
@@ -144,14 +144,15 @@ func FuzzFeed(f *testing.F) {
 	f.Add(wal.AppendField(wal.AppendField(nil, recordMessage("key")), headMessage()))
 	f.Add(wal.AppendField(nil, commit.Head{}.AppendTo([]byte{messageHead})))
 	var stream []byte
-	s := newCopies(f, buckettest.NewMemory(), onePeer{answer: func(_ context.Context, _ []byte, w io.Writer) error {
+	s := newSet(f, buckettest.NewMemory(), onePeer{answer: func(_ context.Context, _ []byte, w io.Writer) error {
 		_, err := w.Write(stream)
 		return err
 	}})
 	s.Open(peerRepo)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer s.feeds.leave(peerRepo, s.feeds.join(peerRepo))
-		if stream = data; s.readFeed(t.Context(), peerRepo, peer) == nil {
+		stream = data
+		if s.readFeed(t.Context(), peerRepo, peer) == nil {
 			t.Fatal("a feed has ended well")
 		}
 	})
@@ -159,7 +160,7 @@ func FuzzFeed(f *testing.F) {
 
 func FuzzChunkRequest(f *testing.F) {
 	const content = "a recent file"
-	s := newCopies(f, buckettest.NewMemory(), nil)
+	s := newSet(f, buckettest.NewMemory(), nil)
 	s.Open(peerRepo)
 	for _, r := range []chunkRequest{{Repo: peerRepo, Key: "key", Offset: 2, Size: 6}, {Key: "key", Offset: 1<<63 - 1, Size: 2, Chunk: 1}} {
 		body, _ := json.Marshal(r)
@@ -170,7 +171,8 @@ func FuzzChunkRequest(f *testing.F) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		var answer bytes.Buffer
-		if s.serveChunk(ctx, peer, body, &answer); !bytes.Contains([]byte(content), answer.Bytes()) {
+		s.serveChunk(ctx, peer, body, &answer)
+		if !bytes.Contains([]byte(content), answer.Bytes()) {
 			t.Fatalf("%q is served", answer.Bytes())
 		}
 	})
@@ -185,7 +187,7 @@ func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
 				<-ctx.Done()
 				return ctx.Err()
 			}
-			c := newCopies(t, store, onePeer{answer: stuck}).Open(peerRepo)
+			c := newSet(t, store, onePeer{answer: stuck}).Open(peerRepo)
 			c.packWaiters.Store(int64(waiters))
 			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
@@ -196,14 +198,14 @@ func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
 	}
 }
 
-// A crowdedPeer is one of hundreds that hold every repository.
-type crowdedPeer struct{ onePeer }
+// A peerAmongMany is one of hundreds that hold every repository.
+type peerAmongMany struct{ onePeer }
 
-func (crowdedPeer) WarmPeers(string) []cluster.Member {
+func (peerAmongMany) WarmPeers(string) []cluster.Member {
 	return slices.Repeat([]cluster.Member{peer}, 400)
 }
 
-func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
+func TestRequestWaitsForAStuckPeerOnlyOnceEvenAmongManyReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
 		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 3*bucket.ChunkBytes))
@@ -215,7 +217,7 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenInACrowd(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}
-		c := newCopies(t, store, crowdedPeer{onePeer{answer: stuck}}).Open(peerRepo)
+		c := newSet(t, store, peerAmongMany{onePeer{answer: stuck}}).Open(peerRepo)
 		c.seed = peer
 		c.packWaiters.Store(1)
 		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
@@ -234,11 +236,11 @@ func (silentPeer) Ping(ctx context.Context, _ cluster.Member) error {
 	return ctx.Err()
 }
 
-func TestRequestHasNoPatienceWithAPeerThatIsCutOff(t *testing.T) {
+func TestRequestDoesNotWaitForAPeerThatIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
 		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 2*bucket.ChunkBytes))
-		c := newCopies(t, store, silentPeer{onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
+		c := newSet(t, store, silentPeer{onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
 			<-ctx.Done()
 			return ctx.Err()
 		}}}).Open(peerRepo)
@@ -252,11 +254,11 @@ func TestRequestHasNoPatienceWithAPeerThatIsCutOff(t *testing.T) {
 	})
 }
 
-// In a partition, many of the peers that a cold copy picks at random are silent.
-func TestCopyThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
+// In a partition, many of the peers that a cold replica picks at random are silent.
+func TestReplicaThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, asked := buckettest.NewMemory(), 0
-		c := newCopies(t, store, onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
+		c := newSet(t, store, onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
 			asked++
 			<-ctx.Done()
 			return ctx.Err()

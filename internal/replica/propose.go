@@ -11,19 +11,21 @@ import (
 )
 
 const (
-	// decideTimeout is how long an entry is pursued, with more for its bytes.
+	// decideTimeout is how long a proposer waits for a verdict, plus the time that the
+	// entry's bytes need at slowBytesPerSecond.
 	decideTimeout      = 12 * time.Second
 	slowBytesPerSecond = 1 << 20
 	// The index is read after firstPoll, and then every pollGap, in case the
 	// entry was committed by someone who cannot say so.
 	firstPoll = 200 * time.Millisecond
 	pollGap   = 100 * time.Millisecond
-	// submitGrace lets a forwarded call finish after the verdict has overtaken
-	// it, because cancelling a call costs its connection.
+	// submitGrace lets a forwarded call finish when the verdict has arrived before its
+	// answer, because cancelling a call closes its connection.
 	submitGrace = 50 * time.Millisecond
-	// maxStamps bounds how often a void entry is stamped anew.
+	// maxStamps bounds how often an entry is given a new id, when it comes back void.
 	maxStamps = 4
-	// agedPositions is how much of its window an entry may use up before it leaves.
+	// An entry is given a new id if the log moves on by agedPositions before it is
+	// submitted.
 	agedPositions = wal.Window / 16
 	// maxPrewriteBytes bounds a push that is sent to the committer twice.
 	maxPrewriteBytes = 2 * wal.MaxInlinePackBytes
@@ -37,7 +39,7 @@ var ErrUnknown = errors.New("the outcome is unknown")
 // returns its verdict. The entry applies only to the repository that base is of,
 // or, if base has none, to the next that is made.
 //
-// The verdict is always read from this copy's own state, which holds committed
+// The verdict is always read from this replica's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
 func (c *Replica) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Since = base.Position
@@ -57,16 +59,18 @@ func (c *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry
 		proposal, err := c.stamp(base, e)
 		if err == nil && prepare != nil {
 			c.prewrite(proposal)
-			// A long upload can outlast even the memory of its stamp. Nothing has been
-			// submitted, so the entry is free to take another.
-			if err, prepare = prepare(), nil; err == nil && c.hasAged(proposal.ID) {
+			// During a long upload the log may move so far that the id is void or
+			// forgotten. Nothing has been submitted, so it is safe to take another.
+			err, prepare = prepare(), nil
+			if err == nil && c.hasAged(proposal.ID) {
 				proposal, err = c.stamp(base, e)
 			}
 		}
 		if err != nil {
 			return wal.Verdict{}, err
 		}
-		if verdict, err = c.decide(ctx, proposal); err != nil {
+		verdict, err = c.decide(ctx, proposal)
+		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
 		if verdict.Code != wal.Void || named {
@@ -84,8 +88,8 @@ func (c *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	if e.ID == (wal.EntryID{}) {
 		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
 	}
-	// The log forgets old fingerprints, so the newest that is known to follow base
-	// stands for it.
+	// A state remembers only recent fingerprints, so the entry names the newest state that
+	// is known to continue base.
 	if c.current != nil && c.current.state.Continues(base) {
 		base = c.current.state
 	}
@@ -160,8 +164,7 @@ func (c *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head)
 	c.learnLocked(head)
 }
 
-// pollLocked reads the index now and then until it is stopped. Both calls are made
-// with the lock held.
+// pollLocked reads the index now and then until it is stopped. Stop needs the lock too.
 func (c *Replica) pollLocked() (stop func()) {
 	var (
 		timer   *time.Timer

@@ -27,7 +27,7 @@ func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {
 	})
 }
 
-func TestPresumedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
+func TestUnconfirmedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, s *server) {
 		defer s.holdBack(packReads)()
 		var last blob
@@ -38,12 +38,12 @@ func TestPresumedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 		defer s.holdBack(func(buckettest.Call) bool { return true })()
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		presumed, confirm, err := s.ConfirmOptimistically(ctx)
+		unconfirmed, confirm, err := s.ConfirmOptimistically(ctx)
 		if err != nil || confirm == nil {
-			t.Fatalf("nothing was presumed: %v", err)
+			t.Fatalf("the snapshot is not optimistic: %v", err)
 		}
-		defer presumed.Release()
-		if _, err := presumed.Live(ctx).Get(last.id()); !errors.Is(err, replica.ErrUnconfirmed) {
+		defer unconfirmed.Release()
+		if _, err := unconfirmed.Live(ctx).Get(last.id()); !errors.Is(err, replica.ErrUnconfirmed) {
 			t.Errorf("the wait ended with %v", err)
 		}
 	})

@@ -10,12 +10,12 @@ import (
 const (
 	maxRecentBytes = 16 << 20
 	// recentTime outlasts the gap between a busy repository's checkpoints, so a
-	// seed has the records that a cold copy must replay.
+	// seed has the records that a cold replica must replay.
 	recentTime = 15 * time.Second
 )
 
 // recentFiles holds small files that were just written or read, records above
-// all, for this server's copy and for peers that are a moment behind.
+// all, for this server's replica and for peers that are a moment behind.
 type recentFiles struct {
 	mu    sync.Mutex
 	byKey map[string][]byte

@@ -9,8 +9,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A replay reads ahead by at most this many records, and bytes. A cold copy of a
-// small repository reads all of its records in one round. A copy that has fallen
+// A replay reads ahead by at most this many records, and bytes. A cold replica of a
+// small repository reads all of its records in one round. A replica that has fallen
 // behind takes fewer, since hundreds may have, and each read needs a connection.
 const (
 	coldReadAheadRecords = 64
@@ -43,7 +43,8 @@ func (c *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 		for _, record := range records {
 			// The least weight keeps the channel from ever being full.
 			weight := min(readAheadBytes, max(record.Size, readAheadBytes/ahead))
-			if failure = budget.Acquire(ctx, weight); failure != nil {
+			failure = budget.Acquire(ctx, weight)
+			if failure != nil {
 				return
 			}
 			read := &recordRead{done: make(chan struct{}), weight: weight, record: record}
@@ -68,7 +69,8 @@ func (c *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 func (c *Replica) readRecord(ctx context.Context, read *recordRead) {
 	defer close(read.done)
 	var data []byte
-	if data, read.err = c.Fetch(ctx, read.record.Link(c.repo)); read.err == nil {
+	data, read.err = c.Fetch(ctx, read.record.Link(c.repo))
+	if read.err == nil {
 		read.entries, read.err = read.record.Decode(c.repo, data)
 	}
 }

@@ -11,31 +11,31 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// unlink takes away the files' names, without which they cannot be mended.
+// unlink takes away the files' names, without which they cannot be repaired.
 func (s *server) unlink() {
 	for _, path := range s.files() {
 		os.Remove(path)
 	}
 }
 
-func TestRottenPackIsMendedUnderItsReader(t *testing.T) {
+func TestCorruptPackIsRepairedUnderItsReader(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		reader.serves(b)
 		snap := reader.confirm()
 		defer snap.Release()
-		reader.rot()
+		reader.corrupt()
 		if err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b); err != nil {
 			t.Fatal(err)
 		}
 	})
 }
 
-func TestRottenPackIsFetchedAgain(t *testing.T) {
+func TestCorruptPackIsFetchedAgain(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		reader.serves(b)
-		reader.rot()
+		reader.corrupt()
 		reader.unlink()
 		snap := reader.confirm()
 		defer snap.Release()
@@ -57,7 +57,7 @@ func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
 		reader.serves(b)
 		clone := reader.confirm()
 		defer clone.Release()
-		reader.rot()
+		reader.corrupt()
 		reader.when(packReads, func(context.Context, func() error) error { return errStore })
 		err := read(clone.Objects(t.Context()), b)
 		chunks := reader.count(packReads)
@@ -66,7 +66,8 @@ func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
 		}
 		repaired := reader.confirm()
 		defer repaired.Release()
-		if must(repaired.Files(t.Context(), repaired.Packs)); chunks.Load() != 1 || len(reader.files()) != 1 {
+		must(repaired.Files(t.Context(), repaired.Packs))
+		if chunks.Load() != 1 || len(reader.files()) != 1 {
 			t.Errorf("%d chunks were fetched, into %v", chunks.Load(), reader.files())
 		}
 		if err := read(clone.Objects(t.Context()), b); err != nil {
@@ -91,28 +92,29 @@ func (s *server) list(begun func()) (n int, failure error) {
 	snap := s.confirm()
 	defer snap.Release()
 	for _, err := range snap.Refs.Scan("", "") {
-		if n, failure = n+1, err; n == 1 {
+		n, failure = n+1, err
+		if n == 1 {
 			begun()
 		}
 	}
 	return n, failure
 }
 
-func TestRottenRefTableIsMendedUnderAListing(t *testing.T) {
+func TestCorruptRefTableIsRepairedUnderAListing(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		bulk := writer.pushManyRefs()
-		n, err := reader.list(reader.rot)
+		n, err := reader.list(reader.corrupt)
 		if repairs := reader.metric("kedge_replica_repairs_total"); err != nil || n != len(bulk.Updates)+1 || repairs != 1 {
 			t.Fatalf("%d refs are listed, with %d repairs: %v", n, repairs, err)
 		}
 	})
 }
 
-func TestRottenRefTableIsFetchedAgain(t *testing.T) {
+func TestCorruptRefTableIsFetchedAgain(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		bulk := writer.pushManyRefs()
 		ruin := func() {
-			reader.rot()
+			reader.corrupt()
 			reader.unlink()
 		}
 		if _, err := reader.list(ruin); !reader.Repair(err) {
@@ -122,7 +124,7 @@ func TestRottenRefTableIsFetchedAgain(t *testing.T) {
 			t.Fatalf("%d refs are listed", n)
 		}
 
-		// Damage that applying an entry runs into is mended with no caller's help.
+		// Damage that applying an entry runs into is repaired with no caller's help.
 		ruin()
 		for i := range bulk.Updates {
 			u := &bulk.Updates[i]

@@ -20,32 +20,32 @@ import (
 type Replica struct {
 	set  *Set
 	repo wal.Repo
-	// ctx ends when the copy is dropped.
+	// ctx ends when the replica is dropped.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// served is what fetches remember of each other's work.
+	// served caches work that fetches can share.
 	served upload.Cache
 	// packReads holds a token for each small pack that is coming from the bucket.
 	packReads chan struct{}
 	// smallDownloads holds one for each pack that is coming into memory, from anywhere.
 	smallDownloads chan struct{}
 
-	// These three belong to copies.mu.
+	// These three are guarded by set.mu.
 	users       int
 	idleSince   time.Time
 	idleElement *list.Element
-	// costly says that the copy is large or busy, and costly to build again.
+	// costly says that the replica is large or busy, so evicting it would cost much.
 	costly atomic.Bool
 
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.
 	head commit.Head
-	// current is the copy's content, or nil before it is built. Its head is never
+	// current is the replica's content, or nil before it is built. Its head is never
 	// later than head.
 	current *readState
-	// waiters are looked at whenever view or failure changes.
+	// waiters are checked whenever current or failure changes.
 	waiters []*waiter
-	// failure is why the copy last could not advance. Failures counts them.
+	// failure is why the replica last could not advance. Failures counts them.
 	failure  error
 	failures int
 
@@ -69,22 +69,22 @@ func (c *Replica) Repo() wal.Repo { return c.repo }
 // TempDir returns a folder for scratch files.
 func (c *Replica) TempDir() string { return c.set.config.Cache.TempDir() }
 
-// spawnLocked runs background work, unless the copy has been dropped.
+// spawnLocked runs background work, unless the replica has been dropped.
 func (c *Replica) spawnLocked(work func()) {
 	if c.ctx.Err() == nil {
 		c.set.work.Go(work)
 	}
 }
 
-// A waiter is a goroutine that sleeps until done holds.
+// A waiter is a goroutine that sleeps until done returns true.
 type waiter struct {
 	done  func() bool
 	woken chan struct{}
 	gone  bool
 }
 
-// notifyLocked wakes those whose wait is over. Under load thousands are waiting, and if
-// each woke to see for itself, the lock would pass too slowly.
+// notifyLocked wakes the waiters whose condition is true. Under load thousands are
+// waiting, and waking them all to check for themselves would swamp the lock.
 func (c *Replica) notifyLocked() {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
 		if !w.gone && !w.done() {
@@ -95,9 +95,9 @@ func (c *Replica) notifyLocked() {
 	})
 }
 
-// waitLocked lets go of the lock until a change at which done is true, though it may no
-// longer be by the time wait returns. Done is called with the lock held. Every
-// change comes from storage in the end, so wait fails if that is down.
+// waitLocked releases the lock until a change makes done true, though it may be false
+// again by the time waitLocked returns. Done is called with the lock held. Every change
+// comes from storage in the end, so the wait fails if that is down.
 func (c *Replica) waitLocked(ctx context.Context, done func() bool) error {
 	w := &waiter{done: done, woken: make(chan struct{})}
 	c.waiters = append(c.waiters, w)
@@ -118,7 +118,7 @@ func (c *Replica) waitLocked(ctx context.Context, done func() bool) error {
 	}
 }
 
-// Await returns a snapshot whose state satisfies ready, as soon as the copy has
+// Await returns a snapshot whose state satisfies ready, as soon as the replica has
 // one. It does not confirm that the snapshot is fresh. Ready must be quick.
 func (c *Replica) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
 	return c.await(ctx, func(v *readState) bool { return ready(v.state) })
@@ -176,7 +176,7 @@ func (c *Replica) resetLocked() {
 	c.startAdvanceLocked()
 }
 
-// tick does what is due at most once a second.
+// tick does the replica's periodic work.
 func (c *Replica) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -185,7 +185,7 @@ func (c *Replica) tick() {
 	c.updateFeedLocked()
 }
 
-// drop frees all that the copy holds. Snapshots keep their own files.
+// drop frees all that the replica holds. Snapshots keep their own files.
 func (c *Replica) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

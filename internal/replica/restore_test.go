@@ -40,7 +40,7 @@ func (s *server) lacks(b blob) {
 	}
 }
 
-func TestWarmCopyFollowsARestoredLog(t *testing.T) {
+func TestWarmReplicaFollowsARestoredLog(t *testing.T) {
 	for pushes := range 5 {
 		t.Run(fmt.Sprint(pushes, " pushes later"), func(t *testing.T) {
 			inWorld(t, func(t *testing.T, writer, reader *server) {

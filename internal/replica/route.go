@@ -23,15 +23,15 @@ const (
 	// waitedTimeout cuts that short while a request is waiting for packs. The peer
 	// may be paused, or be waiting itself on storage that it cannot reach.
 	waitedTimeout = 3 * time.Second
-	// backOffTime is how long a copy leaves peers alone after one was too slow.
+	// backOffTime is how long a replica leaves peers alone after one was too slow.
 	backOffTime = time.Second
 	// longBackOffTime is the same for a peer that kept a request waiting for a pack.
 	longBackOffTime = 10 * time.Second
 )
 
 // A route says whom to ask for a chunk, how, and when to ask the bucket instead.
-// What one copy does here, hundreds do at the same moment, and together they can
-// swamp the bucket. So a copy is only impatient about what a request waits for.
+// What one replica does here, hundreds do at the same moment, and together they can
+// swamp the bucket. So timeouts are short only for what a request waits for.
 type route struct {
 	chunkRequest
 	peer    cluster.Member
@@ -44,7 +44,7 @@ func is(link bucket.Link, kind wal.Kind) bool { return strings.HasSuffix(link.Ke
 
 func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
 
-// isLog reports whether a file is one that a copy needs in order to catch up.
+// isLog reports whether a file is one that a replica needs in order to catch up.
 func isLog(link bucket.Link) bool { return isRecord(link) || is(link, wal.KindPage) }
 
 // route reports false if no peer is likely to have the chunk.
@@ -54,7 +54,7 @@ func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
 	r := route{chunkRequest: chunkRequest{Repo: c.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
 	r.peer = c.sourceLocked(link)
 	r.Seeded = !c.warm && r.peer == c.seed
-	// A parent has no use for the pages, memory and history that a cold copy reads,
+	// A parent has no use for the pages, memory and history that a cold replica reads,
 	// and a wait for each of those in turn would add seconds to a cold start.
 	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
 	if is(link, wal.KindPack) {
@@ -68,9 +68,9 @@ func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
 	default:
 		r.timeout = fileTimeout
 	}
-	backingOff := time.Now().Before(c.backOffUntil) && r.timeout <= c.backOffWithin ||
-		time.Now().Before(c.packBackOffUntil) && c.packWaiters.Load() > 0
-	return r, r.peer.Name != "" && !backingOff
+	backingOff := time.Now().Before(c.backOffUntil) && r.timeout <= c.backOffWithin
+	backingOffForPacks := time.Now().Before(c.packBackOffUntil) && c.packWaiters.Load() > 0
+	return r, r.peer.Name != "" && !backingOff && !backingOffForPacks
 }
 
 // urgencyLocked returns the pace at which a pack should come, and what may end the wait
@@ -111,8 +111,8 @@ func (c *Replica) sourceLocked(link bucket.Link) (peer cluster.Member) {
 	return peer
 }
 
-// giveUpIfAwaited ends a patient call once it is keeping a request waiting.
-// A peer that is paused or cut off gets no patience at all.
+// giveUpIfAwaited ends a call with a long timeout once it is keeping a request waiting. A
+// peer that is paused or cut off is given up at once.
 func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 	for deadline := time.Now().Add(c.parentTimeout()); clock.Sleep(ctx, retryPause); {
 		if c.packWaiters.Load() > 0 && c.backOffForPacks(r, !time.Now().Before(deadline) || !c.set.watchdog.Alive(r.peer)) {
@@ -143,7 +143,7 @@ func (c *Replica) tooSlow(r route) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.warm && !r.Seeded {
-		// The copy is being built for a request that could not be relayed. It asks
+		// The replica is being built for a request that could not be relayed. It asks
 		// peers at random, and in a partition each file might meet another bad one.
 		c.backOffUntil, c.backOffWithin = time.Now().Add(longBackOffTime), longChunkTimeout
 		return

@@ -1,18 +1,19 @@
-// Package replica keeps this server's copies of repositories.
+// Package replica keeps this server's replicas: its cached repositories. Start reading at
+// [Set.Open] and [Replica.Confirm].
 //
-// A copy is a cache of the log, and is trusted no further than that. Every
-// request first waits for a read of the index (confirm.go), brings the copy up
-// to it (advance.go), and then works on an immutable [Snapshot] with no lock
-// held. Every byte that a copy holds is pinned by a hash that chains from that
-// index, so it may come from a peer, an old disk or the bucket (fetch.go).
+// A replica is a cache of the log, and is never assumed to be current. Every request first
+// waits for a read of the index (confirm.go), brings the replica up to it (advance.go),
+// and then works on an immutable [Snapshot] with no lock held. A write is proposed to the
+// log, and its verdict is read back from the replica (propose.go). Every byte of a replica
+// is checked against a hash that chains from the index, so it may come from a peer, an old
+// disk or the bucket (fetch.go).
 //
-// A copy of a busy repository has records streamed to it as they are written
-// (feed.go), so the read usually finds nothing left to do. Applying a push
-// inflates nothing and makes no file: its pack comes with its own index. Large
-// packs arrive in the background, and only a request that needs one waits for
-// it (packs.go).
+// A replica of a busy repository has records streamed to it as they are written (feed.go),
+// so the read usually finds nothing left to do. Applying a push inflates nothing and makes
+// no file: its pack comes with its own index. Large packs arrive in the background, and
+// only a request that needs one waits for it (packs.go).
 //
-// A copy that nobody uses is dropped, and then nothing of it remains.
+// A replica that nobody uses is dropped, and then nothing of it remains.
 package replica
 
 import (
@@ -35,16 +36,16 @@ import (
 )
 
 const (
-	// Idle copies are dropped early, oldest first, while there are more than
+	// Idle replicas are dropped early, oldest first, while there are more than
 	// maxReplicas or they hold more than maxHeapBytes of small files.
 	maxReplicas  = 4096
 	maxHeapBytes = 96 << 20
-	// objectCacheBytes bounds the inflated objects of all copies together.
+	// objectCacheBytes bounds the inflated objects of all replicas together.
 	objectCacheBytes = 32 << 20
 	tickInterval     = time.Second
 )
 
-// Peers is what copies need of a [cluster.Cluster].
+// Peers is what replicas need of a [cluster.Cluster].
 type Peers interface {
 	commit.Peers
 	cluster.Pinger
@@ -56,26 +57,26 @@ type Peers interface {
 	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
 }
 
-// Config is what Copies depends on. Only Bucket and Cache are required.
+// Config is what a Set depends on. Only Bucket and Cache are required.
 type Config struct {
 	Bucket bucket.Bucket
 	Cache  *cache.Cache
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
-	// IdleAfter is how long an unused copy is kept. The default is ten minutes.
+	// IdleAfter is how long an unused replica is kept. The default is ten minutes.
 	IdleAfter time.Duration
-	// FullReplicas is how many of a repository's copies download its large blobs
-	// unasked. The default is [DefaultFullReplicas].
+	// FullReplicas is how many of a repository's replicas download its large blobs before
+	// any request reads them. The default is [DefaultFullReplicas].
 	FullReplicas int
-	// OnCommit hears of each swap that this server wins. It must not block.
+	// OnCommit is called for each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, recordBytes int64)
-	// Now dates entries.
+	// Now gives the time that is written in entries.
 	Now     func() time.Time
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
 
-// Set is all the copies on one server.
+// Set is all the replicas on one server.
 type Set struct {
 	config Config
 	// storage is config.Bucket.
@@ -89,7 +90,7 @@ type Set struct {
 	pacer      pacer
 	seeded     seeded
 	metrics    metrics
-	// heapBytes is the size of the files that copies keep in memory.
+	// heapBytes is the size of the files that replicas keep in memory.
 	heapBytes atomic.Int64
 
 	ctx, feeding      context.Context
@@ -98,12 +99,12 @@ type Set struct {
 
 	mu     sync.Mutex
 	byRepo map[wal.Repo]*Replica
-	// The copies that nobody has open, the longest idle first. Dear ones stand
-	// apart, so that a flood of small repositories cannot push them out.
+	// The replicas that nobody has open, the longest idle first. Costly ones have a list
+	// of their own, so that a flood of small repositories cannot push them out.
 	idle, idleCostly list.List
 }
 
-// New returns an empty set of copies, which answers its peers' calls.
+// New returns an empty set of replicas, which answers its peers' calls.
 func New(config Config) *Set {
 	if config.Peers == nil {
 		config.Peers = alone{}
@@ -139,7 +140,7 @@ func New(config Config) *Set {
 	return s
 }
 
-// Close stops all background work and drops every copy.
+// Close stops all background work and drops every replica.
 func (s *Set) Close() {
 	s.stop()
 	s.commits.Close()
@@ -152,7 +153,7 @@ func (s *Set) Close() {
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
-// Open returns the copy of a repository, which may be empty and of a repository
+// Open returns the replica of a repository, which may be empty and of a repository
 // that does not exist. It does no I/O. The caller must Close it.
 func (s *Set) Open(repo wal.Repo) *Replica {
 	s.mu.Lock()
@@ -170,11 +171,12 @@ func (s *Set) Open(repo wal.Repo) *Replica {
 	return c
 }
 
-// Close ends a use of the copy.
+// Close ends a use of the replica.
 func (c *Replica) Close() {
 	s := c.set
 	s.mu.Lock()
-	if c.users--; c.users == 0 {
+	c.users--
+	if c.users == 0 {
 		idle := &s.idle
 		if c.costly.Load() {
 			idle = &s.idleCostly
@@ -183,11 +185,12 @@ func (c *Replica) Close() {
 	}
 	s.mu.Unlock()
 	s.evict(&s.idle, func(oldest *Replica) bool {
-		return len(s.byRepo) > maxReplicas || oldest != c && s.heapBytes.Load() > maxHeapBytes
+		overHeap := oldest != c && s.heapBytes.Load() > maxHeapBytes
+		return len(s.byRepo) > maxReplicas || overHeap
 	})
 }
 
-// evict drops idle copies, oldest first, for as long as should says so. Should
+// evict drops idle replicas, oldest first, for as long as should says so. Should
 // runs with the lock held.
 func (s *Set) evict(idle *list.List, should func(oldest *Replica) bool) {
 	for {
@@ -208,7 +211,7 @@ func (s *Set) evict(idle *list.List, should func(oldest *Replica) bool) {
 }
 
 // evictOldest makes room on the disk, and reports whether there was an idle
-// copy other than keep to take it from.
+// replica other than keep to take it from.
 func (s *Set) evictOldest(keep *Replica) (evicted bool) {
 	first := func(oldest *Replica) bool {
 		should := !evicted && oldest != keep
@@ -220,7 +223,7 @@ func (s *Set) evictOldest(keep *Replica) (evicted bool) {
 	return evicted
 }
 
-// peek returns the copy of a repository if there is one, without using it.
+// peek returns the replica of a repository if there is one, without using it.
 func (s *Set) peek(repo wal.Repo) *Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -237,7 +240,8 @@ func (s *Set) all() []*Replica {
 	return set
 }
 
-// tick is the one goroutine and timer that all copies share.
+// tick does the periodic work of all replicas, which have no goroutine or timer of their
+// own.
 func (s *Set) tick() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -267,7 +271,7 @@ func (s *Set) tick() {
 	}
 }
 
-// committed hears of a swap that this server has won.
+// committed tells replicas and peers of a swap that this server has won.
 func (s *Set) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
 	s.spreadOwnHead(repo, head)
 	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))

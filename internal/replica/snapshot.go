@@ -45,7 +45,7 @@ func (p *pin) release() {
 	}
 }
 
-// publishLocked makes a step the copy's view.
+// publishLocked makes a step the replica's read state.
 func (c *Replica) publishLocked(next step) {
 	if next.tables != nil {
 		c.setTablesLocked(next.tables)
@@ -69,7 +69,7 @@ func (c *Replica) setCurrentLocked(v *readState) {
 	c.notifyLocked()
 }
 
-// A Snapshot is a repository at one position. Nothing that happens to the copy
+// A Snapshot is a repository at one position. Nothing that happens to the replica
 // or the log changes it, or takes its files away, until it is released.
 type Snapshot struct {
 	*wal.State
@@ -185,7 +185,8 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		for c.current == nil || c.current.arrivals == seen.arrivals && !c.current.covers(s.Position) {
+		progressed := func() bool { return c.current.arrivals != seen.arrivals || c.current.covers(s.Position) }
+		for c.current == nil || !progressed() {
 			if err := c.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}
@@ -221,7 +222,8 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 			files[i] = p.file
 			continue
 		}
-		for c.current == nil || p != nil && p.file == nil && !p.dropped {
+		downloading := func() bool { return p != nil && p.file == nil && !p.dropped }
+		for c.current == nil || downloading() {
 			if err := c.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}

@@ -12,17 +12,17 @@ type Role string
 
 // The roles.
 const (
-	Primary  Role = "primary"  // commits, and does the upkeep
+	Primary  Role = "primary"  // commits, and does the maintenance
 	Follower Role = "follower" // is fed records as they are written
 	Relay    Role = "relay"    // is cold, and passes requests to a warm server
 	Resting  Role = "resting"  // catches up when it is next asked
 )
 
-// A Status is how one copy is doing, for people to look at.
+// A Status is how one replica is doing, for people to look at.
 type Status struct {
 	Repo wal.Repo
 	Role Role
-	// Position is how far the copy has applied the log, and Known is how far it
+	// Position is how far the replica has applied the log, and Known is how far it
 	// has heard that the log goes.
 	Position, Known wal.Position
 	// Parent names the server that feeds a follower.
@@ -31,7 +31,7 @@ type Status struct {
 	active time.Time
 }
 
-// Statuses describes up to limit copies, those that changed or relayed last.
+// Statuses describes up to limit replicas, those that changed or relayed last.
 func (s *Set) Statuses(limit int) []Status {
 	var all []Status
 	for _, c := range s.all() {

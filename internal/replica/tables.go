@@ -18,13 +18,14 @@ type localTable struct {
 	table *refs.Table
 }
 
-// loadTables opens tables, and uses those that the copy has. The result is not
+// loadTables opens tables, and uses those that the replica has. The result is not
 // nil, and the caller must release it.
 func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
 	tables := make([]*localTable, len(links))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, link := range links {
-		if tables[i] = c.shareTable(link); tables[i] != nil {
+		tables[i] = c.shareTable(link)
+		if tables[i] != nil {
 			continue
 		}
 		group.Go(func() error {
@@ -33,7 +34,8 @@ func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*local
 				return err
 			}
 			tables[i] = &localTable{localFile: file}
-			if tables[i].table, err = refs.OpenTable(file.data); err != nil {
+			tables[i].table, err = refs.OpenTable(file.data)
+			if err != nil {
 				file.discard()
 			} else if file.mapped != nil {
 				tables[i].table.Repair = func() bool { return c.repairInPlace(file.mapped) }
@@ -51,7 +53,8 @@ func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*local
 // inheritTables gives a state that has just been forked its parent's refs.
 func (c *Replica) inheritTables(ctx context.Context, next *step) (err error) {
 	releaseTables(next.tables)
-	if next.tables, err = c.loadTables(ctx, next.state.Tables); err == nil {
+	next.tables, err = c.loadTables(ctx, next.state.Tables)
+	if err == nil {
 		next.state.OpenTables(opened(next.tables))
 	}
 	return err
@@ -94,7 +97,7 @@ func (c *Replica) setTablesLocked(tables []*localTable) {
 // can see, so the checkpoint is downloaded off to the side.
 type rebasing struct {
 	loadingRebase bool
-	// rebase is loaded, and waits for the goroutine that advances the copy.
+	// rebase is loaded, and waits for the goroutine that advances the replica.
 	rebase *rebase
 }
 
@@ -103,7 +106,7 @@ type rebase struct {
 	tables   []*localTable
 }
 
-// startRebaseLocked is called, with the lock held, for each new read state.
+// startRebaseLocked is called for each new read state.
 func (c *Replica) startRebaseLocked() {
 	checkpoint := c.current.head.Index.Checkpoint
 	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.current.state.Base {
@@ -116,7 +119,8 @@ func (c *Replica) startRebaseLocked() {
 			r   rebase
 			err error
 		)
-		if r.manifest, err = checkpoint.Manifest(c.ctx, c.Fetch); err == nil {
+		r.manifest, err = checkpoint.Manifest(c.ctx, c.Fetch)
+		if err == nil {
 			r.tables, err = c.loadTables(c.ctx, r.manifest.Tables)
 		}
 		if err != nil {

@@ -16,25 +16,25 @@ const (
 	seedCall = "seed"
 
 	// A server that has relayed warmRequests requests, with no gap as long as
-	// demandGap, builds a copy of its own. So copies follow the load.
+	// demandGap, builds a replica of its own. So replicas follow the load.
 	warmRequests = 8
 	demandGap    = time.Minute
 
-	// A server seeds maxSeeded cold copies at a time. One that has asked for
+	// A server seeds maxSeeded cold replicas at a time. One that has asked for
 	// nothing for seedIdleTime has finished, or has gone.
 	maxSeeded    = 2
 	seedIdleTime = time.Second
-	// A cold copy asks for a seed at most once in seekGap.
+	// A cold replica asks for a seed at most once in seekGap.
 	seekGap = 500 * time.Millisecond
 )
 
 var errSeeding = errors.New("seeding others")
 
-// warming is a cold copy's way to becoming warm. It relays requests until there
-// have been enough to deserve a copy, and then until a warm peer agrees to be its
+// warming is a cold replica's way to becoming warm. It relays requests until there
+// have been enough to deserve a replica, and then until a warm peer agrees to be its
 // seed. If hundreds downloaded at once, none would finish soon, and the few warm
 // servers would be too busy to answer what they relay. Taking turns, the warm
-// copies triple each time.
+// replicas triple each time.
 type warming struct {
 	relayed             int
 	lastRelay, lastSeek time.Time
@@ -42,8 +42,8 @@ type warming struct {
 	seed cluster.Member
 }
 
-// Relay returns a peer that should answer a request in this copy's stead, if the
-// copy is cold and the peer's is warm. It is none of those already tried.
+// Relay returns a peer that should answer a request for this replica, if the
+// replica is cold and the peer's is warm. It is none of those already tried.
 func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,7 +58,8 @@ func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
 		c.relayed = 0
 	}
 	c.lastRelay = time.Now()
-	if c.relayed++; c.relayed >= warmRequests && time.Since(c.lastSeek) > seekGap {
+	c.relayed++
+	if c.relayed >= warmRequests && time.Since(c.lastSeek) > seekGap {
 		c.lastSeek = time.Now()
 		if !c.downloading {
 			c.spawnLocked(func() { c.seek(peer) })
@@ -90,14 +91,14 @@ func (c *Replica) anyWarmPeer(except ...cluster.Member) cluster.Member {
 	return cluster.Member{}
 }
 
-// hasSeed reports whether the copy has joined others, and may soon be a seed itself.
+// hasSeed reports whether the replica has joined others, and may soon be a seed itself.
 func (c *Replica) hasSeed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.seed.Name != ""
 }
 
-// seek starts to build the copy, if the peer will be its seed.
+// seek starts to build the replica, if the peer will be its seed.
 func (c *Replica) seek(peer cluster.Member) {
 	ctx, cancel := context.WithTimeout(c.ctx, seekGap)
 	defer cancel()
@@ -111,7 +112,7 @@ func (c *Replica) seek(peer cluster.Member) {
 	c.nextReadLocked()
 }
 
-// seeded is the cold copies that download from this server, with the time at
+// seeded is the cold replicas that download from this server, with the time at
 // which each was last served.
 type seeded struct {
 	mu     sync.Mutex

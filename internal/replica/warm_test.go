@@ -34,20 +34,20 @@ func TestSeedTakesAFewAtATimeAndForgetsThoseThatStopAsking(t *testing.T) {
 	})
 }
 
-// The cold copy knows the index already, so no read of it brings news.
-func TestDemandWarmsACopyThoughNobodyPushes(t *testing.T) {
+// The cold replica knows the index already, so no read of it brings news.
+func TestDemandWarmsAReplicaThoughNobodyPushes(t *testing.T) {
 	for name, outage := range map[string]time.Duration{"at once": 0, "after a failure": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := buckettest.NewMemory()
-				writer := newCopies(t, store.Client(), nil).Open(peerRepo)
+				writer := newSet(t, store.Client(), nil).Open(peerRepo)
 				empty, err := writer.Confirm(t.Context())
 				if err != nil {
 					t.Fatal(err)
 				}
 				defer empty.Release()
 				noPeer := onePeer{answer: func(context.Context, []byte, io.Writer) error { return errNotHere }}
-				cold := newCopies(t, store, noPeer).Open(peerRepo)
+				cold := newSet(t, store, noPeer).Open(peerRepo)
 				_, errCreate := writer.Propose(t.Context(), empty.State, wal.Entry{Create: &wal.Create{}})
 				if _, err := cold.ConfirmHead(t.Context()); errors.Join(errCreate, err) != nil {
 					t.Fatal(errCreate, err)
@@ -60,8 +60,9 @@ func TestDemandWarmsACopyThoughNobodyPushes(t *testing.T) {
 					return apply()
 				})
 				for _, relays := cold.Relay(); relays; _, relays = cold.Relay() {
-					if time.Sleep(time.Second); time.Since(begun) > outage+time.Minute {
-						t.Fatal("the copy is still cold")
+					time.Sleep(time.Second)
+					if time.Since(begun) > outage+time.Minute {
+						t.Fatal("the replica is still cold")
 					}
 				}
 			})

@@ -56,7 +56,7 @@ func inWorld(t *testing.T, story func(t *testing.T, writer, reader *server)) {
 	})
 }
 
-// A server has its copy of the repository open.
+// A server has its replica of the repository open.
 type server struct {
 	*replica.Replica
 	t       *testing.T
@@ -87,7 +87,7 @@ func (s *server) checkEviction() {
 	calls := s.count(func(buckettest.Call) bool { return true })
 	time.Sleep(idleAfter)
 	if n := s.metric("kedge_replicas") + s.metric("kedge_replica_heap_bytes") + len(s.files()); n > 0 || calls.Load() > 0 {
-		s.t.Errorf("an idle server has %d copies, %d bytes, files %v, and made %d calls",
+		s.t.Errorf("an idle server has %d replicas, %d bytes, files %v, and made %d calls",
 			s.metric("kedge_replicas"), s.metric("kedge_replica_heap_bytes"), s.files(), calls.Load())
 	}
 }
@@ -103,8 +103,8 @@ func (s *server) metric(name string) int {
 	panic("no metric " + name)
 }
 
-// rot damages the middle of every file on the disk.
-func (s *server) rot() {
+// corrupt damages the middle of every file on the disk.
+func (s *server) corrupt() {
 	for _, path := range s.files() {
 		f := must(os.OpenFile(path, os.O_WRONLY, 0))
 		must(f.WriteAt(make([]byte, 64), must(f.Stat()).Size()/2))
