@@ -113,6 +113,7 @@ func FuzzRecord(f *testing.F) {
 		for _, e := range must(record.Decode(testRepo, data)) {
 			must(s.Apply(e))
 		}
+		s.EndRecord(record)
 		if s.Position != Position(record.Entries) || s.Generation != Generation(record.Closes) {
 			t.Fatalf("%+v leads to position %d of generation %d", record, s.Position, s.Generation)
 		}
