@@ -156,4 +156,8 @@ func (s *State) update(u Update, e *Entry) {
 	}
 }
 
-func (s *State) changeTags(e *Entry) { s.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) }
+// changeTags needs the nonce since a restored log repeats positions, and the position
+// since a client can repeat a nonce.
+func (s *State) changeTags(e *Entry) {
+	s.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) + uint64(s.Position)
+}

@@ -95,3 +95,17 @@ func TestNoticeListsARefAndChangesNone(t *testing.T) {
 		t.Fatalf("%d refs are recent, and the last change is at %d", s.Recent.Len(), s.Changed)
 	}
 }
+
+// A client can choose its entry's nonce, and so use one twice.
+func TestTagsVersionDoesNotRecur(t *testing.T) {
+	s := newStory(t)
+	first := s.prepared(pushOf(set("refs/tags/v1", none, valueA)))
+	s.lands(first, Accepted)
+	version := s.TagsVersion
+	s.log(pushOf(set("refs/tags/v1", valueA, none), set("refs/tags/v2", none, valueB)), Accepted)
+	again := s.prepared(pushOf(first.Push.Updates...))
+	again.ID.Nonce = first.ID.Nonce
+	if s.lands(again, Accepted); s.TagsVersion == version {
+		t.Error("two sets of tags have one version")
+	}
+}
