@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,6 +156,42 @@ func TestForkOutlivesARestoreOfItsParentsIndex(t *testing.T) {
 		fork.destroy()
 		parent.gc()
 		w.checkNoData()
+	})
+}
+
+func TestForkOfAForkOutlivesASweepAfterARestore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, 10)))
+		backup, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		main = parent.push("main", main, adding(blob(2, 10), main))
+		fork := parent.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), backup))
+
+		sweeper := w.start()
+		readsHold := func(c buckettest.Call) bool {
+			return c.Op == buckettest.Get && strings.HasPrefix(c.Key, testRepo.HoldPrefix())
+		}
+		reached := sweeper.pauseAt(0, readsHold, func() {
+			fork.fork(grandchild)
+			fork.destroy()
+		})
+		if sweeper.gc(); !reached() {
+			t.Fatal("the sweep read no hold")
+		}
+		w.checkFork(grandchild, main)
+	})
+}
+
+func TestUnreadableForkStopsNoSweep(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		parent.litter()
+		parent.fork(child).destroy()
+		hold := parent.state().Holds[0].Holders[0]
+		parent.log(wal.Entry{Release: &wal.Release{Holder: hold}})
+		must(bucket.Write(w.Context(), w.bucket, child.IndexKey(), []byte("damaged")))
+		w.start().gc()
 	})
 }
 

@@ -73,11 +73,8 @@ func (j *job) releaseHolds(ctx context.Context, limit int) error {
 		group.SetLimit(holderChecks)
 		for _, hold := range holds {
 			group.Go(func() error {
-				keep, err := j.stillNeeded(ctx, hold)
-				if err != nil {
-					j.config.Log.Warn("cannot tell what a fork uses", "repo", j.repo, "fork", hold.Holder.Repo, "error", err)
-				}
-				if err != nil || len(keep) == len(hold.Keys) {
+				keep := j.stillNeeded(ctx, hold)
+				if len(keep) == len(hold.Keys) {
 					return ctx.Err()
 				}
 				return j.propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
@@ -87,14 +84,15 @@ func (j *job) releaseHolds(ctx context.Context, limit int) error {
 	})
 }
 
-// stillNeeded returns the keys of a hold that its fork may ever read again.
+// stillNeeded returns the keys of a hold that its fork may ever read again. If the
+// fork cannot be read, that is all of them.
 //
 // A fork that does not exist may still be in the making. So its generation is closed
 // first, which forces any such attempt to start again, with new holds.
-func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string, err error) {
+func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string) {
 	j := s.newJob(hold.Holder.Repo, backgroundAttempts+1, func(string) {})
 	defer j.close()
-	err = j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+	err := j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive && snap.Generation <= hold.Holder.Generation {
 			if err := j.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
 				return err
@@ -109,7 +107,11 @@ func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string
 		keep = within(hold.Keys, used)
 		return err
 	})
-	return keep, err
+	if err != nil {
+		s.config.Log.Warn("cannot tell what a fork uses", "fork", hold.Holder.Repo, "error", err)
+		return hold.Keys
+	}
+	return keep
 }
 
 // copyHold stores a hold, unless it is nil, under a key of its own, so that it
@@ -147,7 +149,14 @@ func (j *job) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 			}
 		}
 	}
-	return nil
+	if len(plan.released) == 0 {
+		return nil
+	}
+	// A fork that has just let go of a key may have been forked first.
+	return j.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+		plan.spareHeld(snap)
+		return nil
+	})
 }
 
 func (j *job) neededOfCopiedHold(ctx context.Context, key string) ([]string, error) {
@@ -159,5 +168,5 @@ func (j *job) neededOfCopiedHold(ctx context.Context, key string) ([]string, err
 	if err != nil || j.report.DryRun {
 		return hold.Keys, err // Asking the fork may write to its log.
 	}
-	return j.stillNeeded(ctx, hold)
+	return j.stillNeeded(ctx, hold), ctx.Err()
 }

@@ -50,6 +50,15 @@ func (p *sweepPlan) mayDelete(key string) bool {
 	return p.released[key] || (ours && g < p.open && !p.named[key])
 }
 
+func (p *sweepPlan) spareHeld(snap *replica.Snapshot) {
+	for _, share := range snap.Holds {
+		for _, key := range share.Keys {
+			p.named[key] = true
+			p.heldAt[key] = max(p.heldAt[key], share.Latest)
+		}
+	}
+}
+
 func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 	err = j.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
 		links, err := j.links(ctx, snap)
@@ -65,12 +74,7 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 			plan.named[link.Key] = true
 		}
 		plan.heldAt = make(map[string]wal.Position)
-		for _, share := range snap.Holds {
-			for _, key := range share.Keys {
-				plan.named[key] = true
-				plan.heldAt[key] = max(plan.heldAt[key], share.Latest)
-			}
-		}
+		plan.spareHeld(snap)
 		for _, intent := range snap.Intents {
 			plan.named[intent.Key] = true
 		}
