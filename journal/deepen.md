@@ -17,8 +17,11 @@ boundary can fall on a commit whose parents the client already has, and Git then
   is, so a relative deepen never ends the negotiation early. That can cost a round trip.
 
 Protocol v0 settles the boundary before any `have`. There, all that the wants reach without crossing a shallow commit
-counts as held. So the fetched refs never get shorter. A ref that is not fetched still can, and a newly merged old branch
-comes whole.
+counts as held. So the fetched refs never get shorter. A newly merged old branch comes whole. A ref that is not fetched could still be cut: an independent
+check took one from 42 commits to 4. Refusing whenever the `have` lines later show such a cut also refused an ordinary
+clone with tags. So the server first guesses: a commit counts as held if its history ends within 1,024 commits, at a
+shallow commit that the wants do not explain. Only a cut that the guess misses, as of a branch that was fetched whole, is
+refused, with the advice to use protocol v2.
 
 ## Evidence
 

@@ -68,12 +68,48 @@ func TestDeepenNeverShortens(t *testing.T) {
 	}
 }
 
-func TestDeepenSparesRefsThatAreNotFetched(t *testing.T) {
+func TestDeepenInProtocolV0IsRefusedRatherThanShorten(t *testing.T) {
 	h, client := pushedHost(t, newOrigin(t, 1, 200)), gittest.New(t)
 	client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
+	// A whole branch has no shallow commit that would give it away.
+	client.Git("fetch", "origin", "old:old")
 	client.Git("fetch", "--depth=1", "origin", "main")
-	client.Git("fetch", "--depth=30", "origin", "old:old")
+	refusals := 0
 	for range 8 {
-		deepen(t, client, "2", 3)
+		before := strings.Fields(client.Git("rev-list", "old"))
+		_, err := client.Try(nil, "-c", "protocol.version=0", "fetch", "--deepen=3")
+		if after := strings.Fields(client.Git("rev-list", "old")); len(after) < len(before) {
+			t.Fatalf("old went from %d commits to %d", len(before), len(after))
+		}
+		if err != nil {
+			refusals++
+			if !strings.Contains(err.Error(), "protocol.version=2") {
+				t.Fatal(err)
+			}
+			deepen(t, client, "2", 3)
+		}
+	}
+	if refusals == 0 {
+		t.Error("the boundary never fell within the other branch")
+	}
+}
+
+func TestDeepenSparesRefsThatAreNotFetched(t *testing.T) {
+	h := pushedHost(t, newOrigin(t, 1, 200))
+	for _, version := range []string{"0", "2"} {
+		client := gittest.New(t)
+		client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
+		client.Git("fetch", "--depth=1", "origin", "main")
+		client.Git("fetch", "--depth=30", "origin", "old:old")
+		for range 8 {
+			deepen(t, client, version, 3)
+		}
+
+		tagged := gittest.New(t)
+		tagged.Git("remote", "add", "origin", h.url)
+		tagged.Git("fetch", "--depth=3", "--tags")
+		if gained := deepen(t, tagged, version, 2); gained == 0 {
+			t.Errorf("v%s gained nothing in a clone with tags", version)
+		}
 	}
 }

@@ -135,7 +135,10 @@ func (f *fetch) findBoundary(knowsHaves bool) (err error) {
 	}
 	deepen.ClientHas = f.span.Haves
 	if !knowsHaves {
-		deepen.ClientHas = f.span.Wants
+		deepen.ClientHas, err = f.graph.GuessClientHas(f.span.Wants, shallows, deepen)
+		if err != nil {
+			return err
+		}
 	}
 	if deepen.Depth == history.AllHistory {
 		if shallows, err = f.storedCommits(shallows); err != nil {

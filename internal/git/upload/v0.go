@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
@@ -124,6 +125,12 @@ func (f *fetch) answerV0() error {
 	if err := f.findBoundary(false); err != nil {
 		return err
 	}
+	if err := f.findCommons(); err != nil {
+		return err
+	}
+	if err := f.refuseShortening(); err != nil {
+		return err
+	}
 	if f.deepens() {
 		f.writeBoundary()
 		f.out.controlPacket(pktline.Flush)
@@ -131,13 +138,31 @@ func (f *fetch) answerV0() error {
 	if !f.negotiates {
 		return nil
 	}
-	if err := f.findCommons(); err != nil {
-		return err
-	}
 	if ready, err := f.acknowledgeV0(); err != nil || !ready {
 		return err
 	}
 	return f.sendPack()
+}
+
+// refuseShortening fails a --deepen whose boundary cuts through commits that the client
+// now says it has. It was told the boundary before it could say so, and takes no other.
+func (f *fetch) refuseShortening() error {
+	if !f.deepen.IsRelative() || len(f.span.Haves) == 0 {
+		return nil
+	}
+	deepen := f.deepen
+	deepen.ClientHas = slices.Concat(f.span.Wants, f.span.Haves)
+	harmless, err := f.graph.Boundary(f.span.Wants, f.shallows, deepen)
+	if err != nil {
+		return err
+	}
+	allowed := setOf(harmless.Shallow)
+	for _, id := range f.boundary.Shallow {
+		if !allowed[id] && !f.span.Shallow[id] {
+			return refusef("--deepen would cut another of your branches short at %s; fetch with git -c protocol.version=2", id)
+		}
+	}
+	return nil
 }
 
 // acknowledgeV0 says which commits are common in the dialect that the client

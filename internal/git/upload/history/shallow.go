@@ -25,6 +25,9 @@ type Deepen struct {
 	Not       []git.ID // no commit behind one of these
 }
 
+// IsRelative reports whether the client ran `git fetch --deepen`.
+func (d Deepen) IsRelative() bool { return d.Relative && d.Depth > 0 && d.Depth != AllHistory }
+
 // A Boundary is where a client's history ends after a fetch.
 type Boundary struct {
 	// Shallow lists the commits whose parents are left out.
@@ -45,7 +48,7 @@ func (g *Graph) Boundary(wants, shallows []git.ID, deepen Deepen) (Boundary, err
 	switch {
 	case deepen.Depth == AllHistory:
 		err = b.openAll(shallows)
-	case deepen.Depth > 0 && deepen.Relative:
+	case deepen.IsRelative():
 		err = b.byRelativeDepth(wants, deepen)
 	case deepen.Depth > 0:
 		err = b.byDepth(wants, nil, deepen.Depth)
