@@ -117,14 +117,15 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 		}
 	}
 	allRefs := len(c.Grant.RefPrefixes) == 0
+	administers := allRefs && c.has(auth.Admin) && c.Grant.View == ""
 	r.Actor, r.Rights = c.Actor(), 0
 	switch {
-	case allRefs && c.has(auth.Admin):
+	case administers:
 		r.Rights = wal.MayChangeDefault
 	case allRefs:
 		r.Rights = wal.MayChooseDefault
 	}
-	r.MayAdmit = r.MayAdmit && allRefs && c.has(auth.Admin) && c.Grant.View == ""
+	r.MayAdmit = r.MayAdmit && administers
 	return push.Do(ctx, c.replica, r)
 }
 

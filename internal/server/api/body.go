@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -57,13 +59,17 @@ func (x *exchange) decode(v any) error {
 // parse treats an empty body as an empty object. It refuses unknown fields,
 // since a misspelled condition would otherwise be no condition at all.
 func parse(data []byte, v any) error {
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil
+	}
+	// Package json would replace bad text with U+FFFD, and drop a field that is given twice.
+	if !jsontext.Value(data).IsValid() {
+		return invalid("malformed body: it must be one JSON value, in UTF-8, with no field twice; send other bytes as content_base64")
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {
+	if err := decoder.Decode(v); err != nil {
 		return invalid("malformed body: %.300v", err)
-	}
-	if decoder.More() {
-		return invalid("malformed body: more than one value")
 	}
 	return nil
 }

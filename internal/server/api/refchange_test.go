@@ -159,6 +159,32 @@ func TestNoParameterIsIgnored(t *testing.T) {
 	equal(t, "position", get[Repo](a, web).Position, created.Position)
 }
 
+func TestBodyThatDecodingWouldChangeIsRefused(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	created := a.create()
+	for _, files := range []string{
+		`[{"path": "a", "content": "caf` + "\xe9" + `"}]`,
+		`[{"path": "a", "content": "caf\udce9"}]`,
+		`[{"path": "caf\udce9", "content": "1"}]`,
+		`[{"path": "a", "content": "1"}], "files": [{"path": "b", "content": "2"}]`,
+		`[]}], "files": [{"path": "b", "content": "2"}]`,
+	} {
+		a.fails("invalid", "POST "+web+"/commits", `{"branch": "main", "message": "m", "files": `+files+`}`)
+	}
+	equal(t, "position", get[Repo](a, web).Position, created.Position)
+	a.ok("POST "+web+"/commits", `{"branch": "main", "message": "m", "files": [{"path": "a", "content": "é\ud83d\ude00\ufffd"}]}`)
+	equal(t, "content", a.ok("GET "+web+"/files/a", ""), "é\U0001f600\ufffd")
+}
+
+func TestTokenWithAViewCannotRenameTheDefaultBranch(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	rename := fmt.Sprintf(`{"updates": [{"ref": "main", "old": "%s", "delete": true}, {"ref": "agents/a", "new": "%[1]s"}]}`, a.create().ID)
+	a.with(c.Mint(auth.Grant{Access: auth.Admin, View: "agents/"})).fails("protected", "POST "+web+"/refs", rename)
+	a.ok("POST "+web+"/refs", rename)
+}
+
 func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
 	c, admins := start(t, 2)
 	a, b := admins[0], admins[1]
@@ -186,8 +212,8 @@ func TestIdempotencyKeyGetsItsFirstAnswer(t *testing.T) {
 	a.ok(commits, commitBody("later", "a", "1"))
 	a.collect(web)
 	loseEverything(c)
-	equal(t, "the refusal of a value that is not stored", b.fails("moved", commits, unstored).Position, refusedUnstored.Position)
-	equal(t, "the repeated refusal", b.fails("moved", refs, recreate).Position, refused.Position)
+	equal(t, "the refusal of a value that is not stored", fmt.Sprint(*b.fails("moved", commits, unstored)), fmt.Sprint(refusedUnstored))
+	equal(t, "the repeated refusal", fmt.Sprint(*b.fails("moved", refs, recreate)), fmt.Sprint(refused))
 	equal(t, "the repeat", b.ok(commits, body, "Idempotency-Key", "k"), answers[0])
 	b.fails("not_found", "GET "+web+"/refs/topic", "")
 
