@@ -68,7 +68,7 @@ func TestRefusals(t *testing.T) {
 		{name: "missing blob in a delta", data: craft(tree(root.body + two.as("100644", "b")).on(root)), want: "names blob"},
 		{name: "changed type in a delta", data: craft(tree(one.as("40000", "a")).on(root)), want: "but it is a blob"},
 		{name: "tag of the wrong type", data: craft(object{typ: git.TypeTag, body: fmt.Sprintf("object %v\ntype commit\ntag v1\n", one.id())}), want: "but it is a blob"},
-		{name: "malformed commit", data: craft(object{typ: git.TypeCommit, body: first.body[:46]}), want: "cannot be admitted"},
+		{name: "malformed commit", data: craft(object{typ: git.TypeCommit, body: first.body[:46]}), want: "cannot be admitted: nothing follows the tree"},
 		{name: ".git", data: craft(tree(root.as("40000", ".G\u200cit"))), want: "checked out as .git"},
 		{name: "dot dot", data: craft(tree(root.as("40000", ".."))), want: "not a file name"},
 		{name: "duplicate made by a delta", data: craft(tree(root.body + root.body).on(root)), want: "twice"},

@@ -135,6 +135,7 @@ func TestAgainstStockGit(t *testing.T) {
 		"by tag":          {"clone --depth 1 -b outer", "fetch --depth 1" + main},
 		"depth":           {"clone --depth 1", "fetch --depth 4", "fetch --deepen 7", "fetch --depth 2", "fetch --unshallow"},
 		"depth of all":    {"clone --depth 3 --no-single-branch --no-tags", "fetch --deepen 2|fetch --depth 5", "fetch --depth 1000"},
+		"depth with tags": {"clone --depth 3 --no-single-branch", "fetch --depth 5", "fetch --depth 1000"},
 		"shallow behind":  {"clone --depth 1 -b old", "fetch --depth 1" + byID, "fetch" + main},
 		"shallow ahead":   {"clone --depth 1", "fetch origin old:old"},
 		"full to shallow": {"clone --single-branch -b old", "fetch --depth 2" + main},

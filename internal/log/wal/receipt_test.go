@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 )
 
@@ -86,6 +87,24 @@ func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
 	if _, ok := before.Receipt(push.Push.Once.Key); !ok {
 		t.Error("a clone changed its original")
 	}
+}
+
+func TestKeysAreForgottenOldestFirst(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	create := func(key uint32, bucketSeconds int64, want Code) {
+		t.Helper()
+		e := keyedPush(onceFor(key), set(fmt.Sprint("refs/heads/", key), none, valueA))
+		e.Seen = TimeMark{Position: s.Position, Unix: bucketSeconds}
+		s.log(e, want)
+	}
+	const start = 1_000_000
+	hour := int64(KeyLifetime.Seconds())
+	create(9, start, Accepted)
+	create(1, start+1, Accepted)
+	create(1, start+hour/2, Repeated)
+	create(1, start+hour+2, Repeated)
+	create(9, start+hour+2, Moved)
 }
 
 func TestRefusalAndPushExcludeEachOther(t *testing.T) {

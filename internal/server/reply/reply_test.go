@@ -1,9 +1,11 @@
 package reply_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 
 	"kedge.dev/kedge/internal/server/reply"
@@ -42,5 +44,17 @@ func TestHalfAnAnswerDoesNotPassForWhole(t *testing.T) {
 	})
 	if body, err := io.ReadAll(response.Body); err == nil {
 		t.Errorf("got %q, and no error", body)
+	}
+}
+
+// unread is the answer to a client that has been dropped.
+type unread struct{ http.ResponseWriter }
+
+func (unread) Write([]byte) (int, error) { return 0, os.ErrDeadlineExceeded }
+
+func TestSenderLearnsThatItsClientWasCutOff(t *testing.T) {
+	err := reply.NewWriter(unread{httptest.NewRecorder()}).Send([]byte("part"))
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("writing ended with %v", err)
 	}
 }

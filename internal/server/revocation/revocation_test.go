@@ -122,6 +122,9 @@ func TestExpiredRevocationsAreDropped(t *testing.T) {
 		if remainsAfter(time.Minute) {
 			t.Error("it is left after the slack")
 		}
+		if n := len(l.cached.Load().set.exact); n != 6 {
+			t.Errorf("%d of the 6 later revocations are left", n)
+		}
 	})
 }
 
