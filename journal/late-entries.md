@@ -61,3 +61,17 @@ an expiry. With those added, `go test ./lab/sim -thorough -run AreCaught -seeds 
 schedules and the late push in 142. The receiver's clock was caught in 17 of the first 33, and the default branch in 27.
 
 What it still cannot promise: a request that sits unread in a paused server is, to everyone, a request that has not arrived.
+
+## What an independent check then found
+
+- In a busy repository a push is checked while its replica is being confirmed. Its `Since` was taken from the confirmed
+  snapshot, which for a slow push is from the *end* of the upload. So a deletion during the upload went unseen, and the
+  push began a new repository in place of the deleted one. `Since` now comes from the read of the index.
+- Each created ref was looked up in every deletion since. A slow push of 242,000 refs among 8,192 deletions took 14.8 s
+  to apply, on every replica. With the names in a tree it takes 0.5 s: `go test ./internal/log/wal -run NONE -bench SlowLarge`.
+- `TestCheckpointsChangeNothing` set no `Since`, so the new rule refused many of its entries, and it passed with four bugs
+  planted in restoring and rebasing. It now catches those.
+
+One case is open. A relayed push is refused if its ref was created and deleted meanwhile, but only while the deletion is
+remembered. After that it is prepared again and applies. Refusing it would fail every slow relayed push of a new branch in
+a repository where branches are deleted.
