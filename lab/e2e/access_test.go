@@ -61,14 +61,14 @@ func (v vault) try(base, token string, route gitRoute) (int, string) {
 	if strings.Contains(route.path, "receive") {
 		body = pushBody(nil, v.id+" "+zero+" refs/heads/main")
 	}
-	// A server adds no authority to what it relays, so the claim must gain nothing.
+	// A server adds no authority to what it relays, so claiming to be a relay must gain nothing.
 	return v.Servers[0].Do(route.method, base+route.path, token, bytes.NewReader(body),
 		"Content-Type", route.contentType, "Git-Protocol", "version=2", "Kedge-Relayed", "1")
 }
 
-// checkShut requires routes to refuse a token, and alike whether or not the
+// checkRefused requires routes to refuse a token, in the same way whether or not the
 // repository exists.
-func (v vault) checkShut(t *testing.T, token string, routes ...[]gitRoute) {
+func (v vault) checkRefused(t *testing.T, token string, routes ...[]gitRoute) {
 	t.Helper()
 	for _, group := range routes {
 		for _, route := range group {
@@ -98,10 +98,10 @@ func TestTokensStayInScope(t *testing.T) {
 		"another owner":  v.Mint(auth.Grant{Repos: []string{"other/*", "acm/*", "ACME/*"}, Access: auth.Admin}),
 		"a near name":    v.Mint(auth.Grant{Repos: []string{"acme/secre", "acme/secret2", "acme/secret-*"}, Access: auth.Admin}),
 	} {
-		t.Run(name, func(t *testing.T) { v.checkShut(t, token, readRoutes, writeRoutes, otherRoutes) })
+		t.Run(name, func(t *testing.T) { v.checkRefused(t, token, readRoutes, writeRoutes, otherRoutes) })
 	}
-	v.checkShut(t, reader, writeRoutes)
-	v.checkShut(t, v.Token, otherRoutes)
+	v.checkRefused(t, reader, writeRoutes)
+	v.checkRefused(t, v.Token, otherRoutes)
 	if _, answer := v.try("/acme/secret.git", reader, readRoutes[1]); !strings.Contains(answer, v.id) {
 		t.Errorf("a reader was told %q", answer)
 	}

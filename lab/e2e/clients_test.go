@@ -106,7 +106,8 @@ func (client otherClient) work(t *testing.T, c *cluster, name, view string) {
 		}
 		bob.Git("fsck", "--strict")
 	}
-	if run("clone"); bob.ID("HEAD") != ann.ID("main") {
+	run("clone")
+	if bob.ID("HEAD") != ann.ID("main") {
 		t.Fatal("the clone is at another commit")
 	}
 	// Main moves before each push, so the listings have .have lines.

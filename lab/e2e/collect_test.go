@@ -50,18 +50,19 @@ func TestCollectorIsKilledWhileItsGarbageIsRevived(t *testing.T) {
 			go collect(c, collector)
 			held.Await(1)
 			collector.Kill()
-			heir := c.Add()
-			repo.Git("push", heir.Remote(collected), old.String()+":refs/heads/revived")
+			successor := c.Add()
+			repo.Git("push", successor.Remote(collected), old.String()+":refs/heads/revived")
 			held.End()
-			if done, report := collect(c, heir); !done {
+			if done, report := collect(c, successor); !done {
 				t.Fatal(report)
 			}
 
-			heir.Kill()
-			heir.Wipe()
-			heir.Start()
-			clone := c.Clone(t, "--branch=revived", heir.Remote(collected))
-			if clone.Git("fsck", "--strict"); clone.ID("HEAD") != old {
+			successor.Kill()
+			successor.Wipe()
+			successor.Start()
+			clone := c.Clone(t, "--branch=revived", successor.Remote(collected))
+			clone.Git("fsck", "--strict")
+			if clone.ID("HEAD") != old {
 				t.Errorf("the revived branch is at %v, not %v", clone.ID("HEAD"), old)
 			}
 		})

@@ -107,7 +107,7 @@ func TestDamagedCache(t *testing.T) {
 				t.Fatal("there is no file to damage")
 			}
 
-			// Damage that is found in the middle of an answer is mended under it.
+			// Damage that is found in the middle of an answer is repaired without failing it.
 			damageCache(s, damage)
 			checkSame(t, c, ann, remote)
 
@@ -145,7 +145,8 @@ func TestDamageAheadOfARunningClone(t *testing.T) {
 	if _, err := clone.Try(pack.Bytes(), "index-pack", "--stdin", "--strict"); err != nil {
 		t.Fatal(err)
 	}
-	if clone.Git("rev-list", "--objects", ann.ID("main").String()); s.Metric("kedge_replica_repairs_total") == 0 {
+	clone.Git("rev-list", "--objects", ann.ID("main").String())
+	if s.Metric("kedge_replica_repairs_total") == 0 {
 		t.Error("the clone did not meet the damage")
 	}
 }
@@ -155,7 +156,7 @@ func TestLargePushOnADamagedBase(t *testing.T) {
 	ann, s := seedOnDisk(t, c, "acme/web"), c.Servers[0]
 	damageCache(s, damages["zeroed"])
 	ann.Commit(files{"other": noise(2 << 20)})
-	// A bare post, since a listing might have the damage mended first.
+	// A bare post, since a listing might get the damage repaired first.
 	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(ann.Pack("main", "^main~"),
 		fmt.Sprint(ann.ID("main~"), " ", ann.ID("main"), " refs/heads/main"))), "ok refs/heads/main")
 	checkSame(t, c, ann, s.Remote("acme/web"))
@@ -181,7 +182,7 @@ func TestFullCache(t *testing.T) {
 	}
 }
 
-func TestIdleCopyLeavesNothing(t *testing.T) {
+func TestIdleReplicaLeavesNothing(t *testing.T) {
 	c := start(t, config{Servers: 2, Flags: []string{"--idle-after=2s"}})
 	ann := seedOnDisk(t, c, "acme/web")
 	pushThroughEach(t, c, ann, "acme/web", 1<<20)

@@ -73,8 +73,8 @@ func TestColdServerKeepsLittleOfAReadersRequest(t *testing.T) {
 	}
 }
 
-// Were a request with a body that never comes in no lane, a few thousand of them
-// would use up the server's room for everyone's.
+// If requests whose bodies never arrive were not limited, a few thousand of them
+// would use up the server's limit on open requests.
 func TestStalledBodiesAreCountedOrRefused(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
@@ -131,8 +131,8 @@ func TestChainOfTagsIsFollowedOnce(t *testing.T) {
 	checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, zero+" "+tags[64]+" refs/tags/far")), "nested more than 64")
 }
 
-// A request looks light until its objects are read. Were each to hold a large tree
-// at once, a reader could run the server out of memory.
+// A request looks light until its objects are read. If all of them loaded a large
+// tree at once, a reader could run the server out of memory.
 func TestSmallRequestsForLargeObjectsTakeTurns(t *testing.T) {
 	const clients, folderBytes = 200, 24 << 20
 	commit, pack := nestedTrees(1, folderBytes)

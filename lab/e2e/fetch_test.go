@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-// TestFetches goes through each way of fetching once. The upload package holds
-// the answers against stock Git's in depth.
+// TestFetches goes through each way of fetching once. The upload package's tests
+// compare the answers with stock Git's in depth.
 func TestFetches(t *testing.T) {
 	c := start(t, config{Servers: 3})
 	for _, version := range []string{"0", "2"} {

@@ -24,8 +24,8 @@ const (
 	pushType    = "application/x-git-receive-pack-request"
 	fetchType   = "application/x-git-upload-pack-request"
 	pushListing = ".git/info/refs?service=git-receive-pack"
-	// rawPatience turns a hang on a bare connection into a failure.
-	rawPatience = 2 * time.Minute
+	// rawTimeout turns a hang on a bare connection into a failure.
+	rawTimeout = 2 * time.Minute
 )
 
 type (
@@ -143,7 +143,7 @@ func beginPost(t *testing.T, s *server, path, token, contentType string, length 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(rawPatience))
+	conn.SetDeadline(time.Now().Add(rawTimeout))
 	// A small window makes a client that does not read hold up the server soon.
 	conn.(*net.TCPConn).SetReadBuffer(64 << 10)
 	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n"+

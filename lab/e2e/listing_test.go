@@ -268,7 +268,7 @@ func TestFewBranchesAndTagsAreAllListed(t *testing.T) {
 
 func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
 	c, ann := startHuge(t, 0)
-	const tags = 2000 // Git takes time in the square of this.
+	const tags = 2000 // Git's time is quadratic in this.
 	createRefs(t, c, "acme/mono", "refs/tags/v%d", tags, ann.ID("main"))
 	createLocally(t, ann, "refs/tags/v%d", tags)
 	ann.Commit(files{"a": "2"})

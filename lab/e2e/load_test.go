@@ -19,7 +19,8 @@ import (
 func checkHeap(t *testing.T, s *server, limitBytes float64) {
 	t.Helper()
 	peak := s.Metric("go_memstats_heap_sys_bytes")
-	if t.Logf("the heap of %s peaked at %.0f MiB", s.Name, peak/(1<<20)); peak > limitBytes {
+	t.Logf("the heap of %s peaked at %.0f MiB", s.Name, peak/(1<<20))
+	if peak > limitBytes {
 		t.Errorf("that is over %.0f MiB", limitBytes/(1<<20))
 	}
 }

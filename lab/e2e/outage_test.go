@@ -135,7 +135,8 @@ func TestRelayedRequestEndsInALongOutage(t *testing.T) {
 	upload.Await(1)
 	c.Fault("hang")
 	begun := time.Now()
-	if client.Wait(); time.Since(begun) > refusalTime {
+	client.Wait()
+	if time.Since(begun) > refusalTime {
 		t.Errorf("the push ended after %v", time.Since(begun))
 	}
 }

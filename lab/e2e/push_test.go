@@ -159,8 +159,8 @@ func pushThin(t *testing.T, s scene) {
 	checkSame(t, s.cluster, s.ann, s.there)
 }
 
-// pushChunked crosses each size at which a push takes another way: in the record
-// or not, read whole or streamed, and Git's own turn to chunks at 1 MiB.
+// pushChunked crosses each size at which a push takes another path: in the record
+// or not, read whole or streamed, and Git's own switch to chunks at 1 MiB.
 func pushChunked(t *testing.T, s scene) {
 	for _, size := range []int{100 << 10, 200 << 10, 300 << 10, 5 << 20} {
 		s.ann.Commit(files{fmt.Sprint(size): noise(size)})

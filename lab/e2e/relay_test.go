@@ -13,7 +13,7 @@ import (
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
-// startCold returns a server that has no copy of acme/web, and knows that warm has.
+// startCold returns a server that has no replica of acme/web, and knows that warm has one.
 func startCold(t *testing.T, c *cluster, warm *server) *server {
 	t.Helper()
 	var cold *server
@@ -29,7 +29,7 @@ func startCold(t *testing.T, c *cluster, warm *server) *server {
 	return cold
 }
 
-// makeBusy returns a repository with as many pushes as make a copy worth relaying to.
+// makeBusy returns a repository with enough pushes to make its replica worth relaying to.
 func makeBusy(t *testing.T, c *cluster) *repo {
 	t.Helper()
 	remote := c.Servers[0].Remote("acme/web")
@@ -54,7 +54,7 @@ func TestColdServerRelaysALargeRepository(t *testing.T) {
 	if pushes := warm.Metric("kedge_requests_total", `kind="push"`); pushes < 4 {
 		t.Errorf("the warm server saw %v posts; want a probe and a push, twice", pushes)
 	}
-	testcluster.Eventually(t, "demand warms the copy", func() bool {
+	testcluster.Eventually(t, "demand warms the replica", func() bool {
 		checkRef(t, ann, cold.Remote("acme/web"), "refs/heads/main", "main")
 		return cold.Metric("kedge_cache_bytes") > 65<<20
 	})

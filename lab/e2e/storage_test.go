@@ -100,7 +100,7 @@ func TestStorageFallsSilentDuringAPush(t *testing.T) {
 	}
 }
 
-func TestUncertainSwapIsSettled(t *testing.T) {
+func TestUnknownOutcomeOfASwapIsResolved(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	ann := seed(t, c, c.Servers[0].Remote("acme/web"), files{"a": "1"})
 	for _, fault := range []string{"lose-reply", "late,delay=300ms", "hold-reply", "conflict", "throttle", "cut"} {
@@ -131,7 +131,8 @@ func TestPushThatLandedUnseenIsNotCalledRejected(t *testing.T) {
 	record.End()
 	swap.Await(1)
 	text := fmt.Sprint(<-said)
-	if checkSays(t, text, "may or may not have been applied"); strings.Contains(text, "rejected") {
+	checkSays(t, text, "may or may not have been applied")
+	if strings.Contains(text, "rejected") {
 		t.Error(text)
 	}
 	reads.End()

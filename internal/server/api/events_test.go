@@ -250,7 +250,7 @@ func TestWebhookDoesNotReachAPrivateAddress(t *testing.T) {
 	a.fails("invalid", "POST "+web+"/hooks", `{"url": "file:///etc/passwd"}`)
 }
 
-func TestRevocationBindsEveryServerAndAllDescendants(t *testing.T) {
+func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 	c, admins := start(t, 2)
 	root := admins[0]
 	root.create()

@@ -391,7 +391,7 @@ func TestRepositoriesAreCreatedListedAndDeleted(t *testing.T) {
 	equal(t, "names", strings.Join(names, " "), "acme/a acme/d acme/web other/b")
 }
 
-func TestPolicyBindsLaterPushes(t *testing.T) {
+func TestPolicyAppliesToLaterPushes(t *testing.T) {
 	c, admins := start(t, 2)
 	a, settings := admins[0], "PATCH "+web+"/settings"
 	a.create()

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// patience bounds a wait for something that must happen. It only turns a
+	// waitTimeout bounds a wait for something that must happen. It only turns a
 	// hang into a failure, so it is generous.
-	patience = 90 * time.Second
-	pollGap  = 20 * time.Millisecond
+	waitTimeout = 90 * time.Second
+	pollGap     = 20 * time.Millisecond
 )
 
 // Config describes a cluster. The zero value is one server on a stand-in store.
@@ -112,7 +112,7 @@ type Fault struct {
 // Await waits until the fault has struck n requests.
 func (f *Fault) Await(n int) {
 	f.cluster.t.Helper()
-	ctx, cancel := context.WithTimeout(f.cluster.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.cluster.t.Context(), waitTimeout)
 	defer cancel()
 	_, err := f.cluster.Store.AwaitFault(ctx, f.id, n)
 	must(f.cluster.t, err)
@@ -127,7 +127,7 @@ func (f *Fault) End() {
 // Eventually waits for a state of another process that sends no event.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(pollGap) {
+	for deadline := time.Now().Add(waitTimeout); !done(); time.Sleep(pollGap) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -141,7 +141,8 @@ func WithToken(remote, token string) string {
 	if err != nil {
 		panic(err)
 	}
-	if u.User = nil; token != "" {
+	u.User = nil
+	if token != "" {
 		u.User = url.UserPassword("git", token)
 	}
 	return u.String()

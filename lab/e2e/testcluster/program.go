@@ -45,7 +45,7 @@ var build = sync.OnceValues(func() (string, error) {
 // Kedge runs the program to its end, with nothing in its environment that is not
 // the cluster's Env. It returns standard output, and standard error in the error.
 func (c *Cluster) Kedge(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, Program(c.t), args...)

@@ -115,7 +115,7 @@ func (s *Server) Wait() error {
 	select {
 	case <-s.exited:
 		return s.exit
-	case <-time.After(patience):
+	case <-time.After(waitTimeout):
 		return errors.New(s.Name + " is still running")
 	}
 }

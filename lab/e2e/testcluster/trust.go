@@ -30,7 +30,7 @@ func (c *Cluster) Client() *http.Client { return c.trust.client }
 func newTrust(t testing.TB, secure bool) trust {
 	transport := &http.Transport{DisableKeepAlives: true}
 	client := &http.Client{
-		Transport: transport, Timeout: patience,
+		Transport: transport, Timeout: waitTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if !secure {

@@ -13,7 +13,7 @@ func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
 	ann := makeBusy(t, c)
 	hauled := func(s *server) bool { return s.Metric("kedge_replica_range_read_bytes_total") > 0 }
 	round := 0
-	testcluster.Eventually(t, "a copy hauls a large file", func() bool {
+	testcluster.Eventually(t, "a replica reads a large blob from the bucket", func() bool {
 		round++
 		ann.Commit(files{"a": fmt.Sprint(round), "large": noise(300<<10 + round)})
 		ann.Git("push", c.Servers[round%3].Remote("acme/web"), "main")
