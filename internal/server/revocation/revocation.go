@@ -73,6 +73,9 @@ type List struct {
 	readLock   *semaphore.Weighted
 	refreshing atomic.Bool
 	recent     recent
+	notifying  notifying
+	// sincePruned counts this server's revocations since it last pruned the list.
+	sincePruned atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -89,6 +92,7 @@ type cachedList struct {
 // New returns a List, and begins to read it.
 func New(config Config) *List {
 	l := &List{config: config, quota: familyEntries, readLock: semaphore.NewWeighted(1)}
+	l.notifying.turn = semaphore.NewWeighted(1)
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.cached.Store(new(cachedList))
 	if config.Peers != nil {
@@ -178,8 +182,30 @@ func confirmed(ctx context.Context, c *replica.Replica, fn func(*wal.State) erro
 	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error { return fn(s.State) })
 }
 
+// notifying lets the revocations of a flood share one round of calls to the servers.
+type notifying struct {
+	asked atomic.Int64
+	// turn guards the fields below.
+	turn *semaphore.Weighted
+	// covered is how many had asked when the last round began, and unheard its result.
+	covered int64
+	unheard int
+}
+
 // notify has every server read the list, and counts those that did not confirm it.
-func (l *List) notify(ctx context.Context) int {
+func (l *List) notify() int {
+	n := &l.notifying
+	ticket := n.asked.Add(1)
+	_ = n.turn.Acquire(context.Background(), 1) // Every call of a round has a timeout.
+	defer n.turn.Release(1)
+	if n.covered < ticket {
+		n.covered = n.asked.Load()
+		n.unheard = l.notifyAll(l.ctx)
+	}
+	return n.unheard
+}
+
+func (l *List) notifyAll(ctx context.Context) int {
 	var (
 		group   errgroup.Group
 		unheard atomic.Int64

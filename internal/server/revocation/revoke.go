@@ -17,8 +17,11 @@ import (
 
 const (
 	// familyEntries is the quota of revocations for all the tokens that descend from
-	// one root. Racing requests can each exceed it by one, until the next request.
+	// one root. A family can exceed it until the list is next pruned.
 	familyEntries = 16384
+	// Pruning reads the whole list, so a server does it once for every pruneCost'th part
+	// of the list that it adds. A flood of revocations then costs no more than its size.
+	pruneCost = 64
 	// A revocation is dropped once its token has been expired for clockSlack by the
 	// bucket's clock. Up to maxDropped go at once.
 	clockSlack = 24 * time.Hour
@@ -61,10 +64,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	defer c.Close()
 	e := entry{lineage: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
 
-	// Pruning is a push of its own, so that losing a race to prune cannot fail the
-	// revocation. It comes first, so that no client can skip it by hanging up.
-	_, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) { return prune(s, e, l.quota) })
-	if _, overtaken := errors.AsType[*push.Refusal](err); err != nil && !overtaken {
+	if err := l.pruneIfDue(ctx, c, r.Actor); err != nil {
 		return Result{}, err
 	}
 	position, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) {
@@ -78,7 +78,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 		return Result{}, err
 	}
 	l.recent.add(e.descent())
-	return Result{position, l.notify(ctx)}, nil
+	return Result{position, l.notify()}, nil
 }
 
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.
@@ -104,34 +104,53 @@ func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wa
 	return position, err
 }
 
-// prune returns the updates that drop expired entries, and make room for a new one.
-func prune(s *wal.State, next entry, quota int) (updates []wal.Update, _ error) {
+// pruneIfDue comes before a revocation, so that no client can skip it by hanging up.
+// It is a push of its own, so that losing a race to prune cannot fail the revocation.
+func (l *List) pruneIfDue(ctx context.Context, c *replica.Replica, actor string) error {
+	listed := int64(len(l.cached.Load().set.exact))
+	if l.sincePruned.Add(1)*pruneCost < listed {
+		return nil
+	}
+	l.sincePruned.Store(0)
+	_, err := change(ctx, c, actor, func(s *wal.State) ([]wal.Update, error) { return prune(s, l.quota) })
+	if _, overtaken := errors.AsType[*push.Refusal](err); overtaken {
+		return nil
+	}
+	return err
+}
+
+// prune returns the updates that drop expired entries, and bring every family under
+// its quota.
+func prune(s *wal.State, quota int) (updates []wal.Update, _ error) {
 	entries, err := entriesOf(s)
 	if err != nil {
 		return nil, err
 	}
-	var family []entry
+	families := make(map[string][]entry)
 	for _, e := range entries {
 		expired := e.until < s.Timeline.Latest.Unix-int64(clockSlack.Seconds())
 		switch {
 		case expired && len(updates) < maxDropped:
 			updates = append(updates, wal.Update{Name: e.name(), Old: refValue})
-		case !expired && len(e.lineage) > 1 && e.lineage[0] == next.lineage[0]:
-			family = append(family, e)
+		case !expired && len(e.lineage) > 1:
+			families[e.lineage[0]] = append(families[e.lineage[0]], e)
 		}
 	}
-	if len(family) < quota || len(next.lineage) == 1 {
-		return updates, nil
-	}
-	folded := family
-	for len(folded) >= quota {
-		folded = fold(folded, 1)
-	}
-	for _, name := range missingFrom(folded, family) {
-		updates = append(updates, wal.Update{Name: name, Old: refValue})
-	}
-	for _, name := range missingFrom(family, folded) {
-		updates = append(updates, wal.Update{Name: name, New: refValue})
+	for _, family := range families {
+		if len(family) < quota {
+			continue
+		}
+		folded := family
+		for len(folded) >= quota {
+			folded = fold(folded, 1)
+		}
+		for _, name := range missingFrom(folded, family) {
+			updates = append(updates, wal.Update{Name: name, Old: refValue})
+		}
+		for _, name := range missingFrom(family, folded) {
+			updates = append(updates, wal.Update{Name: name, New: refValue})
+		}
+		break // One family at a time keeps the push small.
 	}
 	return updates, nil
 }
