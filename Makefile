@@ -1,0 +1,38 @@
+# The everyday commands. Go and Git are all that they need.
+
+.PHONY: help build dev test short lint sim torture bench ci clean
+
+help: ## List the commands.
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "  make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+build: ## Build bin/kedge and bin/kedge-lab.
+	go build -o bin/ ./cmd/...
+
+dev: build ## Run a store and three servers on this machine.
+	bin/kedge dev
+
+test: ## Run every test.
+	go test ./...
+
+short: ## Run the tests that start no cluster.
+	go test -short ./...
+
+lint: ## Check formatting, style and the direction of imports.
+	go tool -modfile=tools/lint/go.mod golangci-lint run
+	go test .
+
+sim: ## Simulate thousands of schedules with faults, and catch the planted bugs.
+	go test ./lab/sim -thorough -timeout 30m
+
+torture: build ## Check every answer of real servers that fail under load.
+	bin/kedge-lab torture --kedge bin/kedge
+	bin/kedge-lab torture drill --kedge bin/kedge
+
+bench: build ## Time the push-and-fetch loop on a small repository.
+	bin/kedge-lab bench --start bin/kedge
+
+ci: ## Do all that CI does.
+	bash .ci/run
+
+clean: ## Remove the built programs.
+	rm -rf bin
