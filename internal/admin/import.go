@@ -79,6 +79,11 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
 	}
+	for _, ref := range m.wanted {
+		if err := git.CheckRefName(ref.Name); err != nil {
+			return m.done, fmt.Errorf("%w; delete it from %s with git update-ref -d, and import that folder", err, from.gitDir)
+		}
+	}
 	if err := retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err != nil {
 		return m.done, err
 	}

@@ -65,6 +65,18 @@ func TestImportFromURL(t *testing.T) {
 	w.fails("git fetch --unshallow", "import", "acme/app", c.Clone(t, "--depth", "1", url).Dir)
 }
 
+func TestImportNamesAnUnusableRefBeforeItSendsAnything(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	source, w := c.Init(t), viaServer(t, c)
+	source.Commit(map[string]string{"a": "1"})
+	source.Git("update-ref", "refs/heads/HEAD", "main")
+	w.fails("git update-ref -d", "import", "acme/web", source.Dir)
+	w.fails("not found", "repo", "show", "acme/web")
+	source.Git("update-ref", "-d", "refs/heads/HEAD")
+	w.run("import", "acme/web", source.Dir)
+}
+
 // Each run is stopped in the middle of an upload, outlasts a whole collection
 // there, goes on to a later upload, and is killed.
 func TestImportOutlastsCollectionsAndKills(t *testing.T) {
