@@ -45,7 +45,7 @@ type serveCommand struct {
 
 	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that replicas may use, such as 200GiB. Default: all there is."`
 	IdleAfter      time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
-	FullCopies     int           `default:"3" help:"How many replicas of a repository download its large blobs in advance. The others read them from the bucket on demand."`
+	FullReplicas   int           `name:"full-copies" default:"3" help:"How many replicas of a repository download its large blobs in advance. The others read them from the bucket on demand."`
 	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
 	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
 	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
@@ -81,7 +81,7 @@ func (c *serveCommand) Validate() error {
 		return fmt.Errorf("--retain must be at least %v, or a slow client could lose objects that it was shown", minRetention)
 	case c.ClockSkew != 0 && !c.Dev:
 		return errors.New("--clock-skew needs --dev")
-	case c.Retain < 0 || c.IdleAfter <= 0 || c.FullCopies <= 0:
+	case c.Retain < 0 || c.IdleAfter <= 0 || c.FullReplicas <= 0:
 		return errors.New("--retain, --idle-after and --full-copies must be positive")
 	case c.SweepRate <= 0:
 		return errors.New("--sweep-rate must be positive")
@@ -100,7 +100,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,
 		},
-		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, FullCopies: c.FullCopies, Retain: c.Retain,
+		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, FullReplicas: c.FullReplicas, Retain: c.Retain,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
 		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate,
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,

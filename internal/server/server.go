@@ -69,11 +69,11 @@ type Config struct {
 
 	CacheDir string
 	// CacheBytes limits the cache, unless it is zero.
-	CacheBytes int64
-	IdleAfter  time.Duration
-	FullCopies int
-	Retain     time.Duration
-	Limits     ingest.Limits
+	CacheBytes   int64
+	IdleAfter    time.Duration
+	FullReplicas int
+	Retain       time.Duration
+	Limits       ingest.Limits
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
 	// SweepRate of them a second.
 	SweepEvery time.Duration
@@ -196,7 +196,7 @@ type peers interface {
 // assemble builds what serves repositories. For a [Local] server, others is nil.
 func (s *server) assemble(others peers) {
 	s.replicas = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullReplicas: s.FullCopies,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullReplicas: s.FullReplicas,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed before the routes are served.
 		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {

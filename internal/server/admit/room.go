@@ -84,9 +84,9 @@ func (r *Room) open(s *Seat) bool {
 	return fits
 }
 
-// overworked reports whether a request's account has over three quarters of the room
-// in requests that cannot be dropped. With all of it, nobody else could come in.
-func (r *Room) overworked(s *Seat) bool {
+// exceedsShare reports whether a request's account has over three quarters of the room
+// in requests that cannot be dropped. If it had all of it, nobody else would be admitted.
+func (r *Room) exceedsShare(s *Seat) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	share := r.capacity.Requests - r.capacity.Requests/4

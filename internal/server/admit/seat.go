@@ -17,7 +17,7 @@ const (
 	// even if none was freed, since another request may have stalled and can be dropped.
 	maxMemoryWait = time.Minute
 	memoryRetry   = time.Second
-	// maxLightBytes is how much of objects a request may expand before it is heavy.
+	// maxLightBytes is how many bytes of objects a request may decompress before it is heavy.
 	maxLightBytes = 4 << 20
 )
 
@@ -71,7 +71,7 @@ func (s *Seat) Identify(account string) {
 // Take gives up the present place, and waits for one in the lane, and for the
 // memory that goes with it.
 func (s *Seat) Take(ctx context.Context, lane *Lane) error {
-	if s.room.overworked(s) {
+	if s.room.exceedsShare(s) {
 		return ErrBusy
 	}
 	// The place comes first, so that those ahead have been charged what they really use.
