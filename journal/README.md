@@ -3,6 +3,9 @@
 One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice. Figures
 are as they were measured then, often on a busy machine. [docs/performance.md](../docs/performance.md) has the present ones.
 
+Entries from before 2027 use the words of their time: *copy* for replica, *foretell* for prewrite, *freight* for large
+blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, and *tour* for the sweep of all repositories.
+
 ## The log
 
 - [Who commits: racing, announcing or forwarding](commit-designs.md)
