@@ -105,7 +105,8 @@ func TestTagsVersionDoesNotRecur(t *testing.T) {
 	s.log(pushOf(set("refs/tags/v1", valueA, none), set("refs/tags/v2", none, valueB)), Accepted)
 	again := s.prepared(pushOf(first.Push.Updates...))
 	again.ID.Nonce = first.ID.Nonce
-	if s.lands(again, Accepted); s.TagsVersion == version {
+	s.lands(again, Accepted)
+	if s.TagsVersion == version {
 		t.Error("two sets of tags have one version")
 	}
 }

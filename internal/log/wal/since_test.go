@@ -171,7 +171,8 @@ func TestNameThatIsDeletedTwiceIsRememberedFromTheSecondTime(t *testing.T) {
 	late := s.prepared(pushOf(set(topic, none, valueB)))
 	createAndDelete()
 	s.idleUntil(Window + 10)
-	if s.log(pushOf(set(main, valueA, valueB)), Accepted); s.ForgottenDeletion == 0 {
+	s.log(pushOf(set(main, valueA, valueB)), Accepted)
+	if s.ForgottenDeletion == 0 {
 		t.Fatal("the first deletion is still remembered")
 	}
 	s.lands(late, Stale)

@@ -176,7 +176,8 @@ func TestForkOfAForkOutlivesASweepAfterARestore(t *testing.T) {
 			fork.fork(grandchild)
 			fork.destroy()
 		})
-		if sweeper.gc(); !reached() {
+		sweeper.gc()
+		if !reached() {
 			t.Fatal("the sweep read no hold")
 		}
 		w.checkFork(grandchild, main)
