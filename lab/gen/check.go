@@ -97,7 +97,8 @@ func indexPack(pack []byte, held wire.Held, memo *wire.Memo) (map[wire.ID]bool, 
 	ids, err := wire.IndexPack(pack, held, memo)
 	received := make(map[wire.ID]bool, len(ids))
 	for i, id := range ids {
-		if received[id] = true; len(received) == i {
+		received[id] = true
+		if len(received) == i {
 			return nil, fmt.Errorf("object %s is in the pack twice", id)
 		}
 	}
@@ -257,7 +258,8 @@ func (c *checker) requireSnapshots(commits []*Commit) {
 			return
 		}
 		walked[tree] = levels
-		if c.require(tree, wire.Tree, nil); levels == 1 {
+		c.require(tree, wire.Tree, nil)
+		if levels == 1 {
 			return
 		}
 		if c.filter.needsDepths() {

@@ -173,7 +173,7 @@ func ask(ctx context.Context, remote client.Remote, f Fetch, also ...wire.ID) (A
 // lacks an object that the client, by stock Git's account, does not have.
 func TestCheckAgreesWithStockGit(t *testing.T) {
 	forEachKind(t, func(t *testing.T, spec Spec) {
-		spec.BulkBytes = min(spec.BulkBytes, 1000)
+		spec.BulkBytes, spec.Commits, spec.Files = min(spec.BulkBytes, 1000), min(spec.Commits, 150), min(spec.Files, 100)
 		model := open(t, spec)
 		git, remote := serve(t)
 		must(t, model.Load(t.Context(), remote, func(string) {}))

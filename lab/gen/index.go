@@ -77,7 +77,8 @@ func (x *index) addTarget(id wire.ID) error {
 	case kind == wire.Tree:
 		return x.addTree(id, wire.ID{})
 	}
-	if x.add(id, kind, wire.ID{}); kind == wire.Blob {
+	x.add(id, kind, wire.ID{})
+	if kind == wire.Blob {
 		return nil
 	}
 	tag, err := wire.ParseHeader(body)
@@ -135,7 +136,8 @@ func (x *index) addCommit(id wire.ID, header *wire.Header) error {
 
 // addTree needs all that the replaced tree reaches to be in the index.
 func (x *index) addTree(id, replaces wire.ID) (err error) {
-	if !x.add(id, wire.Tree, replaces) {
+	isNew := x.add(id, wire.Tree, replaces)
+	if !isNew {
 		return nil
 	}
 	var before, after []byte

@@ -2,7 +2,6 @@ package gen
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,7 +50,8 @@ func (r *Repository) pushes(commitsEach int) iter.Seq[push] {
 			if c.commits-commits < commitsEach && c != r.Tip() {
 				continue
 			}
-			if commits = c.commits; !yield(push{[]Ref{{Main, c.ID}}, commits, upTo(c.objects)}) {
+			commits = c.commits
+			if !yield(push{[]Ref{{Main, c.ID}}, commits, upTo(c.objects)}) {
 				return
 			}
 		}
@@ -94,7 +94,8 @@ func (x *index) writeRange(out io.Writer, start, end int) error {
 		}
 		return entries.Bytes()
 	}) {
-		if w.Entries(entries); w.Err() != nil {
+		w.Entries(entries)
+		if w.Err() != nil {
 			break
 		}
 	}
@@ -153,8 +154,9 @@ func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEa
 		if err := p.send(ctx, remote, values); err != nil {
 			return err
 		}
-		if values[p.refs[0].Name] = p.refs[0].ID; time.Since(told) > progressEvery {
-			progress(fmt.Sprintf("%s: %d commits", p.refs[0].Name, cmp.Or(p.commits, r.Tip().commits)))
+		values[p.refs[0].Name] = p.refs[0].ID
+		if p.commits > 0 && time.Since(told) > progressEvery {
+			progress(fmt.Sprintf("%s: %d commits", p.refs[0].Name, p.commits))
 			told = time.Now()
 		}
 	}

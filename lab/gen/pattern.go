@@ -94,7 +94,8 @@ func (x *index) patternOf(c *Commit) (p pattern, ok bool) {
 		default:
 			next.describe(x.body(f.was), x.body(f.now))
 		}
-		if size += len(next.text); size > maxPatternBytes {
+		size += len(next.text)
+		if size > maxPatternBytes {
 			return p, false
 		}
 		p.changes = append(p.changes, next)

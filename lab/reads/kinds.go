@@ -101,7 +101,8 @@ func (r read) send(s *client.Session, tip *gen.Commit) (client.Answer, error) {
 	var main wire.ID
 	findMain := client.Find(gen.Main, &main)
 	err := s.ListRefs(prefixes, func(name, hexID []byte) {
-		if findMain(name, hexID); r.AllRefs {
+		findMain(name, hexID)
+		if r.AllRefs {
 			id, _ := wire.ParseID(hexID) // A malformed one is refused, or missed by the check.
 			request.Wants = append(request.Wants, id)
 		}

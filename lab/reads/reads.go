@@ -77,7 +77,8 @@ func Compare(ctx context.Context, model *gen.Repository, kedge, stock Server, na
 			if err != nil {
 				result = Result{Failure: err.Error()}
 			}
-			if s.Progress(k.name + ": " + result.String()); errors.Is(err, ErrWrong) {
+			s.Progress(k.name + ": " + result.String())
+			if errors.Is(err, ErrWrong) {
 				wrong = errors.Join(wrong, fmt.Errorf("%s: %w", k.name, err))
 			}
 			return result
@@ -118,7 +119,8 @@ func (s Server) cost(ctx context.Context, model *gen.Repository, reads []read) (
 	for i, r := range reads {
 		session := s.Cluster.Remote(0, s.Repository).Open(ctx)
 		answers[i], err = r.send(session, model.Tip())
-		if session.Close(); err != nil {
+		session.Close()
+		if err != nil {
 			return cost, err
 		}
 		cost.Bytes += session.Received

@@ -76,7 +76,8 @@ func sum(values []int) (total int) {
 func (d *description) readCommits(output string) {
 	commits, merges := 0, 0
 	for line := range strings.Lines(output) {
-		if commits++; strings.Count(line, " ") > 1 {
+		commits++
+		if strings.Count(line, " ") > 1 {
 			merges++
 		}
 	}
@@ -150,7 +151,8 @@ func (d *description) readObjects(output string) {
 	commits, packed := float64(totals["commit"].count), totals["tag"].packed
 	for _, kind := range []string{"commit", "tree", "blob"} {
 		t, count := totals[kind], float64(max(1, totals[kind].count))
-		if packed += t.packed; kind != "commit" {
+		packed += t.packed
+		if kind != "commit" {
 			d.add(kind+"s a commit", count/commits)
 		}
 		d.add(kind+"s: mean bytes", float64(t.bytes)/count)

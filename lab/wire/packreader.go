@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"sort"
 )
 
@@ -62,5 +63,6 @@ func (p *PackReader) readEntry(offset int64) (Stored, error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	_, err := w.inflate(s.Data, rest)
+	runtime.KeepAlive(p) // The pack may be mapped for only as long as p lives.
 	return s, err
 }

@@ -87,7 +87,8 @@ func Inserts(base, delta []byte) iter.Seq[[]byte] {
 		for rest := delta[n+m:]; len(rest) > 0; {
 			inserts := rest[0]&0x80 == 0
 			var part []byte
-			if part, rest = nextPart(base, rest); inserts && !yield(part) {
+			part, rest = nextPart(base, rest)
+			if inserts && !yield(part) {
 				return
 			}
 		}

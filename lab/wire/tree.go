@@ -170,7 +170,8 @@ func (d *Draft) Put(path, mode string, id ID) {
 		d.set(name, folderMode, ID{})
 	}
 	d.own()
-	if d.Folder(name).Put(rest, mode, id); len(d.folders[name].body) == 0 {
+	d.Folder(name).Put(rest, mode, id)
+	if len(d.folders[name].body) == 0 {
 		d.Put(name, "", ID{})
 	}
 }
@@ -185,7 +186,8 @@ func (d *Draft) set(name, mode string, id ID) {
 	d.own()
 	start, end := d.locate(func(e TreeEntry) bool { return string(e.Name) == name })
 	if end-start != len(mode)+len(name)+2+len(id) { // Otherwise it keeps its type, and so its place.
-		if d.body = slices.Delete(d.body, start, end); mode == "" {
+		d.body = slices.Delete(d.body, start, end)
+		if mode == "" {
 			return
 		}
 		added := TreeEntry{Mode: []byte(mode), Name: []byte(name)}
