@@ -1,5 +1,6 @@
-// Package bucket is Kedge's whole view of object storage: one narrow
-// interface, its S3 client, and links, which name immutable bytes by hash.
+// Package bucket is all that Kedge uses of object storage: one narrow interface, [Bucket],
+// its S3 client, and links, which name immutable bytes by hash. A [Monitor] wraps a Bucket
+// to detect outages.
 package bucket
 
 import (
@@ -42,7 +43,7 @@ type Upload struct {
 }
 
 // A Bucket is strongly consistent object storage. Every method but Swap may be
-// repeated without harm, and retries passing failures until its context ends
+// repeated without harm, and retries transient failures until its context ends
 // or it has long made no progress. It then fails with [ErrUnavailable].
 type Bucket interface {
 	// Get reads a whole small object. If it still has the version known, Get

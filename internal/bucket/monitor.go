@@ -156,7 +156,8 @@ func (m *Monitor) ping(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	_, _, err := m.inner.Get(ctx, pingKey, Absent)
-	if m.note(err); !isAnswer(err) {
+	m.note(err)
+	if !isAnswer(err) {
 		return err
 	}
 	return nil
@@ -200,8 +201,8 @@ func (m *Monitor) Ready(ctx context.Context) error {
 	return m.ping(ctx)
 }
 
-// InDoubt reports whether the latest call failed. It sends no request.
-func (m *Monitor) InDoubt() bool {
+// LastCallFailed reports whether the latest call failed. It sends no request.
+func (m *Monitor) LastCallFailed() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.answered.IsZero()

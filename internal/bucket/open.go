@@ -85,7 +85,8 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		// Asking before sending a large body would cost a round trip.
 		o.ContinueHeaderThresholdBytes = -1
 	})
-	if b.reader, err = newReader(ctx, b.client.Options(), at.name); err != nil {
+	b.reader, err = newReader(ctx, b.client.Options(), at.name)
+	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", c.URL, err)
 	}
 	return b, nil

@@ -54,8 +54,8 @@ type probe struct {
 	version Version // the latest that was read
 }
 
-// An entrant is one racer's write, and what came of it.
-type entrant struct {
+// A racer is one of the racing writes, and what came of it.
+type racer struct {
 	body    []byte
 	version Version
 	err     error
@@ -65,16 +65,19 @@ func (p *probe) run(ctx context.Context) error {
 	var failure error
 	start, decided := time.Now(), 0
 	for range maxProbeRaces {
-		entrants := p.race(ctx)
-		won, err := p.judge(ctx, entrants)
+		racers := p.race(ctx)
+		won, err := p.judge(ctx, racers)
 		if err != nil {
 			return err
 		}
 		if !won {
 			// A whole fleet may be starting, and be throttled for it.
-			failure = entrants[0].err
+			failure = racers[0].err
 			backOff(ctx, probeBackoff)
-		} else if decided++; decided >= minProbeRaces && time.Since(start) > probeBudget {
+			continue
+		}
+		decided++
+		if decided >= minProbeRaces && time.Since(start) > probeBudget {
 			break
 		}
 	}
@@ -84,38 +87,38 @@ func (p *probe) run(ctx context.Context) error {
 	return p.checkAtRest(ctx)
 }
 
-func (p *probe) race(ctx context.Context) []entrant {
+func (p *probe) race(ctx context.Context) []racer {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
-	entrants := make([]entrant, probeRacers)
+	racers := make([]racer, probeRacers)
 	start := make(chan struct{})
-	var racers sync.WaitGroup
-	for i := range entrants {
-		e := &entrants[i]
+	var running sync.WaitGroup
+	for i := range racers {
+		e := &racers[i]
 		e.body = []byte(rand.Text())
-		racers.Go(func() {
+		running.Go(func() {
 			<-start
 			e.version, e.err = p.bucket.Swap(ctx, p.key, p.version, e.body)
 		})
 	}
 	close(start)
-	racers.Wait()
-	return entrants
+	running.Wait()
+	return racers
 }
 
 // judge reads the object after a race, and reports whether a racer was told
 // that it had won. If one was, nothing else can have landed since: every write
 // still in flight expects an older version.
-func (p *probe) judge(ctx context.Context, entrants []entrant) (bool, error) {
-	var winner *entrant
-	for i := range entrants {
-		if entrants[i].err != nil {
+func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
+	var winner *racer
+	for i := range racers {
+		if racers[i].err != nil {
 			continue
 		}
 		if winner != nil {
 			return false, fmt.Errorf("%w: two racing swaps both won", ErrUnsafe)
 		}
-		winner = &entrants[i]
+		winner = &racers[i]
 	}
 	body, info, err := p.bucket.Get(ctx, p.key, p.version)
 	if !isAnswer(err) {
@@ -124,7 +127,7 @@ func (p *probe) judge(ctx context.Context, entrants []entrant) (bool, error) {
 	if winner != nil && (err != nil || !bytes.Equal(body, winner.body) || info.Version != winner.version) {
 		return false, fmt.Errorf("%w: a read missed the swap before it", ErrUnsafe)
 	}
-	for _, e := range entrants {
+	for _, e := range racers {
 		if errors.Is(e.err, ErrConflict) && bytes.Equal(body, e.body) {
 			return false, fmt.Errorf("%w: a refused swap was applied", ErrUnsafe)
 		}

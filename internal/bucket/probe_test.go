@@ -30,7 +30,7 @@ func (b checkThenWrite) Swap(ctx context.Context, key string, old bucket.Version
 	}
 }
 
-// staleReads vouches for any version that a reader knows.
+// staleReads confirms any version that a reader knows.
 type staleReads struct{ bucket.Bucket }
 
 func (b staleReads) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
@@ -74,7 +74,7 @@ func TestProbeCatchesRacyVersity(t *testing.T) {
 	wantError(t, bucket.Probe(t.Context(), b), bucket.ErrUnsafe)
 }
 
-func TestProbeNeverSlandersAFlakyStore(t *testing.T) {
+func TestProbeNeverCallsAFlakyStoreUnsafe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var late, probes sync.WaitGroup
 		m, lost := buckettest.NewMemory(), errors.New("lost")

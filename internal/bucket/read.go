@@ -94,7 +94,7 @@ func readFailure(resp *http.Response) error {
 
 // Get implements Bucket.
 func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
-	err = retry(ctx, briefPatience, func(ctx context.Context) error {
+	err = retry(ctx, briefStallTimeout, func(ctx context.Context) error {
 		resp, err := b.reader.get(ctx, b.prefix+key, "If-None-Match", string(known))
 		if err != nil {
 			return err
@@ -121,7 +121,7 @@ func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) e
 		return nil
 	}
 	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
-	return describe("read", key, retry(ctx, briefPatience, func(ctx context.Context) error {
+	return describe("read", key, retry(ctx, briefStallTimeout, func(ctx context.Context) error {
 		resp, err := b.reader.get(ctx, b.prefix+key, "Range", "bytes="+span)
 		if err != nil {
 			return err

@@ -15,11 +15,11 @@ const (
 	firstBackoff = 25 * time.Millisecond
 	maxBackoff   = time.Second
 
-	// How long a first attempt may be silent. A brief one is retried after 1, 3 and
-	// 7 s, and a bulk one after 6 s, so each has an attempt that begins after an
+	// These say how long a first attempt may move no bytes. A brief call is retried after
+	// 1, 3 and 7 s, and a bulk one after 6 s, so each has an attempt that begins after an
 	// outage of 5 s.
-	briefPatience = time.Second
-	bulkPatience  = 6 * time.Second
+	briefStallTimeout = time.Second
+	bulkStallTimeout  = 6 * time.Second
 	// A call is given up once it has made no progress for this long. That bounds a
 	// fault of one key or one kind of request, which a [Monitor] does not see.
 	giveUpAfter = downTicks * tick
@@ -36,16 +36,16 @@ func withoutRetries(ctx context.Context) context.Context {
 }
 
 // retry calls attempt until it succeeds, fails for good, or has long made no
-// progress. Each stall doubles the patience, in case the store is merely slow.
-func retry(ctx context.Context, firstPatience time.Duration, attempt func(context.Context) error) error {
+// progress. Each stall doubles the timeout, in case the store is merely slow.
+func retry(ctx context.Context, firstStallTimeout time.Duration, attempt func(context.Context) error) error {
 	t := &transfer{progressed: time.Now()}
-	patience, limit := firstPatience, max(giveUpAfter, 2*firstPatience)
+	stallTimeout, limit := firstStallTimeout, max(giveUpAfter, 2*firstStallTimeout)
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		err := attempt(t.attempt(ctx, patience))
+		err := attempt(t.attempt(ctx, stallTimeout))
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
-		if err == nil || !mayPass(err) || ctx.Value(noRetriesKey{}) != nil {
+		if err == nil || !isTransient(err) || ctx.Value(noRetriesKey{}) != nil {
 			return err
 		}
 		left := limit - t.sinceProgress()
@@ -53,9 +53,9 @@ func retry(ctx context.Context, firstPatience time.Duration, attempt func(contex
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		if errors.Is(err, errStalled) {
-			patience *= 2
+			stallTimeout *= 2
 		}
-		patience = max(firstPatience, min(patience, left))
+		stallTimeout = max(firstStallTimeout, min(stallTimeout, left))
 		if backOff(ctx, backoff) {
 			continue
 		}
@@ -76,9 +76,9 @@ func backOff(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// mayPass reports whether err could be gone on the next attempt. That is so of
+// isTransient reports whether err could be gone on the next attempt. That is so of
 // all but a refusal: even a 200 can end in an error, or be cut short.
-func mayPass(err error) bool {
+func isTransient(err error) bool {
 	switch status := statusOf(err); status {
 	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
 		return true

@@ -201,11 +201,13 @@ func TestStoreThatIsDownGetsOnlyPings(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		callers.Wait()
-		if done(); requests.Load() > 30 || !m.InDoubt() || m.Ready(t.Context()) == nil {
-			t.Errorf("%d requests; in doubt: %v", requests.Load(), m.InDoubt())
+		done()
+		if requests.Load() > 30 || !m.LastCallFailed() || m.Ready(t.Context()) == nil {
+			t.Errorf("%d requests; in doubt: %v", requests.Load(), m.LastCallFailed())
 		}
 		requests.Store(0)
-		if time.Sleep(time.Hour); requests.Load() > 0 {
+		time.Sleep(time.Hour)
+		if requests.Load() > 0 {
 			t.Errorf("an idle monitor sent %d requests", requests.Load())
 		}
 	})
@@ -223,7 +225,8 @@ func TestSlowTransferIsNotCutOff(t *testing.T) {
 					}
 					for i := range objectBytes / pieceBytes {
 						time.Sleep(400 * time.Millisecond)
-						if io.CopyN(io.Discard, r.Body, pieceBytes); r.Method == http.MethodPut {
+						io.CopyN(io.Discard, r.Body, pieceBytes)
+						if r.Method == http.MethodPut {
 							continue
 						}
 						if i == 0 {

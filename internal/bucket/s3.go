@@ -71,7 +71,7 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info,
 	for more := true; more && len(found) < limit; {
 		in.MaxKeys = new(int32(min(limit-len(found), maxPageKeys)))
 		var page *s3.ListObjectsV2Output
-		err := retry(ctx, briefPatience, func(ctx context.Context) (err error) {
+		err := retry(ctx, briefStallTimeout, func(ctx context.Context) (err error) {
 			page, err = b.client.ListObjectsV2(ctx, in)
 			return err
 		})
@@ -90,7 +90,7 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info,
 // Delete implements Bucket.
 func (b *S3) Delete(ctx context.Context, keys ...string) error {
 	for batch := range slices.Chunk(keys, maxPageKeys) {
-		err := retry(ctx, bulkPatience, func(ctx context.Context) error { return b.deleteBatch(ctx, batch) })
+		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error { return b.deleteBatch(ctx, batch) })
 		if err != nil {
 			return describe("delete", batch[0], err)
 		}

@@ -95,7 +95,8 @@ func TestAbandonedUploads(t *testing.T) {
 	for _, upload := range append(uploads, uploads[0]) {
 		must(t, b.Abort(t.Context(), upload))
 	}
-	if uploads, err = b.Uploads(t.Context(), ""); err != nil || len(uploads) > 0 {
+	uploads, err = b.Uploads(t.Context(), "")
+	if err != nil || len(uploads) > 0 {
 		t.Errorf("uploads after aborting: %v, %v", uploads, err)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	// share one store. It does not bound the connections that are in use.
 	maxIdleConnections = 32
 	// S3 closes a connection that has been idle for about 20 s. Closing first
-	// spares a swap from racing that, and ending with an unknown outcome.
+	// keeps a swap from racing that, and ending with an unknown outcome.
 	idleTimeout = 15 * time.Second
 	// A record or an index leaves in few system calls.
 	writeBufferBytes = 32 << 10
@@ -81,17 +81,17 @@ func (t *transfer) sinceProgress() time.Duration {
 // An attempt is one request of a transfer. The transfer's lock guards it.
 type attempt struct {
 	*transfer
-	patience   time.Duration
-	movedBytes int64
-	firstByte  time.Time
+	stallTimeout time.Duration
+	movedBytes   int64
+	firstByte    time.Time
 }
 
 type attemptKey struct{}
 
-// attempt makes requests fail with errStalled when no byte moves for patience.
+// attempt makes requests fail with errStalled when no byte moves for stallTimeout.
 // Unlike a deadline, that suits a body of any size on a link of any speed.
-func (t *transfer) attempt(ctx context.Context, patience time.Duration) context.Context {
-	return context.WithValue(ctx, attemptKey{}, &attempt{transfer: t, patience: patience})
+func (t *transfer) attempt(ctx context.Context, stallTimeout time.Duration) context.Context {
+	return context.WithValue(ctx, attemptKey{}, &attempt{transfer: t, stallTimeout: stallTimeout})
 }
 
 // count adds bytes that have moved, and reports whether they are progress. The
@@ -104,7 +104,7 @@ func (a *attempt) count(n int) bool {
 		a.firstByte = now
 	}
 	a.movedBytes += int64(n)
-	progress := a.movedBytes > a.furthestBytes && now.Sub(a.firstByte) >= briefPatience/2
+	progress := a.movedBytes > a.furthestBytes && now.Sub(a.firstByte) >= briefStallTimeout/2
 	a.furthestBytes = max(a.furthestBytes, a.movedBytes)
 	if progress {
 		a.progressed = now
@@ -119,9 +119,9 @@ func (t transport) Do(req *http.Request) (*http.Response, error) {
 		return t.RoundTrip(req)
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
-	timer := time.AfterFunc(a.patience, func() { cancel(errStalled) })
+	timer := time.AfterFunc(a.stallTimeout, func() { cancel(errStalled) })
 	moved := func(n int) {
-		timer.Reset(a.patience)
+		timer.Reset(a.stallTimeout)
 		if a.count(n) {
 			noteProgress(ctx)
 		}
@@ -139,7 +139,7 @@ func (t transport) Do(req *http.Request) (*http.Response, error) {
 		finish()
 		return nil, err
 	}
-	timer.Reset(a.patience)
+	timer.Reset(a.stallTimeout)
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		moved = func(int) {} // The text of an error is no progress.
 	}

@@ -65,11 +65,11 @@ func (b localBody) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	patience := briefPatience
+	stallTimeout := briefStallTimeout
 	if size > briefPutBytes {
-		patience = bulkPatience
+		stallTimeout = bulkStallTimeout
 	}
-	return retry(ctx, patience, func(ctx context.Context) error {
+	return retry(ctx, stallTimeout, func(ctx context.Context) error {
 		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &b.name, Key: b.fullKey(key), Body: io.NewSectionReader(body, 0, size),
 		})
@@ -79,7 +79,7 @@ func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size in
 
 func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size int64) error {
 	upload := Upload{Key: key}
-	err := retry(ctx, bulkPatience, func(ctx context.Context) error {
+	err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
 		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(key)})
 		if err == nil {
 			upload.ID = aws.ToString(out.UploadId)
@@ -125,16 +125,16 @@ func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, siz
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return retry(ctx, bulkPatience, send)
+			return retry(ctx, bulkStallTimeout, send)
 		})
 	}
 	return parts, group.Wait()
 }
 
 func (b *S3) complete(ctx context.Context, upload Upload, parts []types.CompletedPart) error {
-	// Some stores copy every part before they say a word.
-	patience := bulkPatience + time.Duration(len(parts))*briefPatience/4
-	return retry(ctx, patience, func(ctx context.Context) error {
+	// Some stores copy every part before they send a byte.
+	stallTimeout := bulkStallTimeout + time.Duration(len(parts))*briefStallTimeout/4
+	return retry(ctx, stallTimeout, func(ctx context.Context) error {
 		_, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
@@ -149,7 +149,7 @@ func (b *S3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
 	var found []Upload
 	for {
 		var page *s3.ListMultipartUploadsOutput
-		err := retry(ctx, bulkPatience, func(ctx context.Context) (err error) {
+		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) (err error) {
 			page, err = b.client.ListMultipartUploads(ctx, in)
 			return err
 		})
@@ -169,7 +169,7 @@ func (b *S3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
 // Abort implements Bucket. An upload that is gone already is not an error.
 func (b *S3) Abort(ctx context.Context, upload Upload) error {
 	in := &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID}
-	return describe("abort upload of", upload.Key, retry(ctx, bulkPatience, func(ctx context.Context) error {
+	return describe("abort upload of", upload.Key, retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
 		if _, err := b.client.AbortMultipartUpload(ctx, in); codeOf(err) != "NoSuchUpload" {
 			return err
 		}

@@ -19,9 +19,9 @@ const (
 	mediumCeilingBytes = 144 << 20
 	largeCeilingBytes  = 128 << 20
 
-	// everydayChunksAtOnce keeps the everyday downloads, which no request waits
-	// for long, from using all the memory that a cold rebuild may.
-	everydayChunksAtOnce = 2
+	// routineChunksAtOnce bounds each download of a medium file or in the background, so
+	// that those do not use all the memory that a cold rebuild may.
+	routineChunksAtOnce = 2
 )
 
 // A budget hands out buffers for chunks, to the smallest file first, so a cold
@@ -71,7 +71,7 @@ func (b *budget) enqueue(c *claim) {
 		at--
 	}
 	b.queue = slices.Insert(b.queue, at, c)
-	b.grant()
+	b.grantLocked()
 }
 
 // withdraw ends a claim, whether or not it was granted.
@@ -83,10 +83,10 @@ func (b *budget) withdraw(c *claim) {
 	} else {
 		b.queue = slices.DeleteFunc(b.queue, func(other *claim) bool { return other == c })
 	}
-	b.grant()
+	b.grantLocked()
 }
 
-func (b *budget) grant() {
+func (b *budget) grantLocked() {
 	for len(b.queue) > 0 && b.takenBytes+b.queue[0].costBytes <= b.queue[0].ceilingBytes {
 		b.takenBytes += b.queue[0].costBytes
 		close(b.queue[0].granted)

@@ -1,14 +1,14 @@
-// Package cache keeps linked bytes on a local disk and maps them into memory.
+// Package cache keeps linked bytes on a local disk and maps them into memory. Start
+// reading at [Cache.Get].
 //
-// The disk is disposable. Nothing is synced and there is no record of what is
-// complete: a file found on disk is only a source of chunks, each of which is
-// used if it matches the link and fetched if it does not. That one rule resumes
-// a download after a failure or a kill, reuses the files of an earlier run, and
-// repairs a file that rotted.
+// The disk is disposable. Nothing is synced and there is no record of what is complete: a
+// file found on disk is only a source of chunks, each of which is used if it matches the
+// link and fetched if it does not. That one rule resumes a download after a failure or a
+// kill, reuses the files of an earlier run, and repairs a corrupt file.
 //
-// Files are reference-counted, and go when their last holder lets go. What
-// nobody holds but may be of use again is a spare, which stays until its space
-// is needed or Prune is called. An idle cache runs no goroutine.
+// Files are reference-counted, and are removed with their last reference. An unused file,
+// such as an unfinished download or one from an earlier run, stays until its space is
+// needed or Prune is called. An idle cache runs no goroutine.
 package cache
 
 import (
@@ -26,7 +26,7 @@ import (
 
 var (
 	// ErrFull means that a file fits neither the limit nor the disk, even with
-	// the spares removed.
+	// the unused files removed.
 	ErrFull = errors.New("cache is full")
 	// ErrClosed means that Close has been called.
 	ErrClosed = errors.New("cache is closed")
@@ -46,9 +46,9 @@ type Cache struct {
 
 	// mu is never held across a system call.
 	mu sync.Mutex
-	// No name is in both files and spares.
+	// No name is in both files and unused.
 	files     map[name]*File
-	spares    map[name]*space
+	unused    map[name]*space
 	usedBytes int64
 }
 
@@ -62,11 +62,11 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open cache: %w", err)
 	}
-	c := &Cache{folder: folder, limitBytes: limitBytes, files: map[name]*File{}, spares: map[name]*space{}}
+	c := &Cache{folder: folder, limitBytes: limitBytes, files: map[name]*File{}, unused: map[name]*space{}}
 	c.closing, c.close = context.WithCancelCause(context.Background())
 	for _, s := range found {
 		c.usedBytes += s.sizeBytes
-		c.addSpare(s)
+		c.addUnusedLocked(s)
 	}
 	c.evict(0)
 	return c, nil
@@ -106,12 +106,12 @@ func (c *Cache) Chunk(ctx context.Context, key string, offset int64, i int) (dat
 		c.mu.Unlock()
 		return nil, nil, false
 	}
-	f.holders++
+	f.refs++
 	c.mu.Unlock()
 
 	select {
 	case <-f.chunkReady[i]:
-	case <-f.settled:
+	case <-f.filled:
 	case <-ctx.Done():
 	}
 	start, end := f.link.Chunk(i)
@@ -131,8 +131,8 @@ func isBacked(data []byte) bool {
 	return true
 }
 
-// find returns the file that stands for link, or nil. It needs c.mu.
-func (c *Cache) find(link bucket.Link) (*File, error) {
+// findLocked returns the file that stands for link, or nil.
+func (c *Cache) findLocked(link bucket.Link) (*File, error) {
 	if err := context.Cause(c.closing); err != nil {
 		return nil, err
 	}

@@ -69,7 +69,8 @@ func (s *source) get(t *testing.T, c *Cache, chunks ...int) *File {
 	if !bytes.Equal(f.Bytes(), s.data) {
 		t.Fatal("wrong bytes")
 	}
-	if slices.Sort(s.fetched); !slices.Equal(s.fetched, chunks) {
+	slices.Sort(s.fetched)
+	if !slices.Equal(s.fetched, chunks) {
 		t.Fatalf("fetched chunks %v, want %v", s.fetched, chunks)
 	}
 	s.fetched = nil
@@ -114,7 +115,7 @@ func flipByte(t *testing.T, f *File, offset int64) {
 	must(t, errors.Join(err, disk.Close()))
 }
 
-func TestFileLastsAsLongAsItsHolders(t *testing.T) {
+func TestFileLastsAsLongAsItsReferences(t *testing.T) {
 	c, s := open(t, t.TempDir(), 0), newSource("../../"+strings.Repeat("\x00/", 500), threeChunksBytes)
 	f := s.get(t, c, 0, 1, 2)
 	f.Retain()
@@ -143,7 +144,7 @@ func TestNextRunFetchesOnlyWhatIsDamaged(t *testing.T) {
 	expect(t, c, 0, 0)
 }
 
-func TestDiscardMendsTheBadChunk(t *testing.T) {
+func TestDiscardRepairsTheBadChunk(t *testing.T) {
 	c, s := open(t, t.TempDir(), threeChunksBytes), newSource("pack", threeChunksBytes)
 	old := s.get(t, c, 0, 1, 2)
 	flipByte(t, old, bucket.ChunkBytes)

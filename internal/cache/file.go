@@ -28,17 +28,17 @@ type File struct {
 	// data is set before the first of chunkReady is closed.
 	data       []byte
 	chunkReady []chan struct{}
-	// settled is closed once filling has ended, and err says how.
-	settled chan struct{}
-	err     error
+	// filled is closed once filling has ended, and err says how.
+	filled chan struct{}
+	err    error
 	// writing lets writers sleep here, rather than spin on the kernel's lock for
 	// the file, which admits one at a time anyway.
 	writing   sync.Mutex
 	repairing singleflight.Group
 
-	// These need cache.mu.
+	// These are guarded by cache.mu.
 	filling bool
-	holders int // everyone who may touch data, waiters and the filler included
+	refs    int // everyone who may touch data, waiters and the filler included
 	waiters int // callers who want the filling to go on; it never rises from zero
 	abandon context.CancelFunc
 }
@@ -59,26 +59,26 @@ func (f *File) Copy(offset int64) ([]byte, bool) {
 func (f *File) Retain() {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
-	if f.holders <= 0 {
+	if f.refs <= 0 {
 		panic("cache: Retain of a released file")
 	}
-	f.holders++
+	f.refs++
 }
 
 // Release drops a reference. The last one unmaps the file and removes it.
 func (f *File) Release() {
 	c := f.cache
 	c.mu.Lock()
-	f.holders--
-	holders := f.holders
-	if holders == 0 && c.files[f.name] == f {
+	f.refs--
+	refs := f.refs
+	if refs == 0 && c.files[f.name] == f {
 		delete(c.files, f.name)
 	}
 	c.mu.Unlock()
-	if holders < 0 {
+	if refs < 0 {
 		panic("cache: Release of a released file")
 	}
-	if holders > 0 {
+	if refs > 0 {
 		return
 	}
 	if f.data != nil {
@@ -89,34 +89,34 @@ func (f *File) Release() {
 
 // Discard reports that the file is corrupt. The next Get returns another File,
 // for which it checks every chunk and fetches the bad ones, or all of them if
-// this File has been released by then. Holders keep their mapping and must
+// this File has been released by then. Its users keep their mapping and must
 // still call Release.
 func (f *File) Discard() {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
-	f.cache.retire(f)
+	f.cache.retireLocked(f)
 }
 
-// retire makes f's space a spare, for its successor to mend. It needs c.mu.
-func (c *Cache) retire(f *File) {
+// retireLocked marks f's space as unused, for the next download to repair.
+func (c *Cache) retireLocked(f *File) {
 	if c.files[f.name] == f {
 		delete(c.files, f.name)
-		c.addSpare(f.space)
+		c.addUnusedLocked(f.space)
 	}
 }
 
-// newFile returns a file with one holder, who must fill and settle it, and one
-// waiter. It needs c.mu.
-func (c *Cache) newFile(link bucket.Link) *File {
+// newFileLocked returns a file with one waiter and one reference. The caller must fill it,
+// and call finishFilling.
+func (c *Cache) newFileLocked(link bucket.Link) *File {
 	f := &File{
 		cache: c, link: link, name: nameOf(link.Key, link.Offset),
-		chunkReady: make([]chan struct{}, len(link.Sums)), settled: make(chan struct{}),
-		filling: true, holders: 1, waiters: 1,
+		chunkReady: make([]chan struct{}, len(link.Sums)), filled: make(chan struct{}),
+		filling: true, refs: 1, waiters: 1,
 	}
 	for i := range f.chunkReady {
 		f.chunkReady[i] = make(chan struct{})
 	}
-	f.space = c.occupy(f.name)
+	f.space = c.occupyLocked(f.name)
 	c.files[f.name] = f
 	c.filling.Add(1)
 	return f
@@ -162,8 +162,8 @@ func (f *File) write(disk *os.File, data []byte, offset int64) error {
 	})
 }
 
-// settle ends the filling and drops the filler's reference.
-func (f *File) settle(err error) {
+// finishFilling ends the filling and drops the filler's reference.
+func (f *File) finishFilling(err error) {
 	c := f.cache
 	c.mu.Lock()
 	f.filling = false
@@ -174,27 +174,27 @@ func (f *File) settle(err error) {
 		for _, ready := range f.chunkReady {
 			f.space.keep = f.space.keep || isClosed(ready)
 		}
-		c.retire(f)
+		c.retireLocked(f)
 	} else {
 		f.space.keep = false
 	}
 	c.mu.Unlock()
 	f.Release()
-	close(f.settled)
+	close(f.filled)
 	c.filling.Done()
 }
 
-// wait returns f once it is filled. The caller is one of its waiters and
-// holders, and remains a holder only if wait succeeds.
+// wait returns f once it is filled. The caller is one of its waiters and has a reference,
+// which it keeps only if wait succeeds.
 func (f *File) wait(ctx context.Context) (*File, error) {
 	select {
-	case <-f.settled:
+	case <-f.filled:
 	case <-ctx.Done():
 		if f.stopWaiting() {
 			f.Release()
 			return nil, context.Cause(ctx)
 		}
-		<-f.settled
+		<-f.filled
 	}
 	if f.err != nil {
 		f.Release()
@@ -210,7 +210,8 @@ func (f *File) stopWaiting() bool {
 	if !f.filling {
 		return false
 	}
-	if f.waiters--; f.waiters == 0 {
+	f.waiters--
+	if f.waiters == 0 {
 		f.abandon()
 	}
 	return true

@@ -46,7 +46,7 @@ func openFolder(dir string) (*folder, []*space, error) {
 }
 
 func (f *folder) takeOver() (found []*space, err error) {
-	if err := f.acquire(); err != nil {
+	if err := f.claimLocked(); err != nil {
 		return nil, err
 	}
 	if err := os.RemoveAll(f.tempDir); err != nil {
@@ -79,7 +79,7 @@ func (f *folder) prepare() error {
 	if f.closed {
 		return ErrClosed
 	}
-	if err := f.acquire(); err != nil {
+	if err := f.claimLocked(); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(f.filesDir, 0o700); err != nil {
@@ -88,14 +88,14 @@ func (f *folder) prepare() error {
 	return os.MkdirAll(f.tempDir, 0o700)
 }
 
-// acquire locks whichever folder is now at f.dir, unless it is locked already.
-func (f *folder) acquire() error {
+// claimLocked locks whichever folder is now at f.dir, unless it is locked already.
+func (f *folder) claimLocked() error {
 	if f.lock != nil {
 		locked, _ := f.lock.Stat()
 		if current, err := os.Stat(f.dir); err == nil && os.SameFile(locked, current) {
 			return nil
 		}
-		_ = f.unlock() // It guards a folder that is gone.
+		_ = f.releaseLocked() // It guards a folder that is gone.
 	}
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {
 		return err
@@ -115,9 +115,9 @@ func (f *folder) acquire() error {
 	return nil
 }
 
-// unlock does more than close, since a child process that is being started
+// releaseLocked does more than close, since a child process that is being started
 // shares the descriptor for a moment.
-func (f *folder) unlock() error {
+func (f *folder) releaseLocked() error {
 	lock := f.lock
 	if lock == nil {
 		return nil
@@ -130,5 +130,5 @@ func (f *folder) close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.closed = true
-	return f.unlock()
+	return f.releaseLocked()
 }

@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// reopenWith returns a cache that has the sources as spares.
+// reopenWith returns a cache that has the sources as unused files.
 func reopenWith(t *testing.T, limitBytes int64, sources ...*source) *Cache {
 	c := open(t, t.TempDir(), 0)
 	for _, s := range sources {
@@ -22,7 +22,7 @@ func reopenWith(t *testing.T, limitBytes int64, sources ...*source) *Cache {
 	return open(t, c.folder.dir, limitBytes)
 }
 
-func TestLimitEvictsOnlySpares(t *testing.T) {
+func TestLimitEvictsOnlyUnusedFiles(t *testing.T) {
 	c := reopenWith(t, 200, newSource("a", 100), newSource("b", 100), newSource("c", 100))
 	expect(t, c, 2, 200)
 	defer newSource("d", 100).get(t, c, 0).Release()
@@ -101,7 +101,7 @@ func TestUnwritableFolder(t *testing.T) {
 
 // A limit on file size makes writes fail part of the way, as a full disk does.
 func TestFullDisk(t *testing.T) {
-	c, s := reopenWith(t, 0, newSource("spare", 100)), newSource("pack", bucket.ChunkBytes)
+	c, s := reopenWith(t, 0, newSource("unused", 100)), newSource("pack", bucket.ChunkBytes)
 	var usual syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
 	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: bucket.ChunkBytes / 2, Max: usual.Max}))

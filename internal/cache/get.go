@@ -31,24 +31,24 @@ func (c *Cache) Get(ctx context.Context, link bucket.Link, fetch Fetch) (*File, 
 			return f.wait(ctx)
 		}
 		select {
-		case <-f.settled:
+		case <-f.filled:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-// join makes the caller a waiter and holder of link's file, starting a download
+// join makes the caller a waiter for link's file, with a reference. It starts a download
 // if there is none. It cannot join an abandoned download that is winding down.
 func (c *Cache) join(ctx context.Context, link bucket.Link, fetch Fetch) (f *File, joined bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f, err = c.find(link)
+	f, err = c.findLocked(link)
 	switch {
 	case err != nil:
 		return nil, false, err
 	case f == nil:
-		f = c.newFile(link)
+		f = c.newFileLocked(link)
 		ctx, f.abandon = context.WithCancel(context.WithoutCancel(ctx))
 		go f.run(ctx, fetch)
 	case f.waiters == 0:
@@ -56,7 +56,7 @@ func (c *Cache) join(ctx context.Context, link bucket.Link, fetch Fetch) (f *Fil
 	case f.filling:
 		f.waiters++
 	}
-	f.holders++
+	f.refs++
 	return f, true, nil
 }
 
@@ -68,7 +68,7 @@ func (f *File) run(ctx context.Context, fetch Fetch) {
 	}
 	stop()
 	f.abandon()
-	f.settle(err)
+	f.finishFilling(err)
 }
 
 func (f *File) download(ctx context.Context, fetch Fetch) error {
@@ -91,7 +91,7 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if f.link.Size <= mediumFileBytes || bucket.IsBackground(ctx) {
-		group.SetLimit(everydayChunksAtOnce)
+		group.SetLimit(routineChunksAtOnce)
 	}
 	for i := range f.chunkReady {
 		giveBack, err := f.cache.budget.take(ctx, f.link.Size)
@@ -112,7 +112,7 @@ func (f *File) fillChunks(ctx context.Context, disk *os.File, fetch Fetch) error
 	return group.Wait()
 }
 
-// Repair fetches the chunks that have rotted and writes them where they were, so
+// Repair fetches the corrupt chunks and writes them where they were, so
 // that the mapping shows them. Concurrent callers share the work.
 func (f *File) Repair(ctx context.Context, fetch Fetch) error {
 	_, err, _ := f.repairing.Do("", func() (any, error) {

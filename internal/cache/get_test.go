@@ -34,7 +34,8 @@ func start(t *testing.T, c *Cache, link bucket.Link, fetch Fetch) *call {
 func (r *call) giveUp(t *testing.T) {
 	t.Helper()
 	r.cancel()
-	if synctest.Wait(); !errors.Is(r.err, context.Canceled) {
+	synctest.Wait()
+	if !errors.Is(r.err, context.Canceled) {
 		t.Fatalf("a cancelled Get gave %v", r.err)
 	}
 }
@@ -95,7 +96,8 @@ func TestDownloadResumes(t *testing.T) {
 					must(t, c.Close())
 					c = open(t, c.folder.dir, threeChunksBytes)
 				}
-				if synctest.Wait(); !errors.Is(first.err, want) {
+				synctest.Wait()
+				if !errors.Is(first.err, want) {
 					t.Fatalf("got %v, want %v", first.err, want)
 				}
 				s.before, s.fetched = nil, nil
@@ -156,7 +158,8 @@ func TestChunkFollowsADownload(t *testing.T) {
 			served := make(chan bool)
 			go func() { served <- serves(7, 1) }()
 			synctest.Wait()
-			if finish(outcome); <-served != (outcome == nil) {
+			finish(outcome)
+			if <-served != (outcome == nil) {
 				t.Fatalf("wrong answer for a chunk whose fetch gave %v", outcome)
 			}
 		})

@@ -18,20 +18,20 @@ func (c *Cache) Put(link bucket.Link, data []byte) (*File, error) {
 		return nil, fmt.Errorf("cache %s: %d bytes for a link to %d", link.Name(), len(data), link.Size)
 	}
 	c.mu.Lock()
-	f, err := c.find(link)
+	f, err := c.findLocked(link)
 	if err != nil {
 		c.mu.Unlock()
 		return nil, err
 	}
 	missing := f == nil || f.filling
 	if missing {
-		f = c.newFile(link)
+		f = c.newFileLocked(link)
 	}
-	f.holders++
+	f.refs++
 	c.mu.Unlock()
 
 	if missing {
-		f.settle(f.fillWith(data))
+		f.finishFilling(f.fillWith(data))
 	}
 	return f.wait(context.Background())
 }

@@ -78,7 +78,8 @@ func (s *fileSink) Write(piece []byte) (int, error) {
 		return 0, err
 	}
 	begun := s.offset / writeBackBytes * writeBackBytes
-	if s.offset += int64(len(piece)); s.steady && s.offset-begun >= writeBackBytes {
+	s.offset += int64(len(piece))
+	if s.steady && s.offset-begun >= writeBackBytes {
 		startWriteBack(s.disk, begun, writeBackBytes)
 	}
 	return s.sum.Write(piece)

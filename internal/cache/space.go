@@ -15,22 +15,22 @@ type space struct {
 	name name
 	path string
 
-	// These need Cache.mu.
+	// These are guarded by Cache.mu.
 	sizeBytes int64
 	// occupants counts the Files that map the path. There are several only when
-	// one is mending it in place, which writes nothing but right bytes.
+	// one is repairing it in place, which writes nothing but right bytes.
 	occupants int
 	// keep says that a later download could use it, even with no occupant left.
 	keep bool
 }
 
-// occupy returns the spare for n, or else a new space. It needs c.mu.
-func (c *Cache) occupy(n name) *space {
-	s := c.spares[n]
+// occupyLocked returns the unused space for n, or else a new one.
+func (c *Cache) occupyLocked(n name) *space {
+	s := c.unused[n]
 	if s == nil {
 		s = &space{name: n, path: c.folder.newPath(n)}
 	}
-	delete(c.spares, n)
+	delete(c.unused, n)
 	s.occupants++
 	return s
 }
@@ -39,10 +39,10 @@ func (c *Cache) occupy(n name) *space {
 func (c *Cache) vacate(s *space) {
 	c.mu.Lock()
 	s.occupants--
-	spare := c.spares[s.name] == s
-	remove := s.occupants == 0 && !(spare && s.keep) && c.closing.Err() == nil
-	if remove && spare {
-		delete(c.spares, s.name)
+	unused := c.unused[s.name] == s
+	remove := s.occupants == 0 && !(unused && s.keep) && c.closing.Err() == nil
+	if remove && unused {
+		delete(c.unused, s.name)
 	}
 	c.mu.Unlock()
 	if remove {
@@ -50,17 +50,17 @@ func (c *Cache) vacate(s *space) {
 	}
 }
 
-// addSpare needs c.mu. If s's name is taken, s is filed under one that no link
-// has, where only eviction finds it.
-func (c *Cache) addSpare(s *space) {
-	if c.spares[s.name] != nil || c.files[s.name] != nil {
+// addUnusedLocked files s under its name. If that is taken, it is filed under one that no
+// link has, where only eviction finds it.
+func (c *Cache) addUnusedLocked(s *space) {
+	if c.unused[s.name] != nil || c.files[s.name] != nil {
 		s.name = name(s.path)
 	}
-	c.spares[s.name] = s
+	c.unused[s.name] = s
 }
 
 // remove deletes a space that nothing refers to. If the disk refuses, it becomes
-// a spare, to be tried again.
+// unused, to be tried again.
 func (c *Cache) remove(s *space) {
 	err := os.Remove(s.path)
 	c.mu.Lock()
@@ -68,11 +68,11 @@ func (c *Cache) remove(s *space) {
 	if err == nil || s.sizeBytes == 0 || errors.Is(err, fs.ErrNotExist) {
 		c.usedBytes -= s.sizeBytes
 	} else {
-		c.addSpare(s)
+		c.addUnusedLocked(s)
 	}
 }
 
-// reserve counts s as sizeBytes long, evicting spares to stay within the limit.
+// reserve counts s as sizeBytes long, evicting unused files to stay within the limit.
 func (c *Cache) reserve(s *space, sizeBytes int64) error {
 	for {
 		c.mu.Lock()
@@ -92,32 +92,32 @@ func (c *Cache) reserve(s *space, sizeBytes int64) error {
 	}
 }
 
-// Prune removes the spares: files from an earlier run, and unfinished downloads.
+// Prune removes the unused files: files from an earlier run, and unfinished downloads.
 func (c *Cache) Prune() {
-	c.removeSpares(func(int64) bool { return false })
+	c.removeUnused(func(int64) bool { return false })
 }
 
-// evict removes spares until needBytes are free under the limit, and reports
+// evict removes unused files until needBytes are free under the limit, and reports
 // whether they are.
 func (c *Cache) evict(needBytes int64) bool {
 	enough := func(usedBytes int64) bool { return needBytes <= c.limitBytes-usedBytes }
-	c.removeSpares(enough)
+	c.removeUnused(enough)
 	return enough(c.Usage())
 }
 
-func (c *Cache) removeSpares(enough func(usedBytes int64) bool) {
+func (c *Cache) removeUnused(enough func(usedBytes int64) bool) {
 	c.evicting.Lock()
 	defer c.evicting.Unlock()
 
 	var taken []*space
 	c.mu.Lock()
 	usedBytes := c.usedBytes
-	for n, s := range c.spares {
+	for n, s := range c.unused {
 		if enough(usedBytes) || c.closing.Err() != nil {
 			break
 		}
 		if s.occupants == 0 {
-			delete(c.spares, n)
+			delete(c.unused, n)
 			taken = append(taken, s)
 			usedBytes -= s.sizeBytes
 		}
@@ -129,7 +129,7 @@ func (c *Cache) removeSpares(enough func(usedBytes int64) bool) {
 	}
 }
 
-// withRoom runs write, and once more without the spares if the disk is full.
+// withRoom runs write, and once more without the unused files if the disk is full.
 func (c *Cache) withRoom(write func() error) error {
 	err := write()
 	if isDiskFull(err) {

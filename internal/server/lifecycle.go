@@ -89,7 +89,7 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 		case <-ticker.C:
 		}
 		// Storage is only asked after it has failed, so an idle server is silent.
-		s.cluster.SetReady(!s.bucket.InDoubt() || s.bucket.Ready(ctx) == nil)
+		s.cluster.SetReady(!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil)
 	}
 }
 

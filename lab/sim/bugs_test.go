@@ -28,7 +28,7 @@ var bugs = []bug{
 		`}},
 	},
 	{
-		// A copy that has lately had news from its peers does not ask the bucket.
+		// A replica that has just had news from its peers does not ask the bucket.
 		"trust-gossip", regexp.MustCompile(`stale position`),
 		[]edit{{"replica/confirm.go", "\tread := c.nextReadLocked()\n", `
 			if head := c.head; head.Known() && time.Since(c.lastActivity) < time.Second {
@@ -94,7 +94,7 @@ var bugs = []bug{
 		[]edit{{"log/commit/prewrite.go", "b.record.Skip(n)", "_ = n"}},
 	},
 	{
-		// A push is refused for an object that only a stale copy lacks.
+		// A push is refused for an object that only a stale replica lacks.
 		"refuse-from-unconfirmed-replica", regexp.MustCompile(`needs only what is retained`),
 		[]edit{{"repo/push/check.go", " || p.useConfirmedSnapshot()", ""}},
 	},
@@ -122,7 +122,7 @@ var bugs = []bug{
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"log/wal/push.go", "if e.Generation != s.Generation || p.Pack", "if e.Generation != s.Generation && e.ID.Stamp <= s.Born || s.Life != Alive && e.Generation != s.Generation || p.Pack"}},
+		[]edit{{"log/wal/push.go", "if e.Generation != s.Generation || mayBeSwept", "if e.Generation != s.Generation && e.ID.Stamp <= s.Born || s.Life != Alive && e.Generation != s.Generation || mayBeSwept"}},
 	},
 	{
 		"link-closed-generation", regexp.MustCompile(`the bucket lacks|while the log names it`),

@@ -20,8 +20,8 @@ const (
 	// Work comes in a burst at the start of every tide, and trickles in between.
 	tideTime  = 10 * time.Second
 	burstTime = time.Second
-	// A request that has not ended after patience is stuck, whatever the faults.
-	patience = 10 * time.Minute
+	// A request that has not ended within stuckAfter is stuck, whatever the faults.
+	stuckAfter = 10 * time.Minute
 
 	parentBranch = "refs/heads/x"
 	childBranch  = "refs/heads/x/y"
@@ -83,15 +83,15 @@ func (c *client) work(ctx context.Context) {
 	}
 }
 
-// request runs do against a server's copy. In a storm, some clients hang up.
+// request runs do against a server's replica. In a storm, some clients hang up.
 func (c *client) request(s *server, do func(context.Context, *replica.Replica) error) error {
 	ctx, cancel := context.WithCancel(s.alive)
 	defer cancel()
 	if c.stormy.Load() && c.d.percent(3) {
 		defer time.AfterFunc(c.d.upTo(time.Second), cancel).Stop()
 	}
-	defer time.AfterFunc(patience, func() { c.violation("a request to %s is stuck", s.Name) }).Stop()
-	if err := s.thaw(c.d); err != nil {
+	defer time.AfterFunc(stuckAfter, func() { c.violation("a request to %s is stuck", s.Name) }).Stop()
+	if err := s.awaitResume(c.d); err != nil {
 		return err
 	}
 	repository := s.replicas.Open(repo)
@@ -181,14 +181,15 @@ func (c *client) push(s *server, a *attempt) error {
 	r := c.referee
 	r.mu.Lock()
 	r.attempts[a.name] = a
-	before, wasRetained := r.now.state, a.leansOn.IsZero() || r.retains(a.leansOn)
+	before, wasRetained := r.now.state, a.leansOn.IsZero() || r.retainsLocked(a.leansOn)
 	r.mu.Unlock()
 	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}, Rights: wal.MayChangeDefault}
 	if c.expiry > 0 {
 		request.Rights = pick(c.d, 0, wal.MayChooseDefault)
 	}
 	if a.brings != nil {
-		if request.Pack = bytes.NewReader(packOf(a.brings.sent)); c.d.percent(30) {
+		request.Pack = bytes.NewReader(packOf(a.brings.sent))
+		if c.d.percent(30) {
 			request.Pack = io.MultiReader(request.Pack) // It can be read only once.
 		}
 	}
@@ -205,7 +206,8 @@ func (c *client) push(s *server, a *attempt) error {
 	refusal, refused := errors.AsType[*push.Refusal](err)
 	switch {
 	case err == nil:
-		if c.count("acknowledged push", 1); position != a.acceptedAt {
+		c.count("acknowledged push", 1)
+		if position != a.acceptedAt {
 			c.violation("push %s was acknowledged at %d, but the log has it at %d", a.name, position, a.acceptedAt)
 		}
 		if !wasRetained {
@@ -218,13 +220,14 @@ func (c *client) push(s *server, a *attempt) error {
 	case a.acceptedAt != 0:
 		c.violation("push %s was applied at %d, but its client was told: %v", a.name, a.acceptedAt, err)
 	case refused && refusal.BadPack:
-		if wasRetained && before.Born == r.now.state.Born && (a.leansOn.IsZero() || r.retains(a.leansOn)) {
+		if wasRetained && before.Born == r.now.state.Born && (a.leansOn.IsZero() || r.retainsLocked(a.leansOn)) {
 			c.violation("push %s needs only what is retained, but: %v", a.name, err)
 		}
 	case refused && refusal.Verdict.Position != a.refusedAt:
 		c.violation("push %s was refused at %d, but the log has that at %d", a.name, refusal.Verdict.Position, a.refusedAt)
 	}
-	if a.denied = true; a.brings != nil {
+	a.denied = true
+	if a.brings != nil {
 		r.rejected = append(r.rejected, a.brings)
 	}
 	return err

@@ -3,13 +3,13 @@
 // A schedule is a few servers, made of the real commit, replica, push and
 // maintain packages, on a fake clock (testing/synctest), store (store_test.go)
 // and network (network_test.go). Clients push and read (client_test.go) and an
-// operator collects while faults come and go (faults_test.go). Then the faults
+// operator collects during a storm: a time of faults (faults_test.go). Then the faults
 // stop, and everything must work again and leave nothing behind
 // (schedule_test.go). Some schedules add an administrator who uses the name again
 // (late_test.go), and a restore of the bucket (restore_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it
-// lands. So it knows the one true order, and can hold each answer against it
+// lands. So it knows the one true order, and can check each answer against it
 // with no search.
 //
 // A seed decides everything: the cluster, the work, the faults, each delay and

@@ -14,8 +14,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A spell is a fault that lasts, on a machine or on its way to another.
-type spell struct {
+// A lastingFault is a fault that lasts, on a machine or on its way to another.
+type lastingFault struct {
 	kind        string
 	on, towards string
 }
@@ -28,46 +28,47 @@ const (
 	linkFlaky  = "on a flaky network"
 	confused   = "ranking backwards"
 	suspects   = "suspicious of"
-	doomed     = "doomed to lose its swaps, and to die once it has announced"
+	losesSwaps = "set to lose its swaps, and to die once it has announced"
 )
 
-func (w *world) cast(s spell, d time.Duration) {
+func (w *world) inject(s lastingFault, d time.Duration) {
 	w.logf("%s is %s %s for %v", s.on, s.kind, s.towards, d)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.spells[s] = max(w.spells[s], w.now()+d)
+	w.faultsUntil[s] = max(w.faultsUntil[s], w.now()+d)
 }
 
-func (w *world) left(s spell) time.Duration {
+func (w *world) left(s lastingFault) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.spells[s] - w.now()
+	return w.faultsUntil[s] - w.now()
 }
 
-func (w *world) under(s spell) bool { return w.left(s) > 0 }
+func (w *world) suffers(s lastingFault) bool { return w.left(s) > 0 }
 
-// lift ends every spell.
-func (w *world) lift() {
+// clearFaults ends every lasting fault.
+func (w *world) clearFaults() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	clear(w.spells)
+	clear(w.faultsUntil)
 }
 
-// A fault befalls a server, and lasts for d if it lasts at all.
+// A fault strikes a server, and lasts for d if it lasts at all.
 type fault func(s *server, roll dice, d time.Duration)
 
 func lasting(kind string) fault {
-	return func(s *server, _ dice, d time.Duration) { s.cast(spell{kind, s.Name, ""}, d) }
+	return func(s *server, _ dice, d time.Duration) { s.inject(lastingFault{kind, s.Name, ""}, d) }
 }
 
 func everywhere(kind string) fault {
 	return func(s *server, _ dice, d time.Duration) {
 		for _, m := range s.machines {
-			s.cast(spell{kind, m.Name, ""}, d)
+			s.inject(lastingFault{kind, m.Name, ""}, d)
 		}
 	}
 }
 
+// faults are drawn by their place in order of name, so a new name can change every schedule.
 var faults = map[string]fault{
 	"pause":                 lasting(paused),
 	"flaky store":           lasting(storeFlaky),
@@ -76,13 +77,13 @@ var faults = map[string]fault{
 	"flaky network":         everywhere(linkFlaky),
 	"confused ranking":      lasting(confused),
 	"store cut off": func(s *server, _ dice, d time.Duration) {
-		s.cast(spell{storeCut, s.Name, ""}, d)
-		s.cast(spell{suspects, s.Name, s.Name}, d)
+		s.inject(lastingFault{storeCut, s.Name, ""}, d)
+		s.inject(lastingFault{suspects, s.Name, s.Name}, d)
 	},
 	"isolation": func(s *server, _ dice, d time.Duration) { s.isolate(d) },
 	"one-way cuts": func(s *server, roll dice, d time.Duration) {
 		for range s.servers {
-			s.cast(spell{linkCut, pick(roll, s.machines...).Name, pick(roll, s.machines...).Name}, d)
+			s.inject(lastingFault{linkCut, pick(roll, s.machines...).Name, pick(roll, s.machines...).Name}, d)
 		}
 	},
 	"crash": func(s *server, roll dice, d time.Duration) {
@@ -93,18 +94,18 @@ var faults = map[string]fault{
 			time.Sleep(d / 8)
 		})
 	},
-	"wiped disk": func(s *server, _ dice, _ time.Duration) { os.RemoveAll(s.disk) },
-	"rot":        rot,
-	"flood":      flood,
+	"wiped disk":        func(s *server, _ dice, _ time.Duration) { os.RemoveAll(s.disk) },
+	"random corruption": corruptDisk,
+	"flood":             flood,
 }
 
-// stir brings on faults until ctx ends.
-func (w *world) stir(ctx context.Context) {
+// injectFaults brings on faults until ctx ends.
+func (w *world) injectFaults(ctx context.Context) {
 	d, names := w.dice("faults"), slices.Sorted(maps.Keys(faults))
 	for sleep(ctx, w.think(d, w.faultGap, w.faultGap/4)) == nil {
 		name, s := pick(d, names...), w.anyServer(d)
 		if w.largePercent > 0 && d.percent(30) {
-			name = "rot" // Only large packs reach the disk.
+			name = "random corruption" // Only large packs reach the disk.
 		}
 		if d.percent(30) {
 			s = w.machines[0].server.Load() // The committer has most to lose.
@@ -126,13 +127,13 @@ func (s *server) restart(meanwhile func()) {
 
 func (s *server) isolate(d time.Duration) {
 	for _, m := range s.machines {
-		s.cast(spell{linkCut, s.Name, m.Name}, d)
-		s.cast(spell{linkCut, m.Name, s.Name}, d)
+		s.inject(lastingFault{linkCut, s.Name, m.Name}, d)
+		s.inject(lastingFault{linkCut, m.Name, s.Name}, d)
 	}
 }
 
-// rot damages every file on the disk, mapped or not.
-func rot(s *server, roll dice, _ time.Duration) {
+// corruptDisk damages every file on the disk, mapped or not.
+func corruptDisk(s *server, roll dice, _ time.Duration) {
 	where := roll.Float64()
 	for _, path := range must(filepath.Glob(filepath.Join(s.disk, "*", "*"))) {
 		if f, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {

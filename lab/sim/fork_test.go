@@ -67,13 +67,15 @@ func (c *client) fork(s *server, parent, f *fork) {
 		return
 	}
 	c.count("fork", 1)
-	if f.born = result.Verdict.Position; parent != nil {
+	f.born = result.Verdict.Position
+	if parent != nil {
 		f.refs = parent.refs
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if f.refs = r.moments[result.From].refs; result.From < before.Position {
+	f.refs = r.moments[result.From].refs
+	if result.From < before.Position {
 		c.violation("%s is a fork of position %d, but was asked for at %d", f.repo, result.From, before.Position)
 	}
 }
@@ -88,7 +90,8 @@ func (c *client) readFork(s *server, f *fork) error {
 				return err
 			}
 			err = c.checkFork(ctx, snap, f)
-			if snap.Release(); !repository.Repair(err) {
+			snap.Release()
+			if !repository.Repair(err) {
 				return err
 			}
 		}

@@ -65,7 +65,7 @@ func (c *client) change(s *server, draft func(*wal.State) wal.Entry) error {
 func (c *client) sabotage(s *server) {
 	if c.d.percent(40) {
 		s.isolate(time.Second)
-		c.cast(spell{doomed, s.Name, ""}, 3*time.Second)
+		c.inject(lastingFault{losesSwaps, s.Name, ""}, 3*time.Second)
 	}
 }
 

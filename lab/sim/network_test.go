@@ -25,7 +25,7 @@ type handler = func(ctx context.Context, from cluster.Member, body []byte, w io.
 type peers struct {
 	s        *server
 	handlers map[string]handler
-	holds    atomic.Bool
+	warm     atomic.Bool
 }
 
 // pingCall seeds the dice of each ping, so another name would change every schedule.
@@ -52,30 +52,32 @@ func (p *peers) Isolated() bool { return len(p.Rank("")) == 1 }
 func (p *peers) Rank(string) (rank []cluster.Member) {
 	s := p.s
 	for _, m := range s.machines {
-		if !s.under(spell{suspects, s.Name, m.Name}) {
+		if !s.suffers(lastingFault{suspects, s.Name, m.Name}) {
 			rank = append(rank, m.Member)
 		}
 	}
 	if len(rank) == 0 {
 		return []cluster.Member{s.Member}
 	}
-	if s.under(spell{confused, s.Name, ""}) {
+	if s.suffers(lastingFault{confused, s.Name, ""}) {
 		slices.Reverse(rank)
 	}
 	return rank
 }
 
 func (p *peers) WarmPeers(repo string) []cluster.Member {
-	return slices.DeleteFunc(p.Rank(repo), func(m cluster.Member) bool { return !p.s.serverOf(m).peers.holds.Load() })
+	return slices.DeleteFunc(p.Rank(repo), func(m cluster.Member) bool { return !p.s.serverOf(m).peers.warm.Load() })
 }
 
-func (p *peers) SetWarm(name string, held bool) {
+func (p *peers) SetWarm(name string, warm bool) {
 	if name == string(repo) {
-		p.holds.Store(held)
+		p.warm.Store(warm)
 	}
 }
 
-func (p *peers) Suspect(m cluster.Member) { p.s.cast(spell{suspects, p.s.Name, m.Name}, suspicionTime) }
+func (p *peers) Suspect(m cluster.Member) {
+	p.s.inject(lastingFault{suspects, p.s.Name, m.Name}, suspicionTime)
+}
 
 // Hint is gossip, which in a storm is lost, late or false.
 func (p *peers) Hint(repo string, position uint64) {
@@ -86,7 +88,7 @@ func (p *peers) Hint(repo string, position uint64) {
 		if s.stormy.Load() && d.percent(20) {
 			delay, claim = d.upTo(10*time.Second), pick(d, position, 0, position+1000)
 		}
-		if m != s.machine && d.percent(50) && !s.under(spell{linkCut, s.Name, m.Name}) {
+		if m != s.machine && d.percent(50) && !s.suffers(lastingFault{linkCut, s.Name, m.Name}) {
 			s.later(delay, func() { m.server.Load().replicas.Hinted(repo, claim) })
 		}
 	}
@@ -119,7 +121,7 @@ func (p *peers) Call(ctx context.Context, to cluster.Member, name string, body [
 func (p *peers) Stream(ctx context.Context, to cluster.Member, name string, body []byte) (io.ReadCloser, error) {
 	from, peer := p.s, p.s.serverOf(to)
 	d := from.dice(from.Name, name, to.Name, string(body))
-	if err := from.thaw(d); err != nil {
+	if err := from.awaitResume(d); err != nil {
 		return nil, err
 	}
 	if peer.crashed() != nil {
@@ -184,15 +186,15 @@ func carry(d dice, from, to *server) bool {
 	if w.messages.Add(1) > maxMessages {
 		w.violation("peers have sent over %d messages", maxMessages)
 	}
-	if from.thaw(d) != nil {
+	if from.awaitResume(d) != nil {
 		return false
 	}
-	delay, lost := d.between(100*time.Microsecond, time.Millisecond), w.under(spell{linkCut, from.Name, to.Name})
-	if w.under(spell{linkFlaky, from.Name, ""}) && d.percent(30) {
+	delay, lost := d.between(100*time.Microsecond, time.Millisecond), w.suffers(lastingFault{linkCut, from.Name, to.Name})
+	if w.suffers(lastingFault{linkFlaky, from.Name, ""}) && d.percent(30) {
 		delay, lost = d.upTo(8*time.Second), lost || d.percent(30)
 	}
 	time.Sleep(delay)
-	return !lost && to.thaw(d) == nil
+	return !lost && to.awaitResume(d) == nil
 }
 
 func (w *world) serverOf(member cluster.Member) *server {

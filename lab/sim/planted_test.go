@@ -99,7 +99,8 @@ func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 		_, err := replay(t.Context(), binary, seed)
 		mu.Lock()
 		defer mu.Unlock()
-		if tried++; err != nil && strings.Contains(err.String(), violationPrefix) && b.symptom.MatchString(err.String()) {
+		tried++
+		if err != nil && strings.Contains(err.String(), violationPrefix) && b.symptom.MatchString(err.String()) {
 			caught, example = caught+1, err.String()
 		}
 		return caught == 0 || *seeds > 0

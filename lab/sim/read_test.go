@@ -60,14 +60,16 @@ func (c *client) confirmed(s *server, use func(context.Context, *replica.Replica
 			m := r.moments[snap.Position]
 			r.mu.Unlock()
 			c.logf("%s reads position %d on %s", c.name, snap.Position, s.Name)
-			if c.count("read", 1); m == nil {
+			c.count("read", 1)
+			if m == nil {
 				c.violation("%s serves position %d, which no index has had", s.Name, snap.Position)
 			}
 			if snap.Position < floor {
 				c.violation("%s serves a stale position, %d, to a request that began at %d", s.Name, snap.Position, floor)
 			}
 			err = use(ctx, repository, snap, m)
-			if snap.Release(); !repository.Repair(err) {
+			snap.Release()
+			if !repository.Repair(err) {
 				return err
 			}
 		}
@@ -94,7 +96,7 @@ func (c *client) checkState(ctx context.Context, repository *replica.Replica, sn
 		c.violation("two states at %d remember different things", snap.Position)
 	}
 	oldest := history.Oldest(snap.State)
-	want := slices.DeleteFunc(slices.Clone(m.state.Events), func(e wal.Event) bool { return e.Position <= oldest })
+	want := slices.DeleteFunc(slices.Clone(m.state.Events()), func(e wal.Event) bool { return e.Position <= oldest })
 	got := []wal.Event{}
 	for event, err := range history.After(ctx, snap.State, repository.Fetch, oldest) {
 		if errors.Is(err, bucket.ErrNotFound) && snap.Base < c.referee.checkpoint() {

@@ -173,7 +173,8 @@ func (r *referee) checkNames(ctx context.Context) {
 	}
 	r.named = make(map[string]bool, len(links))
 	for _, link := range links {
-		if r.named[link.Key] = true; !link.IsZero() && !r.stored[link.Key] {
+		r.named[link.Key] = true
+		if !link.IsZero() && !r.stored[link.Key] {
 			r.w.violation("the log names what the bucket lacks: %s", link.Key)
 		}
 	}
@@ -259,7 +260,8 @@ func (r *referee) update(a *attempt) {
 		if u.Old != u.New {
 			r.now.changes[u.Name] = refChange{a.acceptedAt, r.w.now()}
 		}
-		if refs[u.Name], r.heldUntil[u.Old] = u.New, a.acceptedAt-1; u.New.IsZero() {
+		refs[u.Name], r.heldUntil[u.Old] = u.New, a.acceptedAt-1
+		if u.New.IsZero() {
 			delete(refs, u.Name)
 		}
 	}
@@ -271,7 +273,7 @@ func (r *referee) update(a *attempt) {
 	}
 }
 
-// checkRetention fails if a position has expired that was current too lately.
+// checkRetention fails if a position has expired that was current too recently.
 func (r *referee) checkRetention() {
 	for position, m := range r.moments {
 		if r.now.state.Born <= position && position < r.now.state.Expired && r.w.now()-m.ended < r.w.retain {
@@ -280,9 +282,8 @@ func (r *referee) checkRetention() {
 	}
 }
 
-// retains reports whether a commit has been a ref's value at a retained position.
-// The lock is held.
-func (r *referee) retains(id git.ID) bool {
+// retainsLocked reports whether a commit has been a ref's value at a retained position.
+func (r *referee) retainsLocked(id git.ID) bool {
 	for _, value := range r.now.refs {
 		if value == id {
 			return true

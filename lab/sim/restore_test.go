@@ -40,7 +40,7 @@ func (r *referee) restore(b *backup) {
 	ctx := context.Background()
 	r.w.logf("the bucket is restored from position %d to %d", r.index.Position, b.index.Position)
 	r.w.count("restored bucket", 1)
-	r.spared, r.sparedUntil = map[string]bool{}, r.w.now()+settleTime
+	r.undeletable, r.undeletableUntil = map[string]bool{}, r.w.now()+recoveryTime
 	if err := r.w.bucket.Delete(ctx, repo.IndexKey()); err != nil {
 		panic(err)
 	}
@@ -50,7 +50,7 @@ func (r *referee) restore(b *backup) {
 		r.stored[key] = true
 	}
 	for key := range r.stored {
-		r.spared[key] = !r.named[key]
+		r.undeletable[key] = !r.named[key]
 	}
 	r.index, r.manifest, r.now, r.heldUntil, r.rejected = b.index, b.manifest, b.now, b.heldUntil, nil
 	maps.DeleteFunc(r.moments, func(p wal.Position, _ *moment) bool { return p > b.index.Position })
@@ -68,14 +68,14 @@ func (r *referee) restore(b *backup) {
 // back what the abandoned log deletes, as docs/operations.md says to.
 type undeleter struct {
 	deleted map[string][]byte
-	// spared is what was garbage at the restore. Its deletion is undone for a while.
-	spared      map[string]bool
-	sparedUntil time.Duration
+	// undeletable is what was garbage at the restore. Its deletion is undone for a while.
+	undeletable      map[string]bool
+	undeletableUntil time.Duration
 }
 
 func (r *referee) mayDelete(key string) bool {
-	if r.spared != nil {
-		return !r.spared[key] || r.w.now() > r.sparedUntil
+	if r.undeletable != nil {
+		return !r.undeletable[key] || r.w.now() > r.undeletableUntil
 	}
 	if data, _, err := r.w.bucket.Get(context.Background(), key, bucket.Absent); err == nil && strings.HasPrefix(key, wal.DataPrefix) {
 		r.deleted[key] = data

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// settleTime outlasts every pause, late write and timeout of a storm.
-	settleTime = 45 * time.Second
+	// recoveryTime outlasts every pause, late write and timeout of a storm.
+	recoveryTime = 45 * time.Second
 	// calmTime bounds a push or a read once the faults have stopped.
 	calmTime = 3 * time.Second
 	// peerlessWrites bounds, in writes, a push that races a busy committer.
@@ -32,7 +32,7 @@ func (w *world) run() {
 		w.era = "-restored"
 	}
 	forks := w.weatherStorm()
-	time.Sleep(settleTime)
+	time.Sleep(recoveryTime)
 	c := w.newClient("calm")
 	c.checkProgress()
 	if w.expiry > 0 {
@@ -48,7 +48,7 @@ func (w *world) run() {
 		m.server.Load().crash()
 	}
 	w.stragglers.Wait()
-	time.Sleep(settleTime) // Any goroutine that is left after this fails the test.
+	time.Sleep(recoveryTime) // Any goroutine that is left after this fails the test.
 }
 
 func (w *world) weatherStorm() (forks []*fork) {
@@ -56,7 +56,7 @@ func (w *world) weatherStorm() (forks []*fork) {
 	defer cancel()
 	w.stormy.Store(true)
 	var actors sync.WaitGroup
-	actors.Go(func() { w.stir(ctx) })
+	actors.Go(func() { w.injectFaults(ctx) })
 	for i := range w.clients {
 		actors.Go(func() { w.newClient(fmt.Sprint("c", i)).work(ctx) })
 	}
@@ -72,7 +72,7 @@ func (w *world) weatherStorm() (forks []*fork) {
 	}
 	<-ctx.Done()
 	w.stormy.Store(false)
-	w.lift()
+	w.clearFaults()
 	actors.Wait()
 	return forks
 }
@@ -123,13 +123,13 @@ func (c *client) raceBusyCommitter() {
 	c.promptly(calmTime, "a first peerless push", func() error { return c.push(lonely, c.ownPush()) })
 	for range 2 {
 		for _, m := range c.machines[:c.servers-1] {
-			c.cast(spell{suspects, lonely.Name, m.Name}, time.Hour)
+			c.inject(lastingFault{suspects, lonely.Name, m.Name}, time.Hour)
 		}
 		c.promptly(peerlessWrites*c.writeTime+peerlessSlack, "a peerless push", func() error { return c.push(lonely, c.ownPush()) })
 	}
 	cancel()
 	load.Wait()
-	c.lift()
+	c.clearFaults()
 	c.count("peerless race", 1)
 }
 
@@ -173,17 +173,18 @@ func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Replica, snap *r
 
 // checkIdle requires that an unused repository costs nothing.
 func (w *world) checkIdle() {
-	time.Sleep(settleTime + 2*w.idleAfter)
+	time.Sleep(recoveryTime + 2*w.idleAfter)
 	for _, m := range w.machines {
 		s := m.server.Load()
 		files := must(filepath.Glob(filepath.Join(s.disk, "*", "*")))
 		replicas, heap, disk := s.metric("kedge_replicas"), s.metric("kedge_replica_heap_bytes"), s.cache.Usage()
 		if replicas != 0 || heap != 0 || disk != 0 || len(files) > 0 {
-			w.violation("idle %s has %d copies, %d bytes in memory and %d on disk: %v", s.Name, replicas, heap, disk, files)
+			w.violation("idle %s has %d replicas, %d bytes in memory and %d on disk: %v", s.Name, replicas, heap, disk, files)
 		}
 	}
 	quiet := w.traced()
-	if time.Sleep(settleTime); w.traced() != quiet {
+	time.Sleep(recoveryTime)
+	if w.traced() != quiet {
 		w.violation("an idle server has used the store")
 	}
 }

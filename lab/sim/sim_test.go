@@ -37,9 +37,9 @@ const (
 	thoroughSeedsPerCore = 100
 	// One schedule in repeatEvery is run twice.
 	repeatEvery = 8
-	// Schedules with freight are slow, so there is one for every freightEvery others.
-	freightEvery    = 8
-	minFreightSeeds = 4
+	// Schedules with large blobs are slow, so there is one for every largeBlobEvery others.
+	largeBlobEvery    = 8
+	minLargeBlobSeeds = 4
 	// There is one schedule with operators for every operatorEvery others.
 	operatorEvery = 2
 	// A run of thoroughSeeds must meet everything in mustHappen.
@@ -76,7 +76,8 @@ func TestReplay(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, uint64(*seed))
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, uint64(*seed))
-		if w.run(); testing.Verbose() {
+		w.run()
+		if testing.Verbose() {
 			fmt.Print(w.story.String())
 		}
 		fmt.Printf("%s%s\n", outcomePrefix, must(json.Marshal(outcome{w.trace, w.tally})))
@@ -154,10 +155,10 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
-func TestSchedulesWithFreight(t *testing.T) {
-	tally := runSchedules(t, firstFreightSeed+*first, max(minFreightSeeds, seedCount()/freightEvery))
-	if !t.Failed() && tally["hauled byte"] == 0 {
-		t.Error("no copy has hauled anything")
+func TestSchedulesWithLargeBlobs(t *testing.T) {
+	tally := runSchedules(t, firstLargeBlobSeed+*first, max(minLargeBlobSeeds, seedCount()/largeBlobEvery))
+	if !t.Failed() && tally["byte of a range read"] == 0 {
+		t.Error("no replica has made a range read")
 	}
 }
 

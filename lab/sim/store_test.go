@@ -41,9 +41,9 @@ func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func
 		s.count(string(m), 1)
 	}
 	if m == pauseBefore {
-		s.cast(spell{paused, s.Name, ""}, d.upTo(30*time.Second))
+		s.inject(lastingFault{paused, s.Name, ""}, d.upTo(30*time.Second))
 	}
-	if err := s.thaw(d); err != nil {
+	if err := s.awaitResume(d); err != nil {
 		return err
 	}
 	err := s.exchange(ctx, d, call, m, func() error {
@@ -52,23 +52,23 @@ func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func
 		return err
 	})
 	announced := err == nil && call.Op == buckettest.Put && strings.HasPrefix(call.Key, wal.MarkerPrefix)
-	if announced && s.under(spell{doomed, s.Name, ""}) {
+	if announced && s.suffers(lastingFault{losesSwaps, s.Name, ""}) {
 		s.count("death after announcing", 1)
 		s.later(0, func() { s.restart(func() {}) })
 	}
 	if m == pauseAfter && s.stormy.Load() {
-		s.cast(spell{paused, s.Name, ""}, d.upTo(30*time.Second))
+		s.inject(lastingFault{paused, s.Name, ""}, d.upTo(30*time.Second))
 	}
-	return cmp.Or(s.thaw(d), err)
+	return cmp.Or(s.awaitResume(d), err)
 }
 
 func (s *server) mishapOf(d dice, call buckettest.Call) mishap {
 	switch {
-	case s.under(spell{storeCut, s.Name, ""}):
+	case s.suffers(lastingFault{storeCut, s.Name, ""}):
 		return pick(d, refused, refused, stalled)
-	case call.Op == buckettest.Swap && s.under(spell{doomed, s.Name, ""}):
+	case call.Op == buckettest.Swap && s.suffers(lastingFault{losesSwaps, s.Name, ""}):
 		return conflict
-	case s.under(spell{storeFlaky, s.Name, ""}) && d.percent(30), s.stormy.Load() && d.IntN(200) == 0:
+	case s.suffers(lastingFault{storeFlaky, s.Name, ""}) && d.percent(30), s.stormy.Load() && d.IntN(200) == 0:
 		m := pick(d, refused, replyLost, replyLost, landsLate, landsLate, conflict, slow, slow, stalled, pauseBefore, pauseAfter)
 		if m != conflict || call.Op == buckettest.Swap {
 			return m
@@ -85,7 +85,8 @@ func (s *server) exchange(ctx context.Context, d dice, call buckettest.Call, m m
 	if call.Op == buckettest.Put || call.Op == buckettest.Swap {
 		total = s.writeTime
 	}
-	if total = d.between(total*3/4, total*5/4); call.Op == buckettest.Delete {
+	total = d.between(total*3/4, total*5/4)
+	if call.Op == buckettest.Delete {
 		total /= 8 // A batch is one call for each key.
 	}
 	if m == slow {
@@ -138,11 +139,11 @@ func (s *server) crashed() error {
 	return nil
 }
 
-// thaw waits while the server is paused. No context can end that wait.
-func (s *server) thaw(d dice) error {
-	for s.alive.Err() == nil && s.under(spell{paused, s.Name, ""}) {
+// awaitResume waits while the server is paused. No context can end that wait.
+func (s *server) awaitResume(d dice) error {
+	for s.alive.Err() == nil && s.suffers(lastingFault{paused, s.Name, ""}) {
 		// Goroutines wake in any order, but not all in one instant.
-		sleep(s.alive, min(time.Second, s.left(spell{paused, s.Name, ""}))+d.between(0, time.Millisecond))
+		sleep(s.alive, min(time.Second, s.left(lastingFault{paused, s.Name, ""}))+d.between(0, time.Millisecond))
 	}
 	return s.crashed()
 }

@@ -33,13 +33,13 @@ type plan struct {
 	retain, idleAfter        time.Duration
 	storm, faultGap, gcGap   time.Duration
 	largePercent, cacheBytes int
-	// deletes and floods allow the faults that sweep much else aside.
+	// deletes and floods allow the faults that leave little else to test.
 	deletes, floods bool
 	// peerless ends the schedule with a race against a busy committer.
 	peerless bool
 	forks    bool
-	// fullCopies is zero for the default.
-	fullCopies int
+	// fullReplicas is zero for the default.
+	fullReplicas int
 	// expiry, unless zero, brings an administrator who sets it, and clients who repeat
 	// what has no known outcome.
 	expiry time.Duration
@@ -47,8 +47,8 @@ type plan struct {
 	restores bool
 }
 
-// From firstFreightSeed on, many pushes are large, and one copy downloads them.
-const firstFreightSeed = 1 << 30
+// From firstLargeBlobSeed on, many pushes are large, and one replica downloads them.
+const firstLargeBlobSeed = 1 << 30
 
 // From firstOperatorSeed on, names are used again, branches expire, and every other
 // bucket is restored.
@@ -89,8 +89,8 @@ type world struct {
 	stragglers sync.WaitGroup
 	messages   atomic.Int64
 
-	mu     sync.Mutex
-	spells map[spell]time.Duration
+	mu          sync.Mutex
+	faultsUntil map[lastingFault]time.Duration
 	// story tells all that has happened, trace sums it up and tally counts it.
 	trace uint64
 	story strings.Builder
@@ -100,12 +100,12 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, seed: seed, begun: time.Now(), dir: t.TempDir(), bucket: buckettest.NewMemory(),
-		spells: map[spell]time.Duration{}, tally: map[string]int{},
+		faultsUntil: map[lastingFault]time.Duration{}, tally: map[string]int{},
 	}
 	w.plan = newPlan(w.dice("plan"))
 	switch {
-	case seed >= firstFreightSeed:
-		w.largePercent, w.fullCopies = 15, 1
+	case seed >= firstLargeBlobSeed:
+		w.largePercent, w.fullReplicas = 15, 1
 	case seed >= firstOperatorSeed:
 		w.expiry = time.Duration(pick(w.dice("expiry"), 3, 10)) * time.Second
 		w.restores, w.forks = seed%2 == 1, false
@@ -184,7 +184,7 @@ func (w *world) boot(m *machine) {
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.replicas = replica.New(replica.Config{
-		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullReplicas: w.fullCopies,
+		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullReplicas: w.fullReplicas,
 		Log: log, Metrics: s.metrics,
 		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
 		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },
@@ -207,7 +207,7 @@ func (s *server) crash() {
 	for event, metric := range map[string]string{
 		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total",
 		"restore": "kedge_replica_restores_total", "repair": "kedge_replica_repairs_total",
-		"hauled byte": "kedge_replica_range_read_bytes_total",
+		"byte of a range read": "kedge_replica_range_read_bytes_total",
 	} {
 		s.count(event, s.metric(metric))
 	}
@@ -234,7 +234,8 @@ func (s *server) metric(name string) int {
 // anyServer prefers one that is running, as a load balancer does.
 func (w *world) anyServer(d dice) (s *server) {
 	for range 3 {
-		if s = pick(d, w.machines...).server.Load(); s.alive.Err() == nil {
+		s = pick(d, w.machines...).server.Load()
+		if s.alive.Err() == nil {
 			break
 		}
 	}

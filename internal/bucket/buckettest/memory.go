@@ -112,7 +112,8 @@ func (c *contents) find(key string) (object, error) {
 func (m *Memory) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
 	var o object
 	err := m.do(ctx, Call{Get, key}, func() (err error) {
-		if o, err = m.find(key); err == nil && o.Version == known {
+		o, err = m.find(key)
+		if err == nil && o.Version == known {
 			return fmt.Errorf("%s: %w", key, bucket.ErrUnchanged)
 		}
 		return err

@@ -121,14 +121,15 @@ func retained(s *wal.State, at wal.Position) error {
 // stretch returns the events of segment n that lie after one position and at or
 // before another. The events that no segment holds yet count as the last one.
 func stretch(ctx context.Context, s *wal.State, fetch wal.Fetch, n int, after, through wal.Position) ([]wal.Event, error) {
-	events := s.Events
+	events := s.Events()
 	if n < len(s.History) {
 		segment := s.History[n]
 		if segment.Last <= after || segment.First > through {
 			return nil, nil
 		}
 		var err error
-		if events, err = Read(ctx, fetch, segment); err != nil {
+		events, err = Read(ctx, fetch, segment)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -10,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -25,11 +27,11 @@ func story(t *testing.T) (s *wal.State, fetch wal.Fetch, fetched *int) {
 		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
-		if len(s.Events) == 3 {
+		if len(s.Events()) == 3 {
 			key := s.Repo.NewKey(0, wal.KindHistory)
-			stored[key] = wal.EncodeEvents(s.Events)
-			s.History = append(s.History, wal.Segment{Link: bucket.NewLink(key, stored[key]), First: s.Position - 2, Last: s.Position})
-			s.Events = nil
+			stored[key] = wal.EncodeEvents(s.Events())
+			segment := wal.Segment{Link: bucket.NewLink(key, stored[key]), First: s.Position - 2, Last: s.Position}
+			s.Rebase(&wal.Manifest{Position: s.Position, History: append(s.History, segment)}, flush(t, s.Refs))
 		}
 	}
 	fetched = new(int)
@@ -37,6 +39,19 @@ func story(t *testing.T) (s *wal.State, fetch wal.Fetch, fetched *int) {
 		*fetched++
 		return stored[link.Key], nil
 	}, fetched
+}
+
+// flush returns the one table that has all of a few refs.
+func flush(t *testing.T, m *refs.Map) []*refs.Table {
+	var data bytes.Buffer
+	if _, err := m.Flush(&data); err != nil {
+		t.Fatal(err)
+	}
+	table, err := refs.OpenTable(data.Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []*refs.Table{table}
 }
 
 func expect(t *testing.T, events iter.Seq2[wal.Event, error], want ...wal.Position) {
@@ -55,7 +70,8 @@ func expect(t *testing.T, events iter.Seq2[wal.Event, error], want ...wal.Positi
 
 func TestEventsAreReadInBothDirections(t *testing.T) {
 	s, fetch, fetched := story(t)
-	if expect(t, After(t.Context(), s, fetch, 6), 7, 8); *fetched != 0 {
+	expect(t, After(t.Context(), s, fetch, 6), 7, 8)
+	if *fetched != 0 {
 		t.Error("a segment was read for nothing")
 	}
 	expect(t, After(t.Context(), s, fetch, 0), 1, 2, 3, 4, 5, 6, 7, 8)

@@ -90,7 +90,8 @@ func benchmarkReads(b *testing.B, m *Map) {
 			refs := 0
 			for b.Loop() {
 				for _, err := range m.Scan(prefix, "") {
-					if refs++; err != nil {
+					refs++
+					if err != nil {
 						b.Fatal(err)
 					}
 				}

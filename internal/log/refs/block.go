@@ -17,7 +17,8 @@ type block struct {
 
 // load reads a block and stands before its first entry.
 func (b *block) load(t *Table, at extent) (ok bool) {
-	if b.body, ok = t.read(b.body, at); !ok && t.Repair != nil && t.Repair() {
+	b.body, ok = t.read(b.body, at)
+	if !ok && t.Repair != nil && t.Repair() {
 		b.body, ok = t.read(b.body, at)
 	}
 	b.at, b.unread, b.name, b.corrupt = at, 0, b.name[:0], !ok
@@ -57,7 +58,7 @@ func (b *block) seek(target string) bool {
 		}
 		n := sharedBytes(suffix, target[shared:])
 		matched = shared + n
-		if matched == len(target) || n < len(suffix) && suffix[n] > target[matched] {
+		if matched == len(target) || (n < len(suffix) && suffix[n] > target[matched]) {
 			b.name = append(append(b.name[:0], target[:shared]...), suffix...)
 			return true
 		}

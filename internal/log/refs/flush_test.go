@@ -58,7 +58,8 @@ func TestDeletingEverythingLeavesAnEmptyTable(t *testing.T) {
 	for name := range want {
 		m.Delete(name, 2)
 	}
-	if m = checkpoint(t, m); len(m.tables) != 1 || m.tables[0].Len() != 0 {
+	m = checkpoint(t, m)
+	if len(m.tables) != 1 || m.tables[0].Len() != 0 {
 		t.Fatalf("%d tables, the oldest with %d entries", len(m.tables), m.tables[0].Len())
 	}
 }

@@ -168,7 +168,7 @@ func (s *model) Conflict(t *rapid.T) {
 	name := anyName.Draw(t, "name")
 	other, err := s.m.Conflict(name)
 	want := s.want.conflicts(name)
-	if err != nil || (other != "" || len(want) > 0) && !slices.Contains(want, other) {
+	if err != nil || ((other != "" || len(want) > 0) && !slices.Contains(want, other)) {
 		t.Fatalf("got %q and %v, want one of %q", other, err, want)
 	}
 }

@@ -8,15 +8,15 @@ import (
 // A merger walks several layers as one. Where they have the same name, only the
 // newest entry is seen.
 type merger struct {
-	// heads has the layers that have entries left, in order of their current
+	// sources has the layers that have entries left, in order of their current
 	// names, no two of which are equal. One layer usually supplies a long run
 	// of names, and then a step costs one comparison.
-	heads []head
+	sources []source
 	// borrowed has the cursors that close gives back.
 	borrowed []*tableCursor
 }
 
-type head struct {
+type source struct {
 	*entry
 	cursor cursor
 	layer  int // greater is newer
@@ -25,7 +25,7 @@ type head struct {
 // merge returns a merger of the overlay and tables, at the first name that is
 // start or later. The caller must close it, even after an error.
 func (m *Map) merge(tables []*Table, start string) (*merger, error) {
-	g := &merger{heads: make([]head, 0, len(tables)+1), borrowed: make([]*tableCursor, len(tables))}
+	g := &merger{sources: make([]source, 0, len(tables)+1), borrowed: make([]*tableCursor, len(tables))}
 	for layer, t := range tables {
 		g.borrowed[layer] = t.newCursor()
 	}
@@ -48,16 +48,16 @@ func (g *merger) add(c cursor, layer int, start string) error {
 	if e == nil {
 		return err
 	}
-	g.heads = slices.Insert(g.heads, 0, head{e, c, layer})
+	g.sources = slices.Insert(g.sources, 0, source{e, c, layer})
 	return g.sink()
 }
 
 // current returns the least entry, or nil at the end.
-func (g *merger) current() *head {
-	if len(g.heads) == 0 {
+func (g *merger) current() *source {
+	if len(g.sources) == 0 {
 		return nil
 	}
-	return &g.heads[0]
+	return &g.sources[0]
 }
 
 func (g *merger) next() error {
@@ -69,8 +69,8 @@ func (g *merger) next() error {
 
 // advance moves head i on by one entry, and removes it if it has no more.
 func (g *merger) advance(i int) (more bool, err error) {
-	if e, err := g.heads[i].cursor.next(); e == nil {
-		g.heads = slices.Delete(g.heads, i, i+1)
+	if e, err := g.sources[i].cursor.next(); e == nil {
+		g.sources = slices.Delete(g.sources, i, i+1)
 		return false, err
 	}
 	return true, nil
@@ -78,8 +78,8 @@ func (g *merger) advance(i int) (more bool, err error) {
 
 // sink restores the order after the first head has changed.
 func (g *merger) sink() error {
-	for i := 1; i < len(g.heads); i++ {
-		a, b := &g.heads[i-1], &g.heads[i]
+	for i := 1; i < len(g.sources); i++ {
+		a, b := &g.sources[i-1], &g.sources[i]
 		order := bytes.Compare(a.name, b.name)
 		if order < 0 {
 			break

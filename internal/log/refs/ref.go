@@ -4,10 +4,10 @@
 // copy-on-write overlay of recent changes. Newer layers hide older ones, and a
 // deletion is a tombstone. Tables are read in place, usually from a mapped
 // file, so they take no heap and opening one reads only its footer. A
-// checkpoint flushes the overlay into one new table, which swallows the tables
+// checkpoint flushes the overlay into one new table, which absorbs the tables
 // of about its own size, so there are only logarithmically many.
 //
-// A table's bytes may rot at any moment. Every read copies the blocks it needs
+// A table's bytes may be corrupted at any moment. Every read copies the blocks it needs
 // and checks the copies, so damage yields a CorruptError, never a wrong answer.
 package refs
 

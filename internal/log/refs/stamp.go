@@ -16,7 +16,8 @@ func (m *Map) AppendStamp(dst []byte, first, end string) (stamp []byte, ok bool,
 		if e != nil && string(e.name) < end {
 			dst = binary.BigEndian.AppendUint64(dst, t.serial)
 		}
-		if c.close(); err != nil {
+		c.close()
+		if err != nil {
 			return dst, false, err
 		}
 	}

@@ -102,7 +102,7 @@ func seal(height, version byte, blocks ...[]byte) []byte {
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	if _, err := OpenTable(seal(1, version+1, nil)); !errors.Is(err, ErrVersion) || errors.Is(err, ErrCorrupt) {
-		t.Fatalf("got %v, want an error that no new download would mend", err)
+		t.Fatalf("got %v, want an error that no new download would repair", err)
 	}
 }
 

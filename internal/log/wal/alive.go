@@ -24,7 +24,8 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error
 	}
 	var memory []byte
 	if !m.Memory.IsZero() {
-		if memory, err = fetch(ctx, m.Memory); err != nil {
+		memory, err = fetch(ctx, m.Memory)
+		if err != nil {
 			return false, err
 		}
 	}

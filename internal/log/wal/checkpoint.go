@@ -14,7 +14,7 @@ import (
 // saves a small repository a round of reads, and lets a tombstone stand alone.
 const maxInlineManifestBytes = 3 << 10
 
-// A Checkpoint is the index's note of a stored state, from which a copy can
+// A Checkpoint is the index's reference to a stored state, from which a replica can
 // start without replaying the log. The zero Checkpoint is the empty log.
 type Checkpoint struct {
 	Position Position `cbor:"1,keyasint,omitempty"`
@@ -50,33 +50,33 @@ type Manifest struct {
 
 // memory is the part of a state that is bounded but not small.
 type memory struct {
-	Verdicts   []remembered `cbor:"1,keyasint,omitempty"`
-	Recent     []*RecentRef `cbor:"2,keyasint,omitempty"`
-	Trunk      []git.ID     `cbor:"3,keyasint,omitempty"`
-	Timeline   Timeline     `cbor:"4,keyasint,omitzero"`
-	TrunkMoves uint64       `cbor:"5,keyasint,omitempty"`
-	// Trail leaves out the last fingerprint, which is the manifest's.
-	Trail     []Fingerprint `cbor:"16,keyasint,omitempty"`
-	Deletions []deletion    `cbor:"17,keyasint,omitempty"`
-	Widenings []widening    `cbor:"60,keyasint,omitempty"`
+	Verdicts    []remembered `cbor:"1,keyasint,omitempty"`
+	Recent      []*RecentRef `cbor:"2,keyasint,omitempty"`
+	DefaultTips []git.ID     `cbor:"3,keyasint,omitempty"`
+	Timeline    Timeline     `cbor:"4,keyasint,omitzero"`
+	TipMoves    uint64       `cbor:"5,keyasint,omitempty"`
+	// Fingerprints leaves out the last fingerprint, which is the manifest's.
+	Fingerprints []Fingerprint  `cbor:"16,keyasint,omitempty"`
+	Deletions    []deletion     `cbor:"17,keyasint,omitempty"`
+	Prefixes     []listedPrefix `cbor:"60,keyasint,omitempty"`
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
-	trail := s.trail.items[:max(0, len(s.trail.items)-1)]
-	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.Trunk)+len(s.Recent.widenings)+len(trail)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
+	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
+	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.DefaultTips)+len(s.Recent.listed)+len(fingerprints)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
-		Verdicts:   slices.Collect(s.verdicts.Scan),
-		Recent:     slices.Collect(s.Recent.ByName()),
-		Trunk:      s.Recent.Trunk,
-		Widenings:  s.Recent.widenings,
-		Timeline:   s.Timeline,
-		TrunkMoves: s.Recent.trunkMoves,
-		Trail:      trail,
-		Deletions:  s.deletions.items,
+		Verdicts:     slices.Collect(s.verdicts.Scan),
+		Recent:       slices.Collect(s.Recent.ByName()),
+		DefaultTips:  s.Recent.DefaultTips,
+		Prefixes:     s.Recent.listed,
+		Timeline:     s.Timeline,
+		TipMoves:     s.Recent.tipMoves,
+		Fingerprints: fingerprints,
+		Deletions:    s.deletions.items,
 	})
 }
 
@@ -102,7 +102,8 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch Fetch) (*Manifest, error
 	data := c.Inline
 	if !c.Link.IsZero() {
 		var err error
-		if data, err = fetch(ctx, c.Link); err != nil {
+		data, err = fetch(ctx, c.Link)
+		if err != nil {
 			return nil, fmt.Errorf("read manifest: %w", err)
 		}
 	}
@@ -130,11 +131,11 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	s := NewState(repo)
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
-	s.Recent.Trunk, s.Recent.trunkMoves, s.Timeline = mem.Trunk, mem.TrunkMoves, mem.Timeline
-	s.Recent.widenings = mem.Widenings
-	s.trail.items = mem.Trail
+	s.Recent.DefaultTips, s.Recent.tipMoves, s.Timeline = mem.DefaultTips, mem.TipMoves, mem.Timeline
+	s.Recent.listed = mem.Prefixes
+	s.fingerprints.items = mem.Fingerprints
 	if m.Position > 0 {
-		s.trail.push(Fingerprint{Position: m.Position, Sum: m.Sum})
+		s.fingerprints.push(Fingerprint{Position: m.Position, Sum: m.Sum})
 	}
 	for _, d := range mem.Deletions {
 		s.deletions.add(d)
@@ -158,6 +159,6 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 		return // The checkpoint is of an earlier repository of this name.
 	}
 	s.Refs, s.Tables, s.History = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables, m.History
-	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e Event) bool { return e.Position <= m.Position })
-	s.eventsEnd = nil
+	stored := func(e Event) bool { return e.Position <= m.Position }
+	s.events = queue[Event]{items: slices.DeleteFunc(slices.Clone(s.events.items), stored)}
 }

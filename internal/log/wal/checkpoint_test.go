@@ -111,7 +111,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	return e
 }
 
-// A copy that is checkpointed, rebased and restored at any moments must stay the
+// A replica that is checkpointed, rebased and restored at any moments must stay the
 // same as a twin that only ever applies entries, and as a plain map of the refs.
 // The index alone must tell whether they hold a repository.
 func TestCheckpointsChangeNothing(t *testing.T) {
@@ -193,7 +193,7 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				if !bytes.Equal(meaning(copied), meaning(twin)) || !maps.Equal(refsOf(copied), plain) {
-					t.Fatalf("the copy has %+v %v\nits twin has %+v %v", copied.Facts, refsOf(copied), twin.Facts, plain)
+					t.Fatalf("the replica has %+v %v\nits twin has %+v %v", copied.Facts, refsOf(copied), twin.Facts, plain)
 				}
 				if alive := must(index.Alive(t.Context(), testRepo, bucket.fetch)); alive != (twin.Life == Alive) {
 					t.Fatalf("the index says %v of %+v", alive, twin.Facts)
@@ -223,9 +223,10 @@ func TestSiblingClonesDoNotSeeEachOther(t *testing.T) {
 	shared := s.pushPacks(3)
 	left, right := story{t, s.Clone()}, story{t, s.Clone()}
 	own := left.pushPacks(1)
-	event := left.Events[3].Updates[0]
+	event := left.Events()[3].Updates[0]
 	right.pushPacks(1)
-	if left.wantPacks(append(shared, own...)...); left.Events[3].Updates[0] != event {
+	left.wantPacks(append(shared, own...)...)
+	if left.Events()[3].Updates[0] != event {
 		t.Fatal("one clone has the other's event")
 	}
 }

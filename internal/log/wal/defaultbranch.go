@@ -46,21 +46,21 @@ func (s *State) updateDefaultBranch(p *Push) {
 
 // chooseDefaultBranch returns main if it is written, or else master, or else the first branch
 // that is, if any.
-func chooseDefaultBranch(updates []Update) (head string) {
+func chooseDefaultBranch(updates []Update) (branch string) {
 	for _, u := range updates {
 		switch {
 		case u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"):
 		case u.Name == git.DefaultBranch:
 			return u.Name
-		case head == "" || u.Name == "refs/heads/master":
-			head = u.Name
+		case branch == "" || u.Name == "refs/heads/master":
+			branch = u.Name
 		}
 	}
-	return head
+	return branch
 }
 
 func (s *State) setDefaultBranch(name string) {
 	if name != s.DefaultBranch {
-		s.DefaultBranch, s.Recent.Trunk = name, nil
+		s.DefaultBranch, s.Recent.DefaultTips = name, nil
 	}
 }

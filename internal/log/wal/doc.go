@@ -1,5 +1,5 @@
 // Package wal defines a repository's log: what is in the bucket, and what it
-// means. It does no I/O of its own.
+// means. It does no I/O of its own. Start reading at [State.Apply].
 //
 // The [Index] is the one mutable object. It lists the newest records, links
 // back through [Page]s to older ones, and names the latest [Checkpoint]. A

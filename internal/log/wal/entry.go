@@ -18,7 +18,7 @@ type EntryID struct {
 	Nonce Nonce
 }
 
-// Successor returns the id that everyone who shares id uses once it is spent.
+// Successor returns the id that everyone who shares id uses once id has a verdict.
 func (id EntryID) Successor() EntryID {
 	id.Nonce[0]++
 	return id
@@ -37,16 +37,17 @@ type Entry struct {
 	// UnixMillis is by the proposer's clock. No promise rests on it.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
-	// Seen dates a position of the log that After identifies.
+	// Seen is a time mark for a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
-	// PartialPacks are those of the packs that the entry links, by the names of their
-	// links. They are in the bucket too, and ride here to save every copy a read.
+	// PartialPacks has the partial packs of the packs that the entry links, by the names
+	// of their links. They are in the bucket too, and are repeated here to save every
+	// replica a read.
 	PartialPacks map[string][]byte `cbor:"6,keyasint,omitempty"`
 	// After is the log that the proposer had applied. The entry is stale in any
 	// log that does not continue it.
 	After Fingerprint `cbor:"7,keyasint,omitzero"`
-	// Since is the position at which the entry was called for. It does not apply if
-	// the repository has been deleted since, or one of its refs has changed.
+	// Since is the position of the log when the change was requested. The entry does not
+	// apply if the repository has been deleted since, or one of its refs has changed.
 	Since Position `cbor:"8,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
@@ -112,13 +113,23 @@ func (e *Entry) outlastsDeletion() bool {
 }
 
 func (e *Entry) publishes() bool {
-	return e.Create != nil && e.Create.Settings.PublicRead || e.Configure != nil && e.Configure.Settings.PublicRead
+	return e.settings().PublicRead
 }
 
-// setsChores reports whether the entry asks for work that no request will drive.
-func (e *Entry) setsChores() bool {
-	return e.Subscribe != nil || e.Create != nil && len(e.Create.Settings.Expiries) > 0 ||
-		e.Configure != nil && len(e.Configure.Settings.Expiries) > 0
+// settings returns those that the entry proposes, if any.
+func (e *Entry) settings() Settings {
+	switch {
+	case e.Create != nil:
+		return e.Create.Settings
+	case e.Configure != nil:
+		return e.Configure.Settings
+	}
+	return Settings{}
+}
+
+// addsHooksOrExpiry reports whether the entry asks for work in the background.
+func (e *Entry) addsHooksOrExpiry() bool {
+	return e.Subscribe != nil || len(e.settings().Expiries) > 0
 }
 
 func (e *Entry) validate() error {

@@ -64,22 +64,22 @@ func (ix *Index) Contradicts(old *Index) bool {
 }
 
 // Fingerprint identifies the log up to the last whole record that s has applied.
-func (s *State) Fingerprint() Fingerprint { return s.trail.last() }
+func (s *State) Fingerprint() Fingerprint { return s.fingerprints.last() }
 
 // EndRecord must be called once the entries of a record have been applied.
 func (s *State) EndRecord(record RecordRef) {
 	floor := max(s.Purged, s.Position-min(s.Position, Window))
-	s.trail.push(s.Fingerprint().with(record))
-	s.trail.dropWhile(func(f Fingerprint) bool { return f.Position < floor })
+	s.fingerprints.push(s.Fingerprint().with(record))
+	s.fingerprints.dropWhile(func(f Fingerprint) bool { return f.Position < floor })
 }
 
 // Includes reports whether s is known to continue the log with that fingerprint.
 // It remembers the last [Window] positions.
 func (s *State) Includes(f Fingerprint) bool {
-	i, found := slices.BinarySearchFunc(s.trail.items, f.Position, func(known Fingerprint, p Position) int {
+	i, found := slices.BinarySearchFunc(s.fingerprints.items, f.Position, func(known Fingerprint, p Position) int {
 		return cmp.Compare(known.Position, p)
 	})
-	return f == Fingerprint{} || (found && s.trail.items[i] == f)
+	return f == Fingerprint{} || (found && s.fingerprints.items[i] == f)
 }
 
 // Continues reports whether s is known to be old or a later state of its log.

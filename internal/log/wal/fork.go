@@ -87,9 +87,9 @@ func (s *State) Held(key string) bool {
 	})
 }
 
-// Hold shields keys from every sweep that is planned after it. It cannot tell
-// whether one planned before has doomed them, so its proposer must then see that
-// they are still in use. It outlasts the deletion and purge of the repository.
+// Hold protects keys from every sweep that is planned after it. A sweep that was planned
+// before may still delete them, so the proposer must then check that the repository still
+// uses them. A hold outlasts the deletion and purge of the repository.
 type Hold struct {
 	Holder Holder   `cbor:"1,keyasint"`
 	Keys   []string `cbor:"2,keyasint"`
@@ -124,8 +124,8 @@ func DecodeHold(data []byte) (h Hold, err error) {
 	return h, err
 }
 
-// Release lets go of all that a holder holds, but for some keys. It never adds
-// one, so it is safe however late it lands.
+// Release ends a holder's hold on all its keys except Keep. It never adds a key, so it is
+// safe however late it lands.
 type Release struct {
 	Holder Holder   `cbor:"1,keyasint"`
 	Keep   []string `cbor:"2,keyasint,omitempty"`
@@ -138,7 +138,8 @@ func (r *Release) apply(s *State, _ *Entry) (Verdict, error) {
 			continue
 		}
 		holds := slices.Clone(s.Holds)
-		if holds[i].Holders = slices.Concat(share.Holders[:k], share.Holders[k+1:]); len(holds[i].Holders) == 0 {
+		holds[i].Holders = slices.Concat(share.Holders[:k], share.Holders[k+1:])
+		if len(holds[i].Holders) == 0 {
 			holds = slices.Delete(holds, i, i+1)
 		}
 		kept := slices.DeleteFunc(slices.Clone(share.Keys), func(key string) bool { return !slices.Contains(r.Keep, key) })

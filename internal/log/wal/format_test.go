@@ -96,7 +96,7 @@ func sealed(magic string, body []byte) []byte {
 
 func bodyOf(data []byte) []byte { return data[headerBytes : len(data)-crc32.Size] }
 
-// Whatever a committer lets into the log, every copy must be able to apply, and
+// Whatever a committer lets into the log, every replica must be able to apply, and
 // to store and restore. An entry that fails that would stop the log for good.
 func FuzzRecord(f *testing.F) {
 	f.Add(sample()[headerBytes:])
@@ -161,7 +161,7 @@ func FuzzCheckpoint(f *testing.F) {
 }
 
 func FuzzEvents(f *testing.F) {
-	f.Add(bodyOf(EncodeEvents(sampleState().Events)))
+	f.Add(bodyOf(EncodeEvents(sampleState().Events())))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if events, err := DecodeEvents(sealed(magicHistory, body)); err == nil {
 			if again := EncodeEvents(events); !bytes.Equal(EncodeEvents(must(DecodeEvents(again))), again) {

@@ -1,9 +1,6 @@
 package wal
 
 import (
-	"slices"
-	"sync/atomic"
-
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -31,14 +28,14 @@ const (
 	EventFork
 )
 
+// Events returns the events since the state's checkpoint, oldest first. The slice is
+// shared and must not be changed.
+func (s *State) Events() []Event { return s.events.items }
+
 func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis, event.Actor = s.Position, e.UnixMillis, e.Actor
-	if n := int64(len(s.Events)); s.eventsEnd == nil || !s.eventsEnd.CompareAndSwap(n, n+1) {
-		s.Events, s.eventsEnd = slices.Clip(s.Events), new(atomic.Int64)
-		s.eventsEnd.Store(n + 1)
-	}
-	s.Events = append(s.Events, event)
-	s.wakeHooks()
+	s.events.push(event)
+	s.markHooksQuiet()
 	s.Changed = s.Position
 }
 

@@ -29,8 +29,9 @@ type Hook struct {
 // Done returns the position up to which no event awaits delivery.
 func (h Hook) Done() Position { return max(h.Cursor, h.Quiet) }
 
-// wakeHooks notes the end of a quiet spell, just before an event is recorded.
-func (s *State) wakeHooks() {
+// markHooksQuiet sets Quiet for each hook that has caught up, just before an event is
+// recorded.
+func (s *State) markHooksQuiet() {
 	caughtUp := func(h Hook) bool { return h.Cursor >= s.Changed }
 	if !slices.ContainsFunc(s.Hooks, caughtUp) {
 		return

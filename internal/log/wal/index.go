@@ -14,13 +14,13 @@ const (
 	MaxIndexBytes = 16 << 10
 
 	// A tail is spilled when it reaches spillRecords, or half the index's
-	// bytes. It keeps keptRecords, so that a copy a moment behind needs no page.
+	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.
 	spillRecords = 96
 	keptRecords  = 32
 )
 
-// An Index is the head of a log. It is never changed in place: its methods
-// return the next one.
+// An Index is a log's one mutable object. A value is never changed in place once it is
+// stored: [Index.Next] returns the next version.
 type Index struct {
 	Position   Position   `cbor:"1,keyasint"`
 	Generation Generation `cbor:"2,keyasint"`
@@ -36,9 +36,9 @@ type Index struct {
 	// MaybePublic says that some entry has proposed public reading. While it is
 	// false, a caller with no token is refused from the index alone.
 	MaybePublic bool `cbor:"8,keyasint,omitempty"`
-	// MaybeChores says the same of webhooks and the expiry of branches. While it is
+	// MaybeHooksOrExpiry says the same of webhooks and the expiry of branches. While it is
 	// false, neither costs the repository anything.
-	MaybeChores bool `cbor:"12,keyasint,omitempty"`
+	MaybeHooksOrExpiry bool `cbor:"12,keyasint,omitempty"`
 	// Sum completes the log's [Fingerprint].
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
@@ -81,7 +81,7 @@ func (ix *Index) Append(record RecordRef) bool {
 	ix.Position, ix.Sum = end.Position, end.Sum
 	ix.Generation += Generation(record.Closes)
 	ix.MaybePublic = ix.MaybePublic || record.Publishes
-	ix.MaybeChores = ix.MaybeChores || record.Chores
+	ix.MaybeHooksOrExpiry = ix.MaybeHooksOrExpiry || record.HooksOrExpiry
 	return true
 }
 
@@ -100,12 +100,13 @@ func (ix *Index) Has(record RecordRef) bool {
 	return slices.ContainsFunc(ix.Tail, func(r RecordRef) bool { return r.Nonce == record.Nonce })
 }
 
-// Install makes c the checkpoint of an index made by [Index.Next]. It reports
-// false if c is of a closed generation or was built on a checkpoint that has
-// since been replaced: either way, files that it names may be gone.
+// Install makes c the checkpoint of an index made by [Index.Next]. It reports false if c
+// is of a closed generation or was built on a checkpoint that has since been replaced:
+// either way, files that it names may be gone.
 //
-// The checkpoint may be older than the tail. So its writer vouches for it with a
-// recent fingerprint of the same log, which the tail must include.
+// The checkpoint may be older than the tail, which then cannot show that it is of this
+// log. So its writer gives a recent fingerprint of the same log, which the tail must
+// include.
 func (ix *Index) Install(c Checkpoint, recent Fingerprint) bool {
 	if ix.rewind(recent.Position) != recent {
 		return false

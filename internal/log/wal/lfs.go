@@ -40,17 +40,17 @@ type LFSKey struct {
 	OID string
 	// Stamp is a position that was confirmed just before the object was stored.
 	Stamp Position
-	// Mark is set for the empty key that says that the object was found damaged.
-	Mark bool
+	// Damaged is set for the empty key that says that the object was found damaged.
+	Damaged bool
 }
 
-const lfsMarkSuffix = ".damaged"
+const lfsDamagedSuffix = ".damaged"
 
-// String returns the key. Those of one object sort by stamp, each before its mark.
+// String returns the key. Those of one object sort by stamp, each before its damage marker.
 func (k LFSKey) String() string {
 	key := fmt.Sprintf("%s%s.%020d", k.LFSPrefix(), k.OID, k.Stamp)
-	if k.Mark {
-		key += lfsMarkSuffix
+	if k.Damaged {
+		key += lfsDamagedSuffix
 	}
 	return key
 }
@@ -66,11 +66,11 @@ func (i Incarnation) LFSPrefix() string {
 // repository's included.
 func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
 	rest, ours := strings.CutPrefix(key, r.lfsPrefix())
-	rest, mark := strings.CutSuffix(rest, lfsMarkSuffix)
+	rest, damaged := strings.CutSuffix(rest, lfsDamagedSuffix)
 	bornDigits, rest, _ := strings.Cut(rest, "/")
 	oid, stampDigits, _ := strings.Cut(rest, ".")
 	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
 	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
-	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Mark: mark}
+	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Damaged: damaged}
 	return parsed, ours && errBorn == nil && errStamp == nil
 }

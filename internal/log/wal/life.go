@@ -45,7 +45,7 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-// Purge lets go of all that a deleted repository held. The collector proposes
+// Purge frees all that a deleted repository stored. The collector proposes
 // it when the retention window has passed. It closes the generation. A purge
 // that is accepted forgets its own verdict with all the others.
 //
@@ -85,6 +85,6 @@ func (s *State) erase() {
 		Deleted: s.Deleted, Born: s.Position,
 	}
 	s.Refs, s.Tables, s.deletions = refs.NewMap(), nil, deletions{}
-	s.History, s.Events, s.eventsEnd = nil, nil, nil
+	s.History, s.events = nil, queue[Event]{}
 	s.Recent, s.Timeline = newRecent(), Timeline{}
 }

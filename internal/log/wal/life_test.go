@@ -23,8 +23,8 @@ func TestNameIsUsedAgainWithNothingOfTheOldRepository(t *testing.T) {
 	s.wantPacks(old...)
 
 	s.log(pushOf(set(main, none, valueB)), Accepted)
-	if s.Life != Alive || s.Born != s.Position || s.Settings.PublicRead || len(s.Events) != 1 {
-		t.Fatalf("the successor is %+v, with events %v", s.Facts, s.Events)
+	if s.Life != Alive || s.Born != s.Position || s.Settings.PublicRead || len(s.Events()) != 1 {
+		t.Fatalf("the successor is %+v, with events %v", s.Facts, s.Events())
 	}
 	s.wantRefs(map[string]git.ID{main: valueB})
 	s.wantPacks()
@@ -39,7 +39,7 @@ func TestPurgeLeavesATombstoneThatNeedsNoFile(t *testing.T) {
 	deleted := s.log(Entry{Delete: &Delete{}}, Accepted).Position
 	s.log(Entry{Purge: &Purge{Deleted: deleted - 1}}, Outdated)
 	s.log(Entry{Purge: &Purge{Deleted: deleted}}, Accepted)
-	if s.EncodeMemory() != nil || len(s.Events) > 0 {
+	if s.EncodeMemory() != nil || len(s.Events()) > 0 {
 		t.Fatal("something is left")
 	}
 	// The first push is forgotten, and yet cannot apply again.

@@ -24,7 +24,7 @@ type Pack struct {
 	// LargeBlobs packs hold only whole blobs. They need no other pack, so the list
 	// stays closed when they move towards its front.
 	LargeBlobs bool `cbor:"5,keyasint,omitempty"`
-	// Partial, unless zero, is the end of the pack: all but its large blobs. A copy
+	// Partial, unless zero, is the end of the pack: all but its large blobs. A replica
 	// may hold just that, and read the rest from the bucket when it is asked for.
 	Partial bucket.Link `cbor:"6,keyasint,omitzero"`
 }
@@ -34,13 +34,16 @@ func (p *Pack) valid() bool {
 		return false
 	}
 	s := p.Partial
-	return s.IsZero() || s.Valid() && s.Key == p.Link.Key && s.Size <= min(p.Link.Size-1, MaxInlinePackBytes) &&
-		s.Offset+s.Size == p.Link.Offset+p.Link.Size
+	if s.IsZero() {
+		return true
+	}
+	endsPack := s.Key == p.Link.Key && s.Offset+s.Size == p.Link.Offset+p.Link.Size
+	return s.Valid() && endsPack && s.Size <= min(p.Link.Size-1, MaxInlinePackBytes)
 }
 
-// Carry has the skeleton of one of the entry's packs ride in it. The skeleton
+// AttachPartial puts the partial pack of one of the entry's packs into the entry. Partial
 // may be nil, and must not be over [MaxInlinePackBytes].
-func (e *Entry) Carry(p *Pack, partial []byte) {
+func (e *Entry) AttachPartial(p *Pack, partial []byte) {
 	if partial == nil {
 		return
 	}
@@ -61,13 +64,13 @@ type Repack struct {
 	Inputs  []string `cbor:"1,keyasint"`
 	Outputs []*Pack  `cbor:"2,keyasint,omitempty"`
 	// Stage keeps the inputs, and puts the outputs before them. The collector
-	// stages what it will keep, so that copies have it by the time they may no
+	// stages what it will keep, so that replicas have it by the time they may no
 	// longer use the inputs.
 	Stage bool `cbor:"3,keyasint,omitempty"`
 	// Forked is that of the state from which the outputs were worked out. A later
 	// fork can bring the inputs' names back, with other refs that need them.
 	Forked Position `cbor:"4,keyasint,omitempty"`
-	// KeepLargeBlobs leaves the freight packs of a live run as they are, ahead of the
+	// KeepLargeBlobs leaves the large-blob packs of a live run as they are, ahead of the
 	// outputs, which need hold only the objects of the others.
 	KeepLargeBlobs bool `cbor:"5,keyasint,omitempty"`
 }
@@ -149,7 +152,7 @@ func (s *State) findRun(names []string) (start, end int, ok bool) {
 	return start, end, start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], names, named)
 }
 
-// An Intent shields a key from the sweep while a long upload writes to it.
+// An Intent protects a key from the sweep while a long upload writes to it.
 type Intent struct {
 	Key string `cbor:"1,keyasint"`
 	// Position is where it was logged, from which the [Timeline] tells its age.
@@ -210,7 +213,7 @@ func (s *State) isCurrent(key string) bool {
 	return ok && g == s.Generation
 }
 
-// Intends reports whether an intent shields the key.
+// Intends reports whether an intent protects the key.
 func (s *State) Intends(key string) bool {
 	return slices.ContainsFunc(s.Intents, func(i Intent) bool { return i.Key == key })
 }

@@ -53,7 +53,8 @@ func TestExpiryNeverGoesBackNorAhead(t *testing.T) {
 	s := newStory(t)
 	s.idleUntil(10)
 	for _, step := range [][2]Position{{7, 7}, {3, 7}, {1000, 13}} {
-		if s.log(Entry{Condemn: &Condemn{Expire: step[0]}}, Accepted); s.Expired != step[1] {
+		s.log(Entry{Condemn: &Condemn{Expire: step[0]}}, Accepted)
+		if s.Expired != step[1] {
 			t.Fatalf("asked to expire %d, it has expired %d", step[0], s.Expired)
 		}
 	}
@@ -62,8 +63,8 @@ func TestExpiryNeverGoesBackNorAhead(t *testing.T) {
 func TestOnlyAnIntentCarriesAKeyIntoTheNextGeneration(t *testing.T) {
 	s := newStory(t)
 	input := s.pushPacks(1)
-	bare, shielded, revoked := s.newPack(), s.newPack(), s.newPack()
-	s.log(Entry{Intend: &Intend{Key: shielded.Link.Key}}, Accepted)
+	bare, protected, revoked := s.newPack(), s.newPack(), s.newPack()
+	s.log(Entry{Intend: &Intend{Key: protected.Link.Key}}, Accepted)
 	s.log(Entry{Intend: &Intend{Key: revoked.Link.Key}}, Accepted)
 	s.log(condemnOf(), Accepted)
 	s.log(Entry{Revoke: &Revoke{Keys: []string{revoked.Link.Key}}}, Accepted)
@@ -74,7 +75,8 @@ func TestOnlyAnIntentCarriesAKeyIntoTheNextGeneration(t *testing.T) {
 		s.log(pushOfPack(p), Stale)
 		s.log(repackOf(input, p), Stale)
 	}
-	if s.log(pushOfPack(shielded), Accepted); len(s.Intents) > 0 {
+	s.log(pushOfPack(protected), Accepted)
+	if len(s.Intents) > 0 {
 		t.Fatalf("intents are left: %v", s.Intents)
 	}
 }

@@ -43,9 +43,10 @@ func (u Update) needsForce() bool {
 	return u.Forced || (moves && strings.HasPrefix(u.Name, "refs/tags/"))
 }
 
-// attempt is apply, but for the idempotency key.
+// attempt applies the push, without regard to its idempotency key.
 func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
-	if e.Generation != s.Generation || p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack) {
+	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack)
+	if e.Generation != s.Generation || mayBeSwept {
 		return verdict(Stale)
 	}
 	if p.Revision != 0 && p.Revision != s.Settings.Revision {

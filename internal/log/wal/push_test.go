@@ -25,14 +25,15 @@ func TestPushAppliesAllOfItsUpdatesOrNone(t *testing.T) {
 	s.log(pushOf(set(main, none, none)), Moved)
 	s.log(pushOf(set(topic, none, valueB), set(main, valueA, none)), Accepted)
 	s.wantRefs(map[string]git.ID{topic: valueB})
-	if len(s.Events) != 2 || s.Changed != s.Position {
-		t.Fatalf("the events are %v", s.Events)
+	if len(s.Events()) != 2 || s.Changed != s.Position {
+		t.Fatalf("the events are %v", s.Events())
 	}
 }
 
 func TestRefusedFirstPushCreatesNoRepository(t *testing.T) {
 	s := newStory(t)
-	if s.log(pushOf(set(main, valueA, valueB)), Moved); s.Life != Unborn {
+	s.log(pushOf(set(main, valueA, valueB)), Moved)
+	if s.Life != Unborn {
 		t.Fatal("the repository exists")
 	}
 }
@@ -66,24 +67,27 @@ func TestProtectionBindsThePushesOrderedAfterIt(t *testing.T) {
 	s.log(pushOf(set(main, valueA, valueB), set(main+"line", valueA, none)), Accepted)
 	s.log(by("agent", set("refs/tags/v1", none, valueA)), ProtectedFromWriter)
 	untagged := s.TagsVersion
-	if s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted); s.TagsVersion == untagged {
+	s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted)
+	if s.TagsVersion == untagged {
 		t.Fatal("the change of a tag was not noted")
 	}
 }
 
-func TestTrunkHoldsOnlyAncestors(t *testing.T) {
+func TestDefaultTipsAreOnlyAncestors(t *testing.T) {
 	s := newStory(t)
 	s.log(pushOf(set(main, none, valueA)), Accepted)
 	s.log(pushOf(set(main, valueA, valueB), set(topic, none, valueC)), Accepted)
-	if s.log(pushOf(set(topic, valueC, valueB)), Accepted); !slices.Equal(s.Recent.Trunk, []git.ID{valueA}) {
-		t.Fatalf("the trunk is %v", s.Recent.Trunk)
+	s.log(pushOf(set(topic, valueC, valueB)), Accepted)
+	if !slices.Equal(s.Recent.DefaultTips, []git.ID{valueA}) {
+		t.Fatalf("the tips are %v", s.Recent.DefaultTips)
 	}
-	if s.log(pushOf(Update{Name: main, Old: valueB, New: valueA, Forced: true}), Accepted); len(s.Recent.Trunk) > 0 {
-		t.Fatal("the trunk outlives a force-push, though its commits may be collected")
+	s.log(pushOf(Update{Name: main, Old: valueB, New: valueA, Forced: true}), Accepted)
+	if len(s.Recent.DefaultTips) > 0 {
+		t.Fatal("the tips outlive a force-push, though their commits may be collected")
 	}
 }
 
-func TestNoticeListsARefAndChangesNone(t *testing.T) {
+func TestTouchListsARefAndChangesNone(t *testing.T) {
 	s := newStory(t)
 	var bulk []Update
 	for range maxNotedUpdates + 1 {

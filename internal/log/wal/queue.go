@@ -9,19 +9,19 @@ import (
 // the copy leaves the original as it was.
 type queue[T any] struct {
 	items []T
-	// spare is shared by the queues that share an array, and is how much of it is
+	// unused is shared by the queues that share an array, and is how much of it is
 	// unused. Only a queue that reaches the unused part may append in place.
-	spare *atomic.Int64
+	unused *atomic.Int64
 }
 
 func (q *queue[T]) push(item T) {
 	free := int64(cap(q.items) - len(q.items))
-	if free > 0 && q.spare != nil && q.spare.CompareAndSwap(free, free-1) {
+	if free > 0 && q.unused != nil && q.unused.CompareAndSwap(free, free-1) {
 		q.items = append(q.items, item)
 		return
 	}
-	q.items, q.spare = append(slices.Clip(q.items), item), new(atomic.Int64)
-	q.spare.Store(int64(cap(q.items) - len(q.items)))
+	q.items, q.unused = append(slices.Clip(q.items), item), new(atomic.Int64)
+	q.unused.Store(int64(cap(q.items) - len(q.items)))
 }
 
 // dropWhile removes items from the front, and returns the last that it removed.

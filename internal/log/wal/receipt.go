@@ -153,8 +153,9 @@ func (r receipts) clone() receipts {
 	return receipts{r.byKey.Copy(), r.byAge.Copy(), r.balances.Copy(), r.bytes}
 }
 
-// hasRoom lets an account hold no more than what it leaves free of the room of the
-// account before it. So whatever one takes, as much again is left for the others.
+// hasRoom reports whether the receipt fits. Each account may use at most half of the space
+// that its parent account has free for it, so whatever one takes, as much again is left
+// for the others.
 func (r receipts) hasRoom(receipt *Receipt) bool {
 	free := maxReceiptBytes - r.bytes - receipt.size()
 	for _, account := range receipt.Accounts {

@@ -13,30 +13,30 @@ import (
 )
 
 const (
-	// MaxRecentRefs bounds the refs that are remembered as lately used.
+	// MaxRecentRefs bounds the refs that are remembered as recently used.
 	MaxRecentRefs = 16384
 	// maxNotedUpdates keeps a bulk push from flushing out everyone else's refs.
 	maxNotedUpdates = 256
 
-	// The trunk keeps its last denseTrunkValues values, so that a shallow clone
-	// of that age finds its exact base. Of older ones it keeps rungsPerDoubling
-	// between any age and twice that age, so a full clone finds a near ancestor.
-	denseTrunkValues = 512
-	rungsPerDoubling = 32
+	// DefaultTips keeps the last denseTips values, so that a shallow clone of that age
+	// finds its exact base. Of older ones it keeps tipsPerDoubling between any age and
+	// twice that age, so a full clone finds a near ancestor.
+	denseTips       = 512
+	tipsPerDoubling = 32
 )
 
-// Recent is what a push needs to be told of a repository whose refs are too
-// many to list. It is part of the state so that every server tells the same.
+// Recent is what a push listing shows of a repository that has too many refs to list. It
+// is part of the state so that every server lists the same.
 type Recent struct {
-	// Trunk is earlier values of the default branch, oldest first. All are
+	// DefaultTips is earlier values of the default branch, oldest first. All are
 	// ancestors of its present value, so all are stored.
-	Trunk []git.ID
-	// trunkMoves counts the values that Trunk was thinned from.
-	trunkMoves uint64
+	DefaultTips []git.ID
+	// tipMoves counts the values that DefaultTips was thinned from.
+	tipMoves uint64
 
 	byName, byAge *btree.BTreeG[*RecentRef]
-	// widenings is newest first. It is shared between states, and never edited.
-	widenings []widening
+	// listed is newest first. It is shared between states, and never edited.
+	listed []listedPrefix
 }
 
 // IsBranchOrTag reports whether a ref counts toward [Facts.BranchesAndTags].
@@ -52,7 +52,7 @@ func (f *Facts) countRef(name string, n int64) {
 	}
 }
 
-// A RecentRef is a ref that was lately written, or fetched by name.
+// A RecentRef is a ref that was recently written, or fetched by name.
 type RecentRef struct {
 	_     struct{} `cbor:",toarray"`
 	Name  string
@@ -77,7 +77,7 @@ func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
 		}
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
 	}
-	s.Recent.widen(e, n.Prefixes)
+	s.Recent.addPrefixes(e, n.Prefixes)
 	return verdict(Accepted)
 }
 
@@ -131,35 +131,36 @@ func (r *Recent) notePush(s *State, e *Entry) {
 		switch {
 		case u.Name != s.DefaultBranch:
 		case u.Forced || u.Old.IsZero() || u.New.IsZero():
-			r.Trunk = nil
+			r.DefaultTips = nil
 		default:
-			r.extendTrunk(u.Old)
+			r.addTip(u.Old)
 		}
 	}
 }
 
-// extendTrunk adds a value, and drops those that are no longer rungs. The number
-// of each value that is there follows from how many there have been.
-func (r *Recent) extendTrunk(id git.ID) {
-	if len(r.Trunk) == 0 {
-		r.trunkMoves = 0
+// addTip adds an earlier value of the default branch, and drops those that [keepsTip] no
+// longer selects. Values are not stored with their numbers, which follow from tipMoves.
+func (r *Recent) addTip(id git.ID) {
+	if len(r.DefaultTips) == 0 {
+		r.tipMoves = 0
 	}
-	trunk, number := append(make([]git.ID, 0, len(r.Trunk)+1), id), r.trunkMoves
-	for _, value := range slices.Backward(r.Trunk) {
-		for number--; !isRung(number, r.trunkMoves); {
+	tips, number := append(make([]git.ID, 0, len(r.DefaultTips)+1), id), r.tipMoves
+	for _, value := range slices.Backward(r.DefaultTips) {
+		number--
+		for !keepsTip(number, r.tipMoves) {
 			number &= number - 1
 		}
-		if isRung(number, r.trunkMoves+1) {
-			trunk = append(trunk, value)
+		if keepsTip(number, r.tipMoves+1) {
+			tips = append(tips, value)
 		}
 	}
-	slices.Reverse(trunk)
-	r.Trunk, r.trunkMoves = trunk, r.trunkMoves+1
+	slices.Reverse(tips)
+	r.DefaultTips, r.tipMoves = tips, r.tipMoves+1
 }
 
-// isRung reports whether the value with this number, from zero, is kept of count.
+// keepsTip reports whether the value with this number, from zero, is kept of count.
 // The older it is, the higher the power of two that must divide its number.
-func isRung(number, count uint64) bool {
+func keepsTip(number, count uint64) bool {
 	age := count - number
-	return age <= denseTrunkValues || bits.TrailingZeros64(number) >= bits.Len64(age/rungsPerDoubling)-1
+	return age <= denseTips || bits.TrailingZeros64(number) >= bits.Len64(age/tipsPerDoubling)-1
 }

@@ -28,8 +28,8 @@ type RecordRef struct {
 	Closes uint32
 	// Publishes says that an entry proposes public reading.
 	Publishes bool
-	// Chores says that an entry proposes a webhook, or the expiry of branches.
-	Chores bool
+	// HooksOrExpiry says that an entry proposes a webhook, or the expiry of branches.
+	HooksOrExpiry bool
 	// Skipped numbers, in order, the record's pushes that are no part of the log.
 	// They were written on the chance that they would be submitted in time.
 	Skipped []uint32
@@ -57,7 +57,7 @@ type Proposal struct {
 	ID    EntryID
 	Bytes []byte
 
-	push, closes, publishes, chores bool
+	push, closes, publishes, hooksOrExpiry bool
 }
 
 // IsPush reports whether the entry is a push, which has no effect on the index
@@ -67,7 +67,7 @@ func (p Proposal) IsPush() bool { return p.push }
 func newProposal(e *Entry, data []byte) Proposal {
 	return Proposal{
 		ID: e.ID, Bytes: data,
-		push: e.Push != nil, closes: e.closesGeneration(), publishes: e.publishes(), chores: e.setsChores(),
+		push: e.Push != nil, closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(),
 	}
 }
 
@@ -113,7 +113,7 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 			ref.Closes++
 		}
 		ref.Publishes = ref.Publishes || p.publishes
-		ref.Chores = ref.Chores || p.chores
+		ref.HooksOrExpiry = ref.HooksOrExpiry || p.hooksOrExpiry
 	}
 	link := bucket.NewLink("", data)
 	ref.Size, ref.Sums = link.Size, link.Sums
@@ -132,7 +132,8 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 	var entries []*Entry
 	for n := uint32(0); len(rest) > 0; n++ {
 		var e *Entry
-		if e, rest, err = cutEntry(rest); err != nil {
+		e, rest, err = cutEntry(rest)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
 		}
 		if slices.Contains(r.Skipped, n) {
@@ -153,7 +154,8 @@ func cutEntry(data []byte) (*Entry, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if e.Inline, rest, err = CutField(rest); err != nil {
+	e.Inline, rest, err = CutField(rest)
+	if err != nil {
 		return nil, nil, err
 	}
 	if err = decoding.Unmarshal(body, e); err == nil {

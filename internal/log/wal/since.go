@@ -10,10 +10,10 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 )
 
-// An entry can land long after its sender has died. By then its client may have
-// repeated it, and gone on to delete the ref or the repository, so that the old
-// values match once more. An entry therefore says since when it expects nothing to
-// have changed, and this file holds it to that.
+// An entry can land long after its sender has died. By then its client may have repeated
+// it, and gone on to delete the ref or the repository, so that the old values match once
+// more. An entry therefore says since which position it expects nothing to have changed,
+// and this file checks that.
 
 // maxDeletedNames bounds the deleted refs that a state remembers.
 const maxDeletedNames = 1 << 16
@@ -88,7 +88,7 @@ func (d *deletions) add(next deletion) {
 	}
 }
 
-// forget undoes add, but for the queue.
+// forget undoes add, except that the caller takes old out of the queue.
 func (d *deletions) forget(old deletion) {
 	d.names -= len(old.Names)
 	for _, hash := range old.Names {

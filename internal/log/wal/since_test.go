@@ -113,9 +113,10 @@ func TestLateHookIsNotAddedBesideItsRepeat(t *testing.T) {
 func TestDefaultBranchIsChosenOnce(t *testing.T) {
 	const master, trunk = "refs/heads/master", "refs/heads/trunk"
 	s := newStory(t)
-	want := func(head string) {
-		if t.Helper(); s.DefaultBranch != head {
-			t.Fatalf("the default branch is %q; want %q", s.DefaultBranch, head)
+	want := func(branch string) {
+		t.Helper()
+		if s.DefaultBranch != branch {
+			t.Fatalf("the default branch is %q; want %q", s.DefaultBranch, branch)
 		}
 	}
 	s.log(Entry{Push: &Push{Updates: []Update{set("refs/heads/agent/1", none, valueA)}}}, Accepted)

@@ -3,7 +3,6 @@ package wal
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -23,12 +22,9 @@ type State struct {
 	// Refs is Tables, opened, with the changes since.
 	Refs   *refs.Map
 	Tables []bucket.Link
-	// History and then Events tell of every change after Expired, oldest first.
+	// History and then [State.Events] have every change after Expired, oldest first.
 	History []Segment
-	Events  []Event
-	// eventsEnd is shared by the states whose Events share an array, and is how
-	// much of it is in use. Only the state that has all of that may append.
-	eventsEnd *atomic.Int64
+	events  queue[Event]
 
 	// receiptSegments hold the receipts up to Base.
 	receiptSegments []Segment
@@ -38,9 +34,9 @@ type State struct {
 
 	verdicts *btree.BTreeG[remembered]
 	receipts receipts
-	// trail has the fingerprints of the last Window positions, oldest first.
-	trail     queue[Fingerprint]
-	deletions deletions
+	// fingerprints has the fingerprints of the last Window positions, oldest first.
+	fingerprints queue[Fingerprint]
+	deletions    deletions
 	// origin is shared by the states that were cloned from one another.
 	origin Nonce
 }
@@ -50,11 +46,11 @@ type State struct {
 type Facts struct {
 	Generation Generation `cbor:"1,keyasint,omitempty"`
 	Life       Life       `cbor:"2,keyasint,omitempty"`
-	// Born is where the repository last began afresh. A name can be used again
+	// Born is where the repository was last created. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
-	// Changed is the position of the last [Event], or while there is no repository to
-	// have had one, of the last [Refuse].
+	// Changed is the position of the last [Event]. While there is no repository, it is
+	// that of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`
 	// TagsVersion takes a random value whenever refs/tags/ changes.
 	TagsVersion uint64 `cbor:"5,keyasint,omitempty"`
@@ -73,7 +69,7 @@ type Facts struct {
 	Expired Position `cbor:"12,keyasint,omitempty"`
 	// Closed is the position of the last accepted [Condemn].
 	Closed Position `cbor:"13,keyasint,omitempty"`
-	// Deleted is the position of the last accepted [Delete], in this life or another.
+	// Deleted is the position of the last accepted [Delete], even of an earlier repository.
 	Deleted Position `cbor:"40,keyasint,omitempty"`
 	// ForgottenDeletion is the position of the last deletion of a ref whose name is
 	// no longer remembered.
@@ -85,9 +81,9 @@ type Facts struct {
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
-	// Forked is the position of the last accepted [Fork], in this life or another.
+	// Forked is the position of the last accepted [Fork], even of an earlier repository.
 	Forked Position `cbor:"21,keyasint,omitempty"`
-	// Holds is what forks use of this log's files, from this life or another.
+	// Holds is what forks use of this log's files, even an earlier repository's.
 	Holds []Share `cbor:"22,keyasint,omitempty"`
 	Hooks []Hook  `cbor:"23,keyasint,omitempty"`
 
@@ -133,7 +129,8 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	switch outcome {
 	case Pending:
 		var err error
-		if verdict, err = s.judge(e); err != nil {
+		verdict, err = s.judge(e)
+		if err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
 		}
 		verdict.Position = s.Position

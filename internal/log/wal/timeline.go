@@ -23,7 +23,7 @@ type TimeMark struct {
 }
 
 // A Timeline dates a log by the bucket's clock, which is the only one that
-// retention may trust. Entries bring the sightings, so the date of a change
+// retention may trust. Entries bring the time marks, so the date of a change
 // survives the next swap, however long the repository lay idle in between.
 type Timeline struct {
 	// Older then Latest rise in both position and time. Older is shared between
@@ -32,7 +32,7 @@ type Timeline struct {
 	Latest TimeMark   `cbor:"2,keyasint,omitzero"`
 }
 
-// Reached returns a position that the log had certainly reached by the given
+// Reached returns a position that the log had definitely reached by the given
 // time of the bucket's. It errs only towards earlier positions.
 func (t Timeline) Reached(by time.Time) Position {
 	if t.Latest.Unix < by.Unix() {
@@ -58,7 +58,7 @@ func (t *Timeline) note(seen TimeMark) {
 	}
 }
 
-// thin drops each sighting whose neighbours are close, for their age.
+// thin drops each time mark whose neighbours are close, for their age.
 func (t *Timeline) thin() {
 	kept := []TimeMark{t.Older[0]}
 	for i := 1; i < len(t.Older)-1; i++ {

@@ -11,14 +11,15 @@ func TestTimelineIsNeverEarlyAndNeverMuchLate(t *testing.T) {
 	var line Timeline
 	written := []int64{0} // by position
 	for now := int64(1000); len(written) < 200_000; {
-		if now += r.Int64N(3); r.IntN(5000) == 0 {
+		now += r.Int64N(3)
+		if r.IntN(5000) == 0 {
 			now += 100_000
 		}
 		line.note(TimeMark{Position: Position(len(written)), Unix: now})
 		written = append(written, now)
 	}
 	if len(line.Older) > maxTimeMarks {
-		t.Fatalf("%d sightings are kept", len(line.Older))
+		t.Fatalf("%d time marks are kept", len(line.Older))
 	}
 	now := line.Latest.Unix
 	for p, at := range written[1:] {

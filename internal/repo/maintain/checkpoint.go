@@ -98,7 +98,7 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
 ) ([]wal.Segment, error) {
 	expired := func(e wal.Event) bool { return e.Position <= s.Expired }
 	segments := slices.DeleteFunc(slices.Clone(s.History), func(g wal.Segment) bool { return g.Last <= s.Expired })
-	events := slices.DeleteFunc(slices.Clone(s.Events), expired)
+	events := slices.DeleteFunc(slices.Clone(s.Events()), expired)
 	if len(events) == 0 {
 		return segments, nil
 	}

@@ -156,7 +156,7 @@ func (j *job) uploadAndPropose(ctx context.Context, s *wal.State, r *repack, out
 		Inputs: names(r.inputs), Outputs: outputs, Stage: r.stage, KeepLargeBlobs: r.keepLargeBlobs, Forked: r.forked,
 	}}
 	for i, out := range outputs[:r.largeBlobDrafts] {
-		e.Carry(out, r.drafts[i].partial)
+		e.AttachPartial(out, r.drafts[i].partial)
 	}
 	return j.submit(ctx, s, e)
 }

@@ -68,7 +68,7 @@ func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int
 // the latest may be in a pack that is not surveyed.
 func defaultBranchValues(s *wal.State) iter.Seq2[git.ID, error] {
 	return func(yield func(git.ID, error) bool) {
-		for _, id := range s.Recent.Trunk {
+		for _, id := range s.Recent.DefaultTips {
 			if !yield(id, nil) {
 				return
 			}

@@ -162,7 +162,7 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, repor
 
 // nothingToCollect guesses, from the index, that collecting would gain nothing.
 func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inventory) (bool, error) {
-	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeChores {
+	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeHooksOrExpiry {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
 		return inv.keys == len(ix.Tail) && !backlogOf(ix).due(), nil
 	}

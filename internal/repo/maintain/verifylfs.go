@@ -25,7 +25,7 @@ func (j *job) verifyLFS(ctx context.Context, s *wal.State, v *Verification) erro
 			group.SetLimit(verifyReads)
 			for _, object := range page {
 				key, ok := a.Repo.ParseLFSKey(object.Key)
-				if !ok || key.Mark || key.Stamp > a.Through || seen[key.OID] {
+				if !ok || key.Damaged || key.Stamp > a.Through || seen[key.OID] {
 					continue
 				}
 				seen[key.OID] = true

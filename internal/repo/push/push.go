@@ -192,7 +192,7 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		if err != nil {
 			return wal.Verdict{}, scratch.ErrDamaged
 		}
-		e.Carry(e.Push.Pack, partial)
+		e.AttachPartial(e.Push.Pack, partial)
 	}
 	return p.decide(ctx, e, func() error {
 		if err := p.replica.Upload(ctx, link, stored); err != nil {

@@ -109,7 +109,7 @@ func (s store) findIn(ctx context.Context, a wal.Ancestor, oid string) (found *o
 	for _, info := range listed {
 		switch key, ok := a.Repo.ParseLFSKey(info.Key); {
 		case !ok || key.Stamp > a.Through:
-		case found == nil && !key.Mark:
+		case found == nil && !key.Damaged:
 			found = &object{bucket: s.bucket, key: key, size: info.Size}
 		case found != nil && key == found.markKey():
 			found.marked = true
@@ -120,7 +120,7 @@ func (s store) findIn(ctx context.Context, a wal.Ancestor, oid string) (found *o
 
 func (o *object) markKey() wal.LFSKey {
 	key := o.key
-	key.Mark = true
+	key.Damaged = true
 	return key
 }
 

@@ -49,9 +49,9 @@ func (x *exchange) listForPush() error {
 		if x.trims(s.State) {
 			covered := x.alwaysListed(s.State)
 			refs := trimmedRefs(repo, covered, x.caller.Actor())
-			return x.inLane(x.listingLane(repo, covered...), func() error { return writeListing(x.w, refs, s.Recent.Trunk) })
+			return x.inLane(x.listingLane(repo, covered...), func() error { return writeListing(x.w, refs, s.Recent.DefaultTips) })
 		}
-		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.Trunk) })
+		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.DefaultTips) })
 	})
 }
 

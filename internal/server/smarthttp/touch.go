@@ -52,7 +52,7 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 		return nil, nil
 	}
 	wants = slices.Clone(wants)
-	earlierTips := s.Recent.Trunk[max(0, len(s.Recent.Trunk)-freshDefaultTips):]
+	earlierTips := s.Recent.DefaultTips[max(0, len(s.Recent.DefaultTips)-freshDefaultTips):]
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(earlierTips, id) })
 	tip, _, err := s.Refs.Get(s.DefaultBranch)
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == tip.ID })

@@ -128,7 +128,7 @@ func (s *Service) Close() {
 
 // OnCommit is called for each swap that this server wins. It does not block.
 func (s *Service) OnCommit(repo wal.Repo, head commit.Head) {
-	if !head.Index.MaybeChores {
+	if !head.Index.MaybeHooksOrExpiry {
 		return
 	}
 	s.start(task{repo: repo}, func() error {

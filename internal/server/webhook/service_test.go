@@ -93,7 +93,7 @@ func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
 }
 
 func (s *server) committed(repo wal.Repo) {
-	s.OnCommit(repo, commit.Head{Index: &wal.Index{MaybeChores: true}})
+	s.OnCommit(repo, commit.Head{Index: &wal.Index{MaybeHooksOrExpiry: true}})
 }
 
 func TestServersThatEachRankTheOtherFirstDeliver(t *testing.T) {

@@ -7,22 +7,22 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-func TestTrunkHasANearAncestorAtEveryAge(t *testing.T) {
+func TestDefaultTipsHaveANearAncestorAtEveryAge(t *testing.T) {
 	const moves = 20_000
 	var r Recent
 	for n := range uint64(moves) {
 		var id git.ID
 		binary.BigEndian.PutUint64(id[:], n)
-		r.extendTrunk(id)
+		r.addTip(id)
 	}
-	if len(r.Trunk) > denseTrunkValues+6*rungsPerDoubling {
-		t.Errorf("%d values are kept", len(r.Trunk))
+	if len(r.DefaultTips) > denseTips+6*tipsPerDoubling {
+		t.Errorf("%d values are kept", len(r.DefaultTips))
 	}
 	next := uint64(0)
-	for _, id := range r.Trunk {
+	for _, id := range r.DefaultTips {
 		n := binary.BigEndian.Uint64(id[:])
 		gap, age := n-next, moves-next
-		if gap > age/rungsPerDoubling || gap > 0 && moves-n < denseTrunkValues {
+		if gap > age/tipsPerDoubling || (gap > 0 && moves-n < denseTips) {
 			t.Errorf("%d values in a row are missing at the age of %d", gap, age)
 		}
 		next = n + 1
