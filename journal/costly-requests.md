@@ -21,3 +21,7 @@ pushes of 177 KB that each expand to 3 GiB took another tenant's fetch to 0.8, 3
 
 The same readers now peak at 227 MiB and 379 MiB, and the other tenant's fetch takes under 0.1 s. Beside the same pushes
 it takes 1.2, 0.9 and then 0.5 s. Those pushes still hold 1 MiB each, which only their number bounds.
+
+An LFS batch had the same fault with the bucket: each of its 1,000 objects is a lookup. With 1,000 batches from one reader,
+another tenant's push failed after 21 s. Batches now have a lane of 32 places, and beside 3,000 of them that tenant's push
+and fetch take 0.4 to 1.1 s.

@@ -192,3 +192,22 @@ func TestSmallPushesThatExpandFarTakeTurns(t *testing.T) {
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")
 }
+
+// Each object of a batch is a request to the bucket, which the log needs too.
+func TestLFSBatchesDoNotFloodTheBucket(t *testing.T) {
+	c := start(t, config{})
+	s, reader := c.Servers[0], c.Mint(auth.Grant{Subject: "greedy", Access: auth.Read})
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	pointers := make([]string, 1000)
+	for i := range pointers {
+		pointers[i] = fmt.Sprintf(`{"oid": "%064x", "size": 1}`, i)
+	}
+	body := []byte(`{"operation": "download", "objects": [` + strings.Join(pointers, ",") + `]}`)
+	const batches = 400
+	for range batches {
+		beginPost(t, s, "/acme/web.git/info/lfs/objects/batch", reader, "application/vnd.git-lfs+json", len(body), body)
+	}
+	testcluster.Eventually(t, "some wait for the others", func() bool { return inLane(s, "lookup", "waiting") > 0 })
+	ann.Commit(files{"a": "2"})
+	ann.Git("push", s.Remote("acme/web"), "main")
+}

@@ -22,6 +22,9 @@ type Lanes struct {
 	Bulk *Lane
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
+	// Lookup is for requests that each make many of the bucket. Unbounded, they would
+	// crowd out the log's own, and pass for an outage.
+	Lookup *Lane
 }
 
 // NewLanes returns lanes that suit this machine.
@@ -46,5 +49,6 @@ func NewLanes(r prometheus.Registerer) *Lanes {
 		Listing: lane("listing", Limits{Running: 64, Share: 48, Waiting: 1024, MaxWait: 10 * time.Second, ReleaseAfter: 5 * time.Second, Bytes: 512 << 10}),
 		Bulk:    bulk,
 		Upload:  lane("upload", Limits{Running: 64, Share: 48, Waiting: 256, MaxWait: time.Minute, Bytes: 1 << 20}),
+		Lookup:  lane("lookup", Limits{Running: 32, Share: 24, Waiting: 1024, MaxWait: 20 * time.Second}),
 	}
 }

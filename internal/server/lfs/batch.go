@@ -124,11 +124,14 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, maxBytes in
 	if request.Operation == "upload" {
 		take = x.storeToWrite
 	}
-	leave, err := x.Lanes.Light.Enter(x.r.Context(), x.caller.Account())
-	if err != nil {
+	lane := x.Lanes.Light
+	if len(request.Objects) > 1 {
+		lane = x.Lanes.Lookup
+	}
+	if err := x.seat.Take(x.r.Context(), lane); err != nil {
 		return nil, 0, err
 	}
-	defer leave()
+	defer x.seat.Leave()
 	store, err := take(x.r.Context())
 	if err != nil {
 		return nil, 0, err
@@ -161,11 +164,10 @@ func (x *exchange) verify(objects []*object) error {
 	if len(chosen) == 0 {
 		return nil
 	}
-	leave, err := x.Lanes.Upload.Enter(x.r.Context(), x.caller.Account())
-	if err != nil {
+	if err := x.seat.Take(x.r.Context(), x.Lanes.Upload); err != nil {
 		return err
 	}
-	defer leave()
+	defer x.seat.Leave()
 	group, ctx := errgroup.WithContext(x.r.Context())
 	group.SetLimit(batchChecks)
 	for _, o := range chosen {
