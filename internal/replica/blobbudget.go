@@ -25,7 +25,7 @@ type blobBudget struct {
 
 // load waits for room for a blob of about sizeBytes, which read must allocate anew.
 func (c *blobBudget) load(ctx context.Context, sizeBytes int64, read func() ([]byte, error)) ([]byte, error) {
-	for deadline := time.Now().Add(waitedTimeout); c.bytes.Add(sizeBytes) > maxBlobBudgetBytes; {
+	for deadline := time.Now().Add(retryPause); c.bytes.Add(sizeBytes) > maxBlobBudgetBytes; {
 		c.release(sizeBytes)
 		c.collect()
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retryPause/10) {

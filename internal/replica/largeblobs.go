@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -69,6 +70,9 @@ func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
 		return e, nil
 	}
 	raw, err := c.readEntry(p, o)
+	if errors.Is(err, errBlobBudgetFull) {
+		raw, err = c.readFromDisk(p, o)
+	}
 	if errors.Is(err, bucket.ErrNotFound) {
 		return c.readFromSuccessor(o)
 	}
@@ -172,6 +176,23 @@ func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 		return raw, nil
 	})
 	return raw.([]byte), err
+}
+
+// readFromDisk downloads the whole pack, as a full replica would have, and returns an
+// entry that takes no memory. So slow clients that fill the budget only delay others.
+func (c *Replica) readFromDisk(p *localPack, o pack.Object) ([]byte, error) {
+	ctx, stop := c.set.storage.Wait(c.ctx)
+	defer stop()
+	whole, err := c.load(ctx, p.partial.whole)
+	if err != nil {
+		return nil, err
+	}
+	// Whoever reads the entry has the partial pack, which the whole one now replaces.
+	runtime.AddCleanup(o.File, localFile.release, whole)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.startFillingLocked(p)
+	return whole.data[o.Offset : o.Offset+o.Length], nil
 }
 
 // readFromBucket outlasts a brief failure, since half an answer may have been sent.

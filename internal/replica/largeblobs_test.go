@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -179,6 +180,24 @@ func TestSlowRequestReadsADeltaWhoseBaseHasBeenCollected(t *testing.T) {
 		}
 		if err := read(objects, delta); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestSlowClientsThatFillTheBlobBudgetFailNobody(t *testing.T) {
+	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+		wanted := writer.push(newBlob(1, largeBytes))
+		reader.FillBlobBudget()
+		reader.serves(wanted)
+		synctest.Wait()
+		reader.serves(wanted)
+		// The file is let go with the partial pack, which is now garbage.
+		writer.expire(wanted)
+		writer.gc()
+		reader.serves()
+		time.Sleep(time.Minute)
+		for len(reader.files()) > 0 {
+			runtime.GC()
 		}
 	})
 }
