@@ -197,12 +197,18 @@ func (c *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.C
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	c.mu.Lock()
-	applied := c.current
+	applied, latest := c.current, c.head
 	c.mu.Unlock()
 	if applied == nil || !applied.state.Continues(base) {
 		return false, nil
 	}
-	head, err := c.set.commits.Install(ctx, c.repo, checkpoint, applied.head)
+	// The committer can check only a recent head, and under load the replica may lag.
+	if _, _, err := latest.Index.RecordsAfter(ctx, applied.state.Fingerprint(), c.Fetch); errors.Is(err, wal.ErrDiverged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	head, err := c.set.commits.Install(ctx, c.repo, checkpoint, latest)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}

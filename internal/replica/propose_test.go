@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,23 @@ func TestUnconfirmedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 		defer unconfirmed.Release()
 		if _, err := unconfirmed.Live(ctx).Get(last.id()); !errors.Is(err, replica.ErrUnconfirmed) {
 			t.Errorf("the wait ended with %v", err)
+		}
+	})
+}
+
+func TestReplicaThatLagsBeyondTheIndexsTailStillInstallsItsCheckpoint(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		base := reader.confirm()
+		defer base.Release()
+		defer reader.holdBack(func(call buckettest.Call) bool { return strings.HasSuffix(call.Key, string(wal.KindRecord)) })()
+		for range 200 {
+			writer.tick()
+		}
+		must(reader.ConfirmHead(t.Context()))
+		checkpoint := must(base.NewCheckpoint(&wal.Manifest{Position: base.Position, Facts: base.Facts}, nil))
+		if !must(reader.Install(t.Context(), base.State, checkpoint)) {
+			t.Error("the checkpoint was refused")
 		}
 	})
 }
