@@ -96,9 +96,9 @@ func (c *client) waver(ctx context.Context) {
 	}
 }
 
-// checkNotLate fails if a push applies after its client has given up on it and the
+// checkNotLateLocked fails if a push applies after its client has given up on it and the
 // repository or one of its refs has changed.
-func (r *referee) checkNotLate(a *attempt) {
+func (r *referee) checkNotLateLocked(a *attempt) {
 	if !a.ended || a.beforeRestore {
 		return
 	}
@@ -113,20 +113,20 @@ func (r *referee) checkNotLate(a *attempt) {
 	}
 }
 
-// judgeExpiry applies a deletion of expired branches, each of which must be old enough.
-func (r *referee) judgeExpiry(e *wal.Entry) {
+// judgeExpiryLocked applies a deletion of expired branches, each of which must be old enough.
+func (r *referee) judgeExpiryLocked(e *wal.Entry) {
 	for _, u := range e.Push.Updates {
 		if age := r.w.now() - r.now.changes[u.Name].time; age < r.w.expiry {
 			r.w.violation("%s has expired, only %v after it was written", u.Name, age)
 		}
 	}
 	r.w.count("expired branch", len(e.Push.Updates))
-	r.update(&attempt{name: "expiry", updates: e.Push.Updates, acceptedAt: r.now.state.Position})
+	r.updateLocked(&attempt{name: "expiry", updates: e.Push.Updates, acceptedAt: r.now.state.Position})
 }
 
-// checkHead fails unless the default branch was chosen once, by a push that may,
+// checkDefaultBranchLocked fails unless the default branch was chosen once, by a push that may,
 // or renamed by an administrator.
-func (r *referee) checkHead(before wal.Facts, e *wal.Entry) {
+func (r *referee) checkDefaultBranchLocked(before wal.Facts, e *wal.Entry) {
 	now := r.now.state
 	if now.Born != before.Born {
 		before.DefaultBranch = ""

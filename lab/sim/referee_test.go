@@ -85,7 +85,7 @@ func (r *referee) checkpoint() wal.Position {
 func (r *referee) watch(call buckettest.Call, apply func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.Op == buckettest.Delete && r.w.restores && !r.mayDelete(call.Key) {
+	if call.Op == buckettest.Delete && r.w.restores && !r.mayDeleteLocked(call.Key) {
 		return nil
 	}
 	if err := apply(); err != nil {
@@ -102,7 +102,7 @@ func (r *referee) watch(call buckettest.Call, apply func() error) error {
 		r.w.count("deletion", 1)
 	case buckettest.Swap:
 		if call.Key == repo.IndexKey() {
-			r.swapped()
+			r.swappedLocked()
 		}
 	}
 	return nil
@@ -116,7 +116,7 @@ func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	return data, nil
 }
 
-func (r *referee) swapped() {
+func (r *referee) swappedLocked() {
 	ctx := context.Background()
 	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
 	index := must(wal.DecodeIndex(data))
@@ -137,7 +137,7 @@ func (r *referee) swapped() {
 	for _, record := range records {
 		r.w.count("skipped push", len(record.Skipped))
 		for _, e := range must(record.Decode(repo, must(r.fetch(ctx, record.Link(repo))))) {
-			r.judge(e)
+			r.judgeLocked(e)
 		}
 		r.now.state.EndRecord(record)
 	}
@@ -152,11 +152,11 @@ func (r *referee) swapped() {
 		r.w.count("spill", 1)
 	}
 	r.index = index
-	r.checkNames(ctx)
+	r.checkNamesLocked(ctx)
 }
 
-// checkNames works out what the index leads to, all of which must be stored.
-func (r *referee) checkNames(ctx context.Context) {
+// checkNamesLocked works out what the index leads to, all of which must be stored.
+func (r *referee) checkNamesLocked(ctx context.Context) {
 	records, links, err := r.index.RecordsAfter(ctx, r.index.Checkpoint.Fingerprint(), r.fetch)
 	if err != nil {
 		r.w.violation("the index does not lead back to its checkpoint: %v", err)
@@ -180,8 +180,8 @@ func (r *referee) checkNames(ctx context.Context) {
 	}
 }
 
-// judge applies one entry.
-func (r *referee) judge(e *wal.Entry) {
+// judgeLocked applies one entry.
+func (r *referee) judgeLocked(e *wal.Entry) {
 	s := r.now.state
 	wasCondemned, to := s.Condemned()
 	before := s.Facts
@@ -193,7 +193,7 @@ func (r *referee) judge(e *wal.Entry) {
 		return
 	}
 	r.w.logf("position %d by %s: %v %s", s.Position, e.Actor, verdict.Code, describe(e))
-	r.checkHead(before, e)
+	r.checkDefaultBranchLocked(before, e)
 	switch at, drafted := r.drafted[e.Actor]; {
 	case drafted && verdict.Code == wal.Accepted && (r.now.deleted > at || (e.Create == nil && before.Born > at)):
 		r.w.violation("%s, drafted at %d, acts on a later repository", e.Actor, at)
@@ -201,9 +201,9 @@ func (r *referee) judge(e *wal.Entry) {
 		r.w.count("entry for an earlier repository", 1)
 	case e.Push == nil:
 	case e.Push.Revision == 0:
-		r.judgePush(e, verdict)
+		r.judgePushLocked(e, verdict)
 	case verdict.Code == wal.Accepted:
-		r.judgeExpiry(e)
+		r.judgeExpiryLocked(e)
 	}
 	switch from, end := s.Condemned(); {
 	case verdict.Code != wal.Accepted:
@@ -214,14 +214,14 @@ func (r *referee) judge(e *wal.Entry) {
 	case e.Purge != nil:
 		r.w.count("purge", 1)
 	case e.Condemn != nil:
-		r.checkRetention()
+		r.checkRetentionLocked()
 	case wasCondemned < to && from == end && e.Repack != nil:
 		r.w.count("drop", 1)
 		r.w.count("rescue", len(e.Repack.Outputs))
 	}
 }
 
-func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
+func (r *referee) judgePushLocked(e *wal.Entry, verdict wal.Verdict) {
 	a, refs := r.attempts[e.Push.Options[0]], r.now.refs
 	r.w.count("verdict: "+verdict.Code.String(), 1)
 	switch verdict.Code {
@@ -245,13 +245,13 @@ func (r *referee) judgePush(e *wal.Entry, verdict wal.Verdict) {
 		if a.denied {
 			r.w.violation("push %s was applied after its client was told that it had failed", a.name)
 		}
-		r.checkNotLate(a)
+		r.checkNotLateLocked(a)
 		a.acceptedAt = verdict.Position
-		r.update(a)
+		r.updateLocked(a)
 	}
 }
 
-func (r *referee) update(a *attempt) {
+func (r *referee) updateLocked(a *attempt) {
 	refs := r.now.refs
 	for _, u := range a.updates {
 		if refs[u.Name] != u.Old {
@@ -273,8 +273,8 @@ func (r *referee) update(a *attempt) {
 	}
 }
 
-// checkRetention fails if a position has expired that was current too recently.
-func (r *referee) checkRetention() {
+// checkRetentionLocked fails if a position has expired that was current too recently.
+func (r *referee) checkRetentionLocked() {
 	for position, m := range r.moments {
 		if r.now.state.Born <= position && position < r.now.state.Expired && r.w.now()-m.ended < r.w.retain {
 			r.w.violation("position %d has expired, only %v after it was current", position, r.w.now()-m.ended)

@@ -59,7 +59,7 @@ func (r *referee) restore(b *backup) {
 		a.acceptedAt, a.refusedAt, a.denied, a.beforeRestore = 0, 0, false, true
 	}
 	clear(r.drafted)
-	r.checkNames(ctx)
+	r.checkNamesLocked(ctx)
 }
 
 // An undeleter plays the operator's part in a restore that overlaps a collection. No
@@ -73,7 +73,7 @@ type undeleter struct {
 	undeletableUntil time.Duration
 }
 
-func (r *referee) mayDelete(key string) bool {
+func (r *referee) mayDeleteLocked(key string) bool {
 	if r.undeletable != nil {
 		return !r.undeletable[key] || r.w.now() > r.undeletableUntil
 	}
