@@ -79,6 +79,21 @@ A late push to a later repository is staged too, but no build or planted bug has
 also caught the plain mixed load once, with no staging: on a build without the fix, a deletion of unknown outcome applied
 after its ref had been made again.
 
+## What they found
+
+After the known faults had been fixed, the drills found three more.
+
+- **A fork was lost** when its parent's index was put back to before the fork and then collected. `restored-parent` lost three
+  forks of three. Fixed in 8f8006b.
+- **One token's flood of revocations starved other subjects.** `floods` failed on three builds, with waits of 16 to 82 s, and
+  in the last with failed pushes and fetches too. Each revocation parsed the whole list. Since c9364da the slowest request took 6 s.
+- **A bucket that is replaced in mid-push** gets an index that names files which are gone. `restored-in-mid-push` left a repository
+  unreadable in each of its three runs. It is open, and lies outside the documented procedure, which deletes nothing.
+
+One run of seed 41 failed with 2 violations of `available`, because a server died of SIGHUP. It was paused in the second in
+which the shell that had started the run exited, as in [mistake (e)](fault-check.md#mistakes-in-the-check). The run was made
+once more, in the foreground, and had none.
+
 ## Mistakes in the check
 
 - The recorder dropped the progress band, in which a server says that a push's outcome is unknown. So 89 pushes seemed to end
