@@ -202,7 +202,7 @@ func (c *tortureRecord) Run(ctx context.Context) error {
 	var watch sync.WaitGroup
 	defer watch.Wait()
 	defer cancel()
-	watch.Go(func() { fmt.Println(rig.WatchHauling(ctx, c.URL)) })
+	watch.Go(func() { fmt.Println(rig.WatchRangeReads(ctx, c.URL)) })
 	return c.record(config, func(r *record.Recorder) error { r.Run(ctx); return nil })
 }
 

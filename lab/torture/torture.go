@@ -41,7 +41,7 @@ func (t Trial) Mixed(ctx context.Context, schedule rig.Schedule, duration time.D
 		ctx, cancel := context.WithTimeout(ctx, duration)
 		var load sync.WaitGroup
 		load.Go(func() { recorder.Run(ctx) })
-		load.Go(func() { fmt.Fprintln(t.Out, rig.WatchHauling(ctx, cluster.URLs())) })
+		load.Go(func() { fmt.Fprintln(t.Out, rig.WatchRangeReads(ctx, cluster.URLs())) })
 		collections, err := cluster.Torment(ctx, schedule, t.Load.Repos)
 		cancel()
 		load.Wait()

@@ -23,7 +23,7 @@ func splitFamilies(repo []*history.Event) []*family {
 	var families []*family
 	byName := map[string]*family{}
 	for _, e := range repo {
-		if e.Kind != history.Push || !e.MayApply() && e.Outcome != history.Conflict {
+		if e.Kind != history.Push || (!e.MayApply() && e.Outcome != history.Conflict) {
 			continue
 		}
 		name := history.Family(e.Updates[0].Ref)

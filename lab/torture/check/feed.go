@@ -40,7 +40,7 @@ func signature(updates []history.Update) string {
 // assemble joins the pages, and finds those that disagree.
 func assemble(repo []*history.Event) (*feed, []Violation) {
 	pages := slices.DeleteFunc(slices.Clone(repo), func(e *history.Event) bool {
-		return e.Kind != history.Feed && e.Kind != history.Delivery || e.Outcome != history.OK
+		return (e.Kind != history.Feed && e.Kind != history.Delivery) || e.Outcome != history.OK
 	})
 	slices.SortStableFunc(pages, func(a, b *history.Event) int { return cmp.Compare(a.After, b.After) })
 	f := &feed{byPush: map[string][]entry{}, byRef: map[string][]entry{}}
@@ -113,7 +113,8 @@ func (f *feed) checkEntries(repo []*history.Event) []Violation {
 	var found []Violation
 	for _, e := range f.entries {
 		key := signature(e.Updates)
-		if unspent[key]--; key != "" && unspent[key] < 0 {
+		unspent[key]--
+		if key != "" && unspent[key] < 0 {
 			sentence := fmt.Sprintf("position %d is %s, which was refused, applied already or never sent", e.Position, key)
 			found = append(found, violation(TrueFeed, sentence, e.page))
 		}

@@ -60,7 +60,7 @@ func effective(repo []*history.Event, v values) []*history.Event {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(repo), func(e *history.Event) bool {
-		return e.Kind != history.Push && e.Kind != history.List || e.Outcome != history.OK && !witnessed[e]
+		return (e.Kind != history.Push && e.Kind != history.List) || (e.Outcome != history.OK && !witnessed[e])
 	})
 }
 

@@ -37,7 +37,8 @@ func checkLog(repo []*history.Event, report *Report) []Violation {
 		case policy.always(true, window):
 			found = append(found, violation(Binding, "a push was accepted while its refs were protected", e))
 		case f.covers(window):
-			if report.InFeed++; len(within(f.byPush[signature(e.Updates)], window)) == 0 {
+			report.InFeed++
+			if len(within(f.byPush[signature(e.Updates)], window)) == 0 {
 				found = append(found, violation(TrueFeed, fmt.Sprintf("a push is not in the feed after %d, up to %d", window.after, window.through), e))
 			}
 		}
@@ -116,5 +117,5 @@ func (p policy) always(locked bool, s span) bool {
 	if next == 0 || p[next-1].Locked != locked {
 		return false
 	}
-	return s.through <= p[next-1].Position || next < len(p) && s.through < p[next].Revision
+	return s.through <= p[next-1].Position || (next < len(p) && s.through < p[next].Revision)
 }

@@ -54,7 +54,7 @@ func isVerdict(e *history.Event) bool {
 // firstAnswer returns the verdict that came first, or else an attempt that may have applied, or nil.
 func firstAnswer(attempts []*history.Event) (first *history.Event) {
 	for _, e := range attempts {
-		if isVerdict(e) && (first == nil || !isVerdict(first) || e.End < first.End) || first == nil && e.MayApply() {
+		if (isVerdict(e) && (first == nil || !isVerdict(first) || e.End < first.End)) || (first == nil && e.MayApply()) {
 			first = e
 		}
 	}

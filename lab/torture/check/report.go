@@ -81,7 +81,8 @@ func (r *Report) String() string {
 	r.writeCounts(&b)
 	byRule := map[Rule]int{}
 	for _, v := range r.Violations {
-		if byRule[v.Rule]++; byRule[v.Rule] <= maxShownPerRule {
+		byRule[v.Rule]++
+		if byRule[v.Rule] <= maxShownPerRule {
 			fmt.Fprintf(&b, "\nVIOLATION %s: %s\n", v.Rule, strings.ReplaceAll(v.Detail, "\n", "\n    "))
 		}
 	}

@@ -19,11 +19,11 @@ const (
 	lowAssetBytes, highAssetBytes, assetSpreadBytes = 256 << 10, 16 << 20, 2 << 10
 	usualAssetBytes                                 = 1 << 20
 
-	// An archive counts as large. One shelf's history is more than sockets hold.
-	shelves, shelfDepth, shelfBlobBytes = 6, 4, 3 << 20
-	// shelfGap is the mean rest between changes of the archive, and browseGap between a reader's turns.
-	shelfGap, browseGap = 3 * time.Second, 700 * time.Millisecond
-	browsers, dawdlers  = 2, 3
+	// An archive counts as large. One library's history is more than sockets hold.
+	shelves, libraryDepth, libraryBlobBytes = 6, 4, 3 << 20
+	// libraryGap is the mean rest between changes of the archive, and browseGap between a reader's turns.
+	libraryGap, browseGap = 3 * time.Second, 700 * time.Millisecond
+	browsers, dawdlers    = 2, 3
 	// maxDawdle is less than a server grants a client that has stopped reading.
 	maxDawdle = 25 * time.Second
 )
@@ -61,7 +61,7 @@ func (r *Recorder) runAssets(ctx context.Context) {
 
 // setAsset moves a ref to a new large blob, or to an edit of like's, which is sent as a delta against it.
 func (a *actor) setAsset(p *proposal, ref string, like *commit) {
-	if like == nil || like.depth >= 2 || like.large.seedBytes > 2*usualAssetBytes && a.chance(0.7) || a.chance(0.3) {
+	if like == nil || like.depth >= 2 || (like.large.seedBytes > 2*usualAssetBytes && a.chance(0.7)) || a.chance(0.3) {
 		p.setNew("asset", ref, a.newCommit(nil, nil, a.assetBytes()), nil)
 		return
 	}
@@ -109,12 +109,12 @@ func (a *actor) readFile(to route, c *commit) {
 	})
 }
 
-// shelve gives a shelf a new history, one blob a push. That makes garbage of a
-// part of the freight, so that collection has to move the rest.
+// shelve gives a library a new history, one blob a push. That makes garbage of a
+// part of the large blobs, so that collection has to move the rest.
 func (a *actor) shelve(ctx context.Context, f *family) {
 	var parent *commit
-	for ctx.Err() == nil && (parent == nil || parent.depth+1 < shelfDepth) {
-		p, c := &proposal{family: f}, a.newCommit(parent, nil, shelfBlobBytes)
+	for ctx.Err() == nil && (parent == nil || parent.depth+1 < libraryDepth) {
+		p, c := &proposal{family: f}, a.newCommit(parent, nil, libraryBlobBytes)
 		p.setNew("shelve", f.refs[0], c, nil)
 		if a.pushBlind(a.anywhere(f.repo), p).Outcome != history.OK {
 			a.list(a.anywhere(f.repo), f)
@@ -126,7 +126,7 @@ func (a *actor) shelve(ctx context.Context, f *family) {
 
 // keep replaces shelves and edits their blobs.
 func (a *actor) keep(ctx context.Context, archive []*family) {
-	for rest(ctx, time.Duration(a.random.Int64N(int64(2*shelfGap)))) {
+	for rest(ctx, time.Duration(a.random.Int64N(int64(2*libraryGap)))) {
 		f := archive[a.random.IntN(len(archive))]
 		tip := a.listTip(f)
 		if tip == nil || tip.depth >= maxDepth || a.chance(0.3) {
@@ -140,7 +140,7 @@ func (a *actor) keep(ctx context.Context, archive []*family) {
 }
 
 func (a *actor) keepCollecting(ctx context.Context, repo string) {
-	for rest(ctx, time.Duration(a.random.Int64N(int64(2*shelfGap)))) {
+	for rest(ctx, time.Duration(a.random.Int64N(int64(2*libraryGap)))) {
 		// Faults may rightly stop a collection, and it has no limit of time.
 		_ = a.api(a.anywhere(repo), http.MethodPost, "/gc", fields{}, nil)
 	}
@@ -159,7 +159,7 @@ func (a *actor) keepReading(ctx context.Context, archive []*family, read func(*f
 	}
 }
 
-// browse reads one blob of a shelf, which is too little to make a copy download them all at once.
+// browse reads one blob of a library, which is too little to make a copy download them all at once.
 func (a *actor) browse(f *family, c *commit) {
 	for c.parent != nil && a.chance(0.6) {
 		c = c.parent
@@ -171,9 +171,9 @@ func (a *actor) browse(f *family, c *commit) {
 	a.fetchPack(a.anywhere(f.repo), "shelf-depth-1", c, client.Want{ID: c.id, Shallow: c.parent != nil}, nil, c.snapshot())
 }
 
-// dawdle fetches a shelf, and stops reading when the pack begins. By the time it
+// dawdle fetches a library, and stops reading when the pack begins. By the time it
 // goes on, the packs that the answer began with may have been repacked and swept,
-// and if the shelf is replaced meanwhile, its blobs collected.
+// and if the library is replaced meanwhile, its blobs collected.
 func (a *actor) dawdle(ctx context.Context, f *family, c *commit) {
 	to, d, replace := a.anywhere(f.repo), min(maxDawdle, 5*a.Retain/2), a.chance(0.25)
 	if !replace {
@@ -198,7 +198,7 @@ func (a *actor) dawdle(ctx context.Context, f *family, c *commit) {
 		e.Resumed = history.Now()
 	}
 	a.perform(to, e, func() error {
-		// A shelf's commits are never revived, so a later sighting covers the time before it.
+		// A library's commits are never revived, so a later listing covers the time before it.
 		defer func() { e.Seen = c.lastSeen() }()
 		return fetchAndCheck(session, client.Want{ID: c.id}, nil, c.since(nil))
 	})

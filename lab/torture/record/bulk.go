@@ -31,7 +31,7 @@ func (r *Recorder) runBulk(ctx context.Context) {
 	}
 	wide := r.newActor("wide")
 	all.Go(func() { wide.workAlone(ctx, wideGap, wide.setWide, nil) })
-	all.Go(func() { r.newActor("crowd").keepListingCrowd(ctx) })
+	all.Go(func() { r.newActor("crowd").keepListingTags(ctx) })
 }
 
 // workAlone is a team of one in the busiest repository. It pushes what fresh

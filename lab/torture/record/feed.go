@@ -52,7 +52,8 @@ func (a *actor) resume(page *history.Event) (uint64, history.Time) {
 		return page.Through, page.Seen
 	case page.Outcome == history.Missing:
 		listing := &history.Event{Kind: history.List, How: "api-refs"}
-		if a.listByAPI(page.Server, newFamily(page.Repo, mainRef), listing, ""); listing.Outcome == history.OK {
+		a.listByAPI(page.Server, newFamily(page.Repo, mainRef), listing, "")
+		if listing.Outcome == history.OK {
 			return listing.Position, listing.Start
 		}
 	}

@@ -55,7 +55,7 @@ func (a *actor) outliveAncestors(ctx context.Context) {
 		}
 		line, contents = append(line, f), append(contents, content)
 	}
-	heir, ancestors := line[lineLength-1], line[:lineLength-1]
+	survivor, ancestors := line[lineLength-1], line[:lineLength-1]
 	for _, f := range ancestors {
 		a.destroy(ctx, f)
 	}
@@ -67,10 +67,10 @@ func (a *actor) outliveAncestors(ctx context.Context) {
 			// Faults may rightly stop a collection, and it has no limit of time.
 			_ = a.api(a.anywhere(line[i].repo), http.MethodPost, "/gc", fields{}, nil)
 		}
-		a.visit(heir)
-		a.downloadLFS(heir.repo, contents[a.random.IntN(lineLength)])
+		a.visit(survivor)
+		a.downloadLFS(survivor.repo, contents[a.random.IntN(lineLength)])
 	}
-	a.cloneWithGit(a.anywhere(heir.repo))
+	a.cloneWithGit(a.anywhere(survivor.repo))
 }
 
 func (f *family) tip() *commit { return f.commit(f.snapshot()[mainRef].value) }
@@ -99,7 +99,7 @@ func (a *actor) destroy(ctx context.Context, f *family) {
 			return a.api(route{server: server, repo: f.repo}, http.MethodDelete, "", nil, nil)
 		})
 	}
-	if a.chance(0.3) || insist(ctx, remove) && a.chance(0.4) {
+	if a.chance(0.3) || (insist(ctx, remove) && a.chance(0.4)) {
 		insist(ctx, func() *history.Event { return a.grow(f, nil) })
 	}
 }

@@ -52,7 +52,8 @@ func (a *actor) receive(ctx context.Context, repo string) {
 		to, body := a.anywhere(repo), fields{"url": "http://" + listener.Addr().String(), "secret": r.secret}
 		a.call(to, "add-hook", func() error { return a.api(to, http.MethodPost, "/hooks", body, &hook) })
 	}
-	if <-ctx.Done(); hook.ID != "" {
+	<-ctx.Done()
+	if hook.ID != "" {
 		r.note(&history.Event{How: "last"}, a.awaitDelivery(r, hook.ID))
 	}
 }

@@ -130,7 +130,8 @@ func (a *actor) postChange(to route, path string, body fields, e *history.Event)
 func (t *team) listTwice(a *actor, f *family) {
 	now := &history.Event{Kind: history.List, How: "api-refs"}
 	a.listByAPI(t.route(a, f, "").server, f, now, "")
-	if f.learn(now); now.Outcome == history.OK {
+	f.learn(now)
+	if now.Outcome == history.OK {
 		past := &history.Event{Kind: history.Past, How: "api-refs", Seen: now.Start}
 		a.listByAPI(t.route(a, f, now.Server).server, f, past, fmt.Sprint("&at=", now.Position))
 	}

@@ -164,7 +164,8 @@ func (s *script) keepBusy(ctx context.Context, client func(*script) (turn func()
 func pusher(s *script) (turn func()) {
 	f := newFamily(s.repo, "refs/heads/"+s.name)
 	return func() {
-		if s.advance(s.anywhere(s.repo), f, 0); s.chance(0.2) {
+		s.advance(s.anywhere(s.repo), f, 0)
+		if s.chance(0.2) {
 			s.visit(f)
 		}
 	}

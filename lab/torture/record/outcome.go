@@ -32,7 +32,7 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	if errors.Is(err, errWrong) || errors.Is(err, client.ErrPartlyAccepted) {
 		return history.Wrong
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" || errors.Is(err, errUnlisted) {
+	if op, ok := errors.AsType[*net.OpError](err); (ok && op.Op == "dial") || errors.Is(err, errUnlisted) {
 		return history.Refused
 	}
 	if kind == history.Fetch && notFound(err) {

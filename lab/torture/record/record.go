@@ -27,7 +27,7 @@ import (
 const (
 	// requestTimeout outlasts every fault, so that a request which never ends is the server's doing.
 	requestTimeout = 90 * time.Second
-	// failureRest keeps requests that fail at once from crowding out the others.
+	// failureRest keeps requests that fail at once from displacing the others.
 	failureRest = 100 * time.Millisecond
 )
 

@@ -49,7 +49,8 @@ func (s *stockGit) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if path[2] == "/git-receive-pack" && s.atomic {
-		if s.pushesLeft--; s.pushesLeft == 0 {
+		s.pushesLeft--
+		if s.pushesLeft == 0 {
 			s.done()
 		}
 		body = bytes.Replace(body, []byte("object-format=sha1"), []byte("atomic            "), 1)

@@ -65,7 +65,8 @@ func (r *Recorder) raceToCreate(ctx context.Context) {
 				a.setFresh(p, "create-repository", f.refs[0], nil, nil)
 				a.pushBlind(route{server: a.anyServer(), repo: repo}, p)
 				a.visit(f)
-				if a.visit(older); a.chance(0.2) {
+				a.visit(older)
+				if a.chance(0.2) {
 					a.advance(route{server: a.anyServer(), repo: older.repo}, older, 0)
 				}
 			})

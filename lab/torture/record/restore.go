@@ -164,7 +164,8 @@ func (l *ledger) pushInVain() {
 	for _, server := range l.URLs {
 		l.fetch(route{server: server, repo: l.repo}, "just-listed", l.b)
 	}
-	if l.listEverywhere(); l.chance(0.2) {
+	l.listEverywhere()
+	if l.chance(0.2) {
 		l.moveThrough(topicRef, l.b, nil)
 	}
 }
@@ -185,7 +186,8 @@ func (l *ledger) pushOn() {
 	l.moveThrough(topicRef, l.a, l.c)
 	uploaded := insist(l.ctx, func() *history.Event { return l.uploadLFS(l.repo, l.b.text.body()) })
 	l.collect()
-	if l.listEverywhere(); uploaded {
+	l.listEverywhere()
+	if uploaded {
 		l.downloadLFS(l.repo, l.b.text.body())
 	}
 }

@@ -25,9 +25,9 @@ const (
 	keptFamilies = 1.0 / 16
 	// graves is how many old commits a team remembers, spread over graveSpan retention windows.
 	graves, graveSpan = 256, 3
-	// crowding is how old a team's request to a server may be before the team
+	// contention is how old a team's request to a server may be before the team
 	// avoids that server. Else one paused server would soon hold every client.
-	crowding = 50 * time.Millisecond
+	contention = 50 * time.Millisecond
 )
 
 // team is a few clients that fight over one family at a time.
@@ -110,7 +110,7 @@ func (t *team) route(a *actor, f *family, not string) route {
 	delete(t.waiting, a)
 	free := slices.DeleteFunc(slices.Clone(a.URLs), func(url string) bool {
 		for _, r := range t.waiting {
-			if r.server == url && time.Since(r.since) > crowding {
+			if r.server == url && time.Since(r.since) > contention {
 				return true
 			}
 		}

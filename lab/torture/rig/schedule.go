@@ -138,7 +138,8 @@ func (r *Rig) Deal(ctx context.Context, s Schedule) error {
 		if n%len(deck) == 0 {
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
-		if sleep(ctx, time.Duration(random.Int64N(int64(2*s.Gap)))); ctx.Err() != nil {
+		sleep(ctx, time.Duration(random.Int64N(int64(2*s.Gap))))
+		if ctx.Err() != nil {
 			return nil
 		}
 		card, seed := deck[n%len(deck)], random.Uint64()

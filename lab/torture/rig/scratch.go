@@ -39,7 +39,8 @@ func damageScratch(k *strike, s *server) error {
 				k.note = filepath.Base(name)
 				err = k.during(s, history.Impaired, 0, func() error { return ignoreEOF(k.flipBit(file, size)) }, nothing)
 			}
-			if file.Close(); err != nil {
+			file.Close()
+			if err != nil {
 				return err
 			}
 		}

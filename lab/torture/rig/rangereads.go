@@ -8,25 +8,26 @@ import (
 	"time"
 )
 
-// haulSample is the time between looks at a server. What it counts after the last one dies with it.
-const haulSample = 2 * time.Second
+// counterSample is the time between looks at a server. What it counts after the last one dies with it.
+const counterSample = 2 * time.Second
 
-var hauledMetric = regexp.MustCompile(`(?m)^kedge_replica_range_read_bytes_total\S* (\S+)$`)
+var rangeReadMetric = regexp.MustCompile(`(?m)^kedge_replica_range_read_bytes_total\S* (\S+)$`)
 
-// WatchHauling says, when the context ends, how much the servers have read of
+// WatchRangeReads says, when the context ends, how much the servers have read of
 // blobs that their copies had left in the bucket. No client can tell, so this is
 // the only evidence that a run took that path.
-func WatchHauling(ctx context.Context, urls []string) string {
-	hauled := make([]float64, len(urls))
+func WatchRangeReads(ctx context.Context, urls []string) string {
+	read := make([]float64, len(urls))
 	var all sync.WaitGroup
 	for i, url := range urls {
-		all.Go(func() { hauled[i] = watchCounter(ctx, url, hauledMetric) })
+		all.Go(func() { read[i] = watchCounter(ctx, url, rangeReadMetric) })
 	}
 	all.Wait()
 	var total float64
 	var servers int
-	for _, bytes := range hauled {
-		if total += bytes; bytes > 0 {
+	for _, bytes := range read {
+		total += bytes
+		if bytes > 0 {
 			servers++
 		}
 	}
@@ -35,7 +36,7 @@ func WatchHauling(ctx context.Context, urls []string) string {
 
 // watchCounter adds up a counter over a server's lives.
 func watchCounter(ctx context.Context, url string, series *regexp.Regexp) (total float64) {
-	for last := 0.0; ctx.Err() == nil; sleep(ctx, haulSample) {
+	for last := 0.0; ctx.Err() == nil; sleep(ctx, counterSample) {
 		now, err := readCounter(url, series)
 		if err != nil {
 			continue

@@ -13,40 +13,40 @@ import (
 )
 
 const (
-	// A crowd has enough refs for a server to list them from remembered parts.
-	crowdRefs, crowdBatchRefs = 20000, 2000
-	crowdGap                  = 100 * time.Millisecond
+	// A tagSet has enough refs for a server to list them from remembered parts.
+	tagSetRefs, tagSetBatchRefs = 20000, 2000
+	tagSetGap                   = 100 * time.Millisecond
 )
 
-// crowd is a repository whose listings are too long to keep in a history. It
+// tagSet is a repository whose listings are too long to keep in a history. It
 // has one client, which therefore knows what each must say, and judges it.
-type crowd struct {
+type tagSet struct {
 	repo string
 	// values holds all that each ref may be, where the zero id is no ref. After
 	// a push that failed there are two, and the ref is left alone.
 	values map[string][]wire.ID
 }
 
-func crowdRef(i int) string { return fmt.Sprintf("refs/tags/crowd/%06d", i) }
+func tagSetRef(i int) string { return fmt.Sprintf("refs/tags/crowd/%06d", i) }
 
-// keepListingCrowd changes a few refs through one server and lists all through another.
-func (a *actor) keepListingCrowd(ctx context.Context) {
-	c := &crowd{repo: a.Repos[0] + "-" + a.name, values: map[string][]wire.ID{}}
-	for made := 0; made < crowdRefs && rest(ctx, crowdGap); {
+// keepListingTags changes a few refs through one server and lists all through another.
+func (a *actor) keepListingTags(ctx context.Context) {
+	c := &tagSet{repo: a.Repos[0] + "-" + a.name, values: map[string][]wire.ID{}}
+	for made := 0; made < tagSetRefs && rest(ctx, tagSetGap); {
 		var refs []string
-		for i := range crowdBatchRefs {
-			refs = append(refs, crowdRef(len(c.values)+i))
+		for i := range tagSetBatchRefs {
+			refs = append(refs, tagSetRef(len(c.values)+i))
 		}
 		if c.move(a, refs) {
 			made += len(refs)
 		}
 	}
-	for busy := 0; rest(ctx, crowdGap); {
+	for busy := 0; rest(ctx, tagSetGap); {
 		// Changes stay in one place for a while, so that most of a listing is as it was.
 		if a.chance(0.05) {
 			busy = a.random.IntN(len(c.values))
 		}
-		if ref := crowdRef(busy + a.random.IntN(crowdBatchRefs/10)); len(c.values[ref]) == 1 {
+		if ref := tagSetRef(busy + a.random.IntN(tagSetBatchRefs/10)); len(c.values[ref]) == 1 {
 			c.move(a, []string{ref})
 		}
 		to := a.anywhere(c.repo)
@@ -55,7 +55,7 @@ func (a *actor) keepListingCrowd(ctx context.Context) {
 }
 
 // move sets refs to a new commit, or deletes some, and reports whether that was acknowledged.
-func (c *crowd) move(a *actor, refs []string) bool {
+func (c *tagSet) move(a *actor, refs []string) bool {
 	p, tip := &proposal{}, a.newCommit(nil, nil, 0)
 	p.fresh = []*commit{tip}
 	for _, ref := range refs {
@@ -85,7 +85,7 @@ func (c *crowd) move(a *actor, refs []string) bool {
 	return e.Outcome == history.OK
 }
 
-func (c *crowd) list(a *actor, to route) error {
+func (c *tagSet) list(a *actor, to route) error {
 	session, hangUp := a.connect(to)
 	defer hangUp()
 	var listing history.Event
