@@ -22,7 +22,7 @@ type readsCommand struct {
 	Dir    string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
 
 	dataFlags `embed:""`
-	Arrival   reads.Arrival `group:"Data" enum:"imported,pushed,pushed-singly,api" default:"pushed" help:"How the history gets into Kedge: ${enum}."`
+	Arrival   reads.Arrival `group:"Data" enum:"imported,pushed,pushed-singly,pushed-by-git,api" default:"pushed" help:"How the history gets into Kedge: ${enum}."`
 
 	Kind   []string      `group:"Load" help:"Measure only these kinds of read."`
 	Settle time.Duration `group:"Load" default:"10s" help:"How long Kedge must be idle after loading."`

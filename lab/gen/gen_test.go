@@ -351,7 +351,7 @@ func BenchmarkFullSize(b *testing.B) {
 		model := open(b, spec)
 		b.ReportMetric(time.Since(start).Seconds(), "s/generating")
 		var packed byteCounter
-		for p := range model.pushes(thinPushCommits) {
+		for p := range model.pushes(PushCommits) {
 			must(b, p.writePack(&packed))
 		}
 		b.ReportMetric(float64(packed)/1e9, "GB")

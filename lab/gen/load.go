@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// thinPushCommits is about how many commits one push carries while loading.
-	thinPushCommits = 250
-	parallelPushes  = 4
+	// PushCommits is about how many commits one push carries while loading.
+	PushCommits    = 250
+	parallelPushes = 4
 	// taskObjects are compressed by one core at a time.
 	taskObjects   = 16
 	progressEvery = 5 * time.Second
@@ -137,7 +137,7 @@ func (r *Repository) Load(ctx context.Context, remote client.Remote, progress fu
 	if r.linear != nil {
 		return r.LoadBy(ctx, remote, linearPushCommits, progress)
 	}
-	return r.LoadBy(ctx, remote, thinPushCommits, progress)
+	return r.LoadBy(ctx, remote, PushCommits, progress)
 }
 
 // LoadBy is Load with pushes of so many commits. A merge comes in one push with

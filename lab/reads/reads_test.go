@@ -34,7 +34,9 @@ func quiet(string) {}
 // Every kind is read after one way of arriving, and two kinds after the others.
 func TestKedgeAnswersEveryKindOfRead(t *testing.T) {
 	binary, few := testcluster.Program(t), []string{"full", "behind-1000"}
-	for arrival, kinds := range map[reads.Arrival][]string{reads.Pushed: nil, reads.Imported: few, reads.PushedSingly: few, reads.Committed: few} {
+	for arrival, kinds := range map[reads.Arrival][]string{
+		reads.Pushed: nil, reads.Imported: few, reads.PushedSingly: few, reads.PushedByGit: few, reads.Committed: few,
+	} {
 		t.Run(string(arrival), func(t *testing.T) {
 			t.Parallel()
 			commits, want := 100, len(few)

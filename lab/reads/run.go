@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,6 +33,9 @@ const (
 	Pushed Arrival = "pushed"
 	// PushedSingly is a commit of the default branch at a time, with all that it merges.
 	PushedSingly Arrival = "pushed-singly"
+	// PushedByGit is in pushes as large as those of Pushed, which the git program
+	// packs from stock Git's repository.
+	PushedByGit Arrival = "pushed-by-git"
 	// Committed is through the API. Stock Git gets the history that comes of that.
 	Committed Arrival = "api"
 )
@@ -114,6 +118,12 @@ func (r *Run) load(ctx context.Context, s Server) error {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
+	case PushedByGit:
+		if err := r.writeStock(ctx); err != nil {
+			return err
+		}
+		s.Progress("pushing with git")
+		return r.pushWithGit(ctx, remote)
 	case Committed:
 		if err := s.commitThroughAPI(ctx, r.Model); err != nil {
 			return err
@@ -121,6 +131,21 @@ func (r *Run) load(ctx context.Context, s Server) error {
 		return r.adopt(ctx, remote)
 	}
 	return fmt.Errorf("no history can arrive as %q", r.Arrival)
+}
+
+func (r *Run) pushWithGit(ctx context.Context, remote client.Remote) error {
+	refspecs := []string{"refs/*:refs/*"}
+	for behind := 0; r.Model.Behind(behind).Parent != nil; behind += gen.PushCommits {
+		refspecs = append(refspecs, r.Model.Behind(behind).ID.String()+":"+gen.Main)
+	}
+	for _, refspec := range slices.Backward(slices.Compact(refspecs)) {
+		// An agent's clone has no bitmaps, with which git would send fewer deltas.
+		args := []string{"-c", "pack.useBitmaps=false", "push", "--quiet", "--force", remote.WithPassword(), refspec}
+		if _, err := (client.Git{Dir: r.stockDir()}).Run(ctx, args...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // adopt takes the history that the API made for the model. Git checks that it
