@@ -78,7 +78,7 @@ And in the other ways, for some of the kinds:
 ## What stands out
 
 - A restarted server's first full clone costs 4 to 26 times stock's CPU, and its first blobless one up to 83 times.
-- Unshallowing, `tree:0` and fetching from 10,000 commits behind get little cheaper when they are repeated.
+- Even when repeated, a fetch from 10,000 commits behind costs up to 17 times stock's CPU, and `tree:0` up to 5.6 times.
 - Deepening by 50 sends 1.6 to 12 times stock's bytes, and after API commits 41 times.
 - After API commits, curl's full clone is 1,251 MB against 81.
 - In three runs the *first* fetch from 10,000 commits behind was about as large as a full clone: 74 MB and later 27 (curl,

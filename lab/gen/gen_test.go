@@ -295,7 +295,8 @@ func TestCheckCatchesAWrongBoundaryOrBase(t *testing.T) {
 		must(t, w.Close())
 		return pack.Bytes()
 	}
-	if must(t, model.CheckBlobs(blobs, pack(blobs))); len(blobs) != 10 || model.CheckBlobs(blobs, pack(blobs[1:])) == nil {
+	must(t, model.CheckBlobs(blobs, pack(blobs)))
+	if len(blobs) != 10 || model.CheckBlobs(blobs, pack(blobs[1:])) == nil {
 		t.Errorf("of %d blobs, one may be missing", len(blobs))
 	}
 }

@@ -73,7 +73,8 @@ func TestARefusalIsAResultAndAWrongAnswerAnError(t *testing.T) {
 	}
 	kedge := serve("tree:0", "nope:0", "tree:1", "tree:0")
 	rows, err := reads.Compare(t.Context(), model, kedge, serve(), []string{"tree:0"})
-	if must(t, err); rows[0].Kedge.Failure == "" || rows[0].Stock.Later.Bytes == 0 {
+	must(t, err)
+	if rows[0].Kedge.Failure == "" || rows[0].Stock.Later.Bytes == 0 {
 		t.Errorf("%+v", rows)
 	}
 	if _, err := reads.Compare(t.Context(), model, kedge, serve(), []string{"tree:1"}); !errors.Is(err, reads.ErrWrong) {
