@@ -13,9 +13,6 @@ import (
 const (
 	// MaxParents bounds how many times a grant can be narrowed in a row.
 	MaxParents = 8
-	// IDTimeBytes is the length of the time with which a narrowed grant's id starts.
-	// When the revocation list is full, it decides which tokens are revoked in bulk first.
-	IDTimeBytes = 8
 
 	// maxNameBytes bounds a grant's id, subject and agent.
 	maxNameBytes = 256
@@ -103,7 +100,7 @@ func ViewPrefix(view string) string {
 // For the same reason, an agent's name is added to g's.
 func (g *Grant) Narrow(want Grant) (Grant, error) {
 	child := Grant{
-		ID:          fmt.Sprintf("%0*X%s", IDTimeBytes, time.Now().Unix(), rand.Text()),
+		ID:          rand.Text(),
 		Subject:     cmp.Or(want.Subject, g.Subject),
 		Agent:       g.Agent,
 		Repos:       orList(want.Repos, g.Repos),

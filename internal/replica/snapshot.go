@@ -100,6 +100,14 @@ func (c *Replica) present() (*Snapshot, bool) {
 	return c.snapshotLocked(), true
 }
 
+// Clone returns the same snapshot, to be released separately. S must not have been released.
+func (s *Snapshot) Clone() *Snapshot {
+	return &Snapshot{
+		State: s.State, Head: s.Head, replica: s.replica, current: s.current, confirmation: s.confirmation,
+		pins: []*pin{s.current.pin.retain()},
+	}
+}
+
 // Release ends the use of the snapshot, and of all that came from it.
 func (s *Snapshot) Release() {
 	s.mu.Lock()

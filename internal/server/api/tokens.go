@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"time"
@@ -82,12 +83,6 @@ func (x *exchange) mintToken() error {
 	} else if err != nil {
 		return invalid("%v", err)
 	}
-	if err := x.Revocations.Check(x.ctx, &child); err != nil {
-		if _, revoked := errors.AsType[*access.Denial](err); revoked {
-			return problem(http.StatusConflict, "so many revocations were made under this token that a range of them covers its new tokens too")
-		}
-		return err
-	}
 	text, err := x.Gate.Keys.Mint(child)
 	if err != nil {
 		return invalid("%v", err)
@@ -110,13 +105,16 @@ func (x *exchange) revokeToken() error {
 		if err != nil {
 			return invalid("nothing to revoke: %v", err)
 		}
-		r.ID, r.Under, r.Until = grant.ID, grant.Parents, grant.Expires
+		r.ID, r.Under, r.Until = grant.ID, parentOf(grant), grant.Expires
 	case request.ID == x.grant.ID:
-		r.Under = x.grant.Parents
+		r.Under = parentOf(x.grant)
 	case revocation.Unlimited(x.grant):
 		r.Until = never
 	default:
-		r.Under = x.grant.Lineage()
+		r.Under = x.grant.ID
+	}
+	if err := x.awaitTurnToRevoke(); err != nil {
+		return err
 	}
 	if err := x.enter(x.Lanes.Light); err != nil {
 		return err
@@ -127,4 +125,19 @@ func (x *exchange) revokeToken() error {
 	}
 	x.setPosition(result.Position)
 	return x.reply(http.StatusOK, Revoked{result.Position, result.Unheard, int(revocation.MaxAge.Seconds())})
+}
+
+func parentOf(g *auth.Grant) string {
+	if len(g.Parents) == 0 {
+		return ""
+	}
+	return g.Parents[len(g.Parents)-1]
+}
+
+// awaitTurnToRevoke counts as waiting, so that a flood does not use up the share of open
+// requests that its sender's relatives need too.
+func (x *exchange) awaitTurnToRevoke() (err error) {
+	x.seat.Identify(access.AccountOf(x.grant))
+	errSeat := x.seat.Await(func() { err = x.Revocations.AwaitTurn(x.ctx, x.grant) })
+	return cmp.Or(err, errSeat)
 }

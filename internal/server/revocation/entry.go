@@ -4,117 +4,71 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
-	"strconv"
+	"iter"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/log/refs"
 )
 
-// An entry is the ref refs/revoked/ROOT/…/PARENT/TOKEN.UNTIL, with rangeSuffix if it
-// is a range. The tokens are named by [keyOf], and UNTIL is in Unix seconds.
+// An entry is two refs, which are created and deleted together. Checks look for the
+// first, and pruning reads the second in order of expiry:
+//
+//	refs/revoked/KEY-UNTIL
+//	refs/expires/UNTIL-KEY
 const (
-	refPrefix   = "refs/revoked/"
-	rangeSuffix = ".range"
+	byKey    = "refs/revoked/"
+	byExpiry = "refs/expires/"
 )
 
-// An entry revokes the last token in its lineage, if that descends from the one before
-// it. The rest of the lineage only says whose quota the entry counts against.
-type entry struct {
-	lineage []string
-	// isRange makes it revoke every such descendant with a lesser key too.
-	isRange bool
-	until   int64
+// A key stands for "this token, if it descends from that one". It is a hash of both ids,
+// so no client can write under the key of a token that it may not revoke.
+type key [16]byte
+
+// keyOf returns the key of a token under an ancestor. The empty ancestor is every token's.
+func keyOf(ancestor, token string) key {
+	a, t := sha256.Sum256([]byte(ancestor)), sha256.Sum256([]byte(token))
+	sum := sha256.Sum256(append(a[:], t[:]...))
+	return key(sum[:])
 }
 
-// keyOf names a token in a ref. Keys sort as the starts of their ids do, which for
-// narrowed tokens is by age.
-func keyOf(id string) string {
-	var key [20]byte
-	sum := sha256.Sum256([]byte(id))
-	copy(key[:auth.IDTimeBytes], id)
-	copy(key[auth.IDTimeBytes:], sum[:])
-	return hex.EncodeToString(key[:])
-}
-
-func keysOf(ids []string) []string {
-	keys := make([]string, len(ids))
-	for i, id := range ids {
-		keys[i] = keyOf(id)
-	}
-	return keys
-}
-
-func (e entry) name() string {
-	name := refPrefix + strings.Join(e.lineage, "/") + "." + strconv.FormatInt(e.until, 10)
-	if e.isRange {
-		name += rangeSuffix
-	}
-	return name
-}
-
-// entriesOf returns all entries, in order of name.
-func entriesOf(s *wal.State) (entries []entry, _ error) {
-	for ref, err := range s.Refs.Scan(refPrefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		rest, isRange := strings.CutSuffix(strings.TrimPrefix(ref.Name, refPrefix), rangeSuffix)
-		lineage, seconds, _ := strings.Cut(rest, ".")
-		until, err := strconv.ParseInt(seconds, 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("%w: revocation %q", wal.ErrFormat, ref.Name)
-		}
-		entries = append(entries, entry{strings.Split(lineage, "/"), isRange, until})
-	}
-	return entries, nil
-}
-
-// A descent is the keys of a token and of one of its ancestors. The empty ancestor
-// is every token's.
-type descent struct{ ancestor, token string }
-
-func (e entry) descent() descent {
-	d := descent{token: e.lineage[len(e.lineage)-1]}
-	if len(e.lineage) > 1 {
-		d.ancestor = e.lineage[len(e.lineage)-2]
-	}
-	return d
-}
-
-// anyDescent reports whether some descent within a grant's lineage is revoked.
-func anyDescent(g *auth.Grant, revoked func(descent) bool) bool {
-	lineage := slices.Insert(keysOf(g.Lineage()), 0, "")
-	for i, token := range lineage {
-		for _, ancestor := range lineage[:i] {
-			if revoked(descent{ancestor, token}) {
-				return true
+// keysOf yields every key that would revoke a grant.
+func keysOf(g *auth.Grant) iter.Seq[key] {
+	return func(yield func(key) bool) {
+		lineage := append([]string{""}, g.Lineage()...)
+		for i, token := range lineage {
+			for _, ancestor := range lineage[:i] {
+				if !yield(keyOf(ancestor, token)) {
+					return
+				}
 			}
 		}
 	}
-	return false
 }
 
-// A set is entries in a form that is quick to check.
-type set struct {
-	exact map[descent]bool
-	// through gives the greatest key that is revoked by a range under an ancestor.
-	through map[string]string
+func (k key) String() string { return hex.EncodeToString(k[:]) }
+
+// An entry holds the two parts of its names.
+type entry struct{ key, until string }
+
+// sortable writes Unix seconds so that later times sort later.
+func sortable(unix int64) string { return fmt.Sprintf("%019d", max(unix, 0)) }
+
+// entryOf is the inverse of expiryName.
+func entryOf(expiryName string) (e entry) {
+	e.until, e.key, _ = strings.Cut(strings.TrimPrefix(expiryName, byExpiry), "-")
+	return e
 }
 
-func setOf(entries []entry) set {
-	s := set{make(map[descent]bool, len(entries)), map[string]string{}}
-	for _, e := range entries {
-		d := e.descent()
-		s.exact[d] = true
-		if e.isRange {
-			s.through[d.ancestor] = max(s.through[d.ancestor], d.token)
+func (e entry) keyName() string    { return byKey + e.key + "-" + e.until }
+func (e entry) expiryName() string { return byExpiry + e.until + "-" + e.key }
+
+// isListed reports whether the list has an entry that revokes a grant.
+func isListed(list *refs.Map, g *auth.Grant) (bool, error) {
+	for k := range keysOf(g) {
+		for _, err := range list.Scan(byKey+k.String(), "") {
+			return err == nil, err
 		}
 	}
-	return s
-}
-
-func (s set) revokes(g *auth.Grant) bool {
-	return len(s.exact) > 0 && anyDescent(g, func(d descent) bool { return s.exact[d] || d.token <= s.through[d.ancestor] })
+	return false, nil
 }

@@ -1,10 +1,10 @@
 // Package revocation keeps the list of revoked tokens.
 //
 // The list is the refs of a reserved repository, so it is ordered, durable,
-// checkpointed and collected as any other is. Each server caches it in memory. The
-// server that revokes notifies all the others at once. In case that fails, a server
-// that is in use reads the index again in the background, and admits nobody on a
-// list older than [MaxAge]. A server that is not in use reads nothing.
+// checkpointed and collected as any other is. Each server keeps a snapshot of it, and
+// looks tokens up in that. The server that revokes notifies all the others at once. In
+// case that fails, a server that is in use reads the index again in the background, and
+// admits nobody on a snapshot older than [MaxAge]. A server that is not in use reads nothing.
 //
 // Start with [List.Check] and [List.Revoke].
 package revocation
@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/auth"
@@ -37,12 +36,6 @@ const (
 	readTimeout = 10 * time.Second
 
 	logRepo wal.Repo = wal.ReservedOwner + "/revocations"
-
-	refreshCall = "revoked"
-	// A server has notifyTimeout to confirm a revocation. Up to maxNotifyCalls are
-	// notified at once.
-	notifyTimeout  = 3 * time.Second
-	maxNotifyCalls = 128
 )
 
 var errRevoked = &access.Denial{Status: http.StatusUnauthorized, Reason: "token revoked"}
@@ -66,35 +59,27 @@ type Config struct {
 // A List is one server's knowledge of what is revoked.
 type List struct {
 	config Config
-	// quota is familyEntries, or less in tests.
-	quota  int
-	cached atomic.Pointer[cachedList]
-	// readLock lets one read run at a time, and refreshing one in the background.
-	readLock   *semaphore.Weighted
+	cached cachedList
+	// readLock lets one read run at a time, and guards head, the index that was last read.
+	readLock *semaphore.Weighted
+	head     commit.Head
+	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
 	recent     recent
 	notifying  notifying
-	// sincePruned counts this server's revocations since it last pruned the list.
-	sincePruned atomic.Int64
+	limiter    limiter
+	pruning    pruning
 
 	ctx  context.Context
 	stop context.CancelFunc
 	work sync.WaitGroup
 }
 
-// A cachedList has every revocation that was acknowledged before asOf.
-type cachedList struct {
-	asOf time.Time
-	head commit.Head
-	set  set
-}
-
 // New returns a List, and begins to read it.
 func New(config Config) *List {
-	l := &List{config: config, quota: familyEntries, readLock: semaphore.NewWeighted(1)}
+	l := &List{config: config, readLock: semaphore.NewWeighted(1)}
 	l.notifying.turn = semaphore.NewWeighted(1)
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.cached.Store(new(cachedList))
 	if config.Peers != nil {
 		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
 			return nil, l.refresh(ctx, time.Now())
@@ -107,7 +92,11 @@ func New(config Config) *List {
 // Close stops the background work. No other method may be running.
 func (l *List) Close() {
 	l.stop()
+	// A peer's call may still be reading, and be about to start pruning.
+	_ = l.readLock.Acquire(context.Background(), 1)
+	defer l.readLock.Release(1)
 	l.work.Wait()
+	l.cached.replace(nil)
 }
 
 // Check fails with an [*access.Denial] if a token, or one that it was narrowed
@@ -116,7 +105,7 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	if l.recent.revokes(grant) {
 		return errRevoked
 	}
-	switch age := time.Since(l.cached.Load().asOf); {
+	switch age := time.Since(l.cached.confirmedAt()); {
 	case age > MaxAge:
 		if err := l.refresh(ctx, time.Now().Add(-MaxAge)); err != nil {
 			return err
@@ -124,10 +113,29 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	case age > refreshAge:
 		l.refreshSoon()
 	}
-	if l.cached.Load().set.revokes(grant) {
+	revoked, err := l.cached.revokes(grant)
+	if err != nil {
+		revoked, err = l.repair(ctx, grant)
+	}
+	if revoked {
 		return errRevoked
 	}
-	return nil
+	return err
+}
+
+// repair answers for a grant whose lookup met a corrupt ref table, and replaces the snapshot.
+func (l *List) repair(ctx context.Context, grant *auth.Grant) (revoked bool, err error) {
+	err = l.withReadLock(ctx, func(ctx context.Context) (err error) {
+		revoked, err = l.cached.revokes(grant)
+		if err == nil {
+			return nil // Another request has repaired it.
+		}
+		return l.loadLocked(ctx, func(s *replica.Snapshot) (err error) {
+			revoked, err = isListed(s.Refs, grant)
+			return err
+		})
+	})
+	return revoked, err
 }
 
 func (l *List) refreshSoon() {
@@ -139,16 +147,38 @@ func (l *List) refreshSoon() {
 	}
 }
 
-// refresh reads the list, unless the cached one was read after the given time.
+// refresh reads the list, unless the cached one was read after the given time. It opens
+// the replica only if the index has changed.
 func (l *List) refresh(ctx context.Context, since time.Time) error {
+	return l.withReadLock(ctx, func(ctx context.Context) error {
+		if l.cached.confirmedAt().After(since) {
+			return nil
+		}
+		asOf := time.Now()
+		head, err := commit.ReadHead(ctx, l.config.Bucket, logRepo, l.head)
+		if err != nil {
+			return err
+		}
+		if head.Version != l.head.Version {
+			if err := l.loadLocked(ctx, func(*replica.Snapshot) error { return nil }); err != nil {
+				return err
+			}
+			l.pruneSoonLocked()
+		}
+		l.head = head
+		l.cached.confirm(asOf)
+		return nil
+	})
+}
+
+func (l *List) withReadLock(ctx context.Context, read func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
 	err := l.readLock.Acquire(ctx, 1)
 	if err == nil {
 		defer l.readLock.Release(1)
-		if !l.cached.Load().asOf.After(since) {
-			err = l.read(ctx)
-		}
+		err = read(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: read revocations: %w", replica.ErrUnconfirmed, err)
@@ -156,82 +186,16 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 	return nil
 }
 
-// read opens the replica only if the index has changed.
-func (l *List) read(ctx context.Context) (err error) {
-	last := l.cached.Load()
-	next := &cachedList{asOf: time.Now(), set: last.set}
-	if next.head, err = commit.ReadHead(ctx, l.config.Bucket, logRepo, last.head); err != nil {
-		return err
-	}
-	if next.head.Version != last.head.Version {
-		c := l.config.Replicas.Open(logRepo)
-		defer c.Close()
-		err = confirmed(ctx, c, func(s *wal.State) error {
-			entries, err := entriesOf(s)
-			next.set = setOf(entries)
-			return err
-		})
-	}
-	if err == nil {
-		l.cached.Store(next)
-	}
-	return err
-}
-
-func confirmed(ctx context.Context, c *replica.Replica, fn func(*wal.State) error) error {
-	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error { return fn(s.State) })
-}
-
-// notifying lets the revocations of a flood share one round of calls to the servers.
-type notifying struct {
-	asked atomic.Int64
-	// turn guards the fields below.
-	turn *semaphore.Weighted
-	// covered is how many had asked when the last round began, and unheard its result.
-	covered int64
-	unheard int
-}
-
-// notify has every server read the list, and counts those that did not confirm it.
-func (l *List) notify() int {
-	n := &l.notifying
-	ticket := n.asked.Add(1)
-	_ = n.turn.Acquire(context.Background(), 1) // Every call of a round has a timeout.
-	defer n.turn.Release(1)
-	if n.covered < ticket {
-		n.covered = n.asked.Load()
-		n.unheard = l.notifyAll(l.ctx)
-	}
-	return n.unheard
-}
-
-func (l *List) notifyAll(ctx context.Context) int {
-	var (
-		group   errgroup.Group
-		unheard atomic.Int64
-	)
-	group.SetLimit(maxNotifyCalls)
-	ask := func(read func(context.Context) error) {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
-			defer cancel()
-			if read(ctx) != nil {
-				unheard.Add(1)
-			}
-			return nil
-		})
-	}
-	ask(func(ctx context.Context) error { return l.refresh(ctx, time.Now()) })
-	if peers := l.config.Peers; peers != nil {
-		for _, m := range peers.Members() {
-			if m != peers.Self() {
-				ask(func(ctx context.Context) error {
-					_, err := peers.Call(ctx, m, refreshCall, nil)
-					return err
-				})
-			}
+// loadLocked caches a confirmed snapshot on which try succeeds. The replica repairs any
+// corrupt file that try meets.
+func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error) error {
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
+		err := try(s)
+		if err == nil {
+			l.cached.replace(s.Clone())
 		}
-	}
-	_ = group.Wait()
-	return int(unheard.Load())
+		return err
+	})
 }

@@ -5,27 +5,34 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 var token = &auth.Grant{ID: "token", Parents: []string{"grandparent", "parent"}}
 
-// start returns the list of a server that no peer can reach.
-func start(t *testing.T, b *buckettest.Memory) *List {
-	disk, err := cache.Open(t.TempDir(), 0)
+// of returns the grant with a lineage.
+func of(lineage ...string) *auth.Grant {
+	return &auth.Grant{ID: lineage[len(lineage)-1], Parents: lineage[:len(lineage)-1]}
+}
+
+// open returns the list of a server that no peer can reach.
+func open(t testing.TB, b *buckettest.Memory, dir string) *List {
+	disk, err := cache.Open(dir, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,16 +42,64 @@ func start(t *testing.T, b *buckettest.Memory) *List {
 		l.Close()
 		replicas.Close()
 		disk.Close()
-		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
+	return l
+}
+
+// start is open under a fake clock.
+func start(t *testing.T, b *buckettest.Memory) *List { return startIn(t, b, t.TempDir()) }
+
+func startIn(t *testing.T, b *buckettest.Memory, dir string) *List {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the last timers fire.
+	l := open(t, b, dir)
 	synctest.Wait()
 	return l
 }
 
-func revoke(t *testing.T, l *List, id string, under ...string) {
+func revoke(t *testing.T, l *List, id, under string) {
 	if _, err := l.Revoke(t.Context(), Request{ID: id, Under: under, Until: time.Now().Add(time.Hour)}); err != nil {
 		t.Error(err)
 	}
+}
+
+// fill revokes the children of "root" with the ids from first up to end, for an hour, and
+// moves the whole list into ref tables.
+func fill(t testing.TB, l *List, first, end int) {
+	const batch = 50_000
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	upkeep := maintain.New(maintain.Config{Bucket: l.config.Bucket, Replicas: l.config.Replicas})
+	defer upkeep.Close()
+	for ; first < end; first += batch {
+		var updates []wal.Update
+		for i := first; i < min(first+batch, end); i++ {
+			e := entry{keyOf("root", fmt.Sprint(i)).String(), sortable(time.Now().Add(time.Hour).Unix())}
+			updates = append(updates, wal.Update{Name: e.keyName(), New: refValue}, wal.Update{Name: e.expiryName(), New: refValue})
+		}
+		_, err := change(t.Context(), c, "test", func(*wal.State) ([]wal.Update, error) { return updates, nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := upkeep.GC(t.Context(), logRepo, maintain.Options{}, func(string) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// countRefs reads the list again, and counts its refs.
+func countRefs(t *testing.T, l *List) (n int) {
+	if err := l.refresh(t.Context(), time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	s := l.cached.borrow()
+	defer s.Release()
+	for _, err := range s.Refs.Scan("", "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		n++
+	}
+	return n
 }
 
 func TestServerThatIsNotToldIsBoundInTime(t *testing.T) {
@@ -53,7 +108,7 @@ func TestServerThatIsNotToldIsBoundInTime(t *testing.T) {
 		revoker, idle, cutOff := start(t, b), start(t, b), b.Client()
 		blind := start(t, cutOff)
 		cutOff.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("cut off") })
-		revoke(t, revoker, token.ID)
+		revoke(t, revoker, token.ID, "")
 		time.Sleep(MaxAge + time.Millisecond)
 		if err := idle.Check(t.Context(), token); !errors.Is(err, errRevoked) {
 			t.Errorf("an idle server says %v", err)
@@ -97,42 +152,147 @@ func TestRevocationReachesOnlyDescendants(t *testing.T) {
 		{"token", "", true}, {"grandparent", "", true}, {"token", "grandparent", true}, {"parent", "grandparent", true},
 		{"child", "", false}, {"token", "stranger", false}, {"parent", "token", false},
 	} {
-		if got := setOf([]entry{{lineage: keysOf(strings.Fields(c.under + " " + c.id))}}).revokes(token); got != c.revokes {
-			t.Errorf("%+v: got %v", c, got)
+		synctest.Test(t, func(t *testing.T) {
+			b := buckettest.NewMemory()
+			revoker := start(t, b)
+			revoke(t, revoker, c.id, c.under)
+			for _, l := range []*List{revoker, start(t, b)} {
+				if err := l.Check(t.Context(), token); errors.Is(err, errRevoked) != c.revokes {
+					t.Errorf("%+v: got %v", c, err)
+				}
+			}
+		})
+	}
+}
+
+func TestLongListRevokesExactlyWhatWasRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const revoked = 20_000
+		b := buckettest.NewMemory()
+		revoker := start(t, b)
+		fill(t, revoker, 0, revoked)
+		revoke(t, revoker, "last", "root")
+		l := start(t, b)
+		for i := range 2 * revoked {
+			var want error
+			if i < revoked {
+				want = errRevoked
+			}
+			if err := l.Check(t.Context(), of("root", fmt.Sprint(i))); !errors.Is(err, want) {
+				t.Fatalf("token %d: %v", i, err)
+			}
+		}
+	})
+}
+
+func TestCorruptTableAdmitsNoRevokedToken(t *testing.T) {
+	zero := func(path string) error {
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		info, err := f.Stat()
+		if err == nil {
+			_, err = f.WriteAt(make([]byte, info.Size()), 0)
+		}
+		return err
+	}
+	harms := map[string]func(path string) error{
+		"zeroed":             zero,
+		"truncated":          func(path string) error { return os.Truncate(path, 0) },
+		"zeroed and deleted": func(path string) error { return errors.Join(zero(path), os.Remove(path)) },
+	}
+	for name, harm := range harms {
+		// After an hour the replica has been dropped, and only the snapshot is left.
+		for _, idle := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprint(name, " after ", idle), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					b, dir := buckettest.NewMemory(), t.TempDir()
+					fill(t, start(t, b), 0, 5000)
+					store := b.Client()
+					l := startIn(t, store, dir)
+					time.Sleep(idle)
+					if err := l.Check(t.Context(), token); err != nil {
+						t.Fatal(err)
+					}
+					tables, _ := filepath.Glob(filepath.Join(dir, "*", "*"))
+					if len(tables) == 0 {
+						t.Fatal("no table is on the disk")
+					}
+					for _, path := range tables {
+						if err := harm(path); err != nil {
+							t.Fatal(err)
+						}
+					}
+
+					store.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("cut off") })
+					if err := l.Check(t.Context(), of("root", "7")); !errors.Is(err, replica.ErrUnconfirmed) {
+						t.Errorf("without storage, a revoked token gets %v", err)
+					}
+					store.Intercept(nil)
+					if err := l.Check(t.Context(), of("root", "7")); !errors.Is(err, errRevoked) {
+						t.Errorf("a revoked token gets %v", err)
+					}
+					if revoked, err := l.cached.revokes(token); revoked || err != nil {
+						t.Errorf("the repaired snapshot says %v, %v of another token", revoked, err)
+					}
+				})
+			})
 		}
 	}
 }
 
 func TestExpiredRevocationsAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const old = 2*maxDropped + 1
 		l := start(t, buckettest.NewMemory())
-		revoke(t, l, "old")
-		remainsAfter := func(wait time.Duration) bool {
+		fill(t, l, 0, old)
+		leftAfter := func(wait time.Duration) int {
 			time.Sleep(wait)
 			// The log learns the bucket's time from the entry after a write.
 			for range 3 {
-				revoke(t, l, rand.Text())
+				revoke(t, l, rand.Text(), "")
 				time.Sleep(2 * replica.RecentAge)
 			}
-			return l.cached.Load().set.revokes(&auth.Grant{ID: "old"})
+			return countRefs(t, l) / 2
 		}
-		if !remainsAfter(time.Hour + clockSlack - time.Minute) {
-			t.Error("it was dropped within the slack")
+		if n := leftAfter(time.Hour + clockSlack - time.Minute); n != old+3 {
+			t.Errorf("%d entries were dropped within the slack", old+3-n)
 		}
-		if remainsAfter(time.Minute) {
-			t.Error("it is left after the slack")
+		if n := leftAfter(time.Minute); n != 6 || countRefs(t, l) != 12 {
+			t.Errorf("%d entries are left, not just the 6 later ones", n)
 		}
-		if n := len(l.cached.Load().set.exact); n != 6 {
-			t.Errorf("%d of the 6 later revocations are left", n)
+		if err := l.Check(t.Context(), of("root", "0")); err != nil {
+			t.Errorf("an entry is left after the slack: %v", err)
 		}
 	})
 }
 
-func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
-	of := func(lineage ...string) *auth.Grant {
-		return &auth.Grant{ID: lineage[len(lineage)-1], Parents: lineage[:len(lineage)-1]}
+func TestPruningReadsOnlyWhatExpires(t *testing.T) {
+	s := wal.NewState(logRepo)
+	s.Timeline.Latest.Unix = int64(clockSlack.Seconds()) + 10
+	add := func(until int64) {
+		var ref refs.Ref
+		ref.Name = entry{keyOf("", rand.Text()).String(), sortable(until)}.expiryName()
+		s.Refs.Set(ref, 1)
 	}
+	for until := range int64(10_000) {
+		add(until)
+	}
+	updates, next, err := dropExpired(s, "")
+	if len(updates) != 2*10 || err != nil {
+		t.Fatalf("%d updates, %v", len(updates), err)
+	}
+	s.Timeline.Latest.Unix++
+	if updates, _, err := dropExpired(s, next); len(updates) != 2 || err != nil {
+		t.Errorf("a second later: %d updates, %v", len(updates), err)
+	}
+}
+
+func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 	floods := map[string]func(id string) *auth.Grant{
+		"by id":            func(string) *auth.Grant { return of("root", "team", "evil") },
 		"of children":      func(id string) *auth.Grant { return of("root", "team", "evil", id) },
 		"of grandchildren": func(id string) *auth.Grant { return of("root", "team", "evil", id, id) },
 		"in pairs":         func(id string) *auth.Grant { return of("root", "team", "evil", id[:len(id)-1], id) },
@@ -140,68 +300,91 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 	for name, flood := range floods {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				b := buckettest.NewMemory()
-				l := start(t, b)
-				l.quota = 32
-				revoked := []*auth.Grant{of("root", "x"), of("root", "y"), of("root", "team", "x"), of("root", "team", "y")}
-				for i := range 4 * l.quota {
-					revoked = append(revoked, flood(fmt.Sprintf("%08b", i)))
+				const floodTime = 12 * time.Second
+				l := start(t, buckettest.NewMemory())
+				ctx, stop := context.WithTimeout(t.Context(), floodTime)
+				defer stop()
+				var (
+					flooders      sync.WaitGroup
+					taken, denied atomic.Int64
+				)
+				for i := range 1000 {
+					flooders.Go(func() {
+						for ctx.Err() == nil {
+							if err := l.AwaitTurn(ctx, flood(fmt.Sprintf("%012b", i))); err == nil {
+								taken.Add(1)
+							} else if errors.Is(err, admit.ErrBusy) {
+								denied.Add(1)
+								time.Sleep(time.Second)
+							}
+						}
+					})
 				}
-				for burst := range slices.Chunk(revoked, 2*l.quota) {
-					var racers sync.WaitGroup
-					for _, g := range burst {
-						racers.Go(func() { revoke(t, l, g.ID, g.Parents...) })
+				time.Sleep(time.Second)
+				for _, c := range []struct {
+					caller *auth.Grant
+					turns  time.Duration
+				}{
+					{of("root"), 3}, {of("root", "team"), 3}, {of("root", "team", "sibling"), 3}, {of("root", "uncle"), 3},
+					{of("other root"), 3}, {&auth.Grant{Subject: "other", ID: "root"}, 0},
+				} {
+					before := time.Now()
+					if err := l.AwaitTurn(t.Context(), c.caller); err != nil || time.Since(before) > c.turns*time.Second/subjectRate {
+						t.Errorf("%q waited %v: %v", c.caller.Lineage(), time.Since(before), err)
 					}
-					racers.Wait()
 				}
-				revoke(t, l, "sibling", "root", "team")
-				revoked = append(revoked, of("root", "team", "sibling"))
-
-				other := start(t, b)
-				if n := len(other.cached.Load().set.exact); n > l.quota {
-					t.Errorf("the list has %d entries", n)
+				flooders.Wait()
+				if most := int64(subjectBurst + subjectRate*floodTime/time.Second); taken.Load() > most || denied.Load() == 0 {
+					t.Errorf("%d were taken of at most %d, and %d refused", taken.Load(), most, denied.Load())
 				}
-				for _, g := range revoked {
-					if !errors.Is(other.Check(t.Context(), g), errRevoked) {
-						t.Errorf("%q works again", g.Lineage())
-					}
-				}
-				for _, g := range []*auth.Grant{of("root", "a"), of("root", "team", "a"), of("root", "team", "evil", "younger")} {
-					if err := other.Check(t.Context(), g); err != nil {
-						t.Errorf("%q: %v", g.Lineage(), err)
-					}
-				}
-				revoke(t, l, "evil", "root")
-				if !errors.Is(start(t, b).Check(t.Context(), of("root", "team", "evil")), errRevoked) {
-					t.Error("the sender could not be revoked")
+				time.Sleep(refillTime)
+				synctest.Wait()
+				if n := len(l.limiter.queues); n > 0 {
+					t.Errorf("%d queues are left", n)
 				}
 			})
 		})
 	}
 }
 
-func TestFoldingRevokesNoLessForNoLessTime(t *testing.T) {
-	id := rapid.SampledFrom([]string{"a", "b", "c"})
-	rapid.Check(t, func(t *rapid.T) {
-		draw := rapid.Custom(func(t *rapid.T) entry {
-			lineage := append([]string{"root"}, rapid.SliceOfN(id, 1, 3).Draw(t, "line")...)
-			return entry{lineage, rapid.Bool().Draw(t, "range"), rapid.Int64Range(1, 3).Draw(t, "until")}
-		})
-		entries := rapid.SliceOfNDistinct(draw, 2, 20, entry.name).Draw(t, "entries")
-		slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.name(), b.name()) })
-		folded := fold(entries, 1)
-		if len(folded) >= len(entries) {
-			t.Fatalf("%v became %v", entries, folded)
+func TestRateBindsRequestsThatComeOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, before := start(t, buckettest.NewMemory()), time.Now()
+		for range subjectBurst + 2*subjectRate {
+			if err := l.AwaitTurn(t.Context(), token); err != nil {
+				t.Fatal(err)
+			}
 		}
-		for _, e := range entries {
-			covers := func(f entry) bool {
-				last := len(f.lineage) - 1
-				within := f.isRange && len(e.lineage) > last && slices.Equal(e.lineage[:last], f.lineage[:last]) && e.lineage[last] <= f.lineage[last]
-				return f.name() == e.name() || (within && f.until >= e.until)
+		if took := time.Since(before).Round(time.Second); took != 2*time.Second {
+			t.Errorf("they took %v", took)
+		}
+	})
+}
+
+func TestRacingRevocationsAreAllLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := buckettest.NewMemory()
+		l := start(t, b)
+		var racers sync.WaitGroup
+		for i := range 128 {
+			racers.Go(func() { revoke(t, l, fmt.Sprint(i/2), "root") })
+		}
+		racers.Wait()
+		other := start(t, b)
+		for i := range 64 {
+			if err := other.Check(t.Context(), of("root", fmt.Sprint(i))); !errors.Is(err, errRevoked) {
+				t.Errorf("token %d: %v", i, err)
 			}
-			if !slices.ContainsFunc(folded, covers) {
-				t.Fatalf("%v is lost in %v", e, folded)
-			}
+		}
+	})
+}
+
+func TestCheckIsFreeIfNothingWasEverRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, buckettest.NewMemory())
+		allocations := testing.AllocsPerRun(100, func() { _ = l.Check(t.Context(), token) })
+		if allocations > 0 || l.cached.borrow() != nil {
+			t.Errorf("a check makes %v allocations, or the server holds a snapshot", allocations)
 		}
 	})
 }
@@ -213,7 +396,7 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 		if err := l.readLock.Acquire(t.Context(), 1); err != nil {
 			t.Fatal(err)
 		}
-		revoke(t, l, "parent")
+		revoke(t, l, "parent", "")
 		l.readLock.Release(1)
 		for range 2 * MaxAge / time.Second {
 			if err := l.Check(t.Context(), token); !errors.Is(err, errRevoked) {
@@ -228,7 +411,7 @@ func TestServerIsBoundByWhatItAnswersEvenIfItCannotReadTheList(t *testing.T) {
 func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := start(t, buckettest.NewMemory())
-		r := Request{ID: "child", Under: token.Lineage(), Until: time.Now().Add(time.Hour)}
+		r := Request{ID: "child", Under: token.ID, Until: time.Now().Add(time.Hour)}
 		costAfter := func(repeats int) (allocations float64) {
 			for range repeats {
 				if _, err := l.Revoke(t.Context(), r); err != nil {
@@ -241,4 +424,34 @@ func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
 			t.Errorf("a check made %v allocations, and now makes %v", first, later)
 		}
 	})
+}
+
+// BenchmarkCheck checks a token that is not revoked, which takes the most lookups.
+func BenchmarkCheck(b *testing.B) {
+	store, filled := buckettest.NewMemory(), 0
+	writer := open(b, store, b.TempDir())
+	for _, entries := range []int{0, 1000, 1_000_000} {
+		b.Run(fmt.Sprint(entries, " entries"), func(b *testing.B) {
+			fill(b, writer, filled, entries)
+			filled = entries
+			l := open(b, store, b.TempDir())
+			for _, parents := range []int{0, 2, auth.MaxParents} {
+				b.Run(fmt.Sprint(parents, " parents"), func(b *testing.B) {
+					g := of(rand.Text())
+					for range parents {
+						g.Parents = append(g.Parents, rand.Text())
+					}
+					if err := l.Check(b.Context(), g); err != nil {
+						b.Fatal(err)
+					}
+					b.ReportAllocs()
+					for b.Loop() {
+						if err := l.Check(b.Context(), g); err != nil {
+							b.Fatal(err)
+						}
+					}
+				})
+			}
+		})
+	}
 }

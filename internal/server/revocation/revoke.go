@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -15,20 +14,8 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-const (
-	// familyEntries is the quota of revocations for all the tokens that descend from
-	// one root. A family can exceed it until the list is next pruned.
-	familyEntries = 16384
-	// Pruning reads the whole list, so a server does it once for every pruneCost'th part
-	// of the list that it adds. A flood of revocations then costs no more than its size.
-	pruneCost = 64
-	// A revocation is dropped once its token has been expired for clockSlack by the
-	// bucket's clock. Up to maxDropped go at once.
-	clockSlack = 24 * time.Hour
-	maxDropped = 1000
-	// maxAttempts bounds the retries of a change that loses races with other changes.
-	maxAttempts = 8
-)
+// maxAttempts bounds the retries of a change that loses races with other changes.
+const maxAttempts = 8
 
 // refValue is the value of every ref of the list: the empty blob.
 var refValue = git.Hash(git.TypeBlob, nil)
@@ -37,10 +24,9 @@ var refValue = git.Hash(git.TypeBlob, nil)
 type Request struct {
 	Actor string
 	ID    string
-	// Under, unless empty, is a token's [auth.Grant.Lineage]. It
-	// limits the effect to that token's descendants, and so lets a holder revoke
-	// those by id, with no proof of descent.
-	Under []string
+	// Under, unless empty, is the id of another token. It limits the effect to that token's
+	// descendants, and so lets a holder revoke those by id, with no proof of descent.
+	Under string
 	// Until is a time by which the token will have expired.
 	Until time.Time
 }
@@ -57,27 +43,24 @@ func Unlimited(g *auth.Grant) bool {
 	return g.Allows("*", auth.Admin) && len(g.RefPrefixes) == 0 && g.View == ""
 }
 
-// Revoke logs a revocation, and tells every server. It may be repeated, and is never
-// refused for lack of room.
+// Revoke logs a revocation, and tells every server. It may be repeated. A client's
+// request must first pass [List.AwaitTurn].
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
-	e := entry{lineage: append(keysOf(r.Under), keyOf(r.ID)), until: r.Until.Unix()}
-
-	if err := l.pruneIfDue(ctx, c, r.Actor); err != nil {
-		return Result{}, err
-	}
+	k := keyOf(r.Under, r.ID)
+	e := entry{k.String(), sortable(r.Until.Unix())}
 	position, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) {
-		_, logged, err := s.Refs.Get(e.name())
+		_, logged, err := s.Refs.Get(e.keyName())
 		if logged || err != nil {
 			return nil, err
 		}
-		return []wal.Update{{Name: e.name(), New: refValue}}, nil
+		return []wal.Update{{Name: e.keyName(), New: refValue}, {Name: e.expiryName(), New: refValue}}, nil
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	l.recent.add(e.descent())
+	l.recent.add(k)
 	return Result{position, l.notify()}, nil
 }
 
@@ -89,9 +72,9 @@ func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wa
 	}
 	for range maxAttempts {
 		var updates []wal.Update
-		err = confirmed(ctx, c, func(s *wal.State) (err error) {
+		err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
 			position = s.Position
-			updates, err = plan(s)
+			updates, err = plan(s.State)
 			return err
 		})
 		if err == nil && len(updates) > 0 {
@@ -102,67 +85,4 @@ func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wa
 		}
 	}
 	return position, err
-}
-
-// pruneIfDue comes before a revocation, so that no client can skip it by hanging up.
-// It is a push of its own, so that losing a race to prune cannot fail the revocation.
-func (l *List) pruneIfDue(ctx context.Context, c *replica.Replica, actor string) error {
-	listed := int64(len(l.cached.Load().set.exact))
-	if l.sincePruned.Add(1)*pruneCost < listed {
-		return nil
-	}
-	l.sincePruned.Store(0)
-	_, err := change(ctx, c, actor, func(s *wal.State) ([]wal.Update, error) { return prune(s, l.quota) })
-	if _, overtaken := errors.AsType[*push.Refusal](err); overtaken {
-		return nil
-	}
-	return err
-}
-
-// prune returns the updates that drop expired entries, and bring every family under
-// its quota.
-func prune(s *wal.State, quota int) (updates []wal.Update, _ error) {
-	entries, err := entriesOf(s)
-	if err != nil {
-		return nil, err
-	}
-	families := make(map[string][]entry)
-	for _, e := range entries {
-		expired := e.until < s.Timeline.Latest.Unix-int64(clockSlack.Seconds())
-		switch {
-		case expired && len(updates) < maxDropped:
-			updates = append(updates, wal.Update{Name: e.name(), Old: refValue})
-		case !expired && len(e.lineage) > 1:
-			families[e.lineage[0]] = append(families[e.lineage[0]], e)
-		}
-	}
-	for _, family := range families {
-		if len(family) < quota {
-			continue
-		}
-		folded := family
-		for len(folded) >= quota {
-			folded = fold(folded, 1)
-		}
-		for _, name := range missingFrom(folded, family) {
-			updates = append(updates, wal.Update{Name: name, Old: refValue})
-		}
-		for _, name := range missingFrom(family, folded) {
-			updates = append(updates, wal.Update{Name: name, New: refValue})
-		}
-		break // One family at a time keeps the push small.
-	}
-	return updates, nil
-}
-
-// missingFrom returns the names of the wanted entries that a list lacks.
-func missingFrom(list, wanted []entry) (names []string) {
-	has := make(map[string]bool, len(list))
-	for _, e := range list {
-		has[e.name()] = true
-	}
-	for _, e := range wanted {
-		names = append(names, e.name())
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return has[name] })
 }

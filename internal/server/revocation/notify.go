@@ -1,0 +1,72 @@
+package revocation
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	refreshCall = "revoked"
+	// A server has notifyTimeout to confirm a revocation. Up to maxNotifyCalls are
+	// notified at once.
+	notifyTimeout  = 3 * time.Second
+	maxNotifyCalls = 128
+)
+
+// notifying lets the revocations of a flood share one round of calls to the servers.
+type notifying struct {
+	asked atomic.Int64
+	// turn guards the fields below.
+	turn *semaphore.Weighted
+	// covered is how many had asked when the last round began, and unheard its result.
+	covered int64
+	unheard int
+}
+
+// notify has every server read the list, and counts those that did not confirm it.
+func (l *List) notify() int {
+	n := &l.notifying
+	ticket := n.asked.Add(1)
+	_ = n.turn.Acquire(context.Background(), 1) // Every call of a round has a timeout.
+	defer n.turn.Release(1)
+	if n.covered < ticket {
+		n.covered = n.asked.Load()
+		n.unheard = l.notifyAll(l.ctx)
+	}
+	return n.unheard
+}
+
+func (l *List) notifyAll(ctx context.Context) int {
+	var (
+		group   errgroup.Group
+		unheard atomic.Int64
+	)
+	group.SetLimit(maxNotifyCalls)
+	ask := func(read func(context.Context) error) {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
+			defer cancel()
+			if read(ctx) != nil {
+				unheard.Add(1)
+			}
+			return nil
+		})
+	}
+	ask(func(ctx context.Context) error { return l.refresh(ctx, time.Now()) })
+	if peers := l.config.Peers; peers != nil {
+		for _, m := range peers.Members() {
+			if m != peers.Self() {
+				ask(func(ctx context.Context) error {
+					_, err := peers.Call(ctx, m, refreshCall, nil)
+					return err
+				})
+			}
+		}
+	}
+	_ = group.Wait()
+	return int(unheard.Load())
+}

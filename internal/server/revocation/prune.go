@@ -1,0 +1,75 @@
+package revocation
+
+import (
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// An entry is dropped once its token has been expired for clockSlack by the
+	// bucket's clock. Up to maxDropped go in one push.
+	clockSlack = 24 * time.Hour
+	maxDropped = 2000
+	pruneActor = "kedge"
+)
+
+// pruning is the dropping of expired entries.
+type pruning struct {
+	// running guards from.
+	running sync.Mutex
+	// from is the name before which this server has seen all entries dropped. Deleted names
+	// stay in the ref tables for a while, and a scan from the start would pass them all.
+	from string
+}
+
+// pruneSoonLocked drops all that has expired, in the background. Only the primary does, since
+// other servers would race to delete the same refs.
+func (l *List) pruneSoonLocked() {
+	if l.ctx.Err() != nil || !l.config.Replicas.Leading(logRepo) {
+		return
+	}
+	if !l.pruning.running.TryLock() {
+		return
+	}
+	l.work.Go(func() {
+		defer l.pruning.running.Unlock()
+		_ = l.prune() // The next change of the list will try again.
+	})
+}
+
+func (l *List) prune() error {
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	for {
+		var (
+			updates []wal.Update
+			next    string
+		)
+		_, err := change(l.ctx, c, pruneActor, func(s *wal.State) (_ []wal.Update, err error) {
+			updates, next, err = dropExpired(s, l.pruning.from)
+			return updates, err
+		})
+		if err != nil || len(updates) == 0 {
+			return err
+		}
+		l.pruning.from = next
+	}
+}
+
+// dropExpired returns the updates that drop the first expired entries from a name on,
+// and the name at which to go on after those.
+func dropExpired(s *wal.State, from string) (updates []wal.Update, next string, _ error) {
+	end := byExpiry + sortable(s.Timeline.Latest.Unix-int64(clockSlack.Seconds()))
+	for ref, err := range s.Refs.From(byExpiry, from) {
+		if err != nil {
+			return nil, "", err
+		}
+		if ref.Name >= end || len(updates) == 2*maxDropped {
+			return updates, min(ref.Name, end), nil
+		}
+		updates = append(updates, wal.Update{Name: ref.Name, Old: refValue}, wal.Update{Name: entryOf(ref.Name).keyName(), Old: refValue})
+	}
+	return updates, end, nil
+}
