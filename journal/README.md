@@ -65,7 +65,8 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 - [What the API will not overwrite](stale-base.md)
 - [Webhooks: a cursor in the log, and a marker for each hook](webhooks.md)
 - [Revocations are refs, pushed to all servers and polled only while in use](revocation.md)
-- [A full list of revocations folds, and refuses nobody](revocation-room.md)
+- [A full list of revocations folds, and refuses nobody](revocation-room.md) (replaced)
+- [Revocations are looked up on disk, and limited by a rate](revocation-exact.md)
 - [Patches come from an anchored diff](diffs.md)
 - [Where LFS objects live, and when they go](lfs-objects.md)
 - [Which LFS objects a fork sees, and how a damaged one is repaired](lfs-forks-and-repair.md)

@@ -1,6 +1,7 @@
 # A full list of revocations folds, and refuses nobody
 
-2027-01-04. This stands.
+2027-01-04. This no longer stands. The ranges (09d1275) revoked tokens that nobody had revoked, and
+[an exact list](revocation-exact.md) replaced them.
 
 Each subject had a quota of revocations, with places set aside for each level of narrowing. An independent check filled
 it from a read-only token, and then sent 2,700 requests at once. All passed the count before any was logged, so they took
