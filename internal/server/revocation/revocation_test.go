@@ -323,13 +323,13 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 				time.Sleep(time.Second)
 				for _, c := range []struct {
 					caller *auth.Grant
-					turns  time.Duration
+					turns  int
 				}{
 					{of("root"), 3}, {of("root", "team"), 3}, {of("root", "team", "sibling"), 3}, {of("root", "uncle"), 3},
 					{of("other root"), 3}, {&auth.Grant{Subject: "other", ID: "root"}, 0},
 				} {
 					before := time.Now()
-					if err := l.AwaitTurn(t.Context(), c.caller); err != nil || time.Since(before) > c.turns*time.Second/subjectRate {
+					if err := l.AwaitTurn(t.Context(), c.caller); err != nil || time.Since(before) > time.Duration(c.turns)*time.Second/subjectRate {
 						t.Errorf("%q waited %v: %v", c.caller.Lineage(), time.Since(before), err)
 					}
 				}
