@@ -140,7 +140,8 @@ func (r *rebuildRounds) printSummary() {
 		ratios = append(ratios, rebuild.Took.Seconds()/r.downloads[i].Took.Seconds())
 		worst.Listed, worst.HeapBytes = max(worst.Listed, rebuild.Listed), max(worst.HeapBytes, rebuild.HeapBytes)
 	}
-	if slices.Sort(ratios); len(ratios) > 0 {
+	slices.Sort(ratios)
+	if len(ratios) > 0 {
 		fmt.Printf("rounds=%d median_ratio=%.2f worst_ratio=%.2f worst_refs_ms=%d worst_heap_mib=%d\n",
 			len(ratios), ratios[len(ratios)/2], slices.Max(ratios), worst.Listed.Milliseconds(), worst.HeapBytes>>20)
 	}

@@ -213,7 +213,8 @@ func TestTailClonesWhatItCreated(t *testing.T) {
 		must(t, err)
 	}
 	early, err := tail.Clone(t.Context(), 1, 0)
-	if must(t, err); early.Err() == nil {
+	must(t, err)
+	if early.Err() == nil {
 		t.Error("an empty repository passed for a created one")
 	}
 	created, err := tail.Create(t.Context(), 1000)

@@ -103,7 +103,8 @@ func (r *run) confirmRestarts(ctx context.Context) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("server %d: %w", server, err)
 		}
-		if began -= float64(r.start.Unix()); began < 0 {
+		began -= float64(r.start.Unix())
+		if began < 0 {
 			return "", fmt.Errorf("server %d was not restarted during the run", server)
 		}
 		first, last = min(first, began), max(last, began)

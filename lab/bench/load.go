@@ -197,7 +197,8 @@ func (l Load) drawFan(random *rand.Rand) []report.Kind {
 		draw := random.Float64() * total
 		for _, r := range rates {
 			kinds[i] = r.kind
-			if draw -= r.perSecond; draw < 0 {
+			draw -= r.perSecond
+			if draw < 0 {
 				break
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
 	c := start(t, config{Servers: 3, Flags: []string{"--full-copies", "1"}})
 	ann := makeBusy(t, c)
-	hauled := func(s *server) bool { return s.Metric("kedge_replica_range_read_bytes_total") > 0 }
+	readsRanges := func(s *server) bool { return s.Metric("kedge_replica_range_read_bytes_total") > 0 }
 	round := 0
 	testcluster.Eventually(t, "a replica reads a large blob from the bucket", func() bool {
 		round++
@@ -21,7 +21,7 @@ func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
 			checkRef(t, ann, s.Remote("acme/web"), "refs/heads/main", "main")
 			checkSame(t, c, ann, s.Remote("acme/web"))
 		}
-		return slices.ContainsFunc(c.Servers, hauled)
+		return slices.ContainsFunc(c.Servers, readsRanges)
 	})
 	// The base of this delta is in the bucket, for some of the servers.
 	for i, s := range c.Servers {

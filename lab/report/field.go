@@ -63,7 +63,8 @@ func (r *Result) limits() string {
 			all = append(all, what)
 		}
 	}
-	if slices.Sort(all); all == nil {
+	slices.Sort(all)
+	if all == nil {
 		return "none"
 	}
 	return strings.Join(all, ",")

@@ -65,7 +65,8 @@ func (h *Histogram) Millis(q float64) float64 {
 	}
 	rank := int64(math.Ceil(q * float64(h.Count())))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if rank -= h.Buckets[bucket]; rank <= 0 {
+		rank -= h.Buckets[bucket]
+		if rank <= 0 {
 			return min(math.Pow(bucketRatio, float64(bucket))/1000, h.Longest.Seconds()*1000)
 		}
 	}

@@ -40,7 +40,8 @@ func TestAFailureIsInfinite(t *testing.T) {
 		t.Error("one failure in a hundred should spoil the maximum only")
 	}
 	var out strings.Builder
-	if shard(1, 98, 2).Print(&out); !strings.Contains(out.String(), " loop_p99_ms=inf ") {
+	shard(1, 98, 2).Print(&out)
+	if !strings.Contains(out.String(), " loop_p99_ms=inf ") {
 		t.Errorf("two failures in a hundred gave:\n%s", &out)
 	}
 }

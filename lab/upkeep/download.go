@@ -52,7 +52,8 @@ func (s Subject) Download(ctx context.Context, dir string) (Transfer, error) {
 			buffer := make([]byte, bucket.ChunkBytes)
 			for r := range ranges {
 				n, err := r.copy(ctx, b, buffer)
-				if total.Add(n); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+				total.Add(n)
+				if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 					return err
 				}
 			}

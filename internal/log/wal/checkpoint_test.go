@@ -16,7 +16,7 @@ import (
 
 // checkpoint stores a state. It leaves out the history, which is not this
 // package's to write.
-func (b shelf) checkpoint(s *State) Checkpoint {
+func (b fakeBucket) checkpoint(s *State) Checkpoint {
 	var table bytes.Buffer
 	keep := must(s.Refs.Flush(&table))
 	m := &Manifest{Position: s.Position, Facts: s.Facts}
@@ -32,7 +32,7 @@ func (b shelf) checkpoint(s *State) Checkpoint {
 	return must(s.NewCheckpoint(m, b.write))
 }
 
-func (b shelf) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
+func (b fakeBucket) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
 	m = must(c.Manifest(context.Background(), b.fetch))
 	for _, link := range m.Tables {
 		tables = append(tables, must(refs.OpenTable(b[link.Key])))
@@ -40,14 +40,14 @@ func (b shelf) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
 	return m, tables
 }
 
-func (b shelf) restore(c Checkpoint) *State {
+func (b fakeBucket) restore(c Checkpoint) *State {
 	m, tables := b.open(c)
 	s := must(Restore(testRepo, m, tables, b[m.Memory.Key]))
 	return must(s, s.LoadReceipts(context.Background(), b.fetch))
 }
 
 // append stores a record of one entry, and returns the index that links it.
-func (b shelf) append(ix *Index, e *Entry) *Index {
+func (b fakeBucket) append(ix *Index, e *Entry) *Index {
 	ix = ix.Next()
 	if page := ix.Overflow(); page != nil {
 		ix.Spill(page, must(b.write(KindPage, page.Encode())), ix.Generation)
@@ -122,7 +122,7 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			log, delayed []*Entry
 			records      []RecordRef
 			index        = new(Index)
-			bucket       = shelf{}
+			bucket       = fakeBucket{}
 			latest       Checkpoint
 		)
 		apply := func(e *Entry) {
@@ -204,7 +204,7 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 }
 
 func TestLargeManifestIsLinked(t *testing.T) {
-	s, b := newStory(t), shelf{}
+	s, b := newStory(t), fakeBucket{}
 	packs := s.pushPacks(1)
 	if c := b.checkpoint(s.State); !c.Link.IsZero() {
 		t.Fatal("a small manifest costs a read of its own")

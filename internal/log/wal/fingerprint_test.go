@@ -24,7 +24,7 @@ func TestRestoredLogIsToldFromTheOneThatItReplaced(t *testing.T) {
 	abandoned := grown(backup, 2)
 	for n := range 5 {
 		restored := grown(backup, n)
-		_, _, err := restored.RecordsAfter(t.Context(), abandoned.Fingerprint(), shelf{}.fetch)
+		_, _, err := restored.RecordsAfter(t.Context(), abandoned.Fingerprint(), fakeBucket{}.fetch)
 		if !errors.Is(err, ErrDiverged) || !restored.Contradicts(abandoned) || restored.Contradicts(backup) {
 			t.Errorf("%d records after the restore: %v", n, err)
 		}

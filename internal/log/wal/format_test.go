@@ -109,7 +109,7 @@ func FuzzRecord(f *testing.F) {
 			return
 		}
 		record, data := NewRecord(0, proposals)
-		s, b := NewState(testRepo), shelf{}
+		s, b := NewState(testRepo), fakeBucket{}
 		for _, e := range must(record.Decode(testRepo, data)) {
 			must(s.Apply(e))
 		}
@@ -125,7 +125,7 @@ func FuzzRecord(f *testing.F) {
 
 func FuzzIndexAndPage(f *testing.F) {
 	page := &Page{Records: []RecordRef{recordOf(0, 2, 1)}}
-	ix := &Index{Position: 2, Older: must(shelf{}.write(KindPage, page.Encode())), Checkpoint: shelf{}.checkpoint(sampleState())}
+	ix := &Index{Position: 2, Older: must(fakeBucket{}.write(KindPage, page.Encode())), Checkpoint: fakeBucket{}.checkpoint(sampleState())}
 	ix.Append(recordOf(0, 1, 2))
 	f.Add(bodyOf(ix.Encode()), bodyOf(page.Encode()))
 	f.Fuzz(func(t *testing.T, index, page []byte) {
@@ -135,7 +135,7 @@ func FuzzIndexAndPage(f *testing.F) {
 		}
 		must(DecodeIndex(ix.Next().Encode()))
 		ix.Overflow()
-		b := shelf{ix.Older.Key: sealed(magicPage, page)}
+		b := fakeBucket{ix.Older.Key: sealed(magicPage, page)}
 		ix.RecordsAfter(t.Context(), Fingerprint{}, func(ctx context.Context, link bucket.Link) ([]byte, error) {
 			defer clear(b) // Hashes keep real pages from forming a circle.
 			return b.fetch(ctx, link)
@@ -144,7 +144,7 @@ func FuzzIndexAndPage(f *testing.F) {
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	s, b := sampleState(), shelf{}
+	s, b := sampleState(), fakeBucket{}
 	f.Add(bodyOf(b.checkpoint(s).Inline), bodyOf(s.EncodeMemory()))
 	entries := must(RecordRef{}.Decode(testRepo, sample()))
 	f.Fuzz(func(t *testing.T, manifest, memory []byte) {

@@ -41,7 +41,7 @@ func TestFullestIndexIsWithinItsBound(t *testing.T) {
 func TestEveryRecordIsFoundThroughThePages(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var (
-			ix, b  = new(Index), shelf{}
+			ix, b  = new(Index), fakeBucket{}
 			log    []Nonce
 			starts = []Fingerprint{{}}
 		)
@@ -67,7 +67,7 @@ func TestNoRecordBeginsInsideAnotherOrAfterTheEnd(t *testing.T) {
 	ix := new(Index)
 	ix.Append(recordOf(0, 3, 1))
 	for _, from := range []Position{1, 4} {
-		if _, _, err := ix.RecordsAfter(t.Context(), Fingerprint{Position: from}, shelf{}.fetch); err == nil {
+		if _, _, err := ix.RecordsAfter(t.Context(), Fingerprint{Position: from}, fakeBucket{}.fetch); err == nil {
 			t.Errorf("records were found after %d", from)
 		}
 	}

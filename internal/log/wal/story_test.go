@@ -121,16 +121,16 @@ func refsOf(s *State) map[string]git.ID {
 	return all
 }
 
-// A shelf stands for the bucket.
-type shelf map[string][]byte
+// A fakeBucket stands for the bucket.
+type fakeBucket map[string][]byte
 
-func (b shelf) write(kind Kind, data []byte) (bucket.Link, error) {
+func (b fakeBucket) write(kind Kind, data []byte) (bucket.Link, error) {
 	link := bucket.NewLink(testRepo.NewKey(0, kind), data)
 	b[link.Key] = data
 	return link, nil
 }
 
-func (b shelf) fetch(_ context.Context, link bucket.Link) ([]byte, error) {
+func (b fakeBucket) fetch(_ context.Context, link bucket.Link) ([]byte, error) {
 	if data, ok := b[link.Key]; ok {
 		return data, nil
 	}

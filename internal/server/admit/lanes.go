@@ -23,7 +23,7 @@ type Lanes struct {
 	// Upload is for requests that are too large to be read before they are begun.
 	Upload *Lane
 	// Lookup is for requests that each make many of the bucket. Unbounded, they would
-	// crowd out the log's own, and pass for an outage.
+	// delay the log's own, and pass for an outage.
 	Lookup *Lane
 }
 
