@@ -55,49 +55,49 @@ func (s *step) keepInline(e *wal.Entry) {
 
 // Preload starts to build the replica, packs included, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
-func (c *Replica) Preload() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	gone := c.current != nil && c.current.state.Life != wal.Alive
-	if c.head.Version == bucket.Absent || gone {
+func (r *Replica) Preload() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gone := r.current != nil && r.current.state.Life != wal.Alive
+	if r.head.Version == bucket.Absent || gone {
 		return false
 	}
-	c.wanted = true
-	c.startAdvanceLocked()
-	c.startDownloadsLocked()
+	r.wanted = true
+	r.startAdvanceLocked()
+	r.startDownloadsLocked()
 	return true
 }
 
-func (c *Replica) behindLocked() bool {
-	return c.wanted && c.head.Known() && (c.current == nil || c.head.After(c.current.head) || c.rebase != nil)
+func (r *Replica) behindLocked() bool {
+	return r.wanted && r.head.Known() && (r.current == nil || r.head.After(r.current.head) || r.rebase != nil)
 }
 
 // startAdvanceLocked is called whenever there may be work.
-func (c *Replica) startAdvanceLocked() {
-	if !c.running && c.behindLocked() {
-		c.running = true
-		c.spawnLocked(c.advance)
+func (r *Replica) startAdvanceLocked() {
+	if !r.running && r.behindLocked() {
+		r.running = true
+		r.spawnLocked(r.advance)
 	}
 }
 
-func (c *Replica) advance() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer func() { c.running = false }()
-	for attempts := 0; c.behindLocked() && c.ctx.Err() == nil; {
-		err := c.advanceOnceLocked()
+func (r *Replica) advance() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer func() { r.running = false }()
+	for attempts := 0; r.behindLocked() && r.ctx.Err() == nil; {
+		err := r.advanceOnceLocked()
 		if err == nil {
 			attempts = 0
 			continue
 		}
-		c.mu.Unlock()
+		r.mu.Unlock()
 		attempts++
-		again := attempts < maxAdvanceAttempts && c.worthRetrying(err)
-		c.mu.Lock()
+		again := attempts < maxAdvanceAttempts && r.worthRetrying(err)
+		r.mu.Lock()
 		if !again {
-			c.failure = fmt.Errorf("follow the log of %s: %w", c.repo, err)
-			c.failures++
-			c.notifyLocked()
+			r.failure = fmt.Errorf("follow the log of %s: %w", r.repo, err)
+			r.failures++
+			r.notifyLocked()
 			return
 		}
 	}
@@ -105,66 +105,66 @@ func (c *Replica) advance() {
 
 // worthRetrying reports whether another attempt may fare better. A missing file has
 // been collected, so a newer index will name what replaced it.
-func (c *Replica) worthRetrying(err error) bool {
+func (r *Replica) worthRetrying(err error) bool {
 	if errors.Is(err, bucket.ErrNotFound) {
-		_, err := c.ConfirmHead(c.ctx)
+		_, err := r.ConfirmHead(r.ctx)
 		return err == nil
 	}
-	return c.Repair(err)
+	return r.Repair(err)
 }
 
 // advanceOnceLocked takes one step towards the head. It releases the lock while it reads.
-func (c *Replica) advanceOnceLocked() error {
-	if c.rebase != nil {
-		c.applyRebaseLocked()
+func (r *Replica) advanceOnceLocked() error {
+	if r.rebase != nil {
+		r.applyRebaseLocked()
 		return nil
 	}
 	var from *wal.State
-	if c.current != nil {
-		snapshot := c.snapshotLocked()
+	if r.current != nil {
+		snapshot := r.snapshotLocked()
 		defer snapshot.Release()
 		from = snapshot.State
-		if c.head.Index.Contradicts(c.current.head.Index) {
-			c.restartDivergedLocked()
+		if r.head.Index.Contradicts(r.current.head.Index) {
+			r.restartDivergedLocked()
 			return nil
 		}
 	}
-	head, resets := c.head, c.resets
-	c.mu.Unlock()
-	next, err := c.catchUp(from, head)
-	c.mu.Lock()
+	head, resets := r.head, r.resets
+	r.mu.Unlock()
+	next, err := r.catchUp(from, head)
+	r.mu.Lock()
 	if from != nil && errors.Is(err, wal.ErrDiverged) {
-		c.restartDivergedLocked()
+		r.restartDivergedLocked()
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	if c.resets != resets {
+	if r.resets != resets {
 		releaseTables(next.tables)
 		return nil
 	}
-	c.publishLocked(next)
-	c.startRebaseLocked()
+	r.publishLocked(next)
+	r.startRebaseLocked()
 	return nil
 }
 
 // restartDivergedLocked starts again from the checkpoint, because the head does not
 // continue the log that the replica has applied.
-func (c *Replica) restartDivergedLocked() {
-	c.set.config.Log.Error("the index does not continue the log that this replica has applied, "+
-		"as after a restore of the bucket; rebuilding the replica", "repo", c.repo)
-	c.resetLocked()
+func (r *Replica) restartDivergedLocked() {
+	r.set.config.Log.Error("the index does not continue the log that this replica has applied, "+
+		"as after a restore of the bucket; rebuilding the replica", "repo", r.repo)
+	r.resetLocked()
 }
 
 // catchUp computes the state at head, from an earlier one if that will do.
-func (c *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
-	ctx, cancel := context.WithCancel(c.ctx)
+func (r *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	checkpoint := head.Index.Checkpoint.Fingerprint()
 	if from != nil && from.Position+maxReplayPositions >= checkpoint.Position {
 		next := step{head: head, state: from.Clone()}
-		err := c.replay(ctx, &next, from.Fingerprint(), nil)
+		err := r.replay(ctx, &next, from.Fingerprint(), nil)
 		if err != nil {
 			releaseTables(next.tables)
 		}
@@ -172,9 +172,9 @@ func (c *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
 			return next, err
 		}
 	}
-	c.set.metrics.restores.Inc()
+	r.set.metrics.restores.Inc()
 	next := step{head: head}
-	err := c.replay(ctx, &next, checkpoint, func() error { return c.restore(ctx, &next) })
+	err := r.replay(ctx, &next, checkpoint, func() error { return r.restore(ctx, &next) })
 	if err != nil {
 		releaseTables(next.tables)
 	}
@@ -182,8 +182,8 @@ func (c *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
 }
 
 // restore gives next the state of its head's checkpoint.
-func (c *Replica) restore(ctx context.Context, next *step) error {
-	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, c.Fetch)
+func (r *Replica) restore(ctx context.Context, next *step) error {
+	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, r.Fetch)
 	if err != nil {
 		return err
 	}
@@ -193,31 +193,31 @@ func (c *Replica) restore(ctx context.Context, next *step) error {
 	)
 	if !manifest.Memory.IsZero() {
 		group.Go(func() (err error) {
-			memory, err = c.Fetch(ctx, manifest.Memory)
+			memory, err = r.Fetch(ctx, manifest.Memory)
 			return err
 		})
 	}
-	next.tables, err = c.loadTables(ctx, manifest.Tables)
+	next.tables, err = r.loadTables(ctx, manifest.Tables)
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
-	next.state, err = wal.Restore(c.repo, manifest, opened(next.tables), memory)
+	next.state, err = wal.Restore(r.repo, manifest, opened(next.tables), memory)
 	if err != nil {
 		return err
 	}
-	return next.state.LoadReceipts(ctx, c.Fetch)
+	return next.state.LoadReceipts(ctx, r.Fetch)
 }
 
 // replay applies the records after a fingerprint to next.state. Prepare, if given,
 // provides that state while the first records are being read.
-func (c *Replica) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
+func (r *Replica) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)
 	if prepare != nil {
 		ahead = coldReadAheadRecords
 	}
-	records := c.readRecords(ctx, next.head.Index, from, ahead)
+	records := r.readRecords(ctx, next.head.Index, from, ahead)
 	if prepare != nil {
 		if err := prepare(); err != nil {
 			return err
@@ -232,7 +232,7 @@ func (c *Replica) replay(ctx context.Context, next *step, from wal.Fingerprint, 
 				return err
 			}
 			if next.state.Forked == next.state.Position {
-				if err := c.inheritTables(ctx, next); err != nil {
+				if err := r.inheritTables(ctx, next); err != nil {
 					return err
 				}
 			}

@@ -24,28 +24,28 @@ type blobBudget struct {
 }
 
 // load waits for room for a blob of about sizeBytes, which read must allocate anew.
-func (c *blobBudget) load(ctx context.Context, sizeBytes int64, read func() ([]byte, error)) ([]byte, error) {
-	for deadline := time.Now().Add(retryPause); c.bytes.Add(sizeBytes) > maxBlobBudgetBytes; {
-		c.release(sizeBytes)
-		c.collect()
+func (b *blobBudget) load(ctx context.Context, sizeBytes int64, read func() ([]byte, error)) ([]byte, error) {
+	for deadline := time.Now().Add(retryPause); b.bytes.Add(sizeBytes) > maxBlobBudgetBytes; {
+		b.release(sizeBytes)
+		b.collect()
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retryPause/10) {
 			return nil, errBlobBudgetFull
 		}
 	}
 	blob, err := read()
 	if err != nil {
-		c.release(sizeBytes)
+		b.release(sizeBytes)
 		return nil, err
 	}
-	runtime.AddCleanup(&blob[0], c.release, sizeBytes)
+	runtime.AddCleanup(&blob[0], b.release, sizeBytes)
 	return blob, nil
 }
 
-func (c *blobBudget) release(sizeBytes int64) { c.bytes.Add(-sizeBytes) }
+func (b *blobBudget) release(sizeBytes int64) { b.bytes.Add(-sizeBytes) }
 
-func (c *blobBudget) collect() {
-	last, now := c.collected.Load(), time.Now().UnixNano()
-	if time.Duration(now-last) >= retryPause && c.collected.CompareAndSwap(last, now) {
+func (b *blobBudget) collect() {
+	last, now := b.collected.Load(), time.Now().UnixNano()
+	if time.Duration(now-last) >= retryPause && b.collected.CompareAndSwap(last, now) {
 		runtime.GC()
 	}
 }

@@ -57,28 +57,28 @@ type indexRead struct {
 
 // Confirm returns a snapshot that has every push that was acknowledged, by any
 // server, before the call. The caller must Release it.
-func (c *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
+func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 	begun := time.Now()
-	head, err := c.ConfirmHead(ctx)
+	head, err := r.ConfirmHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { c.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
-	return c.reach(ctx, head)
+	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
+	return r.reach(ctx, head)
 }
 
 // reach returns a snapshot of the log that head ends, at that position or later.
 //
 // After a restore, peers can still pass on heads of the abandoned log, which look
 // newer than the bucket's. Another read shows that they are not there.
-func (c *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
+func (r *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 	for {
-		snapshot, err := c.await(ctx, func(v *readState) bool { return !head.After(v.head) || head.After(c.head) })
+		snapshot, err := r.await(ctx, func(v *readState) bool { return !head.After(v.head) || head.After(r.head) })
 		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
 			return snapshot, err
 		}
 		snapshot.Release()
-		head, err = c.ConfirmHead(ctx)
+		head, err = r.ConfirmHead(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -87,31 +87,31 @@ func (c *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error
 
 // Recent returns a snapshot that was fresh a moment ago. It is for preparing an
 // entry, which the log will judge in any case. The caller must Release it.
-func (c *Replica) Recent(ctx context.Context) (*Snapshot, error) {
-	head, err := c.RecentHead(ctx)
+func (r *Replica) Recent(ctx context.Context) (*Snapshot, error) {
+	head, err := r.RecentHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.reach(ctx, head)
+	return r.reach(ctx, head)
 }
 
 // RecentHead is Recent for a caller that needs only the index.
-func (c *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
-	c.mu.Lock()
-	head, recent := c.head, time.Since(c.confirmed) < RecentAge || time.Since(c.lastActivity) < RecentAge
-	c.mu.Unlock()
+func (r *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
+	r.mu.Lock()
+	head, recent := r.head, time.Since(r.confirmed) < RecentAge || time.Since(r.lastActivity) < RecentAge
+	r.mu.Unlock()
 	if recent {
 		return head, nil
 	}
-	return c.ConfirmHead(ctx)
+	return r.ConfirmHead(ctx)
 }
 
 // ConfirmHead is Confirm for a caller that needs only the index.
-func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
-	c.mu.Lock()
-	read := c.nextReadLocked()
-	c.mu.Unlock()
-	return c.awaitRead(ctx, read)
+func (r *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
+	r.mu.Lock()
+	read := r.nextReadLocked()
+	r.mu.Unlock()
+	return r.awaitRead(ctx, read)
 }
 
 // ConfirmOptimistically is Confirm for a caller who has work to do meanwhile. In a busy
@@ -121,22 +121,22 @@ func (c *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 //
 // An unconfirmed snapshot waits for a pack only once it has been confirmed, since
 // without storage that pack may never come.
-func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm Confirmation, err error) {
-	c.mu.Lock()
-	if !c.busyLocked() {
-		c.mu.Unlock()
-		s, err = c.Confirm(ctx)
+func (r *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confirm Confirmation, err error) {
+	r.mu.Lock()
+	if !r.busyLocked() {
+		r.mu.Unlock()
+		s, err = r.Confirm(ctx)
 		return s, nil, err
 	}
-	defer c.mu.Unlock()
-	s = c.snapshotLocked()
-	s.confirmation = c.nextReadLocked()
+	defer r.mu.Unlock()
+	s = r.snapshotLocked()
+	s.confirmation = r.nextReadLocked()
 	return s, func() (*Snapshot, wal.Position, error) {
-		head, err := c.awaitRead(ctx, s.confirmation)
+		head, err := r.awaitRead(ctx, s.confirmation)
 		if err != nil {
 			return nil, 0, err
 		}
-		confirmed, err := c.reach(ctx, head)
+		confirmed, err := r.reach(ctx, head)
 		return confirmed, head.Index.Position, err
 	}, nil
 }
@@ -146,46 +146,46 @@ func (c *Replica) ConfirmOptimistically(ctx context.Context) (s *Snapshot, confi
 type Confirmation func() (s *Snapshot, began wal.Position, err error)
 
 // busyLocked reports whether the replica is following a stream of commits.
-func (c *Replica) busyLocked() bool {
-	return c.current != nil && c.heads >= busyHeads && time.Since(c.lastActivity) < RecentAge
+func (r *Replica) busyLocked() bool {
+	return r.current != nil && r.heads >= busyHeads && time.Since(r.lastActivity) < RecentAge
 }
 
-func (c *Replica) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
+func (r *Replica) awaitRead(ctx context.Context, read *indexRead) (commit.Head, error) {
 	select {
 	case <-read.done:
 		return read.head, read.err
 	case <-ctx.Done():
 		return commit.Head{}, ctx.Err()
-	case <-c.ctx.Done():
-		return commit.Head{}, c.ctx.Err()
+	case <-r.ctx.Done():
+		return commit.Head{}, r.ctx.Err()
 	}
 }
 
 // nextReadLocked returns a read that has not yet been sent.
-func (c *Replica) nextReadLocked() *indexRead {
-	if c.next != nil {
-		return c.next
+func (r *Replica) nextReadLocked() *indexRead {
+	if r.next != nil {
+		return r.next
 	}
 	read := &indexRead{done: make(chan struct{})}
-	wait := c.gapBeforeReadLocked()
-	c.next = read
-	c.spawnLocked(func() {
+	wait := r.gapBeforeReadLocked()
+	r.next = read
+	r.spawnLocked(func() {
 		wait()
-		c.send(read)
+		r.send(read)
 	})
 	return read
 }
 
 // gapBeforeReadLocked returns how to wait until a read may be sent.
-func (c *Replica) gapBeforeReadLocked() (wait func()) {
-	if len(c.sent) == 0 {
+func (r *Replica) gapBeforeReadLocked() (wait func()) {
+	if len(r.sent) == 0 {
 		return func() {}
 	}
-	since, oldest := time.Since(c.lastSent), c.sent[0]
-	if len(c.sent) <= eagerReads {
+	since, oldest := time.Since(r.lastSent), r.sent[0]
+	if len(r.sent) <= eagerReads {
 		return func() { time.Sleep(readGap - since) }
 	}
-	gap := readGap << min(len(c.sent)-eagerReads, maxGapDoublings)
+	gap := readGap << min(len(r.sent)-eagerReads, maxGapDoublings)
 	return func() {
 		select {
 		case <-time.After(gap - since):
@@ -194,22 +194,22 @@ func (c *Replica) gapBeforeReadLocked() (wait func()) {
 	}
 }
 
-func (c *Replica) send(read *indexRead) {
-	c.mu.Lock()
-	c.next, c.sent, c.lastSent = nil, append(c.sent, read), time.Now()
-	known, condition := c.head, c.head
-	dated := c.seen.Known() && c.seen.Index.Fingerprint() == known.Index.Fingerprint()
-	if known.Known() && !dated && time.Since(c.seenAt) > RecentAge {
+func (r *Replica) send(read *indexRead) {
+	r.mu.Lock()
+	r.next, r.sent, r.lastSent = nil, append(r.sent, read), time.Now()
+	known, condition := r.head, r.head
+	dated := r.seen.Known() && r.seen.Index.Fingerprint() == known.Index.Fingerprint()
+	if known.Known() && !dated && time.Since(r.seenAt) > RecentAge {
 		// Only a full answer has a time, and the next swap will erase it.
-		condition, c.seenAt = commit.Head{}, time.Now()
+		condition, r.seenAt = commit.Head{}, time.Now()
 	}
-	c.mu.Unlock()
+	r.mu.Unlock()
 
-	head, err := commit.ReadHead(c.ctx, c.set.config.Bucket, c.repo, condition)
+	head, err := commit.ReadHead(r.ctx, r.set.config.Bucket, r.repo, condition)
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	i := slices.Index(c.sent, read)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.Index(r.sent, read)
 	switch {
 	case i < 0: // A later read has answered for this one.
 	case err != nil:
@@ -218,72 +218,72 @@ func (c *Replica) send(read *indexRead) {
 			read.err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 		}
 		close(read.done)
-		c.sent = slices.Delete(c.sent, i, i+1)
+		r.sent = slices.Delete(r.sent, i, i+1)
 	default:
-		c.applyIndexReadLocked(known, head)
+		r.applyIndexReadLocked(known, head)
 		// This read was sent after all that came before it, so it serves their
 		// requests too. One slow read thus delays nobody on a busy server.
-		for _, earlier := range c.sent[:i+1] {
+		for _, earlier := range r.sent[:i+1] {
 			earlier.head = head
 			close(earlier.done)
 		}
-		c.sent = slices.Delete(c.sent, 0, i+1)
+		r.sent = slices.Delete(r.sent, 0, i+1)
 	}
 }
 
 // applyIndexReadLocked takes in the answer to a read that was sent when known was the
 // latest head.
-func (c *Replica) applyIndexReadLocked(known, head commit.Head) {
-	c.confirmed = time.Now()
-	if !head.Modified.IsZero() && head.Version != c.seen.Version {
-		c.seen, c.seenAt = head, c.confirmed
+func (r *Replica) applyIndexReadLocked(known, head commit.Head) {
+	r.confirmed = time.Now()
+	if !head.Modified.IsZero() && head.Version != r.seen.Version {
+		r.seen, r.seenAt = head, r.confirmed
 	}
 	if head.Version != known.Version && !head.After(known) {
 		// Someone has put an older index back. The bucket is the truth.
-		c.head, c.rolledBack = head, true
-		c.restartDivergedLocked()
+		r.head, r.rolledBack = head, true
+		r.restartDivergedLocked()
 		return
 	}
-	c.rolledBack = c.rolledBack && head.Index.Position <= known.Index.Position
-	c.setHeadLocked(head)
+	r.rolledBack = r.rolledBack && head.Index.Position <= known.Index.Position
+	r.setHeadLocked(head)
 }
 
 // learnLocked takes in a head that comes from a swap or a peer, and so may be late.
-func (c *Replica) learnLocked(head commit.Head) {
+func (r *Replica) learnLocked(head commit.Head) {
 	switch {
-	case c.rolledBack:
-	case c.head.Known() && head.After(c.head) && head.Index.Contradicts(c.head.Index):
-		c.nextReadLocked() // One of the two logs is abandoned, and only the bucket can say which.
+	case r.rolledBack:
+	case r.head.Known() && head.After(r.head) && head.Index.Contradicts(r.head.Index):
+		r.nextReadLocked() // One of the two logs is abandoned, and only the bucket can say which.
 	default:
-		c.setHeadLocked(head)
+		r.setHeadLocked(head)
 	}
 }
 
 // setHeadLocked has the replica advance to a head, if that is news.
-func (c *Replica) setHeadLocked(head commit.Head) {
+func (r *Replica) setHeadLocked(head commit.Head) {
 	// A head that is no news starts an advance too: the last one may have failed, or
 	// no state was wanted when the head first came.
-	defer c.startAdvanceLocked()
-	if !head.After(c.head) {
+	defer r.startAdvanceLocked()
+	if !head.After(r.head) {
 		return
 	}
-	if c.head.Known() {
-		c.noteActivityLocked()
+	if r.head.Known() {
+		r.noteActivityLocked()
 	}
-	c.head = head
+	r.head = head
 }
 
 // Hinted takes gossip that a repository has reached a position. It can cause a read of the
 // index, and nothing else.
 func (s *Set) Hinted(repo string, position uint64) {
-	c := s.peek(wal.Repo(repo))
-	if c == nil {
+	r := s.peek(wal.Repo(repo))
+	if r == nil {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	behind := c.current != nil && uint64(c.head.Index.Position) < position
-	if behind && time.Since(c.lastSent) > RecentAge && time.Since(c.lastActivity) > RecentAge {
-		c.nextReadLocked()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	behind := r.current != nil && uint64(r.head.Index.Position) < position
+	if behind && time.Since(r.lastSent) > RecentAge && time.Since(r.lastActivity) > RecentAge {
+		r.nextReadLocked()
 	}
 }

@@ -151,10 +151,10 @@ func (s *Set) spreadOwnHead(repo wal.Repo, head commit.Head) {
 }
 
 func (s *Set) learn(repo wal.Repo, head commit.Head) {
-	if c := s.peek(repo); c != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.learnLocked(head)
+	if r := s.peek(repo); r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.learnLocked(head)
 	}
 }
 

@@ -34,35 +34,35 @@ var (
 )
 
 // Fetch returns the bytes of a link, checked. It is a [wal.Fetch].
-func (c *Replica) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
+func (r *Replica) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	if !link.Valid() {
 		return nil, fmt.Errorf("malformed link to %q", link.Key)
 	}
-	if data, ok := c.set.recent.get(link); ok && len(link.Sums) == 1 && link.CheckChunk(0, data) == nil {
+	if data, ok := r.set.recent.get(link); ok && len(link.Sums) == 1 && link.CheckChunk(0, data) == nil {
 		return data, nil
 	}
 	data := make([]byte, link.Size)
 	for i := range link.Sums {
 		start, end := link.Chunk(i)
-		if err := c.fetchChunk(ctx, link, i, cache.SinkInto(data[start:end], link, i)); err != nil {
+		if err := r.fetchChunk(ctx, link, i, cache.SinkInto(data[start:end], link, i)); err != nil {
 			return nil, err
 		}
 	}
-	if link.Offset == 0 && (c.set.feeds.fed(c.repo) || (isLog(link) && c.hasSeed())) {
-		c.set.recent.put(link.Key, data)
+	if link.Offset == 0 && (r.set.feeds.fed(r.repo) || (isLog(link) && r.hasSeed())) {
+		r.set.recent.put(link.Key, data)
 	}
 	return data, nil
 }
 
 // fetchChunk asks a peer, if there is a likely one, and then the bucket.
-func (c *Replica) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cache.Sink) error {
-	s := c.set
+func (r *Replica) fetchChunk(ctx context.Context, link bucket.Link, i int, dst cache.Sink) error {
+	s := r.set
 	start, end := link.Chunk(i)
-	if c.askPeers(ctx, link, i, dst) {
+	if r.askPeers(ctx, link, i, dst) {
 		s.metrics.fromPeers.Add(float64(end - start))
 		return nil
 	}
-	leave, err := c.awaitTurn(ctx, link)
+	leave, err := r.awaitTurn(ctx, link)
 	if err != nil {
 		return err
 	}
@@ -78,16 +78,16 @@ func (c *Replica) fetchChunk(ctx context.Context, link bucket.Link, i int, dst c
 
 // awaitTurn bounds the small packs that a warm replica reads from the bucket at once.
 // After a burst of pushes, every replica may turn to it for dozens of them.
-func (c *Replica) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
-	c.mu.Lock()
-	warm := c.warm
-	c.mu.Unlock()
+func (r *Replica) awaitTurn(ctx context.Context, link bucket.Link) (leave func(), err error) {
+	r.mu.Lock()
+	warm := r.warm
+	r.mu.Unlock()
 	if !warm || len(link.Sums) > 1 || !is(link, wal.KindPack) {
 		return func() {}, nil
 	}
 	select {
-	case c.packReads <- struct{}{}:
-		return func() { <-c.packReads }, nil
+	case r.packReads <- struct{}{}:
+		return func() { <-r.packReads }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -95,17 +95,17 @@ func (c *Replica) awaitTurn(ctx context.Context, link bucket.Link) (leave func()
 
 // askPeers reports whether a peer has filled dst. It tries a second if the first
 // one's failure changes who is likeliest, as when a parent has died.
-func (c *Replica) askPeers(ctx context.Context, link bucket.Link, i int, dst cache.Sink) bool {
-	first, ok := c.route(link, i)
+func (r *Replica) askPeers(ctx context.Context, link bucket.Link, i int, dst cache.Sink) bool {
+	first, ok := r.route(link, i)
 	if !ok {
 		return false
 	}
-	err := c.askPeer(ctx, first, dst)
+	err := r.askPeer(ctx, first, dst)
 	if !errors.Is(err, cluster.ErrUnreachable) || errors.Is(err, context.DeadlineExceeded) {
 		return err == nil
 	}
-	second, ok := c.route(link, i)
-	return ok && second.peer != first.peer && c.askPeer(ctx, second, dst) == nil
+	second, ok := r.route(link, i)
+	return ok && second.peer != first.peer && r.askPeer(ctx, second, dst) == nil
 }
 
 type chunkRequest struct {
@@ -123,20 +123,20 @@ type chunkRequest struct {
 	Pace int64
 }
 
-func (c *Replica) askPeer(ctx context.Context, r route, dst cache.Sink) error {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+func (r *Replica) askPeer(ctx context.Context, via route, dst cache.Sink) error {
+	ctx, cancel := context.WithTimeout(ctx, via.timeout)
 	defer cancel()
-	if r.timeout > waitedTimeout {
-		go c.giveUpIfAwaited(ctx, r, cancel)
+	if via.timeout > waitedTimeout {
+		go r.giveUpIfAwaited(ctx, via, cancel)
 	}
-	if r.promoted != nil {
-		defer context.AfterFunc(r.promoted, cancel)()
+	if via.promoted != nil {
+		defer context.AfterFunc(via.promoted, cancel)()
 	}
-	request, err := json.Marshal(r.chunkRequest)
+	request, err := json.Marshal(via.chunkRequest)
 	if err != nil {
 		return err
 	}
-	answer, err := c.set.config.Peers.Stream(ctx, r.peer, chunkCall, request)
+	answer, err := r.set.config.Peers.Stream(ctx, via.peer, chunkCall, request)
 	if err == nil {
 		defer answer.Close()
 		if err = dst.Stream(answer); err == nil {
@@ -144,7 +144,7 @@ func (c *Replica) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		c.tooSlow(r)
+		r.tooSlow(via)
 		return ctx.Err()
 	}
 	return err
@@ -152,52 +152,52 @@ func (c *Replica) askPeer(ctx context.Context, r route, dst cache.Sink) error {
 
 // serveChunk hands a peer a chunk of a file, if it is here or about to be.
 func (s *Set) serveChunk(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error {
-	var r chunkRequest
-	if err := json.Unmarshal(body, &r); err != nil {
+	var request chunkRequest
+	if err := json.Unmarshal(body, &request); err != nil {
 		return err
 	}
-	if r.Offset < 0 || r.Size <= 0 || r.Chunk < 0 {
+	if request.Offset < 0 || request.Size <= 0 || request.Chunk < 0 {
 		return errors.New("malformed chunk request")
 	}
-	if r.Seeded {
+	if request.Seeded {
 		defer s.seeded.renew(from)
 	}
-	link := bucket.Link{Key: r.Key, Offset: r.Offset, Size: r.Size}
-	c := s.peek(r.Repo)
-	if c != nil && r.Expect && r.Offset == 0 && is(link, wal.KindPack) {
-		c.fillFor(r.Key)
+	link := bucket.Link{Key: request.Key, Offset: request.Offset, Size: request.Size}
+	r := s.peek(request.Repo)
+	if r != nil && request.Expect && request.Offset == 0 && is(link, wal.KindPack) {
+		r.fillFor(request.Key)
 	}
 	for deadline := time.Now().Add(expectTime); ; {
 		data, ok := s.recent.get(link)
-		if !ok && c != nil {
-			data, ok = c.smallFile(link)
+		if !ok && r != nil {
+			data, ok = r.smallFile(link)
 		}
-		if ok && r.Size <= bucket.ChunkBytes {
+		if ok && request.Size <= bucket.ChunkBytes {
 			_, err := w.Write(data)
 			return err
 		}
-		if data, release, ok := s.config.Cache.Chunk(ctx, r.Key, r.Offset, r.Chunk); ok {
+		if data, release, ok := s.config.Cache.Chunk(ctx, request.Key, request.Offset, request.Chunk); ok {
 			defer release()
-			if r.Pace != 0 {
-				return s.pacer.write(ctx, w, data, max(r.Pace, minPaceBytesPerSecond))
+			if request.Pace != 0 {
+				return s.pacer.write(ctx, w, data, max(request.Pace, minPaceBytesPerSecond))
 			}
 			_, err := w.Write(data)
 			return err
 		}
-		if r.Expect {
-			s.Hinted(string(r.Repo), math.MaxUint64) // The child may have heard what this replica missed.
+		if request.Expect {
+			s.Hinted(string(request.Repo), math.MaxUint64) // The child may have heard what this replica missed.
 		}
-		if c == nil || !r.Expect || time.Now().After(deadline) || !clock.Sleep(ctx, expectGap) {
+		if r == nil || !request.Expect || time.Now().After(deadline) || !clock.Sleep(ctx, expectGap) {
 			return errNotHere
 		}
 	}
 }
 
 // smallFile returns a pack or table that the replica keeps in memory, or a partial pack.
-func (c *Replica) smallFile(link bucket.Link) ([]byte, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, p := range slices.Backward(c.listed) {
+func (r *Replica) smallFile(link bucket.Link) ([]byte, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range slices.Backward(r.listed) {
 		switch start := link.Offset - p.link.Offset; {
 		case p.file == nil || p.link.Key != link.Key || start < 0 || start+link.Size != p.link.Size:
 		case p.mapped == nil:
@@ -206,7 +206,7 @@ func (c *Replica) smallFile(link bucket.Link) ([]byte, bool) {
 			return p.mapped.Copy(start)
 		}
 	}
-	for _, t := range c.tables {
+	for _, t := range r.tables {
 		if t.name == link.Name() {
 			return t.data, t.mapped == nil
 		}

@@ -67,15 +67,15 @@ func (f localFile) discard() {
 }
 
 // load brings the bytes of a link here. The caller must release them.
-func (c *Replica) load(ctx context.Context, link bucket.Link) (localFile, error) {
-	s := c.set
+func (r *Replica) load(ctx context.Context, link bucket.Link) (localFile, error) {
+	s := r.set
 	if !link.Valid() {
 		return localFile{}, fmt.Errorf("malformed link to %q", link.Key)
 	}
 	if link.Size > smallFileBytes {
-		file, err := s.config.Cache.Get(ctx, link, c.fetchChunk)
-		for errors.Is(err, cache.ErrFull) && s.evictOldest(c) {
-			file, err = s.config.Cache.Get(ctx, link, c.fetchChunk)
+		file, err := s.config.Cache.Get(ctx, link, r.fetchChunk)
+		for errors.Is(err, cache.ErrFull) && s.evictOldest(r) {
+			file, err = s.config.Cache.Get(ctx, link, r.fetchChunk)
 		}
 		if err == nil {
 			return onDisk(link, file), nil
@@ -84,7 +84,7 @@ func (c *Replica) load(ctx context.Context, link bucket.Link) (localFile, error)
 			return localFile{}, err
 		}
 	}
-	data, err := c.Fetch(ctx, link)
+	data, err := r.Fetch(ctx, link)
 	if err != nil {
 		return localFile{}, err
 	}
@@ -93,7 +93,7 @@ func (c *Replica) load(ctx context.Context, link bucket.Link) (localFile, error)
 
 // Upload stores a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be downloaded again.
-func (c *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+func (r *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	var (
 		data  = content.Bytes()
 		file  *cache.File
@@ -101,12 +101,12 @@ func (c *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch
 	)
 	local.Go(func() {
 		if link.Size <= smallFileBytes {
-			c.set.recent.put(link.Key, bytes.Clone(data))
+			r.set.recent.put(link.Key, bytes.Clone(data))
 			return
 		}
-		file, _ = c.set.config.Cache.Put(link, data) // Failing costs only a download.
+		file, _ = r.set.config.Cache.Put(link, data) // Failing costs only a download.
 	})
-	err := c.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
+	err := r.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
 	local.Wait()
 	if err == nil {
 		// The bucket was sent checked bytes, but the caller may have used the mapping too.
@@ -114,10 +114,10 @@ func (c *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch
 	}
 	if file != nil {
 		defer file.Release()
-		c.mu.Lock()
-		defer c.mu.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		if err == nil {
-			c.keepAWhileLocked(onDisk(link, file))
+			r.keepAWhileLocked(onDisk(link, file))
 		}
 	}
 	return err
@@ -129,15 +129,15 @@ type keptFile struct {
 }
 
 // keepAWhileLocked holds a file for keepTime.
-func (c *Replica) keepAWhileLocked(f localFile) {
-	if c.ctx.Err() == nil {
+func (r *Replica) keepAWhileLocked(f localFile) {
+	if r.ctx.Err() == nil {
 		f.retain()
-		c.kept = append(c.kept, keptFile{f, time.Now()})
+		r.kept = append(r.kept, keptFile{f, time.Now()})
 	}
 }
 
-func (c *Replica) releaseKeptLocked(age time.Duration) {
-	c.kept = slices.DeleteFunc(c.kept, func(f keptFile) bool {
+func (r *Replica) releaseKeptLocked(age time.Duration) {
+	r.kept = slices.DeleteFunc(r.kept, func(f keptFile) bool {
 		old := time.Since(f.since) >= age
 		if old {
 			f.release()

@@ -54,51 +54,51 @@ type following struct {
 }
 
 // noteActivityLocked counts a new head.
-func (c *Replica) noteActivityLocked() {
-	if time.Since(c.lastActivity) > quietTime {
-		c.heads = 0
+func (r *Replica) noteActivityLocked() {
+	if time.Since(r.lastActivity) > quietTime {
+		r.heads = 0
 	}
-	c.lastActivity = time.Now()
-	c.heads++
-	if c.heads == busyHeads {
-		c.updateFeedLocked()
+	r.lastActivity = time.Now()
+	r.heads++
+	if r.heads == busyHeads {
+		r.updateFeedLocked()
 	}
 }
 
 // updateFeedLocked keeps the replica in its place in the tree.
-func (c *Replica) updateFeedLocked() {
-	if c.current == nil {
+func (r *Replica) updateFeedLocked() {
+	if r.current == nil {
 		return
 	}
-	busy := c.heads >= busyHeads && time.Since(c.lastActivity) < quietTime
-	if !c.warm {
-		c.warm = c.downloading && c.covers(c.current.state.Base+1)
+	busy := r.heads >= busyHeads && time.Since(r.lastActivity) < quietTime
+	if !r.warm {
+		r.warm = r.downloading && r.covers(r.current.state.Base+1)
 	}
-	c.costly.Store(busy || sizeOf(c.current.state, largeBytes) >= largeBytes)
-	c.advertiseLocked(c.warm && c.costly.Load())
+	r.costly.Store(busy || sizeOf(r.current.state, largeBytes) >= largeBytes)
+	r.advertiseLocked(r.warm && r.costly.Load())
 	var parent cluster.Member
 	if busy {
-		parent = c.findParent(feedFanout, c.parent)
+		parent = r.findParent(feedFanout, r.parent)
 	}
-	if parent == c.parent {
+	if parent == r.parent {
 		return
 	}
-	if c.stopFeed != nil {
-		c.stopFeed()
+	if r.stopFeed != nil {
+		r.stopFeed()
 	}
-	c.parent, c.stopFeed = parent, nil
+	r.parent, r.stopFeed = parent, nil
 	if parent.Name == "" {
 		return
 	}
 	var ctx context.Context
-	ctx, c.stopFeed = context.WithCancel(c.ctx)
-	c.spawnLocked(func() {
+	ctx, r.stopFeed = context.WithCancel(r.ctx)
+	r.spawnLocked(func() {
 		for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
-			err := c.set.readFeed(ctx, c.repo, parent)
-			c.set.config.Log.Debug("feed ended", "repo", c.repo, "parent", parent.Name, "error", err)
-			c.mu.Lock()
-			c.updateFeedLocked() // A parent that has died has left the ranking by now.
-			c.mu.Unlock()
+			err := r.set.readFeed(ctx, r.repo, parent)
+			r.set.config.Log.Debug("feed ended", "repo", r.repo, "parent", parent.Name, "error", err)
+			r.mu.Lock()
+			r.updateFeedLocked() // A parent that has died has left the ranking by now.
+			r.mu.Unlock()
 		}
 	})
 }
@@ -118,24 +118,24 @@ func sizeOf(state *wal.State, enough int64) (bytes int64) {
 	return bytes
 }
 
-func (c *Replica) advertiseLocked(advertised bool) {
-	if advertised != c.advertised {
-		c.advertised = advertised
-		c.set.config.Peers.SetWarm(string(c.repo), advertised)
+func (r *Replica) advertiseLocked(advertised bool) {
+	if advertised != r.advertised {
+		r.advertised = advertised
+		r.set.config.Peers.SetWarm(string(r.repo), advertised)
 	}
 }
 
 // findParent returns this server's parent, or nothing for the root. A parent
 // outranks its child, unless the child has left its own ranking.
-func (c *Replica) findParent(fanout int, present cluster.Member) cluster.Member {
-	peers := c.set.config.Peers
-	self, warmPeers := peers.Self(), peers.WarmPeers(string(c.repo))
+func (r *Replica) findParent(fanout int, present cluster.Member) cluster.Member {
+	peers := r.set.config.Peers
+	self, warmPeers := peers.Self(), peers.WarmPeers(string(r.repo))
 	isWarm := make(map[cluster.Member]bool, len(warmPeers))
 	for _, m := range warmPeers {
 		isWarm[m] = true
 	}
 	var above []cluster.Member
-	for i, m := range peers.Rank(string(c.repo)) {
+	for i, m := range peers.Rank(string(r.repo)) {
 		if m == self {
 			break
 		}

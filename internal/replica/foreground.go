@@ -21,15 +21,15 @@ const (
 	giveUpSpread = 2 * time.Second
 )
 
-func (c *Replica) otherReplicas() int64 {
-	return int64(max(0, len(c.set.config.Peers.WarmPeers(string(c.repo)))-1))
+func (r *Replica) otherReplicas() int64 {
+	return int64(max(0, len(r.set.config.Peers.WarmPeers(string(r.repo)))-1))
 }
 
 // promoteDownloadsLocked has pending packs read from the bucket, the newest first, as far
 // as this replica's share goes.
-func (c *Replica) promoteDownloadsLocked() {
-	for _, p := range slices.Backward(c.pending) {
-		if p.promote != nil && p.promoted.Err() == nil && c.foreground.spend(p.link.Size*c.otherReplicas()) {
+func (r *Replica) promoteDownloadsLocked() {
+	for _, p := range slices.Backward(r.pending) {
+		if p.promote != nil && p.promoted.Err() == nil && r.foreground.spend(p.link.Size*r.otherReplicas()) {
 			p.promote()
 		}
 	}
@@ -48,8 +48,8 @@ func (a *foregroundBudget) spend(bytes int64) bool {
 }
 
 // parentTimeout returns how long a parent may keep a request waiting.
-func (c *Replica) parentTimeout() time.Duration {
-	if c.otherReplicas() > manyReplicas {
+func (r *Replica) parentTimeout() time.Duration {
+	if r.otherReplicas() > manyReplicas {
 		return waitedTimeout + random.Below(giveUpSpread)
 	}
 	return waitedTimeout

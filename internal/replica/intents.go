@@ -21,18 +21,18 @@ const (
 //
 // It returns at once, and goes on trying through an outage. An intent that it misses is
 // revoked by a collection once it is old.
-func (c *Replica) Withdraw(keys []string) {
+func (r *Replica) Withdraw(keys []string) {
 	if len(keys) == 0 {
 		return
 	}
-	c.set.Open(c.repo) // The replica must not be evicted meanwhile.
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.spawnLocked(func() {
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(c.ctx, withdrawTimeout)
+	r.set.Open(r.repo) // The replica must not be evicted meanwhile.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spawnLocked(func() {
+		defer r.Close()
+		ctx, cancel := context.WithTimeout(r.ctx, withdrawTimeout)
 		defer cancel()
-		for c.revoke(ctx, keys) != nil {
+		for r.revoke(ctx, keys) != nil {
 			if !clock.Sleep(ctx, withdrawGap) {
 				return
 			}
@@ -40,8 +40,8 @@ func (c *Replica) Withdraw(keys []string) {
 	})
 }
 
-func (c *Replica) revoke(ctx context.Context, keys []string) error {
-	snap, err := c.Confirm(ctx)
+func (r *Replica) revoke(ctx context.Context, keys []string) error {
+	snap, err := r.Confirm(ctx)
 	if err != nil {
 		return err
 	}
@@ -49,6 +49,6 @@ func (c *Replica) revoke(ctx context.Context, keys []string) error {
 	if !slices.ContainsFunc(keys, snap.Intends) {
 		return nil
 	}
-	_, err = c.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
+	_, err = r.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
 	return err
 }

@@ -53,28 +53,28 @@ type rangeReads struct {
 // skipsLargeBlobsLocked reports whether the replica should take only the partial pack. A
 // server that reaches no peer does too, or each such server would take every pack from the
 // bucket.
-func (c *Replica) skipsLargeBlobsLocked(p *wal.Pack) bool {
+func (r *Replica) skipsLargeBlobsLocked(p *wal.Pack) bool {
 	uploadedHere := func(f keptFile) bool { return f.name == p.Link.Name() }
-	if p.Partial.IsZero() || slices.ContainsFunc(c.kept, uploadedHere) {
+	if p.Partial.IsZero() || slices.ContainsFunc(r.kept, uploadedHere) {
 		return false
 	}
-	peers, full := c.set.config.Peers, c.set.config.FullReplicas
-	warmPeers := peers.WarmPeers(string(c.repo))
+	peers, full := r.set.config.Peers, r.set.config.FullReplicas
+	warmPeers := peers.WarmPeers(string(r.repo))
 	othersAreFull := len(warmPeers) >= full && !slices.Contains(warmPeers[:full], peers.Self())
-	return othersAreFull || (peers.Isolated() && c.heads >= busyHeads)
+	return othersAreFull || (peers.Isolated() && r.heads >= busyHeads)
 }
 
 // readAbsent returns an entry that the partial pack of p lacks.
-func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
-	if e, ok := c.copyEntry(o); ok {
+func (r *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
+	if e, ok := r.copyEntry(o); ok {
 		return e, nil
 	}
-	raw, err := c.readEntry(p, o)
+	raw, err := r.readEntry(p, o)
 	if errors.Is(err, errBlobBudgetFull) {
-		raw, err = c.readFromDisk(p, o)
+		raw, err = r.readFromDisk(p, o)
 	}
 	if errors.Is(err, bucket.ErrNotFound) {
-		return c.readFromSuccessor(o)
+		return r.readFromSuccessor(o)
 	}
 	if err != nil {
 		return pack.Entry{}, err
@@ -83,8 +83,8 @@ func (c *Replica) readAbsent(p *localPack, o pack.Object) (pack.Entry, error) {
 }
 
 // copyEntry finds a blob in the packs that have come since the caller's snapshot.
-func (c *Replica) copyEntry(o pack.Object) (pack.Entry, bool) {
-	s, ok := c.present()
+func (r *Replica) copyEntry(o pack.Object) (pack.Entry, bool) {
+	s, ok := r.present()
 	if !ok {
 		return pack.Entry{}, false
 	}
@@ -93,31 +93,31 @@ func (c *Replica) copyEntry(o pack.Object) (pack.Entry, bool) {
 	if !found || form.IsAbsent() {
 		return pack.Entry{}, false
 	}
-	e, err := c.copyWhole(s.current.all, form)
+	e, err := r.copyWhole(s.current.all, form)
 	return e, err == nil
 }
 
 // readFromSuccessor finds a blob whose pack has been replaced and swept under a slow
 // request. It is still stored somewhere, unless it was garbage.
-func (c *Replica) readFromSuccessor(o pack.Object) (e pack.Entry, err error) {
-	err = c.findCurrent(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
+func (r *Replica) readFromSuccessor(o pack.Object) (e pack.Entry, err error) {
+	err = r.findCurrent(o.ID, func(objects *pack.Set, form pack.Object) (err error) {
 		if form.File == o.File {
 			return fmt.Errorf("the bucket has lost the pack of %v", o.ID)
 		}
-		e, err = c.copyWhole(objects, form)
+		e, err = r.copyWhole(objects, form)
 		return err
 	})
 	return e, err
 }
 
 // findCurrent calls use with an object as the present packs store it.
-func (c *Replica) findCurrent(id git.ID, use func(*pack.Set, pack.Object) error) error {
-	s, err := c.Confirm(c.ctx)
+func (r *Replica) findCurrent(id git.ID, use func(*pack.Set, pack.Object) error) error {
+	s, err := r.Confirm(r.ctx)
 	if err != nil {
 		return err
 	}
 	defer s.Release()
-	objects, err := s.Objects(c.ctx).Complete()
+	objects, err := s.Objects(r.ctx).Complete()
 	if err != nil {
 		return err
 	}
@@ -126,13 +126,13 @@ func (c *Replica) findCurrent(id git.ID, use func(*pack.Set, pack.Object) error)
 	case err != nil:
 		return err
 	case !found:
-		return &pack.CollectedError{ID: id, Reread: c.reread}
+		return &pack.CollectedError{ID: id, Reread: r.reread}
 	}
 	return use(objects, form)
 }
 
-func (c *Replica) reread(id git.ID) (body []byte, err error) {
-	err = c.findCurrent(id, func(objects *pack.Set, form pack.Object) (err error) {
+func (r *Replica) reread(id git.ID) (body []byte, err error) {
+	err = r.findCurrent(id, func(objects *pack.Set, form pack.Object) (err error) {
 		body, err = objects.Body(form)
 		return err
 	})
@@ -140,11 +140,11 @@ func (c *Replica) reread(id git.ID) (body []byte, err error) {
 }
 
 // copyWhole returns an entry that outlives its pack.
-func (c *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
+func (r *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
 	if o.IsAbsent() {
 		return o.Entry()
 	}
-	_, err = c.set.rangeReads.blobBudget.load(c.ctx, o.Length, func() (_ []byte, err error) {
+	_, err = r.set.rangeReads.blobBudget.load(r.ctx, o.Length, func() (_ []byte, err error) {
 		e, err = objects.Whole(o)
 		return e.Raw, err
 	})
@@ -153,14 +153,14 @@ func (c *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err
 
 // readEntry returns the bytes of an absent entry. Requests that want it at about
 // the same time share one read.
-func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
-	h := &c.set.rangeReads
+func (r *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
+	h := &r.set.rangeReads
 	name := p.partial.whole.Name() + "#" + strconv.Itoa(int(o.Row))
 	raw, err, _ := h.shared.Do(name, func() (any, error) {
 		if raw, ok := h.recent.get(bucket.Link{Key: name, Size: o.Length}); ok {
 			return raw, nil
 		}
-		raw, err := h.blobBudget.load(c.ctx, o.Length, func() ([]byte, error) { return c.readFromBucket(p.partial.whole, o) })
+		raw, err := h.blobBudget.load(r.ctx, o.Length, func() ([]byte, error) { return r.readFromBucket(p.partial.whole, o) })
 		if err != nil {
 			return raw, fmt.Errorf("read blob %v: %w", o.ID, err)
 		}
@@ -169,9 +169,9 @@ func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 		}
 		h.recent.put(name, raw)
 		if p.partial.rangeReadBytes.Add(o.Length) >= passesBeforeDownload*p.partial.whole.Size {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.startFillingLocked(p)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.startFillingLocked(p)
 		}
 		return raw, nil
 	})
@@ -180,25 +180,25 @@ func (c *Replica) readEntry(p *localPack, o pack.Object) ([]byte, error) {
 
 // readFromDisk downloads the whole pack, as a full replica would have, and returns an
 // entry that takes no memory. So slow clients that fill the budget only delay others.
-func (c *Replica) readFromDisk(p *localPack, o pack.Object) ([]byte, error) {
-	ctx, stop := c.set.storage.Wait(c.ctx)
+func (r *Replica) readFromDisk(p *localPack, o pack.Object) ([]byte, error) {
+	ctx, stop := r.set.storage.Wait(r.ctx)
 	defer stop()
-	whole, err := c.load(ctx, p.partial.whole)
+	whole, err := r.load(ctx, p.partial.whole)
 	if err != nil {
 		return nil, err
 	}
 	// Whoever reads the entry has the partial pack, which the whole one now replaces.
 	runtime.AddCleanup(o.File, localFile.release, whole)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.startFillingLocked(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.startFillingLocked(p)
 	return whole.data[o.Offset : o.Offset+o.Length], nil
 }
 
 // readFromBucket outlasts a brief failure, since half an answer may have been sent.
-func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
-	s := c.set
-	ctx, stop := s.storage.Wait(c.ctx)
+func (r *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, error) {
+	s := r.set
+	ctx, stop := s.storage.Wait(r.ctx)
 	defer stop()
 	select {
 	case s.rangeReads.turns <- struct{}{}:
@@ -222,7 +222,7 @@ func (c *Replica) readFromBucket(whole bucket.Link, o pack.Object) ([]byte, erro
 }
 
 // prefetchLargeBlobs starts to read the large blobs of a push that is about to be fetched.
-func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
+func (r *Replica) prefetchLargeBlobs(tip pack.Object) {
 	if tip.Type != git.TypeCommit {
 		return // It may lie in a pack with a gigabyte of them.
 	}
@@ -230,9 +230,9 @@ func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
 	if len(absent) == 0 {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.spawnLocked(func() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spawnLocked(func() {
 		for _, o := range absent {
 			if _, err := o.Entry(); err != nil {
 				return // The request itself will report the error.
@@ -243,8 +243,8 @@ func (c *Replica) prefetchLargeBlobs(tip pack.Object) {
 
 // partialPackLocked returns the listed pack with the given key, if it is here as a
 // partial pack.
-func (c *Replica) partialPackLocked(key string) *localPack {
-	for _, p := range slices.Backward(c.listed) {
+func (r *Replica) partialPackLocked(key string) *localPack {
+	for _, p := range slices.Backward(r.listed) {
 		if p.partial != nil && p.file != nil && p.link.Key == key {
 			return p
 		}
@@ -254,48 +254,48 @@ func (c *Replica) partialPackLocked(key string) *localPack {
 
 // fillFor downloads a pack for a child that is waiting for it. So a pack that many
 // replicas turn out to need comes down the tree, and not from the bucket to each.
-func (c *Replica) fillFor(key string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if p := c.partialPackLocked(key); p != nil {
-		c.startFillingLocked(p)
+func (r *Replica) fillFor(key string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.partialPackLocked(key); p != nil {
+		r.startFillingLocked(p)
 	}
 }
 
 // startFillingLocked downloads the whole of a pack, to take its partial pack's place. Nobody
 // waits for that, so after a failure the range reads are just counted anew.
-func (c *Replica) startFillingLocked(p *localPack) {
-	if p.partial.filling || !slices.Contains(c.listed, p) {
+func (r *Replica) startFillingLocked(p *localPack) {
+	if p.partial.filling || !slices.Contains(r.listed, p) {
 		return
 	}
 	p.partial.filling = true
 	var ctx context.Context
-	ctx, p.stopDownload = context.WithCancel(bucket.InBackground(c.ctx))
-	c.spawnLocked(func() {
+	ctx, p.stopDownload = context.WithCancel(bucket.InBackground(r.ctx))
+	r.spawnLocked(func() {
 		whole := &localPack{link: p.partial.whole}
-		mapped, err := c.set.config.Cache.Get(ctx, whole.link, c.fetchChunk)
+		mapped, err := r.set.config.Cache.Get(ctx, whole.link, r.fetchChunk)
 		if err == nil {
 			whole.localFile = onDisk(whole.link, mapped)
-			whole.file, err = c.open(whole, whole.localFile)
+			whole.file, err = r.open(whole, whole.localFile)
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		p.stopDownload()
 		p.partial.filling = false
 		p.partial.rangeReadBytes.Store(0)
 		if err == nil {
-			c.filledLocked(p, whole)
+			r.filledLocked(p, whole)
 		}
 	})
 }
 
 // filledLocked puts a whole pack in the place of its partial pack.
-func (c *Replica) filledLocked(p, whole *localPack) {
-	i := slices.Index(c.listed, p)
+func (r *Replica) filledLocked(p, whole *localPack) {
+	i := slices.Index(r.listed, p)
 	if i < 0 {
 		whole.release()
 		return
 	}
-	c.replacePackLocked(i, whole)
-	c.republishLocked()
+	r.replacePackLocked(i, whole)
+	r.republishLocked()
 }

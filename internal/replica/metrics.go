@@ -28,12 +28,12 @@ func newMetrics(s *Set) metrics {
 	gauge("kedge_cache_bytes", "Files that replicas keep on disk.", s.config.Cache.Usage)
 	largest := func(measure func(*readState) int) func() int64 {
 		return func() (most int64) {
-			for _, c := range s.all() {
-				c.mu.Lock()
-				if c.current != nil {
-					most = max(most, int64(measure(c.current)))
+			for _, r := range s.all() {
+				r.mu.Lock()
+				if r.current != nil {
+					most = max(most, int64(measure(r.current)))
 				}
-				c.mu.Unlock()
+				r.mu.Unlock()
 			}
 			return most
 		}

@@ -29,14 +29,14 @@ const (
 // share machines, disks and switches, and together would take it at gigabytes a
 // second. Each level of the tree has twice as many as the one above, so it gets half
 // the pace, and all of them take the pack in one low, even stream.
-func (c *Replica) backgroundPaceLocked() int64 {
-	peers := c.set.config.Peers
-	warmPeers := peers.WarmPeers(string(c.repo))
+func (r *Replica) backgroundPaceLocked() int64 {
+	peers := r.set.config.Peers
+	warmPeers := peers.WarmPeers(string(r.repo))
 	place := slices.Index(warmPeers, peers.Self())
-	if len(warmPeers) <= manyReplicas || place <= 0 || c.packWaiters.Load() > 0 {
+	if len(warmPeers) <= manyReplicas || place <= 0 || r.packWaiters.Load() > 0 {
 		return backgroundBytesPerSecond
 	}
-	return min(backgroundBytesPerSecond, lastPace(int64(c.missingBytes()))*int64(len(warmPeers))/int64(place))
+	return min(backgroundBytesPerSecond, lastPace(int64(r.missingBytes()))*int64(len(warmPeers))/int64(place))
 }
 
 func lastPace(missingBytes int64) int64 {
@@ -45,8 +45,8 @@ func lastPace(missingBytes int64) int64 {
 
 // DistributionLag returns how much longer a repack's output takes to reach every replica
 // when there are many. The upper levels of the tree take as long in all as the last.
-func (c *Replica) DistributionLag(bytes int64) time.Duration {
-	if c.otherReplicas() < manyReplicas {
+func (r *Replica) DistributionLag(bytes int64) time.Duration {
+	if r.otherReplicas() < manyReplicas {
 		return 0
 	}
 	return 2 * timeAt(packFanout*bytes, lastPace(bytes))

@@ -108,89 +108,89 @@ type localFiles struct {
 }
 
 // listPacksLocked brings the local files in step with a state.
-func (c *Replica) listPacksLocked(state *wal.State, inline map[string][]byte) {
-	old := c.of
-	c.of = state
+func (r *Replica) listPacksLocked(state *wal.State, inline map[string][]byte) {
+	old := r.of
+	r.of = state
 	if old != nil && !state.Continues(old) {
 		old = nil // The local packs may be of another log, so none can stand in for a listed one.
 	}
 	if old != nil && old.Generation == state.Generation && old.Born == state.Born &&
 		len(old.Packs) <= len(state.Packs) && slices.Equal(old.Packs, state.Packs[:len(old.Packs)]) {
-		c.appendPacksLocked(state.Packs[len(old.Packs):], old.Position, inline)
+		r.appendPacksLocked(state.Packs[len(old.Packs):], old.Position, inline)
 	} else {
-		c.relistPacksLocked(old, inline)
+		r.relistPacksLocked(old, inline)
 	}
-	if len(c.superseded) > 0 && !slices.ContainsFunc(c.pending, (*localPack).mayReplace) {
-		c.dropSupersededLocked()
+	if len(r.superseded) > 0 && !slices.ContainsFunc(r.pending, (*localPack).mayReplace) {
+		r.dropSupersededLocked()
 	}
-	c.updateSetsLocked()
-	if c.downloading {
-		c.downloadPendingLocked()
+	r.updateSetsLocked()
+	if r.downloading {
+		r.downloadPendingLocked()
 	}
 }
 
 // appendPacksLocked is the path that nearly every batch of pushes takes. Its cost does
 // not depend on how many packs there are.
-func (c *Replica) appendPacksLocked(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
+func (r *Replica) appendPacksLocked(packs []*wal.Pack, after wal.Position, inline map[string][]byte) {
 	for _, listed := range packs {
-		p := c.newPackLocked(listed, inline)
+		p := r.newPackLocked(listed, inline)
 		p.after = after
-		c.listed = append(c.listed, p)
+		r.listed = append(r.listed, p)
 		if p.file != nil {
-			c.added = append(c.added, p.file)
+			r.added = append(r.added, p.file)
 		} else {
-			c.pending = append(slices.Clip(c.pending), p)
+			r.pending = append(slices.Clip(r.pending), p)
 		}
 	}
 }
 
 // relistPacksLocked follows a repack, a collection or a restore.
-func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
+func (r *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 	var fresh []*localPack
-	local := slices.Concat(c.listed, c.superseded)
+	local := slices.Concat(r.listed, r.superseded)
 	unlisted := make(map[string]*localPack, len(local))
 	for _, p := range local {
 		unlisted[p.name] = p
 	}
-	c.listed, c.pending, c.superseded = nil, nil, nil
-	for _, listed := range c.of.Packs {
+	r.listed, r.pending, r.superseded = nil, nil, nil
+	for _, listed := range r.of.Packs {
 		name := listed.Link.Name()
 		p := unlisted[name]
 		delete(unlisted, name)
 		if p == nil {
-			p = c.newPackLocked(listed, inline)
+			p = r.newPackLocked(listed, inline)
 			fresh = append(fresh, p)
 		}
 		if old == nil {
 			p.after = 0
 		}
-		p.liveIn, p.condemned = c.of.Generation, listed.Condemned
-		c.listed = append(c.listed, p)
+		p.liveIn, p.condemned = r.of.Generation, listed.Condemned
+		r.listed = append(r.listed, p)
 		if p.file == nil {
-			c.pending = append(c.pending, p)
+			r.pending = append(r.pending, p)
 		}
 	}
 	for _, p := range local {
 		arrivesSoon := p.promote != nil && p.pushed
-		sameRepository := old != nil && old.Born == c.of.Born
+		sameRepository := old != nil && old.Born == r.of.Born
 		switch {
 		case unlisted[p.name] == nil:
 		case !sameRepository, p.file == nil && !arrivesSoon:
-			c.dropPackLocked(p)
+			r.dropPackLocked(p)
 		default:
-			c.superseded = append(c.superseded, p)
+			r.superseded = append(r.superseded, p)
 			if p.file == nil {
 				// A push that is nearly here will come long before what replaces it.
-				c.pending = append(c.pending, p)
+				r.pending = append(r.pending, p)
 			}
-			if p.successors == nil && old.Generation == c.of.Generation {
+			if p.successors == nil && old.Generation == r.of.Generation {
 				p.successors = fresh
 			}
 		}
 	}
-	if old != nil && old.Generation != c.of.Generation {
-		c.renewSupersededLocked(old.Generation)
-		for _, p := range c.pending {
+	if old != nil && old.Generation != r.of.Generation {
+		r.renewSupersededLocked(old.Generation)
+		for _, p := range r.pending {
 			p.staged = false
 		}
 	} else if old != nil && len(unlisted) == 0 {
@@ -198,30 +198,30 @@ func (c *Replica) relistPacksLocked(old *wal.State, inline map[string][]byte) {
 			p.staged = !p.pushed
 		}
 	}
-	c.dropSupersededIfLocked(func(p *localPack) bool { return p.condemned || p.liveIn != c.of.Generation })
-	c.setsChanged = true
+	r.dropSupersededIfLocked(func(p *localPack) bool { return p.condemned || p.liveIn != r.of.Generation })
+	r.setsChanged = true
 }
 
 // renewSupersededLocked keeps, in a new generation, the superseded packs whose successors
 // are all live. Otherwise every push would wait for a download whenever a generation
 // closes.
-func (c *Replica) renewSupersededLocked(from wal.Generation) {
-	lost := func(successor *localPack) bool { return successor.condemned || successor.liveIn != c.of.Generation }
-	for _, p := range c.superseded {
+func (r *Replica) renewSupersededLocked(from wal.Generation) {
+	lost := func(successor *localPack) bool { return successor.condemned || successor.liveIn != r.of.Generation }
+	for _, p := range r.superseded {
 		if p.liveIn == from && len(p.successors) > 0 && !slices.ContainsFunc(p.successors, lost) {
-			p.liveIn = c.of.Generation
+			p.liveIn = r.of.Generation
 		}
 	}
 }
 
-func (c *Replica) newPackLocked(listed *wal.Pack, inline map[string][]byte) *localPack {
-	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: c.of.Generation}
-	if c.skipsLargeBlobsLocked(listed) {
+func (r *Replica) newPackLocked(listed *wal.Pack, inline map[string][]byte) *localPack {
+	p := &localPack{localFile: localFile{name: listed.Link.Name()}, link: listed.Link, pushed: !listed.Repacked, liveIn: r.of.Generation}
+	if r.skipsLargeBlobsLocked(listed) {
 		p.link, p.partial = listed.Partial, &partial{whole: listed.Link}
 	}
 	if data, ok := inline[p.link.Name()]; ok {
-		local := c.set.inHeap(p.name, data)
-		if file, err := c.open(p, local); err == nil {
+		local := r.set.inHeap(p.name, data)
+		if file, err := r.open(p, local); err == nil {
 			p.localFile, p.file = local, file
 		}
 	}
@@ -229,9 +229,9 @@ func (c *Replica) newPackLocked(listed *wal.Pack, inline map[string][]byte) *loc
 }
 
 // open opens the bytes of a pack's link. If it fails, it releases them.
-func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err error) {
+func (r *Replica) open(p *localPack, local localFile) (file *pack.File, err error) {
 	if p.partial != nil {
-		readAbsent := func(o pack.Object) (pack.Entry, error) { return c.readAbsent(p, o) }
+		readAbsent := func(o pack.Object) (pack.Entry, error) { return r.readAbsent(p, o) }
 		file, err = pack.OpenPartial(local.data, p.partial.whole.Size, readAbsent)
 	} else {
 		file, err = pack.Open(local.data)
@@ -241,35 +241,35 @@ func (c *Replica) open(p *localPack, local localFile) (file *pack.File, err erro
 		local.discard()
 		local.release()
 	case local.mapped != nil:
-		file.Repair = func() bool { return c.repairInPlace(local.mapped) }
+		file.Repair = func() bool { return r.repairInPlace(local.mapped) }
 	}
 	return file, err
 }
 
 // updateSetsLocked extends the sets with what was added, or builds them anew.
-func (c *Replica) updateSetsLocked() {
-	all, live := c.added, c.added
-	if c.setsChanged {
-		empty := pack.NewSet(c.set.objects)
-		c.all, c.live, c.whole, c.wholePacks = empty, empty, empty, 0
-		all, live = c.sortFilesLocked()
+func (r *Replica) updateSetsLocked() {
+	all, live := r.added, r.added
+	if r.setsChanged {
+		empty := pack.NewSet(r.set.objects)
+		r.all, r.live, r.whole, r.wholePacks = empty, empty, empty, 0
+		all, live = r.sortFilesLocked()
 	}
-	c.added, c.setsChanged = nil, false
+	r.added, r.setsChanged = nil, false
 
 	var whole []*pack.File
-	for ; c.wholePacks < len(c.listed) && c.listed[c.wholePacks].file != nil; c.wholePacks++ {
-		whole = append(whole, c.listed[c.wholePacks].file)
+	for ; r.wholePacks < len(r.listed) && r.listed[r.wholePacks].file != nil; r.wholePacks++ {
+		whole = append(whole, r.listed[r.wholePacks].file)
 	}
-	c.whole = extend(c.whole, whole)
-	if len(c.pending) == 0 {
-		c.all = c.whole
+	r.whole = extend(r.whole, whole)
+	if len(r.pending) == 0 {
+		r.all = r.whole
 	} else {
-		c.all = extend(c.all, all)
+		r.all = extend(r.all, all)
 	}
-	if c.allLive {
-		c.live = c.all
+	if r.allLive {
+		r.live = r.all
 	} else {
-		c.live = extend(c.live, live)
+		r.live = extend(r.live, live)
 	}
 }
 
@@ -281,10 +281,10 @@ func extend(set *pack.Set, files []*pack.File) *pack.Set {
 }
 
 // sortFilesLocked returns the packs that are here, and those of them that are live.
-func (c *Replica) sortFilesLocked() (all, live []*pack.File) {
-	c.allLive = true
-	for _, p := range slices.Concat(c.listed, c.superseded) {
-		c.allLive = c.allLive && !p.condemned
+func (r *Replica) sortFilesLocked() (all, live []*pack.File) {
+	r.allLive = true
+	for _, p := range slices.Concat(r.listed, r.superseded) {
+		r.allLive = r.allLive && !p.condemned
 		if p.file == nil {
 			continue
 		}
@@ -297,11 +297,11 @@ func (c *Replica) sortFilesLocked() (all, live []*pack.File) {
 }
 
 // pinFilesLocked returns a pin on every mapped file that the replica holds.
-func (c *Replica) pinFilesLocked() *pin {
-	if c.current != nil && !c.filesChanged {
-		return c.current.pin.retain()
+func (r *Replica) pinFilesLocked() *pin {
+	if r.current != nil && !r.filesChanged {
+		return r.current.pin.retain()
 	}
-	c.filesChanged = false
+	r.filesChanged = false
 	p := new(pin)
 	add := func(f *cache.File) {
 		if f != nil {
@@ -309,16 +309,16 @@ func (c *Replica) pinFilesLocked() *pin {
 			p.files = append(p.files, f)
 		}
 	}
-	for _, local := range slices.Concat(c.listed, c.superseded) {
+	for _, local := range slices.Concat(r.listed, r.superseded) {
 		add(local.mapped)
 	}
-	for _, t := range c.tables {
+	for _, t := range r.tables {
 		add(t.mapped)
 	}
 	return p.retain()
 }
 
-func (c *Replica) dropPackLocked(p *localPack) {
+func (r *Replica) dropPackLocked(p *localPack) {
 	p.dropped = true
 	if p.stopDownload != nil {
 		p.stopDownload()
@@ -326,55 +326,55 @@ func (c *Replica) dropPackLocked(p *localPack) {
 	if p.file != nil {
 		p.release()
 	}
-	c.filesChanged, c.setsChanged = true, true
+	r.filesChanged, r.setsChanged = true, true
 }
 
-func (c *Replica) dropSupersededLocked() {
-	c.dropSupersededIfLocked(func(*localPack) bool { return true })
+func (r *Replica) dropSupersededLocked() {
+	r.dropSupersededIfLocked(func(*localPack) bool { return true })
 }
 
-func (c *Replica) dropSupersededIfLocked(should func(*localPack) bool) {
-	for _, p := range c.superseded {
+func (r *Replica) dropSupersededIfLocked(should func(*localPack) bool) {
+	for _, p := range r.superseded {
 		if should(p) {
-			c.dropPackLocked(p)
+			r.dropPackLocked(p)
 		}
 	}
 	dropped := func(p *localPack) bool { return p.dropped }
-	c.superseded = slices.DeleteFunc(slices.Clone(c.superseded), dropped)
-	c.pending = slices.DeleteFunc(slices.Clone(c.pending), dropped)
+	r.superseded = slices.DeleteFunc(slices.Clone(r.superseded), dropped)
+	r.pending = slices.DeleteFunc(slices.Clone(r.pending), dropped)
 }
 
-func (c *Replica) dropPacksLocked() {
-	c.superseded = slices.Concat(c.superseded, c.listed)
-	c.dropSupersededLocked()
-	c.objects, c.of = objects{}, nil
+func (r *Replica) dropPacksLocked() {
+	r.superseded = slices.Concat(r.superseded, r.listed)
+	r.dropSupersededLocked()
+	r.objects, r.of = objects{}, nil
 }
 
 // repairPackLocked has a damaged pack downloaded again.
-func (c *Replica) repairPackLocked(file *pack.File) {
+func (r *Replica) repairPackLocked(file *pack.File) {
 	damaged := func(p *localPack) bool { return file != nil && p.file == file }
-	if slices.ContainsFunc(c.superseded, damaged) {
-		c.dropSupersededLocked()
+	if slices.ContainsFunc(r.superseded, damaged) {
+		r.dropSupersededLocked()
 	}
-	if i := slices.IndexFunc(c.listed, damaged); i >= 0 {
-		old := c.listed[i]
+	if i := slices.IndexFunc(r.listed, damaged); i >= 0 {
+		old := r.listed[i]
 		old.discard()
-		c.keepAWhileLocked(old.localFile) // So that only its bad chunks are fetched.
-		fresh := c.newPackLocked(c.of.Packs[i], nil)
-		c.replacePackLocked(i, fresh)
-		c.pending = append(slices.Clip(c.pending), fresh)
+		r.keepAWhileLocked(old.localFile) // So that only its bad chunks are fetched.
+		fresh := r.newPackLocked(r.of.Packs[i], nil)
+		r.replacePackLocked(i, fresh)
+		r.pending = append(slices.Clip(r.pending), fresh)
 	}
-	c.republishLocked()
+	r.republishLocked()
 }
 
 // replacePackLocked has another form of a listed pack take its place.
-func (c *Replica) replacePackLocked(i int, fresh *localPack) {
-	old := c.listed[i]
-	c.dropPackLocked(old)
+func (r *Replica) replacePackLocked(i int, fresh *localPack) {
+	old := r.listed[i]
+	r.dropPackLocked(old)
 	fresh.pushed, fresh.liveIn, fresh.condemned = old.pushed, old.liveIn, old.condemned
-	c.listed = slices.Clone(c.listed)
-	c.listed[i] = fresh
-	for _, p := range c.superseded {
+	r.listed = slices.Clone(r.listed)
+	r.listed[i] = fresh
+	for _, p := range r.superseded {
 		if k := slices.Index(p.successors, old); k >= 0 {
 			p.successors[k] = fresh
 		}

@@ -41,35 +41,35 @@ var ErrUnknown = errors.New("the outcome is unknown")
 //
 // The verdict is always read from this replica's own state, which holds committed
 // entries only. By the time Propose returns, snapshots include the entry.
-func (c *Replica) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
+func (r *Replica) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Since = base.Position
-	return c.ProposeAfter(ctx, base, e, nil)
+	return r.ProposeAfter(ctx, base, e, nil)
 }
 
 // ProposeAfter is Propose for a push that must not be logged unless prepare, if it
 // is not nil, succeeds. Its record is written meanwhile. An error of prepare's is
 // returned as it is, and the push will then never be applied. The caller sets
 // the entry's Since, and may set its id.
-func (c *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
+func (r *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
 	begun := time.Now()
-	defer func() { c.set.metrics.commit.Observe(time.Since(begun).Seconds()) }()
+	defer func() { r.set.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation = base.Generation
 	named := e.ID != wal.EntryID{}
 	for range maxStamps {
-		proposal, err := c.stamp(base, e)
+		proposal, err := r.stamp(base, e)
 		if err == nil && prepare != nil {
-			c.prewrite(proposal)
+			r.prewrite(proposal)
 			// During a long upload the log may move so far that the id is void or
 			// forgotten. Nothing has been submitted, so it is safe to take another.
 			err, prepare = prepare(), nil
-			if err == nil && c.hasAged(proposal.ID) {
-				proposal, err = c.stamp(base, e)
+			if err == nil && r.hasAged(proposal.ID) {
+				proposal, err = r.stamp(base, e)
 			}
 		}
 		if err != nil {
 			return wal.Verdict{}, err
 		}
-		verdict, err = c.decide(ctx, proposal)
+		verdict, err = r.decide(ctx, proposal)
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
@@ -82,19 +82,19 @@ func (c *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry
 
 // stamp ties an entry to the log of base, and gives it its time, and an id unless
 // it has one.
-func (c *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
-	e.UnixMillis = c.set.config.Now().UnixMilli()
-	c.mu.Lock()
+func (r *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
+	e.UnixMillis = r.set.config.Now().UnixMilli()
+	r.mu.Lock()
 	if e.ID == (wal.EntryID{}) {
-		e.ID = wal.EntryID{Stamp: c.head.Index.Position, Nonce: wal.NewNonce()}
+		e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
 	}
 	// A state remembers only recent fingerprints, so the entry names the newest state that
 	// is known to continue base.
-	if c.current != nil && c.current.state.Continues(base) {
-		base = c.current.state
+	if r.current != nil && r.current.state.Continues(base) {
+		base = r.current.state
 	}
-	seen := c.seen
-	c.mu.Unlock()
+	seen := r.seen
+	r.mu.Unlock()
 	e.After = base.Fingerprint()
 	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
 		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
@@ -102,46 +102,46 @@ func (c *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	return wal.Propose(&e)
 }
 
-func (c *Replica) hasAged(id wal.EntryID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.head.Index.Position > id.Stamp+agedPositions
+func (r *Replica) hasAged(id wal.EntryID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.head.Index.Position > id.Stamp+agedPositions
 }
 
-func (c *Replica) prewrite(p wal.Proposal) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.busyLocked() && len(p.Bytes) <= maxPrewriteBytes {
-		c.spawnLocked(func() { c.set.commits.Prewrite(c.repo, p) })
+func (r *Replica) prewrite(p wal.Proposal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.busyLocked() && len(p.Bytes) <= maxPrewriteBytes {
+		r.spawnLocked(func() { r.set.commits.Prewrite(r.repo, p) })
 	}
 }
 
 // decide submits a proposal and watches the log for its verdict.
-func (c *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
+func (r *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
 	timeout := decideTimeout + time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	submitting, stopSubmitting := context.WithCancel(c.ctx)
+	submitting, stopSubmitting := context.WithCancel(r.ctx)
 	defer time.AfterFunc(submitGrace, stopSubmitting)
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	known := c.head
-	c.spawnLocked(func() { c.submit(submitting, p, known) })
-	stopPolling := c.pollLocked()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := r.head
+	r.spawnLocked(func() { r.submit(submitting, p, known) })
+	stopPolling := r.pollLocked()
 	defer stopPolling()
 	var (
 		outcome wal.Outcome
 		verdict wal.Verdict
 	)
 	decided := func() bool {
-		if c.current != nil && outcome == wal.Pending {
-			outcome, verdict = c.current.state.Outcome(p.ID)
+		if r.current != nil && outcome == wal.Pending {
+			outcome, verdict = r.current.state.Outcome(p.ID)
 		}
 		return outcome != wal.Pending
 	}
 	if !decided() {
-		if err := c.waitLocked(ctx, decided); err != nil {
+		if err := r.waitLocked(ctx, decided); err != nil {
 			return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 		}
 	}
@@ -151,35 +151,35 @@ func (c *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, erro
 	return verdict, nil
 }
 
-func (c *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
-	head, committer, err := c.set.commits.Submit(ctx, c.repo, p, known)
+func (r *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
+	head, committer, err := r.set.commits.Submit(ctx, r.repo, p, known)
 	if err != nil {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if committer != c.set.config.Peers.Self() {
-		c.committer, c.committerSeen = committer, time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if committer != r.set.config.Peers.Self() {
+		r.committer, r.committerSeen = committer, time.Now()
 	}
-	c.learnLocked(head)
+	r.learnLocked(head)
 }
 
 // pollLocked reads the index now and then until it is stopped. Stop needs the lock too.
-func (c *Replica) pollLocked() (stop func()) {
+func (r *Replica) pollLocked() (stop func()) {
 	var (
 		timer   *time.Timer
 		stopped bool
 	)
 	timer = time.AfterFunc(firstPoll, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		if stopped {
 			return
 		}
-		if time.Since(c.lastSent) >= pollGap/2 {
-			c.nextReadLocked()
+		if time.Since(r.lastSent) >= pollGap/2 {
+			r.nextReadLocked()
 		}
-		c.startAdvanceLocked()
+		r.startAdvanceLocked()
 		timer.Reset(pollGap)
 	})
 	return func() {
@@ -193,27 +193,27 @@ func (c *Replica) pollLocked() (stop func()) {
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [ErrUnknown]. That committer is the primary, and writes its own.
-func (c *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
+func (r *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
-	c.mu.Lock()
-	applied, latest := c.current, c.head
-	c.mu.Unlock()
+	r.mu.Lock()
+	applied, latest := r.current, r.head
+	r.mu.Unlock()
 	if applied == nil || !applied.state.Continues(base) {
 		return false, nil
 	}
 	// The committer can check only a recent head, and under load the replica may lag.
-	if _, _, err := latest.Index.RecordsAfter(ctx, applied.state.Fingerprint(), c.Fetch); errors.Is(err, wal.ErrDiverged) {
+	if _, _, err := latest.Index.RecordsAfter(ctx, applied.state.Fingerprint(), r.Fetch); errors.Is(err, wal.ErrDiverged) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	head, err := c.set.commits.Install(ctx, c.repo, checkpoint, latest)
+	head, err := r.set.commits.Install(ctx, r.repo, checkpoint, latest)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.learnLocked(head)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.learnLocked(head)
 	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
 }

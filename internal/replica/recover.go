@@ -17,7 +17,7 @@ type Source func(context.Context) (*Snapshot, error)
 // WithSnapshot calls use with a snapshot, and releases it. If use fails for a reason
 // that a newer snapshot will not have, it is called again with one, unless answering
 // reports that part of the answer has been sent. Answering may be nil.
-func (c *Replica) WithSnapshot(ctx context.Context, take Source, answering func() bool, use func(*Snapshot) error) error {
+func (r *Replica) WithSnapshot(ctx context.Context, take Source, answering func() bool, use func(*Snapshot) error) error {
 	for restarts := 0; ; restarts++ {
 		snapshot, err := take(ctx)
 		if err != nil {
@@ -27,11 +27,11 @@ func (c *Replica) WithSnapshot(ctx context.Context, take Source, answering func(
 			defer snapshot.Release()
 			return use(snapshot)
 		}()
-		if !c.Recover(err) || restarts == maxRestarts || (answering != nil && answering()) {
+		if !r.Recover(err) || restarts == maxRestarts || (answering != nil && answering()) {
 			return err
 		}
 		if wasReplaced(err) {
-			if err := c.awaitCheckpoint(ctx); err != nil {
+			if err := r.awaitCheckpoint(ctx); err != nil {
 				return err
 			}
 		}
@@ -40,7 +40,7 @@ func (c *Replica) WithSnapshot(ctx context.Context, take Source, answering func(
 
 // Recover reports whether work that failed with err may succeed on a newer snapshot:
 // a local file was corrupt, and is now being fetched again, or a file was replaced.
-func (c *Replica) Recover(err error) bool { return c.Repair(err) || wasReplaced(err) }
+func (r *Replica) Recover(err error) bool { return r.Repair(err) || wasReplaced(err) }
 
 // wasReplaced reports whether a file has been superseded, and perhaps swept, since
 // the snapshot that names it was taken.
@@ -50,12 +50,12 @@ func wasReplaced(err error) bool {
 
 // awaitCheckpoint waits for the replica to move to the latest checkpoint. Until then
 // even a fresh snapshot names the segments of history that the one before had.
-func (c *Replica) awaitCheckpoint(ctx context.Context) error {
-	head, err := c.ConfirmHead(ctx)
+func (r *Replica) awaitCheckpoint(ctx context.Context) error {
+	head, err := r.ConfirmHead(ctx)
 	if err != nil {
 		return err
 	}
-	snapshot, err := c.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
+	snapshot, err := r.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
 	if err == nil {
 		snapshot.Release()
 	}

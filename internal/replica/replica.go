@@ -57,22 +57,22 @@ type Replica struct {
 }
 
 func newReplica(s *Set, repo wal.Repo) *Replica {
-	c := &Replica{set: s, repo: repo}
-	c.packReads, c.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
-	c.ctx, c.cancel = context.WithCancel(s.ctx)
-	return c
+	r := &Replica{set: s, repo: repo}
+	r.packReads, r.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
+	r.ctx, r.cancel = context.WithCancel(s.ctx)
+	return r
 }
 
 // Repo returns the name of the repository.
-func (c *Replica) Repo() wal.Repo { return c.repo }
+func (r *Replica) Repo() wal.Repo { return r.repo }
 
 // TempDir returns a folder for scratch files.
-func (c *Replica) TempDir() string { return c.set.config.Cache.TempDir() }
+func (r *Replica) TempDir() string { return r.set.config.Cache.TempDir() }
 
 // spawnLocked runs background work, unless the replica has been dropped.
-func (c *Replica) spawnLocked(work func()) {
-	if c.ctx.Err() == nil {
-		c.set.work.Go(work)
+func (r *Replica) spawnLocked(work func()) {
+	if r.ctx.Err() == nil {
+		r.set.work.Go(work)
 	}
 }
 
@@ -85,8 +85,8 @@ type waiter struct {
 
 // notifyLocked wakes the waiters whose condition is true. Under load thousands are
 // waiting, and waking them all to check for themselves would swamp the lock.
-func (c *Replica) notifyLocked() {
-	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
+func (r *Replica) notifyLocked() {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
 		if !w.gone && !w.done() {
 			return false
 		}
@@ -98,68 +98,68 @@ func (c *Replica) notifyLocked() {
 // waitLocked releases the lock until a change makes done true, though it may be false
 // again by the time waitLocked returns. Done is called with the lock held. Every change
 // comes from storage in the end, so the wait fails if that is down.
-func (c *Replica) waitLocked(ctx context.Context, done func() bool) error {
+func (r *Replica) waitLocked(ctx context.Context, done func() bool) error {
 	w := &waiter{done: done, woken: make(chan struct{})}
-	c.waiters = append(c.waiters, w)
-	c.mu.Unlock()
+	r.waiters = append(r.waiters, w)
+	r.mu.Unlock()
 	defer func() {
-		c.mu.Lock()
+		r.mu.Lock()
 		w.gone = true
 	}()
-	ctx, stop := c.set.storage.Wait(ctx)
+	ctx, stop := r.set.storage.Wait(ctx)
 	defer stop()
 	select {
 	case <-w.woken:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-c.ctx.Done():
-		return c.ctx.Err()
+	case <-r.ctx.Done():
+		return r.ctx.Err()
 	}
 }
 
 // Await returns a snapshot whose state satisfies ready, as soon as the replica has
 // one. It does not confirm that the snapshot is fresh. Ready must be quick.
-func (c *Replica) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
-	return c.await(ctx, func(v *readState) bool { return ready(v.state) })
+func (r *Replica) Await(ctx context.Context, ready func(*wal.State) bool) (*Snapshot, error) {
+	return r.await(ctx, func(v *readState) bool { return ready(v.state) })
 }
 
-func (c *Replica) await(ctx context.Context, ready func(*readState) bool) (*Snapshot, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.wanted = true
-	c.startAdvanceLocked()
-	failures := c.failures
-	arrived := func() bool { return c.current != nil && ready(c.current) }
+func (r *Replica) await(ctx context.Context, ready func(*readState) bool) (*Snapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wanted = true
+	r.startAdvanceLocked()
+	failures := r.failures
+	arrived := func() bool { return r.current != nil && ready(r.current) }
 	for !arrived() {
-		if c.failures != failures {
-			return nil, c.failure
+		if r.failures != failures {
+			return nil, r.failure
 		}
-		if err := c.waitLocked(ctx, func() bool { return arrived() || c.failures != failures }); err != nil {
+		if err := r.waitLocked(ctx, func() bool { return arrived() || r.failures != failures }); err != nil {
 			return nil, err
 		}
 	}
-	return c.snapshotLocked(), nil
+	return r.snapshotLocked(), nil
 }
 
 // Repair reports whether err means that local bytes are damaged. If so, they
 // are thrown away, and a new snapshot will have them afresh.
-func (c *Replica) Repair(err error) bool {
+func (r *Replica) Repair(err error) bool {
 	if !errors.Is(err, pack.ErrCorrupt) && !errors.Is(err, refs.ErrCorrupt) {
 		return false
 	}
-	c.set.metrics.repairs.Inc()
-	c.set.config.Log.Warn("local file is damaged, and will be fetched again", "repo", c.repo, "error", err)
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	r.set.metrics.repairs.Inc()
+	r.set.config.Log.Warn("local file is damaged, and will be fetched again", "repo", r.repo, "error", err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if damage, ok := errors.AsType[*pack.CorruptError](err); ok {
-		c.repairPackLocked(damage.File)
+		r.repairPackLocked(damage.File)
 	}
 	if damage, ok := errors.AsType[*refs.CorruptError](err); ok {
-		for _, t := range c.tables {
+		for _, t := range r.tables {
 			if t.table == damage.Table {
 				t.discard()
-				c.resetLocked()
+				r.resetLocked()
 			}
 		}
 	}
@@ -168,30 +168,30 @@ func (c *Replica) Repair(err error) bool {
 
 // resetLocked forgets the state, so that it is built again from the checkpoint. Packs
 // are kept, to be used if the new state names them.
-func (c *Replica) resetLocked() {
-	c.resets++
-	c.setTablesLocked(nil)
-	c.setRebaseLocked(nil)
-	c.setCurrentLocked(nil)
-	c.startAdvanceLocked()
+func (r *Replica) resetLocked() {
+	r.resets++
+	r.setTablesLocked(nil)
+	r.setRebaseLocked(nil)
+	r.setCurrentLocked(nil)
+	r.startAdvanceLocked()
 }
 
 // tick does the replica's periodic work.
-func (c *Replica) tick() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w.gone })
-	c.releaseKeptLocked(keepTime)
-	c.updateFeedLocked()
+func (r *Replica) tick() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.gone })
+	r.releaseKeptLocked(keepTime)
+	r.updateFeedLocked()
 }
 
 // drop frees all that the replica holds. Snapshots keep their own files.
-func (c *Replica) drop() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.cancel()
-	c.resetLocked()
-	c.dropPacksLocked()
-	c.releaseKeptLocked(0)
-	c.advertiseLocked(false)
+func (r *Replica) drop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cancel()
+	r.resetLocked()
+	r.dropPacksLocked()
+	r.releaseKeptLocked(0)
+	r.advertiseLocked(false)
 }

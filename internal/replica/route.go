@@ -48,44 +48,44 @@ func isRecord(link bucket.Link) bool { return is(link, wal.KindRecord) }
 func isLog(link bucket.Link) bool { return isRecord(link) || is(link, wal.KindPage) }
 
 // route reports false if no peer is likely to have the chunk.
-func (c *Replica) route(link bucket.Link, chunk int) (route, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	r := route{chunkRequest: chunkRequest{Repo: c.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
-	r.peer = c.sourceLocked(link)
-	r.Seeded = !c.warm && r.peer == c.seed
+func (r *Replica) route(link bucket.Link, chunk int) (route, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	via := route{chunkRequest: chunkRequest{Repo: r.repo, Key: link.Key, Offset: link.Offset, Size: link.Size, Chunk: chunk}}
+	via.peer = r.sourceLocked(link)
+	via.Seeded = !r.warm && via.peer == r.seed
 	// A parent has no use for the pages, memory and history that a cold replica reads,
 	// and a wait for each of those in turn would add seconds to a cold start.
-	r.Expect = c.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
+	via.Expect = r.warm && (is(link, wal.KindPack) || is(link, wal.KindTable) || is(link, wal.KindManifest))
 	if is(link, wal.KindPack) {
-		r.Pace, r.promoted = c.urgencyLocked(link)
+		via.Pace, via.promoted = r.urgencyLocked(link)
 	}
 	switch {
-	case r.Pace != 0 || len(link.Sums) > 1:
-		r.timeout = longChunkTimeout
-	case isLog(link) && link.Size <= smallFileBytes && !r.Seeded:
-		r.timeout = recordTimeout
+	case via.Pace != 0 || len(link.Sums) > 1:
+		via.timeout = longChunkTimeout
+	case isLog(link) && link.Size <= smallFileBytes && !via.Seeded:
+		via.timeout = recordTimeout
 	default:
-		r.timeout = fileTimeout
+		via.timeout = fileTimeout
 	}
-	backingOff := time.Now().Before(c.backOffUntil) && r.timeout <= c.backOffWithin
-	backingOffForPacks := time.Now().Before(c.packBackOffUntil) && c.packWaiters.Load() > 0
-	return r, r.peer.Name != "" && !backingOff && !backingOffForPacks
+	backingOff := time.Now().Before(r.backOffUntil) && via.timeout <= r.backOffWithin
+	backingOffForPacks := time.Now().Before(r.packBackOffUntil) && r.packWaiters.Load() > 0
+	return via, via.peer.Name != "" && !backingOff && !backingOffForPacks
 }
 
 // urgencyLocked returns the pace at which a pack should come, and what may end the wait
 // for it.
-func (c *Replica) urgencyLocked(link bucket.Link) (pace int64, promoted context.Context) {
+func (r *Replica) urgencyLocked(link bucket.Link) (pace int64, promoted context.Context) {
 	var background bool
-	if i := slices.IndexFunc(c.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
-		background, promoted = c.isBackgroundLocked(c.pending[i]), c.pending[i].promoted
+	if i := slices.IndexFunc(r.pending, func(p *localPack) bool { return p.link.Key == link.Key }); i >= 0 {
+		background, promoted = r.isBackgroundLocked(r.pending[i]), r.pending[i].promoted
 	} else {
-		background = c.partialPackLocked(link.Key) != nil
+		background = r.partialPackLocked(link.Key) != nil
 	}
 	switch {
 	case link.Size < minBackgroundBytes:
 	case background:
-		pace = c.backgroundPaceLocked()
+		pace = r.backgroundPaceLocked()
 	case promoted != nil:
 		pace = backgroundBytesPerSecond
 	}
@@ -93,29 +93,29 @@ func (c *Replica) urgencyLocked(link bucket.Link) (pace int64, promoted context.
 }
 
 // sourceLocked picks the peer that is likeliest to have a file.
-func (c *Replica) sourceLocked(link bucket.Link) (peer cluster.Member) {
+func (r *Replica) sourceLocked(link bucket.Link) (peer cluster.Member) {
 	switch {
-	case !c.warm && slices.Contains(c.set.config.Peers.WarmPeers(string(c.repo)), c.seed):
-		return c.seed
-	case isLog(link) && c.parent.Name != "":
-		return c.parent
+	case !r.warm && slices.Contains(r.set.config.Peers.WarmPeers(string(r.repo)), r.seed):
+		return r.seed
+	case isLog(link) && r.parent.Name != "":
+		return r.parent
 	case isLog(link):
-		if isRecord(link) && time.Since(c.committerSeen) < recentTime {
-			return c.committer
+		if isRecord(link) && time.Since(r.committerSeen) < recentTime {
+			return r.committer
 		}
-	case !c.warm:
-		return c.anyWarmPeer()
-	case c.advertised:
-		return c.findParent(packFanout, peer) // Packs go down a tree even when there is no feed.
+	case !r.warm:
+		return r.anyWarmPeer()
+	case r.advertised:
+		return r.findParent(packFanout, peer) // Packs go down a tree even when there is no feed.
 	}
 	return peer
 }
 
 // giveUpIfAwaited ends a call with a long timeout once it is keeping a request waiting. A
 // peer that is paused or cut off is given up at once.
-func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
-	for deadline := time.Now().Add(c.parentTimeout()); clock.Sleep(ctx, retryPause); {
-		if c.packWaiters.Load() > 0 && c.backOffForPacks(r, !time.Now().Before(deadline) || !c.set.watchdog.Alive(r.peer)) {
+func (r *Replica) giveUpIfAwaited(ctx context.Context, via route, giveUp func()) {
+	for deadline := time.Now().Add(r.parentTimeout()); clock.Sleep(ctx, retryPause); {
+		if r.packWaiters.Load() > 0 && r.backOffForPacks(via, !time.Now().Before(deadline) || !r.set.watchdog.Alive(via.peer)) {
 			giveUp()
 		}
 	}
@@ -124,35 +124,35 @@ func (c *Replica) giveUpIfAwaited(ctx context.Context, r route, giveUp func()) {
 // backOffForPacks reports whether a call that keeps a request waiting should end. The first
 // that is late sends all packs to the bucket for a while, or the request
 // would wait as long again for each further chunk, and for each new parent.
-func (c *Replica) backOffForPacks(r route, late bool) bool {
+func (r *Replica) backOffForPacks(via route, late bool) bool {
 	if late {
-		c.tooSlow(r)
+		r.tooSlow(via)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if late {
-		c.packBackOffUntil = time.Now().Add(longBackOffTime)
+		r.packBackOffUntil = time.Now().Add(longBackOffTime)
 	}
-	return time.Now().Before(c.packBackOffUntil)
+	return time.Now().Before(r.packBackOffUntil)
 }
 
-// tooSlow turns to the bucket for a while, for all that has as little time as r
+// tooSlow turns to the bucket for a while, for all that has as little time as via
 // had. Only a peer that is still too slow after that is suspected, because a wrong
 // suspicion moves the committer.
-func (c *Replica) tooSlow(r route) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.warm && !r.Seeded {
+func (r *Replica) tooSlow(via route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.warm && !via.Seeded {
 		// The replica is being built for a request that could not be relayed. It asks
 		// peers at random, and in a partition each file might meet another bad one.
-		c.backOffUntil, c.backOffWithin = time.Now().Add(longBackOffTime), longChunkTimeout
+		r.backOffUntil, r.backOffWithin = time.Now().Add(longBackOffTime), longChunkTimeout
 		return
 	}
-	if since := time.Since(c.backOffUntil); since > 0 {
+	if since := time.Since(r.backOffUntil); since > 0 {
 		if since < backOffTime {
-			c.set.config.Peers.Suspect(r.peer)
+			r.set.config.Peers.Suspect(via.peer)
 		}
-		c.backOffUntil, c.backOffWithin = time.Now().Add(backOffTime), 0
+		r.backOffUntil, r.backOffWithin = time.Now().Add(backOffTime), 0
 	}
-	c.backOffWithin = max(c.backOffWithin, r.timeout)
+	r.backOffWithin = max(r.backOffWithin, via.timeout)
 }

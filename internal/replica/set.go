@@ -144,8 +144,8 @@ func New(config Config) *Set {
 func (s *Set) Close() {
 	s.stop()
 	s.commits.Close()
-	for _, c := range s.all() {
-		c.drop()
+	for _, r := range s.all() {
+		r.drop()
 	}
 	s.work.Wait()
 }
@@ -158,34 +158,34 @@ func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 func (s *Set) Open(repo wal.Repo) *Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.byRepo[repo]
+	r := s.byRepo[repo]
 	switch {
-	case c == nil:
-		c = newReplica(s, repo)
-		s.byRepo[repo] = c
-	case c.users == 0:
-		s.idle.Remove(c.idleElement)
-		s.idleCostly.Remove(c.idleElement)
+	case r == nil:
+		r = newReplica(s, repo)
+		s.byRepo[repo] = r
+	case r.users == 0:
+		s.idle.Remove(r.idleElement)
+		s.idleCostly.Remove(r.idleElement)
 	}
-	c.users++
-	return c
+	r.users++
+	return r
 }
 
 // Close ends a use of the replica.
-func (c *Replica) Close() {
-	s := c.set
+func (r *Replica) Close() {
+	s := r.set
 	s.mu.Lock()
-	c.users--
-	if c.users == 0 {
+	r.users--
+	if r.users == 0 {
 		idle := &s.idle
-		if c.costly.Load() {
+		if r.costly.Load() {
 			idle = &s.idleCostly
 		}
-		c.idleSince, c.idleElement = time.Now(), idle.PushBack(c)
+		r.idleSince, r.idleElement = time.Now(), idle.PushBack(r)
 	}
 	s.mu.Unlock()
 	s.evict(&s.idle, func(oldest *Replica) bool {
-		overHeap := oldest != c && s.heapBytes.Load() > maxHeapBytes
+		overHeap := oldest != r && s.heapBytes.Load() > maxHeapBytes
 		return len(s.byRepo) > maxReplicas || overHeap
 	})
 }
@@ -200,13 +200,13 @@ func (s *Set) evict(idle *list.List, should func(oldest *Replica) bool) {
 			s.mu.Unlock()
 			return
 		}
-		c := idle.Remove(front).(*Replica)
-		delete(s.byRepo, c.repo)
+		r := idle.Remove(front).(*Replica)
+		delete(s.byRepo, r.repo)
 		if len(s.byRepo) == 0 {
 			s.byRepo = map[wal.Repo]*Replica{} // A map never shrinks by itself.
 		}
 		s.mu.Unlock()
-		c.drop()
+		r.drop()
 	}
 }
 
@@ -234,8 +234,8 @@ func (s *Set) all() []*Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	set := make([]*Replica, 0, len(s.byRepo))
-	for _, c := range s.byRepo {
-		set = append(set, c)
+	for _, r := range s.byRepo {
+		set = append(set, r)
 	}
 	return set
 }
@@ -258,8 +258,8 @@ func (s *Set) tick() {
 		s.recent.expire()
 		s.rangeReads.recent.expire()
 		set := s.all()
-		for _, c := range set {
-			c.tick()
+		for _, r := range set {
+			r.tick()
 		}
 		if len(set) == 0 {
 			s.objects.Clear()

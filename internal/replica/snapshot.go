@@ -46,27 +46,27 @@ func (p *pin) release() {
 }
 
 // publishLocked makes a step the replica's read state.
-func (c *Replica) publishLocked(next step) {
+func (r *Replica) publishLocked(next step) {
 	if next.tables != nil {
-		c.setTablesLocked(next.tables)
+		r.setTablesLocked(next.tables)
 	}
-	c.listPacksLocked(next.state, next.inline)
-	c.setCurrentLocked(&readState{head: next.head, state: next.state, objects: c.objects, pin: c.pinFilesLocked()})
+	r.listPacksLocked(next.state, next.inline)
+	r.setCurrentLocked(&readState{head: next.head, state: next.state, objects: r.objects, pin: r.pinFilesLocked()})
 }
 
 // republishLocked publishes a change in the local files alone.
-func (c *Replica) republishLocked() {
-	if c.current != nil {
-		c.publishLocked(step{head: c.current.head, state: c.current.state})
+func (r *Replica) republishLocked() {
+	if r.current != nil {
+		r.publishLocked(step{head: r.current.head, state: r.current.state})
 	}
 }
 
-func (c *Replica) setCurrentLocked(v *readState) {
-	if c.current != nil {
-		c.current.pin.release()
+func (r *Replica) setCurrentLocked(v *readState) {
+	if r.current != nil {
+		r.current.pin.release()
 	}
-	c.current = v
-	c.notifyLocked()
+	r.current = v
+	r.notifyLocked()
 }
 
 // A Snapshot is a repository at one position. Nothing that happens to the replica
@@ -85,19 +85,19 @@ type Snapshot struct {
 }
 
 // snapshotLocked returns the present read state.
-func (c *Replica) snapshotLocked() *Snapshot {
-	v := c.current
-	return &Snapshot{State: v.state, Head: v.head, replica: c, current: v, pins: []*pin{v.pin.retain()}}
+func (r *Replica) snapshotLocked() *Snapshot {
+	v := r.current
+	return &Snapshot{State: v.state, Head: v.head, replica: r, current: v, pins: []*pin{v.pin.retain()}}
 }
 
 // present returns the read state as it is, if there is one.
-func (c *Replica) present() (*Snapshot, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.current == nil {
+func (r *Replica) present() (*Snapshot, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.current == nil {
 		return nil, false
 	}
-	return c.snapshotLocked(), true
+	return r.snapshotLocked(), true
 }
 
 // Clone returns the same snapshot, to be released separately. S must not have been released.
@@ -178,34 +178,34 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 	if s.Complete() {
 		return set(s.current).Metered(meter)
 	}
-	c, seen := s.replica, s.current
-	c.mu.Lock()
-	c.startDownloadsLocked()
-	c.mu.Unlock()
+	r, seen := s.replica, s.current
+	r.mu.Lock()
+	r.startDownloadsLocked()
+	r.mu.Unlock()
 	return set(seen).Metered(meter).Awaiting(func() (*pack.Set, error) {
 		if seen.covers(s.Position) {
 			return nil, nil
 		}
 		if s.confirmation != nil {
-			if _, err := c.awaitRead(ctx, s.confirmation); err != nil {
+			if _, err := r.awaitRead(ctx, s.confirmation); err != nil {
 				return nil, err
 			}
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		progressed := func() bool { return c.current.arrivals != seen.arrivals || c.current.covers(s.Position) }
-		for c.current == nil || !progressed() {
-			if err := c.waitForPacksLocked(ctx); err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		progressed := func() bool { return r.current.arrivals != seen.arrivals || r.current.covers(s.Position) }
+		for r.current == nil || !progressed() {
+			if err := r.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}
 		}
-		seen = c.current
+		seen = r.current
 		if seen.state.Born != s.Born {
-			return nil, fmt.Errorf("%s was deleted", c.repo)
+			return nil, fmt.Errorf("%s was deleted", r.repo)
 		}
 		if !seen.state.Continues(s.State) {
 			// The packs of a rebuilt replica may be another log's, and prove no absence.
-			return nil, fmt.Errorf("%s was rebuilt: %w", c.repo, ErrSuperseded)
+			return nil, fmt.Errorf("%s was rebuilt: %w", r.repo, ErrSuperseded)
 		}
 		s.keep(seen)
 		return set(seen).Metered(meter), nil
@@ -215,15 +215,15 @@ func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set)
 // Files returns the given packs of the snapshot, open, in order. If one has been
 // replaced before it ever arrived, Files fails with [ErrSuperseded].
 func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
-	c := s.replica
+	r := s.replica
 	files := make([]*pack.File, len(packs))
 	local := make(map[string]*localPack, len(s.current.listed))
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, p := range s.current.listed {
 		local[p.name] = p
 	}
-	c.startDownloadsLocked()
+	r.startDownloadsLocked()
 	for i, wanted := range packs {
 		p := local[wanted.Link.Name()]
 		if p != nil && !slices.Contains(s.current.pending, p) {
@@ -231,8 +231,8 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 			continue
 		}
 		downloading := func() bool { return p != nil && p.file == nil && !p.dropped }
-		for c.current == nil || downloading() {
-			if err := c.waitForPacksLocked(ctx); err != nil {
+		for r.current == nil || downloading() {
+			if err := r.waitForPacksLocked(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -240,7 +240,7 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), ErrSuperseded)
 		}
 		files[i] = p.file
-		s.keep(c.current)
+		s.keep(r.current)
 	}
 	return files, nil
 }

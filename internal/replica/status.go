@@ -34,8 +34,8 @@ type Status struct {
 // Statuses describes up to limit replicas, those that changed or relayed last.
 func (s *Set) Statuses(limit int) []Status {
 	var all []Status
-	for _, c := range s.all() {
-		if status := c.status(); status.Position > 0 || status.Role != Resting {
+	for _, r := range s.all() {
+		if status := r.status(); status.Position > 0 || status.Role != Resting {
 			all = append(all, status)
 		}
 	}
@@ -43,19 +43,19 @@ func (s *Set) Statuses(limit int) []Status {
 	return all[:min(len(all), limit)]
 }
 
-func (c *Replica) status() Status {
-	leading := c.set.Leading(c.repo)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := Status{Repo: c.repo, Role: Resting, Parent: c.parent.Name, active: c.lastActivity}
-	if c.current != nil {
-		s.Position, s.Known = c.current.state.Position, c.head.Index.Position
+func (r *Replica) status() Status {
+	leading := r.set.Leading(r.repo)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := Status{Repo: r.repo, Role: Resting, Parent: r.parent.Name, active: r.lastActivity}
+	if r.current != nil {
+		s.Position, s.Known = r.current.state.Position, r.head.Index.Position
 	}
 	switch {
 	case leading:
 		s.Role = Primary
-	case !c.warm && time.Since(c.lastRelay) < demandGap:
-		s.Role, s.active = Relay, c.lastRelay
+	case !r.warm && time.Since(r.lastRelay) < demandGap:
+		s.Role, s.active = Relay, r.lastRelay
 	case s.Parent != "":
 		s.Role = Follower
 	}

@@ -20,16 +20,16 @@ type localTable struct {
 
 // loadTables opens tables, and uses those that the replica has. The result is not
 // nil, and the caller must release it.
-func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
+func (r *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
 	tables := make([]*localTable, len(links))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, link := range links {
-		tables[i] = c.shareTable(link)
+		tables[i] = r.shareTable(link)
 		if tables[i] != nil {
 			continue
 		}
 		group.Go(func() error {
-			file, err := c.load(ctx, link)
+			file, err := r.load(ctx, link)
 			if err != nil {
 				return err
 			}
@@ -38,7 +38,7 @@ func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*local
 			if err != nil {
 				file.discard()
 			} else if file.mapped != nil {
-				tables[i].table.Repair = func() bool { return c.repairInPlace(file.mapped) }
+				tables[i].table.Repair = func() bool { return r.repairInPlace(file.mapped) }
 			}
 			return err
 		})
@@ -51,24 +51,24 @@ func (c *Replica) loadTables(ctx context.Context, links []bucket.Link) ([]*local
 }
 
 // inheritTables gives a state that has just been forked its parent's refs.
-func (c *Replica) inheritTables(ctx context.Context, next *step) (err error) {
+func (r *Replica) inheritTables(ctx context.Context, next *step) (err error) {
 	releaseTables(next.tables)
-	next.tables, err = c.loadTables(ctx, next.state.Tables)
+	next.tables, err = r.loadTables(ctx, next.state.Tables)
 	if err == nil {
 		next.state.OpenTables(opened(next.tables))
 	}
 	return err
 }
 
-func (c *Replica) shareTable(link bucket.Link) *localTable {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	i := slices.IndexFunc(c.tables, func(t *localTable) bool { return t.name == link.Name() })
+func (r *Replica) shareTable(link bucket.Link) *localTable {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.tables, func(t *localTable) bool { return t.name == link.Name() })
 	if i < 0 {
 		return nil
 	}
-	c.tables[i].retain()
-	return c.tables[i]
+	r.tables[i].retain()
+	return r.tables[i]
 }
 
 func opened(tables []*localTable) []*refs.Table {
@@ -88,9 +88,9 @@ func releaseTables(tables []*localTable) {
 }
 
 // setTablesLocked takes over the tables of the next read state.
-func (c *Replica) setTablesLocked(tables []*localTable) {
-	releaseTables(c.tables)
-	c.tables, c.filesChanged = tables, true
+func (r *Replica) setTablesLocked(tables []*localTable) {
+	releaseTables(r.tables)
+	r.tables, r.filesChanged = tables, true
 }
 
 // rebasing is the move to a newer checkpoint. It changes nothing that a client
@@ -107,58 +107,58 @@ type rebase struct {
 }
 
 // startRebaseLocked is called for each new read state.
-func (c *Replica) startRebaseLocked() {
-	checkpoint := c.current.head.Index.Checkpoint
-	if c.loadingRebase || c.rebase != nil || checkpoint.Position <= c.current.state.Base {
+func (r *Replica) startRebaseLocked() {
+	checkpoint := r.current.head.Index.Checkpoint
+	if r.loadingRebase || r.rebase != nil || checkpoint.Position <= r.current.state.Base {
 		return
 	}
-	c.loadingRebase = true
-	resets := c.resets
-	c.spawnLocked(func() {
+	r.loadingRebase = true
+	resets := r.resets
+	r.spawnLocked(func() {
 		var (
-			r   rebase
-			err error
+			next rebase
+			err  error
 		)
-		r.manifest, err = checkpoint.Manifest(c.ctx, c.Fetch)
+		next.manifest, err = checkpoint.Manifest(r.ctx, r.Fetch)
 		if err == nil {
-			r.tables, err = c.loadTables(c.ctx, r.manifest.Tables)
+			next.tables, err = r.loadTables(r.ctx, next.manifest.Tables)
 		}
 		if err != nil {
-			c.set.config.Log.Debug("cannot load checkpoint", "repo", c.repo, "error", err)
-			clock.Sleep(c.ctx, retryPause)
+			r.set.config.Log.Debug("cannot load checkpoint", "repo", r.repo, "error", err)
+			clock.Sleep(r.ctx, retryPause)
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.loadingRebase = false
-		if err == nil && c.resets == resets {
-			c.setRebaseLocked(&r)
-			c.startAdvanceLocked()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.loadingRebase = false
+		if err == nil && r.resets == resets {
+			r.setRebaseLocked(&next)
+			r.startAdvanceLocked()
 			return
 		}
-		releaseTables(r.tables)
-		if c.current != nil {
-			c.nextReadLocked() // A newer checkpoint may have replaced this one.
-			c.startRebaseLocked()
+		releaseTables(next.tables)
+		if r.current != nil {
+			r.nextReadLocked() // A newer checkpoint may have replaced this one.
+			r.startRebaseLocked()
 		}
 	})
 }
 
-func (c *Replica) setRebaseLocked(r *rebase) {
-	if c.rebase != nil {
-		releaseTables(c.rebase.tables)
+func (r *Replica) setRebaseLocked(base *rebase) {
+	if r.rebase != nil {
+		releaseTables(r.rebase.tables)
 	}
-	c.rebase = r
+	r.rebase = base
 }
 
-func (c *Replica) applyRebaseLocked() {
-	if r := c.rebase; r.manifest.Position > c.current.state.Base {
-		next := step{head: c.current.head, state: c.current.state.Clone()}
-		next.state.Rebase(r.manifest, opened(r.tables))
-		if r.manifest.Position >= next.state.Born { // Else the state keeps its own.
-			next.tables, c.rebase = r.tables, nil
+func (r *Replica) applyRebaseLocked() {
+	if base := r.rebase; base.manifest.Position > r.current.state.Base {
+		next := step{head: r.current.head, state: r.current.state.Clone()}
+		next.state.Rebase(base.manifest, opened(base.tables))
+		if base.manifest.Position >= next.state.Born { // Else the state keeps its own.
+			next.tables, r.rebase = base.tables, nil
 		}
-		c.publishLocked(next)
+		r.publishLocked(next)
 	}
-	c.setRebaseLocked(nil)
-	c.startRebaseLocked()
+	r.setRebaseLocked(nil)
+	r.startRebaseLocked()
 }

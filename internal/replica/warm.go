@@ -44,41 +44,41 @@ type warming struct {
 
 // Relay returns a peer that should answer a request for this replica, if the
 // replica is cold and the peer's is warm. It is none of those already tried.
-func (c *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.warm {
+func (r *Replica) Relay(tried ...cluster.Member) (cluster.Member, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.warm {
 		return cluster.Member{}, false
 	}
-	peer := c.anyWarmPeer(tried...)
+	peer := r.anyWarmPeer(tried...)
 	if peer.Name == "" {
 		return cluster.Member{}, false
 	}
-	if time.Since(c.lastRelay) > demandGap {
-		c.relayed = 0
+	if time.Since(r.lastRelay) > demandGap {
+		r.relayed = 0
 	}
-	c.lastRelay = time.Now()
-	c.relayed++
-	if c.relayed >= warmRequests && time.Since(c.lastSeek) > seekGap {
-		c.lastSeek = time.Now()
-		if !c.downloading {
-			c.spawnLocked(func() { c.seek(peer) })
-		} else if c.current == nil {
-			c.nextReadLocked()
+	r.lastRelay = time.Now()
+	r.relayed++
+	if r.relayed >= warmRequests && time.Since(r.lastSeek) > seekGap {
+		r.lastSeek = time.Now()
+		if !r.downloading {
+			r.spawnLocked(func() { r.seek(peer) })
+		} else if r.current == nil {
+			r.nextReadLocked()
 		}
 	}
 	return peer, true
 }
 
 // Watch is [cluster.Watchdog.Watch], for a peer to which a request is relayed.
-func (c *Replica) Watch(peer cluster.Member, silent func()) (stop func()) {
-	return c.set.watchdog.Watch(peer, silent)
+func (r *Replica) Watch(peer cluster.Member, silent func()) (stop func()) {
+	return r.set.watchdog.Watch(peer, silent)
 }
 
 // anyWarmPeer returns a warm peer, other than those named, or nothing.
-func (c *Replica) anyWarmPeer(except ...cluster.Member) cluster.Member {
-	peers := c.set.config.Peers
-	warmPeers := peers.WarmPeers(string(c.repo))
+func (r *Replica) anyWarmPeer(except ...cluster.Member) cluster.Member {
+	peers := r.set.config.Peers
+	warmPeers := peers.WarmPeers(string(r.repo))
 	if len(warmPeers) == 0 {
 		return cluster.Member{}
 	}
@@ -92,24 +92,24 @@ func (c *Replica) anyWarmPeer(except ...cluster.Member) cluster.Member {
 }
 
 // hasSeed reports whether the replica has joined others, and may soon be a seed itself.
-func (c *Replica) hasSeed() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.seed.Name != ""
+func (r *Replica) hasSeed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seed.Name != ""
 }
 
 // seek starts to build the replica, if the peer will be its seed.
-func (c *Replica) seek(peer cluster.Member) {
-	ctx, cancel := context.WithTimeout(c.ctx, seekGap)
+func (r *Replica) seek(peer cluster.Member) {
+	ctx, cancel := context.WithTimeout(r.ctx, seekGap)
 	defer cancel()
-	if _, err := c.set.config.Peers.Call(ctx, peer, seedCall, nil); err != nil {
+	if _, err := r.set.config.Peers.Call(ctx, peer, seedCall, nil); err != nil {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seed, c.wanted = peer, true
-	c.startDownloadsLocked()
-	c.nextReadLocked()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seed, r.wanted = peer, true
+	r.startDownloadsLocked()
+	r.nextReadLocked()
 }
 
 // seeded is the cold replicas that download from this server, with the time at

@@ -30,21 +30,21 @@ var bugs = []bug{
 	{
 		// A replica that has just had news from its peers does not ask the bucket.
 		"trust-gossip", regexp.MustCompile(`stale position`),
-		[]edit{{"replica/confirm.go", "\tread := c.nextReadLocked()\n", `
-			if head := c.head; head.Known() && time.Since(c.lastActivity) < time.Second {
-				c.mu.Unlock()
+		[]edit{{"replica/confirm.go", "\tread := r.nextReadLocked()\n", `
+			if head := r.head; head.Known() && time.Since(r.lastActivity) < time.Second {
+				r.mu.Unlock()
 				return head, nil
 			}
-			read := c.nextReadLocked()
+			read := r.nextReadLocked()
 		`}},
 	},
 	{
 		"join-read-in-flight", regexp.MustCompile(`stale position`),
-		[]edit{{"replica/confirm.go", "\tif c.next != nil {\n", `
-			if len(c.sent) > 0 {
-				return c.sent[len(c.sent)-1]
+		[]edit{{"replica/confirm.go", "\tif r.next != nil {\n", `
+			if len(r.sent) > 0 {
+				return r.sent[len(r.sent)-1]
 			}
-			if c.next != nil {
+			if r.next != nil {
 		`}},
 	},
 	{
@@ -70,15 +70,15 @@ var bugs = []bug{
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"replica/propose.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"replica/propose.go", "c.spawnLocked(func() { c.submit(submitting, p, known) })", `
+			{"replica/propose.go", "r.spawnLocked(func() { r.submit(submitting, p, known) })", `
 				lost := false
-				c.spawnLocked(func() {
-					head, _, err := c.set.commits.Submit(submitting, c.repo, p, known)
-					c.mu.Lock()
-					defer c.mu.Unlock()
+				r.spawnLocked(func() {
+					head, _, err := r.set.commits.Submit(submitting, r.repo, p, known)
+					r.mu.Lock()
+					defer r.mu.Unlock()
 					lost = errors.Is(err, bucket.ErrConflict)
-					c.learnLocked(head)
-					c.notifyLocked()
+					r.learnLocked(head)
+					r.notifyLocked()
 				})`},
 			{"replica/propose.go", "\t\treturn outcome != wal.Pending\n", `
 				if lost && outcome == wal.Pending {
