@@ -183,7 +183,7 @@ func (r *Replica) catchUp(from *wal.State, head commit.Head) (step, error) {
 
 // restore gives next the state of its head's checkpoint.
 func (r *Replica) restore(ctx context.Context, next *step) error {
-	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, r.Fetch)
+	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, r.ReadFile)
 	if err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (r *Replica) restore(ctx context.Context, next *step) error {
 	)
 	if !manifest.Memory.IsZero() {
 		group.Go(func() (err error) {
-			memory, err = r.Fetch(ctx, manifest.Memory)
+			memory, err = r.ReadFile(ctx, manifest.Memory)
 			return err
 		})
 	}
@@ -205,7 +205,7 @@ func (r *Replica) restore(ctx context.Context, next *step) error {
 	if err != nil {
 		return err
 	}
-	return next.state.LoadReceipts(ctx, r.Fetch)
+	return next.state.LoadReceipts(ctx, r.ReadFile)
 }
 
 // replay applies the records after a fingerprint to next.state. Prepare, if given,

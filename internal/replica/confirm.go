@@ -73,7 +73,10 @@ func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 // newer than the bucket's. Another read shows that they are not there.
 func (r *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 	for {
-		snapshot, err := r.await(ctx, func(v *readState) bool { return !head.After(v.head) || head.After(r.head) })
+		snapshot, err := r.await(ctx, func(v *readState) bool {
+			caughtUp, rolledBack := !head.After(v.head), head.After(r.head)
+			return caughtUp || rolledBack
+		})
 		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
 			return snapshot, err
 		}

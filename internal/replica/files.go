@@ -84,16 +84,16 @@ func (r *Replica) load(ctx context.Context, link bucket.Link) (localFile, error)
 			return localFile{}, err
 		}
 	}
-	data, err := r.Fetch(ctx, link)
+	data, err := r.ReadFile(ctx, link)
 	if err != nil {
 		return localFile{}, err
 	}
 	return s.inHeap(link.Name(), data), nil
 }
 
-// Upload stores a link's content in the bucket, and keeps it here for long enough
+// Store puts a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be downloaded again.
-func (r *Replica) Upload(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+func (r *Replica) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	var (
 		data  = content.Bytes()
 		file  *cache.File

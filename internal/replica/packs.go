@@ -29,7 +29,8 @@ type localPack struct {
 	// staged says that it came beside the packs whose objects it holds, and that
 	// those have not been condemned yet.
 	staged bool
-	// after is a position whose objects are all in other packs, if one is known.
+	// after is a position that the log had reached before this pack was pushed, so that
+	// a snapshot up to there does not need it. It is zero for a repack's output.
 	after wal.Position
 	// liveIn is the generation in which the pack was last seen live.
 	liveIn    wal.Generation
@@ -50,23 +51,26 @@ type localPack struct {
 // mayReplace reports whether the pack may hold objects that were stored before.
 func (p *localPack) mayReplace() bool { return p.after == 0 }
 
-// objects is what a read state knows of packs.
+// objects is what a read state knows of packs. A pack is listed while the state names
+// it, and pending until it has been downloaded. It is live unless collection has
+// condemned it. Once a repack replaces it, it is superseded: see [localFiles].
 type objects struct {
 	// listed is in step with the state's packs. Pending is those that are not here.
 	listed, pending []*localPack
 	// all has every pack that is here, and live those on which a push may depend.
 	all, live *pack.Set
-	// whole has the first wholePacks of listed, in order, up to the first that is
-	// pending. Unlike the others it is closed in every prefix.
-	whole      *pack.Set
-	wholePacks int
+	// prefix has the first prefixPacks of listed, in order, up to the first that is
+	// pending. Unlike the others, each start of it has all that its objects name.
+	prefix      *pack.Set
+	prefixPacks int
 	// allLive says that there is no condemned pack.
 	allLive bool
 	// arrivals counts the downloads that have finished.
 	arrivals int
 }
 
-// covers reports whether every object of a position has arrived.
+// covers reports whether every object of a position has arrived: whatever is still
+// pending was pushed later.
 func (o *objects) covers(position wal.Position) bool {
 	return !slices.ContainsFunc(o.pending, func(p *localPack) bool { return p.after < position })
 }
@@ -251,18 +255,18 @@ func (r *Replica) updateSetsLocked() {
 	all, live := r.added, r.added
 	if r.setsChanged {
 		empty := pack.NewSet(r.set.objects)
-		r.all, r.live, r.whole, r.wholePacks = empty, empty, empty, 0
+		r.all, r.live, r.prefix, r.prefixPacks = empty, empty, empty, 0
 		all, live = r.sortFilesLocked()
 	}
 	r.added, r.setsChanged = nil, false
 
 	var whole []*pack.File
-	for ; r.wholePacks < len(r.listed) && r.listed[r.wholePacks].file != nil; r.wholePacks++ {
-		whole = append(whole, r.listed[r.wholePacks].file)
+	for ; r.prefixPacks < len(r.listed) && r.listed[r.prefixPacks].file != nil; r.prefixPacks++ {
+		whole = append(whole, r.listed[r.prefixPacks].file)
 	}
-	r.whole = extend(r.whole, whole)
+	r.prefix = extend(r.prefix, whole)
 	if len(r.pending) == 0 {
-		r.all = r.whole
+		r.all = r.prefix
 	} else {
 		r.all = extend(r.all, all)
 	}

@@ -81,7 +81,7 @@ func TestPageComesFromTheBucketIfThePeerFails(t *testing.T) {
 			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPage), []byte("right"))
 			ctx, cancel := context.WithTimeout(t.Context(), 2*recordTimeout)
 			defer cancel()
-			data, err := newSet(t, store, onePeer{answer: failure(t)}).Open(peerRepo).Fetch(ctx, link)
+			data, err := newSet(t, store, onePeer{answer: failure(t)}).Open(peerRepo).ReadFile(ctx, link)
 			if string(data) != "right" {
 				t.Errorf("a peer that %s: %q, %v", name, data, err)
 			}
@@ -191,7 +191,7 @@ func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
 			c.packWaiters.Store(int64(waiters))
 			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
-			if _, err := c.Fetch(ctx, link); err != nil {
+			if _, err := c.ReadFile(ctx, link); err != nil {
 				t.Errorf("with %d waiting: %v", waiters, err)
 			}
 		})
@@ -222,7 +222,7 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenAmongManyReplicas(t *testing.T) {
 		c.packWaiters.Store(1)
 		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 		defer cancel()
-		if _, err := c.Fetch(ctx, link); err != nil {
+		if _, err := c.ReadFile(ctx, link); err != nil {
 			t.Error(err)
 		}
 	})
@@ -248,7 +248,7 @@ func TestRequestDoesNotWaitForAPeerThatIsCutOff(t *testing.T) {
 		c.packWaiters.Store(1)
 		ctx, cancel := context.WithTimeout(t.Context(), waitedTimeout/2)
 		defer cancel()
-		if _, err := c.Fetch(ctx, link); err != nil {
+		if _, err := c.ReadFile(ctx, link); err != nil {
 			t.Error(err)
 		}
 	})
@@ -265,7 +265,7 @@ func TestReplicaThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
 		}}).Open(peerRepo)
 		for _, size := range []int{10, 10, bucket.ChunkBytes + 1} {
 			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, size))
-			if _, err := c.Fetch(t.Context(), link); err != nil || asked != 1 {
+			if _, err := c.ReadFile(t.Context(), link); err != nil || asked != 1 {
 				t.Fatalf("peers were asked %d times: %v", asked, err)
 			}
 			time.Sleep(2 * backOffTime)

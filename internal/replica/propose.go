@@ -55,29 +55,34 @@ func (r *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry
 	defer func() { r.set.metrics.commit.Observe(time.Since(begun).Seconds()) }()
 	e.Generation = base.Generation
 	named := e.ID != wal.EntryID{}
-	for range maxStamps {
-		proposal, err := r.stamp(base, e)
-		if err == nil && prepare != nil {
-			r.prewrite(proposal)
-			// During a long upload the log may move so far that the id is void or
-			// forgotten. Nothing has been submitted, so it is safe to take another.
-			err, prepare = prepare(), nil
-			if err == nil && r.hasAged(proposal.ID) {
-				proposal, err = r.stamp(base, e)
-			}
-		}
-		if err != nil {
+	proposal, err := r.stamp(base, e)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	if prepare != nil {
+		r.prewrite(proposal)
+		// Nothing is submitted until this has succeeded. It is what keeps an entry out of
+		// the log until its pack is in the bucket.
+		if err := prepare(); err != nil {
 			return wal.Verdict{}, err
 		}
-		verdict, err = r.decide(ctx, proposal)
+		// During a long upload the log may move so far that the id is void or forgotten.
+		// It is still safe to take another.
+		if r.hasAged(proposal.ID) {
+			proposal, err = r.stamp(base, e)
+		}
+	}
+	for stamps := 1; err == nil; stamps++ {
+		verdict, err = r.awaitVerdict(ctx, proposal)
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
-		if verdict.Code != wal.Void || named {
-			break
+		if verdict.Code != wal.Void || named || stamps == maxStamps {
+			return verdict, nil
 		}
+		proposal, err = r.stamp(base, e)
 	}
-	return verdict, nil
+	return wal.Verdict{}, err
 }
 
 // stamp ties an entry to the log of base, and gives it its time, and an id unless
@@ -116,8 +121,12 @@ func (r *Replica) prewrite(p wal.Proposal) {
 	}
 }
 
-// decide submits a proposal and watches the log for its verdict.
-func (r *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
+// awaitVerdict submits a proposal and watches the log for its verdict.
+//
+// The committer returns no verdict, only the head that its swap made. That head, or one
+// from a peer or a poll, starts an advance (advance.go), which applies the new records
+// and publishes the state. The state remembers the verdict, and publishing wakes this wait.
+func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
 	timeout := decideTimeout + time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -151,6 +160,8 @@ func (r *Replica) decide(ctx context.Context, p wal.Proposal) (wal.Verdict, erro
 	return verdict, nil
 }
 
+// submit can ignore a failure. The entry may have been logged all the same, and only the
+// log can tell.
 func (r *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head) {
 	head, committer, err := r.set.commits.Submit(ctx, r.repo, p, known)
 	if err != nil {
@@ -203,7 +214,7 @@ func (r *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.C
 		return false, nil
 	}
 	// The committer can check only a recent head, and under load the replica may lag.
-	if _, _, err := latest.Index.RecordsAfter(ctx, applied.state.Fingerprint(), r.Fetch); errors.Is(err, wal.ErrDiverged) {
+	if _, _, err := latest.Index.RecordsAfter(ctx, applied.state.Fingerprint(), r.ReadFile); errors.Is(err, wal.ErrDiverged) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -39,7 +39,7 @@ func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 	go func() {
 		defer close(reads)
 		var records []wal.RecordRef
-		records, _, failure = index.RecordsAfter(ctx, from, r.Fetch)
+		records, _, failure = index.RecordsAfter(ctx, from, r.ReadFile)
 		for _, record := range records {
 			// The least weight keeps the channel from ever being full.
 			weight := min(readAheadBytes, max(record.Size, readAheadBytes/ahead))
@@ -69,7 +69,7 @@ func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 func (r *Replica) readRecord(ctx context.Context, read *recordRead) {
 	defer close(read.done)
 	var data []byte
-	data, read.err = r.Fetch(ctx, read.record.Link(r.repo))
+	data, read.err = r.ReadFile(ctx, read.record.Link(r.repo))
 	if read.err == nil {
 		read.entries, read.err = read.record.Decode(r.repo, data)
 	}

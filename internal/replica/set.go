@@ -1,19 +1,3 @@
-// Package replica keeps this server's replicas: its cached repositories. Start reading at
-// [Set.Open] and [Replica.Confirm].
-//
-// A replica is a cache of the log, and is never assumed to be current. Every request first
-// waits for a read of the index (confirm.go), brings the replica up to it (advance.go),
-// and then works on an immutable [Snapshot] with no lock held. A write is proposed to the
-// log, and its verdict is read back from the replica (propose.go). Every byte of a replica
-// is checked against a hash that chains from the index, so it may come from a peer, an old
-// disk or the bucket (fetch.go).
-//
-// A replica of a busy repository has records streamed to it as they are written (feed.go),
-// so the read usually finds nothing left to do. Applying a push inflates nothing and makes
-// no file: its pack comes with its own index. Large packs arrive in the background, and
-// only a request that needs one waits for it (packs.go).
-//
-// A replica that nobody uses is dropped, and then nothing of it remains.
 package replica
 
 import (

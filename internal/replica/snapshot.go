@@ -127,9 +127,9 @@ func (s *Snapshot) keep(v *readState) {
 	}
 }
 
-// Fetch returns the bytes of a file that the snapshot names. It is a [wal.Fetch].
-func (s *Snapshot) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
-	return s.replica.Fetch(ctx, link)
+// ReadFile returns the bytes of a file that the snapshot names. It is a [wal.ReadFile].
+func (s *Snapshot) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) {
+	return s.replica.ReadFile(ctx, link)
 }
 
 // UploadCache returns what the fetches of this repository remember of each other's work.
@@ -149,7 +149,7 @@ func (s *Snapshot) Exceeds(limit int64) bool { return sizeOf(s.State, limit+1) >
 func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
 	return s.awaiting(ctx, func(v *readState) *pack.Set {
 		if v.covers(s.Position) {
-			return v.whole
+			return v.prefix
 		}
 		return v.all
 	})

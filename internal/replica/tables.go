@@ -119,7 +119,7 @@ func (r *Replica) startRebaseLocked() {
 			next rebase
 			err  error
 		)
-		next.manifest, err = checkpoint.Manifest(r.ctx, r.Fetch)
+		next.manifest, err = checkpoint.Manifest(r.ctx, r.ReadFile)
 		if err == nil {
 			next.tables, err = r.loadTables(r.ctx, next.manifest.Tables)
 		}

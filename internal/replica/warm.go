@@ -12,6 +12,9 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 )
 
+// A replica is warm once all its packs have arrived, which follow.go notes and tells the
+// peers. This file is what a cold one does until then: it relays requests, and finds a
+// warm peer to copy from.
 const (
 	seedCall = "seed"
 

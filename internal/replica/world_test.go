@@ -215,7 +215,7 @@ func (s *server) push(b blob) blob {
 		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
 		e.AttachPartial(e.Push.Pack, must(must(pack.Open(e.Inline)).Partial(wal.MaxInlinePackBytes)))
-		must(0, s.Upload(s.t.Context(), e.Push.Pack.Link, scratch.SpoolOf(e.Inline)))
+		must(0, s.Store(s.t.Context(), e.Push.Pack.Link, scratch.SpoolOf(e.Inline)))
 		e.Inline = nil
 	}
 	s.log(e)

@@ -71,6 +71,6 @@ func (l *Local) Close() error {
 	l.server.maintenance.Close()
 	err = errors.Join(err, l.server.cache.Close())
 	l.server.replicas.Close()
-	l.server.uploads.Close()
+	l.server.uploadPack.Close()
 	return err
 }

@@ -99,7 +99,7 @@ type server struct {
 	maintenance *maintain.Service
 	hooks       *webhook.Service
 	revoked     *revocation.List
-	uploads     *upload.Server
+	uploadPack  *upload.Server
 	gate        *access.Gate
 	lanes       *admit.Lanes
 	git         *smarthttp.Handler
@@ -213,11 +213,11 @@ func (s *server) assemble(others peers) {
 	if s.CacheBytes > 0 {
 		memoBytes = min(memoBytes, s.CacheBytes/4)
 	}
-	s.uploads = upload.NewServer(s.cache.TempDir(), memoBytes)
+	s.uploadPack = upload.NewServer(s.cache.TempDir(), memoBytes)
 	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
 	s.lanes = admit.NewLanes(s.metrics)
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, Lanes: s.lanes, Uploads: s.uploads, Peers: others, Limits: s.Limits, Log: s.Log,
+		Gate: s.gate, Lanes: s.lanes, UploadPack: s.uploadPack, Peers: others, Limits: s.Limits, Log: s.Log,
 	}
 	s.api = api.New(api.Config{
 		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
@@ -237,5 +237,5 @@ func (s *server) stop() {
 		s.Log.Warn("unclean stop", "error", err)
 	}
 	s.replicas.Close()
-	s.uploads.Close()
+	s.uploadPack.Close()
 }

@@ -98,7 +98,7 @@ func (c *client) checkState(ctx context.Context, repository *replica.Replica, sn
 	oldest := history.Oldest(snap.State)
 	want := slices.DeleteFunc(slices.Clone(m.state.Events()), func(e wal.Event) bool { return e.Position <= oldest })
 	got := []wal.Event{}
-	for event, err := range history.After(ctx, snap.State, repository.Fetch, oldest) {
+	for event, err := range history.After(ctx, snap.State, repository.ReadFile, oldest) {
 		if errors.Is(err, bucket.ErrNotFound) && snap.Base < c.referee.checkpoint() {
 			return nil // The segment has been replaced, and swept.
 		}

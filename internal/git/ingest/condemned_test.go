@@ -32,7 +32,7 @@ func TestCondemnedObjectsAreRescued(t *testing.T) {
 		"sent again by the push": {[]object{three}, []object{three}, git.ID{}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result := receive(t, craft(c.sent...), ingest.Options{Live: live, Condemned: condemned, Tips: []git.ID{c.tip}})
+			result := receive(t, craft(c.sent...), ingest.Options{Live: live, Copyable: condemned, Tips: []git.ID{c.tip}})
 			checkHolds(t, live, result.File, c.stored...)
 			fsck(t, live.With(result.File))
 

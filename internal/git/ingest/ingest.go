@@ -38,7 +38,7 @@ type Options struct {
 	// Live holds the objects that the push may depend on. Condemned holds those that
 	// collection is about to remove: any that the push needs are copied into its
 	// own pack. Either may be nil.
-	Live, Condemned *pack.Set
+	Live, Copyable *pack.Set
 	// Tips are the new values of the refs. Zero ids are ignored.
 	Tips []git.ID
 	// TempDir is where a large push is spooled.
@@ -99,14 +99,14 @@ type Result struct {
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
 	result := &Result{options: o, inputSpace: scratch.NewSpace(o.TempDir, o.Limits.PackBytes)}
-	result.options.Live, result.options.Condemned, result.options.Progress, result.options.Repair = nil, nil, nil, nil
+	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
 	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
 		for again := true; again; {
 			if _, err = result.build(ctx, o); err == nil || o.Repair == nil {
 				break
 			}
-			o.Live, o.Condemned, again = o.Repair(err)
+			o.Live, o.Copyable, again = o.Repair(err)
 		}
 	}
 	if err != nil {
@@ -136,7 +136,7 @@ func (r *Result) Check(ctx context.Context, live, condemned *pack.Set) (changed 
 		return false, err
 	}
 	o := r.options
-	o.Live, o.Condemned = live, condemned
+	o.Live, o.Copyable = live, condemned
 	return r.build(ctx, o)
 }
 

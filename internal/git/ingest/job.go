@@ -117,7 +117,7 @@ func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) 
 		meter:    cost.Of(ctx),
 		input:    input,
 		space:    space,
-		stored:   o.Live.Or(o.Condemned),
+		stored:   o.Live.Or(o.Copyable),
 		needs:    newNeeds(),
 		reported: time.Now(),
 	}

@@ -172,7 +172,7 @@ func (j *job) findStored(id git.ID) (o pack.Object, ok, condemned bool, err erro
 	if o, ok, err = optional(j.Live.Get(id)); ok || err != nil {
 		return o, ok, false, err
 	}
-	o, ok, err = optional(j.Condemned.Get(id))
+	o, ok, err = optional(j.Copyable.Get(id))
 	return o, ok, true, err
 }
 

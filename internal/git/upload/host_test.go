@@ -57,7 +57,7 @@ func (s *snapshot) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	}
 }
 
-func (s *snapshot) Stamp(first, end string) ([]byte, bool, error) {
+func (s *snapshot) RangeVersion(first, end string) ([]byte, bool, error) {
 	from, _ := s.search(first)
 	to, _ := s.search(end)
 	sum := sha256.Sum256(fmt.Append(nil, s.refs[from:to]))

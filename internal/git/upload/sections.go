@@ -33,7 +33,7 @@ const (
 // A lister writes the refs under a prefix. Git asks for every tag at each fetch
 // and for every branch at each clone, and nearly all are as they were the last
 // time. So a long listing is cut into sections, at names chosen by their hash,
-// and the bytes of a section are cached under a stamp of its refs.
+// and the bytes of a section are cached under a version of its refs.
 type lister struct {
 	ctx  context.Context
 	out  *response
@@ -48,7 +48,7 @@ type lister struct {
 }
 
 // sectionEnds remembers where the section that starts at a name ended. It is only
-// a hint of what to look up: the stamp proves that the bytes match, for any range.
+// a hint of what to look up: the version proves that the bytes match, for any range.
 type sectionEnds struct {
 	mu      sync.Mutex
 	byFirst map[string]string
@@ -86,8 +86,8 @@ func (l *lister) list(prefix string) error {
 
 // key names the bytes of a section, if they can be named.
 func (l *lister) key(prefix, first, end string) (memo.Key, bool, error) {
-	stamp, ok, err := l.repo.Stamp(first, min(end, pastPrefix(prefix)))
-	sum := sha256.Sum256(fmt.Appendf(nil, "ls-refs %t %q %q %q %s", l.req.peel, prefix, first, end, stamp))
+	version, ok, err := l.repo.RangeVersion(first, min(end, pastPrefix(prefix)))
+	sum := sha256.Sum256(fmt.Appendf(nil, "ls-refs %t %q %q %q %s", l.req.peel, prefix, first, end, version))
 	return memo.Key(sum[:]), ok, err
 }
 

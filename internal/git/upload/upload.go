@@ -44,9 +44,9 @@ type Repository interface {
 	// Refs yields, in order, the refs whose names start with prefix and do not
 	// sort before first.
 	Refs(prefix, first string) iter.Seq2[git.Ref, error]
-	// Stamp returns a fingerprint of the refs whose names run from first up to end.
-	// Equal stamps of a range mean equal refs, in any Repository. A range may have none.
-	Stamp(first, end string) (stamp []byte, ok bool, err error)
+	// RangeVersion returns a fingerprint of the refs whose names run from first up to end.
+	// Equal versions of a range mean equal refs, in any Repository. A range may have none.
+	RangeVersion(first, end string) (version []byte, ok bool, err error)
 	// TagsVersion identifies the refs under refs/tags/: snapshots that share a
 	// Cache and a version show the same tags. Zero means that there are none.
 	TagsVersion() uint64

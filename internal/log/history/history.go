@@ -33,7 +33,7 @@ func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), s.Born) }
 
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
-func After(ctx context.Context, s *wal.State, fetch wal.Fetch, after wal.Position) iter.Seq2[wal.Event, error] {
+func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position) iter.Seq2[wal.Event, error] {
 	return func(yield func(wal.Event, error) bool) {
 		if err := retained(s, after); err != nil {
 			yield(wal.Event{}, err)
@@ -50,7 +50,7 @@ func After(ctx context.Context, s *wal.State, fetch wal.Fetch, after wal.Positio
 
 // Back yields the retained events at or before a position, newest first. It
 // holds one segment in memory at a time, and stops after an error.
-func Back(ctx context.Context, s *wal.State, fetch wal.Fetch, from wal.Position) iter.Seq2[wal.Event, error] {
+func Back(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Position) iter.Seq2[wal.Event, error] {
 	return func(yield func(wal.Event, error) bool) {
 		for n := len(s.History); n >= 0; n-- {
 			events, err := stretch(ctx, s, fetch, n, Oldest(s), from)
@@ -64,7 +64,7 @@ func Back(ctx context.Context, s *wal.State, fetch wal.Fetch, from wal.Position)
 // Undo returns the value that each ref had at a position, for the refs that have
 // changed since. The zero ID means that the ref did not exist. All other refs
 // were as they are in s.
-func Undo(ctx context.Context, s *wal.State, fetch wal.Fetch, at wal.Position) (map[string]git.ID, error) {
+func Undo(ctx context.Context, s *wal.State, fetch wal.ReadFile, at wal.Position) (map[string]git.ID, error) {
 	values := make(map[string]git.ID)
 	for event, err := range After(ctx, s, fetch, at) {
 		if err != nil {
@@ -81,7 +81,7 @@ func Undo(ctx context.Context, s *wal.State, fetch wal.Fetch, at wal.Position) (
 
 // Roots yields, with repeats, every value that any ref has had from a position
 // on. An update's new value is either still there or a later one's old value.
-func Roots(ctx context.Context, s *wal.State, fetch wal.Fetch, from wal.Position) iter.Seq2[git.ID, error] {
+func Roots(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Position) iter.Seq2[git.ID, error] {
 	return func(yield func(git.ID, error) bool) {
 		for event, err := range After(ctx, s, fetch, from) {
 			if err != nil {
@@ -103,7 +103,7 @@ func Roots(ctx context.Context, s *wal.State, fetch wal.Fetch, from wal.Position
 }
 
 // Read returns all the events of a segment, expired ones included.
-func Read(ctx context.Context, fetch wal.Fetch, segment wal.Segment) ([]wal.Event, error) {
+func Read(ctx context.Context, fetch wal.ReadFile, segment wal.Segment) ([]wal.Event, error) {
 	data, err := fetch(ctx, segment.Link)
 	if err != nil {
 		return nil, fmt.Errorf("read history: %w", err)
@@ -120,7 +120,7 @@ func retained(s *wal.State, at wal.Position) error {
 
 // stretch returns the events of segment n that lie after one position and at or
 // before another. The events that no segment holds yet count as the last one.
-func stretch(ctx context.Context, s *wal.State, fetch wal.Fetch, n int, after, through wal.Position) ([]wal.Event, error) {
+func stretch(ctx context.Context, s *wal.State, fetch wal.ReadFile, n int, after, through wal.Position) ([]wal.Event, error) {
 	events := s.Events()
 	if n < len(s.History) {
 		segment := s.History[n]

@@ -19,7 +19,7 @@ const branch = "refs/heads/main"
 
 // story returns a log in which the push at position n gives the branch the value
 // {n}. Positions 1 to 3 and 4 to 6 are in segments, and 7 and 8 in none yet.
-func story(t *testing.T) (s *wal.State, fetch wal.Fetch, fetched *int) {
+func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *int) {
 	s = wal.NewState("acme/app")
 	stored := map[string][]byte{}
 	for n := range byte(8) {

@@ -10,7 +10,7 @@ import (
 // has closed a generation, and the index says which have. One that is not alive
 // has no refs, so what happens to it next can be replayed from nothing. As soon
 // as it is alive again, only deletions matter once more.
-func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error) {
+func (ix *Index) Alive(ctx context.Context, repo Repo, fetch ReadFile) (bool, error) {
 	m, err := ix.Checkpoint.Manifest(ctx, fetch)
 	if err != nil {
 		return false, err
@@ -46,7 +46,7 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch Fetch) (bool, error
 
 // replayLife applies a record to a state that lacks its refs, and so may misjudge
 // the pushes to a living repository. No such verdict bears on its life.
-func (s *State) replayLife(ctx context.Context, record RecordRef, fetch Fetch) error {
+func (s *State) replayLife(ctx context.Context, record RecordRef, fetch ReadFile) error {
 	data, err := fetch(ctx, record.Link(s.Repo))
 	if err != nil {
 		return err

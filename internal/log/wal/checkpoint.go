@@ -40,7 +40,8 @@ type Manifest struct {
 	Facts    Facts         `cbor:"2,keyasint"`
 	Tables   []bucket.Link `cbor:"3,keyasint,omitempty"`
 	History  []Segment     `cbor:"4,keyasint,omitempty"`
-	// Memory links to the result of [State.EncodeMemory]. A tombstone has none.
+	// Memory links to the stored object with what the state remembers of recent
+	// entries, which [State.EncodeMemory] makes. A tombstone has none.
 	Memory bucket.Link `cbor:"5,keyasint,omitzero"`
 	// Receipts are apart from it, so that a checkpoint need write only the new ones.
 	Receipts []Segment `cbor:"6,keyasint,omitempty"`
@@ -94,7 +95,7 @@ func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link
 }
 
 // Manifest reads the checkpoint's manifest.
-func (c Checkpoint) Manifest(ctx context.Context, fetch Fetch) (*Manifest, error) {
+func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, error) {
 	m := new(Manifest)
 	if c.Position == 0 {
 		return m, nil

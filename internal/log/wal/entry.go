@@ -30,6 +30,18 @@ func (id EntryID) less(other EntryID) bool {
 
 // An Entry proposes one change to a repository. Exactly one of its operations
 // is set.
+//
+// An entry can land at any later time, so it says what it was prepared from:
+//
+//	field       guards against                                        verdict
+//	ID.Stamp    applying twice, after its first verdict is forgotten  Void
+//	Generation  naming objects that collection has since removed      Stale
+//	After       a log that a restore has put in the place of its own  Stale
+//	Since       a later repository of the name, or refs that have     Stale for a push,
+//	            changed and changed back                              else a refusal
+//
+// [Void] and [Stale] are not refusals. A proposer whose client is still waiting may prepare
+// the entry again, with later values. Seen guards nothing: it brings the bucket's time.
 type Entry struct {
 	ID EntryID `cbor:"1,keyasint"`
 	// Generation is that of the state against which the entry was prepared.

@@ -146,13 +146,13 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 	return true
 }
 
-// A Fetch returns the bytes that a link names, checked.
-type Fetch func(context.Context, bucket.Link) ([]byte, error)
+// A ReadFile returns the bytes that a link names, checked.
+type ReadFile func(context.Context, bucket.Link) ([]byte, error)
 
 // RecordsAfter returns the records that lead from a fingerprint to the index's,
 // oldest first, and the pages that it had to read to find them. It fails with
 // [ErrDiverged] if none do.
-func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch Fetch) ([]RecordRef, []bucket.Link, error) {
+func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch ReadFile) ([]RecordRef, []bucket.Link, error) {
 	var (
 		records []RecordRef
 		pages   []bucket.Link

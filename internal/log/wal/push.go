@@ -43,6 +43,30 @@ func (u Update) needsForce() bool {
 	return u.Forced || (moves && strings.HasPrefix(u.Name, "refs/tags/"))
 }
 
+// apply decides a push. With an idempotency key, only the first verdict counts.
+func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
+	if p.Once == nil || len(p.Updates) == 0 {
+		return p.attempt(s, e)
+	}
+	// Whether a log holds a repository must not depend on receipts, which
+	// [Index.Alive] does not read.
+	if s.Life != Alive {
+		return verdict(NoRepository)
+	}
+	receipt := p.Once.receipt()
+	if code := s.admitKey(receipt); code != Accepted {
+		return verdict(code)
+	}
+	v, err := p.attempt(s, e)
+	triesAgain := v.Code == Stale || (v.Code == Moved && p.Once.AnyOld)
+	if err == nil && !triesAgain {
+		v.Position = s.Position
+		receipt.Verdict, receipt.New = v, p.Updates[0].New
+		s.receipts.add(receipt)
+	}
+	return v, err
+}
+
 // attempt applies the push, without regard to its idempotency key.
 func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack)

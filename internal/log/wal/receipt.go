@@ -86,29 +86,6 @@ func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
 	return verdict(code)
 }
 
-func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
-	if p.Once == nil || len(p.Updates) == 0 {
-		return p.attempt(s, e)
-	}
-	// Whether a log holds a repository must not depend on receipts, which
-	// [Index.Alive] does not read.
-	if s.Life != Alive {
-		return verdict(NoRepository)
-	}
-	receipt := p.Once.receipt()
-	if code := s.admitKey(receipt); code != Accepted {
-		return verdict(code)
-	}
-	v, err := p.attempt(s, e)
-	triesAgain := v.Code == Stale || (v.Code == Moved && p.Once.AnyOld)
-	if err == nil && !triesAgain {
-		v.Position = s.Position
-		receipt.Verdict, receipt.New = v, p.Updates[0].New
-		s.receipts.add(receipt)
-	}
-	return v, err
-}
-
 func (o *Once) receipt() *Receipt {
 	return &Receipt{Key: o.Key, Request: o.Request, Accounts: o.Accounts}
 }
@@ -239,7 +216,7 @@ func (s *State) ReceiptsFrom(position Position) (found []*Receipt) {
 func EncodeReceipts(receipts []*Receipt) []byte { return seal(magicReceipts, receipts) }
 
 // LoadReceipts completes a state that [Restore] has just returned.
-func (s *State) LoadReceipts(ctx context.Context, fetch Fetch) error {
+func (s *State) LoadReceipts(ctx context.Context, fetch ReadFile) error {
 	var group errgroup.Group
 	loaded := make([][]*Receipt, len(s.receiptSegments))
 	for i, segment := range s.receiptSegments {

@@ -1,6 +1,6 @@
 // Package access decides whether an HTTP request may use a repository. Every
 // route that clients can reach asks it, and none of its answers to someone
-// without access depends on whether the repository exists. Start at [Gate.Admit],
+// without access depends on whether the repository exists. Start at [Gate.Authorize],
 // which returns the [Caller] that handlers work with.
 package access
 
@@ -50,8 +50,8 @@ func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 	return grant, nil
 }
 
-// Admit returns the caller of a request, who must be closed, or a [*Denial].
-func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+// Authorize returns the caller of a request, who must be closed, or a [*Denial].
+func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
 	if repo.Reserved() {
 		return nil, &Denial{http.StatusForbidden, "the owner " + wal.ReservedOwner + " is reserved"}
 	}
@@ -74,10 +74,10 @@ func (g *Gate) Admit(r *http.Request, repo wal.Repo, need auth.Access) (*Caller,
 	return caller, nil
 }
 
-// Readmit fails if a request that is still being answered could no longer read the
+// Reauthorize fails if a request that is still being answered could no longer read the
 // repository, as when its token has expired or been revoked.
-func (g *Gate) Readmit(r *http.Request, repo wal.Repo) error {
-	caller, err := g.Admit(r, repo, auth.Read)
+func (g *Gate) Reauthorize(r *http.Request, repo wal.Repo) error {
+	caller, err := g.Authorize(r, repo, auth.Read)
 	if err == nil {
 		caller.Close()
 	}

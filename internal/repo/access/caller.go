@@ -105,7 +105,7 @@ func (c *Caller) Position(ctx context.Context) (wal.Position, error) {
 }
 
 // Push applies a push in the caller's name, with the caller's rights. Its errors are
-// those of [push.Do]. MayAdmit is honoured only for an administrator of all refs.
+// those of [push.Do]. MayWaiveChecks is honoured only for an administrator of all refs.
 func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error) {
 	if !c.has(auth.Write) {
 		return 0, errReadOnly
@@ -125,7 +125,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	case allRefs:
 		r.Rights = wal.MayChooseDefault
 	}
-	r.MayAdmit = r.MayAdmit && administers
+	r.MayWaiveChecks = r.MayWaiveChecks && administers
 	return push.Do(ctx, c.replica, r)
 }
 

@@ -41,7 +41,7 @@ type Repository struct {
 	Now *replica.Snapshot
 
 	ctx   context.Context
-	fetch wal.Fetch
+	fetch wal.ReadFile
 	// view is the prefix of the refs that are shown beside the default branch.
 	view        string
 	objects     *pack.Set
@@ -76,7 +76,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 
 // open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.Fetch}
+	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile}
 	if caller.Grant != nil && caller.Grant.View != "" {
 		r.view = auth.ViewPrefix(caller.Grant.View)
 	}

@@ -51,7 +51,7 @@ func (j *job) install(ctx context.Context, s *wal.State) (err error) {
 	if m.Tables, err = j.flushRefs(ctx, s); err != nil {
 		return err
 	}
-	if m.History, err = flushEvents(ctx, s, j.replica.Fetch, write); err != nil {
+	if m.History, err = flushEvents(ctx, s, j.replica.ReadFile, write); err != nil {
 		return err
 	}
 	if m.Receipts, err = flushReceipts(s, write); err != nil {
@@ -93,7 +93,7 @@ func (j *job) flushRefs(ctx context.Context, s *wal.State) ([]bucket.Link, error
 }
 
 // flushEvents returns segments that hold all the retained events of s.
-func flushEvents(ctx context.Context, s *wal.State, fetch wal.Fetch,
+func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	write func(wal.Kind, []byte) (bucket.Link, error),
 ) ([]wal.Segment, error) {
 	expired := func(e wal.Event) bool { return e.Position <= s.Expired }

@@ -174,7 +174,7 @@ func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
 	}
 	before, source := pack.NewSet(nil, files[:start]...), newSource(files)
 	marker := prune.NewMarker(before, files[start:end], source)
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.Fetch, history.Oldest(snap.State))); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.ReadFile, history.Oldest(snap.State))); err != nil {
 		return err
 	}
 	if err := marker.Support(ctx, files[end:]); err != nil {

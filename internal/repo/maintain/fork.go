@@ -133,7 +133,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
 			return cmp.Or(j.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
 		}
-		m, err := checkpoint.Manifest(ctx, j.replica.Fetch)
+		m, err := checkpoint.Manifest(ctx, j.replica.ReadFile)
 		if err != nil {
 			return err
 		}

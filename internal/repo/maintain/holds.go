@@ -37,7 +37,7 @@ func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Ancesto
 
 // usedKeys returns those of a snapshot's keys that can be shared.
 func (j *job) usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
-	m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.replica.Fetch)
+	m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.replica.ReadFile)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (b
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	if err := j.replica.Upload(ctx, link, content); err != nil {
+	if err := j.replica.Store(ctx, link, content); err != nil {
 		return bucket.Link{}, err
 	}
 	j.report.WrittenBytes += link.Size

@@ -284,7 +284,7 @@ func TestOlderPositionIsReadWhileACollectionRuns(t *testing.T) {
 		primary.push("topic", want, adding(blob(12, 100), l.main))
 		reached := exporter.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
 		exporter.with(func(c *replica.Replica, snap *replica.Snapshot) {
-			got := must(history.Undo(w.Context(), snap.State, c.Fetch, at))["refs/heads/topic"]
+			got := must(history.Undo(w.Context(), snap.State, c.ReadFile, at))["refs/heads/topic"]
 			if err := read(snap.Objects(w.Context()), got); got != want || err != nil {
 				w.Errorf("topic was %v, not %v: %v", got, want, err)
 			}

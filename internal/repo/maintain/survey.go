@@ -51,7 +51,7 @@ func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.Fetch, horizon)); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.ReadFile, horizon)); err != nil {
 		return nil, err
 	}
 	v.live = marker.Marked()

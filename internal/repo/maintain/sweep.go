@@ -88,11 +88,11 @@ func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
 // replaced them.
 func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
 	ix := snap.Head.Index
-	m, err := ix.Checkpoint.Manifest(ctx, j.replica.Fetch)
+	m, err := ix.Checkpoint.Manifest(ctx, j.replica.ReadFile)
 	if err != nil {
 		return nil, err
 	}
-	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), j.replica.Fetch)
+	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), j.replica.ReadFile)
 	if err != nil {
 		return nil, err
 	}

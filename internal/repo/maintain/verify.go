@@ -113,7 +113,7 @@ func (j *job) verifyChunk(ctx context.Context, link bucket.Link, i int) error {
 func (j *job) verifyRefs(ctx context.Context, s *wal.State, objects *pack.Set, v *Verification) error {
 	j.progressf("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
-	for event, err := range history.After(ctx, s, j.replica.Fetch, history.Oldest(s)) {
+	for event, err := range history.After(ctx, s, j.replica.ReadFile, history.Oldest(s)) {
 		if err != nil {
 			return err
 		}

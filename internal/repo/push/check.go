@@ -9,7 +9,6 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 )
 
 // receive checks the push while the replica is being confirmed. A push that passes
@@ -29,7 +28,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		tips[i] = u.New
 	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.snapshot.Live(ctx), Condemned: p.snapshot.Copyable(ctx), Tips: tips,
+		Live: p.snapshot.Live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: tips,
 		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
@@ -60,79 +59,16 @@ func (r Request) admission() (admitted git.Admission, err error) {
 		if !ok {
 			continue
 		}
-		if !r.MayAdmit {
-			return admitted, refuse(Whole, "only an administrator of the whole repository may admit objects, by git push or kedge import")
+		if !r.MayWaiveChecks {
+			return admitted, refuse(AllUpdates, "only an administrator of the whole repository may admit objects, by git push or kedge import")
 		}
 		for name := range strings.SplitSeq(names, ",") {
 			if err := admitted.Add(name); err != nil {
-				return admitted, refuse(Whole, "%v", err)
+				return admitted, refuse(AllUpdates, "%v", err)
 			}
 		}
 	}
 	return admitted, nil
-}
-
-// begin takes the first snapshot, and sets Since.
-func (p *pusher) begin(ctx context.Context) (err error) {
-	if p.ID != (wal.EntryID{}) {
-		// The server that chose the id confirmed its stamp, which may be ahead of this replica.
-		p.Since, p.Untouched = p.ID.Stamp, true
-		p.snapshot, err = p.replica.Confirm(ctx)
-		return err
-	}
-	p.snapshot, p.confirm, err = p.replica.ConfirmOptimistically(ctx)
-	if err == nil && p.Since == 0 {
-		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil
-	}
-	return err
-}
-
-// confirmed waits for the confirmed snapshot, and fails if its size limits differ from
-// those under which the push was read. A failure is remembered. If a later call could
-// succeed, a refusal based on the unconfirmed snapshot would seem to be confirmed.
-func (p *pusher) confirmed() (*replica.Snapshot, error) {
-	snapshot, began, err := p.confirm()
-	if err == nil && effectiveLimits(p.Limits, snapshot.Settings) != p.limits {
-		snapshot.Release()
-		err = errLimitsChanged
-	}
-	if err != nil {
-		p.confirm = func() (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
-		return nil, err
-	}
-	if p.sinceUnconfirmed {
-		p.Since, p.sinceUnconfirmed = began, false
-	}
-	return snapshot, nil
-}
-
-// useConfirmedSnapshot reports whether an unconfirmed snapshot has been replaced by a
-// confirmed one, against which the push has yet to be checked.
-func (p *pusher) useConfirmedSnapshot() bool {
-	if p.confirm == nil {
-		return false
-	}
-	snapshot, err := p.confirmed()
-	if err != nil {
-		return false // awaitConfirmation will say why.
-	}
-	p.snapshot.Release()
-	p.snapshot, p.confirm = snapshot, nil
-	return true
-}
-
-// awaitConfirmation comes before any entry is submitted, because that is the last
-// moment at which a push can be refused because storage is unreachable.
-func (p *pusher) awaitConfirmation() error {
-	if p.confirm == nil {
-		return nil
-	}
-	snapshot, err := p.confirmed()
-	if err == nil {
-		snapshot.Release()
-		p.confirm = nil
-	}
-	return err
 }
 
 // repair reports whether err was caused by a damaged local file, and the snapshot has

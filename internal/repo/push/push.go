@@ -1,5 +1,18 @@
 // Package push checks a push and puts it into the log. Every change of a ref
-// comes this way, whether from a Git client, the API or an import. Start at [Do].
+// comes this way, whether from a Git client, the API or an import. [Do] takes these steps:
+//
+//  1. Take a snapshot, and check the pack against it (receive, in check.go).
+//  2. Put a small pack in the entry, or upload a larger one (propose).
+//  3. Have the replica submit the entry, and wait for its verdict (logEntry). The push
+//     is durable when package commit has swapped the index. Until it is submitted it
+//     can be refused; afterwards a failure means that the outcome is unknown.
+//  4. If the verdict is that the entry is stale, check the push against a newer
+//     snapshot (recheck), and go back to step 2.
+//
+// Two things overlap these steps in a busy repository, to save round trips. Step 1 uses
+// the replica as it is, while a read of the index confirms it; that read must have
+// ended before the push is either refused or submitted (confirm.go). And the entry's
+// record is prewritten during the upload, which is why step 2 hands the upload to step 3.
 package push
 
 import (
@@ -29,7 +42,7 @@ const (
 	maxRepairs = 8
 )
 
-var errLimitsChanged = refuse(Whole, "the repository's size limits changed during the push; push again")
+var errLimitsChanged = refuse(AllUpdates, "the repository's size limits changed during the push; push again")
 
 // A Request is a push.
 type Request struct {
@@ -42,8 +55,8 @@ type Request struct {
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
-	// MayAdmit lets Options waive checks on the objects. See [AdmitOption].
-	MayAdmit bool
+	// MayWaiveChecks lets Options waive checks on the objects. See [AdmitOption].
+	MayWaiveChecks bool
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position
@@ -52,7 +65,8 @@ type Request struct {
 	// refused if the repository has been deleted since.
 	Since wal.Position
 	// Untouched also refuses it if one of its refs has changed since, even back to
-	// the old value. A push with an ID is always so, as its client may be gone.
+	// the old value, where otherwise it is proposed again.
+	// A push with an ID is always so, as its client may be gone.
 	Untouched bool
 	Rights    wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
@@ -113,7 +127,7 @@ func (p *pusher) commitRefusal(ctx context.Context, refusal *Refusal) (_ wal.Pos
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var verdict wal.Verdict
 		p.Since = p.snapshot.Position
-		verdict, err = p.decide(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
+		verdict, err = p.logEntry(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
 		switch {
 		case err != nil:
 		case verdict.Code == wal.Stale:
@@ -170,10 +184,10 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 	switch {
 	case len(data) <= wal.MaxInlinePackBytes:
 		e.Inline = data
-		return p.decide(ctx, e, nil)
+		return p.logEntry(ctx, e, nil)
 	case p.uploaded != nil:
 		e.Push.Pack = p.uploaded
-		return p.decide(ctx, e, nil)
+		return p.logEntry(ctx, e, nil)
 	}
 	key := p.replica.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
 	if overtaken || len(data) >= intentBytes {
@@ -194,8 +208,8 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		}
 		e.AttachPartial(e.Push.Pack, partial)
 	}
-	return p.decide(ctx, e, func() error {
-		if err := p.replica.Upload(ctx, link, stored); err != nil {
+	return p.logEntry(ctx, e, func() error {
+		if err := p.replica.Store(ctx, link, stored); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.uploaded = e.Push.Pack
@@ -217,11 +231,11 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 	return verdict.Code == wal.Stale, nil
 }
 
-// decide has the log decide on an entry, once upload, if it is not nil, has succeeded.
-func (p *pusher) decide(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
+// logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
+func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since = p.Since
 	if p.shared != nil {
-		return p.decideShared(ctx, e, upload)
+		return p.logShared(ctx, e, upload)
 	}
 	prepare := upload
 	if p.confirm != nil {

@@ -8,8 +8,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// Whole is the [Refusal.Update] of a refusal that no single ref caused.
-const Whole = -1
+// AllUpdates is the [Refusal.Update] of a refusal that no single ref caused.
+const AllUpdates = -1
 
 // A Refusal says what is wrong with a push, in words for a person.
 type Refusal struct {
@@ -25,12 +25,12 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Reason }
 
 // ErrTooManyRefs is the refusal of a push beyond [MaxUpdates] or [MaxNameBytes].
-var ErrTooManyRefs = refuse(Whole,
+var ErrTooManyRefs = refuse(AllUpdates,
 	"too many refs for one push: push at most %d at a time, or use kedge import", MaxUpdates)
 
 // ErrDeleted means that the repository which a push was meant for is gone.
 var ErrDeleted error = &Refusal{
-	Update: Whole, Reason: "the repository was deleted during the push", Verdict: wal.Verdict{Code: wal.NoRepository},
+	Update: AllUpdates, Reason: "the repository was deleted during the push", Verdict: wal.Verdict{Code: wal.NoRepository},
 }
 
 func refuse(update int, format string, args ...any) error {
@@ -47,7 +47,7 @@ func refusalOf(verdict wal.Verdict) error {
 // explain turns a fault in the pack into a refusal.
 func explain(err error) error {
 	if bad, ok := errors.AsType[*ingest.Error](err); ok {
-		return &Refusal{Update: Whole, Reason: bad.Error(), BadPack: true}
+		return &Refusal{Update: AllUpdates, Reason: bad.Error(), BadPack: true}
 	}
 	return err
 }

@@ -64,11 +64,11 @@ func (id *sharedID) await(ctx context.Context, c *replica.Replica) (_ wal.Code, 
 	return verdict.Code, outcome == wal.Decided
 }
 
-// decideShared is decide for a push with a shared id. It uploads first, since the
+// logShared is decide for a push with a shared id. It uploads first, since the
 // id may change meanwhile.
-func (p *pusher) decideShared(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
+func (p *pusher) logShared(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	if p.ID.Stamp > p.snapshot.Position {
-		return wal.Verdict{}, refuse(Whole, "the push's id is from the future")
+		return wal.Verdict{}, refuse(AllUpdates, "the push's id is from the future")
 	}
 	if upload != nil {
 		if err := p.shared.followDuring(ctx, p.replica, upload); err != nil {

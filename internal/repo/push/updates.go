@@ -36,14 +36,14 @@ func Impossible(name string) []wal.Update {
 // checkForm refuses what can be seen to be wrong without the repository.
 func checkForm(r Request) error {
 	if len(r.Updates) == 0 {
-		return refuse(Whole, "the push changes no ref")
+		return refuse(AllUpdates, "the push changes no ref")
 	}
 	if len(r.Options) > MaxOptions {
-		return refuse(Whole, "more than %d push options", MaxOptions)
+		return refuse(AllUpdates, "more than %d push options", MaxOptions)
 	}
 	for _, option := range r.Options {
 		if len(option) > maxOptionBytes {
-			return refuse(Whole, "a push option is longer than %d bytes", maxOptionBytes)
+			return refuse(AllUpdates, "a push option is longer than %d bytes", maxOptionBytes)
 		}
 	}
 	seen, nameBytes := make(map[string]bool, len(r.Updates)), 0

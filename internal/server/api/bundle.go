@@ -43,7 +43,7 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}
-	undone, err := history.Undo(x.ctx, s.State, s.Fetch, at)
+	undone, err := history.Undo(x.ctx, s.State, s.ReadFile, at)
 	if err != nil {
 		return err
 	}

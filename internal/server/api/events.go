@@ -134,7 +134,7 @@ func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, las
 	if err := x.caller.AwaitChange(waiting, q.After); err != nil {
 		return Events{}, err
 	}
-	if err := x.Gate.Readmit(x.r, x.caller.Repo()); err != nil {
+	if err := x.Gate.Reauthorize(x.r, x.caller.Repo()); err != nil {
 		return Events{}, err
 	}
 	err = browse.Follow(x.ctx, x.caller, page.filler(q))

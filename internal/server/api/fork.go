@@ -37,7 +37,7 @@ func (x *exchange) fork() error {
 	if err != nil {
 		return err
 	}
-	child, err := x.Gate.Admit(x.r, name, auth.Write)
+	child, err := x.Gate.Authorize(x.r, name, auth.Write)
 	if err != nil {
 		return err
 	}

@@ -151,7 +151,7 @@ func (x *exchange) pushOrReplay(c change, once *wal.Once) (*wal.Receipt, error) 
 			return nil, c.refusal(refused.Verdict)
 		}
 		e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
-		if refused.Update != push.Whole {
+		if refused.Update != push.AllUpdates {
 			e.Ref = c.refs[refused.Update]
 		}
 		return nil, e

@@ -106,7 +106,7 @@ func (x *exchange) admitTo(name string, need need) error {
 	if err != nil {
 		return err
 	}
-	if x.caller, err = x.Gate.Admit(x.r, repo, auth.Access(need)); err != nil {
+	if x.caller, err = x.Gate.Authorize(x.r, repo, auth.Access(need)); err != nil {
 		return err
 	}
 	x.grant = x.caller.Grant

@@ -67,7 +67,7 @@ func (v *visit) requireReader() error {
 		return errNoPage
 	}
 	v.location = location{Repo: repo, Ref: v.query.Get("ref")}
-	v.caller, err = v.Gate.Admit(v.r, repo, auth.Read)
+	v.caller, err = v.Gate.Authorize(v.r, repo, auth.Read)
 	return err
 }
 

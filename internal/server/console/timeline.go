@@ -110,7 +110,7 @@ func (v *visit) sendEvents(after wal.Position) error {
 		return err
 	}
 	data, err := json.Marshal(timelinePart{v.location.Position, string(rows), page.Next != ""})
-	if err := cmp.Or(err, v.Gate.Readmit(v.r, v.location.Repo), v.enter(v.watchers)); err != nil {
+	if err := cmp.Or(err, v.Gate.Reauthorize(v.r, v.location.Repo), v.enter(v.watchers)); err != nil {
 		return err
 	}
 	v.w.Stream("text/event-stream")

@@ -135,7 +135,7 @@ func (x *exchange) serve(route Route) (err error) {
 }
 
 func (x *exchange) admit(need auth.Access) (err error) {
-	x.caller, err = x.Gate.Admit(x.r, x.repo, need)
+	x.caller, err = x.Gate.Authorize(x.r, x.repo, need)
 	if err == nil {
 		x.seat.Identify(x.caller.Account())
 	}

@@ -75,10 +75,11 @@ func (x *exchange) fetch() error {
 		x.caller.Warmup().Preload()
 		repo := x.viewOf(s)
 		return x.inLane(x.fetchLane(repo, request), func() error {
-			if err := x.touchFetched(s, request); err != nil {
+			// This seldom has anything to log, but then it waits for a commit.
+			if err := x.logFetchedRefs(s, request); err != nil {
 				return err
 			}
-			return x.Uploads.Serve(x.ctx, x.uploadWriter(), repo, request, s.UploadCache())
+			return x.UploadPack.Serve(x.ctx, x.uploadWriter(), repo, request, s.UploadCache())
 		})
 	})
 }

@@ -12,11 +12,13 @@
 // repo/push check the pack and commit it to the log, and reports the result
 // (pushreport.go). A fetch begins in fetch.go, which takes a confirmed snapshot from
 // the replica, filters its refs (view.go), and has package git/upload negotiate and
-// send the pack.
+// send the pack. In a repository with too many refs to list for a push, a writer's
+// fetch by name first logs those names, so that its next push is shown them (touch.go).
 //
 // Each request stands alone, so each may go to a different server. A server whose
-// replica is cold relays the request to one that has it warm (relay*.go). A first
-// reader can skip that, as it changes no answer.
+// replica is cold relays the request to one that has it warm (relay*.go). That
+// changes no answer. Its only trace in push.go is that a relayed push comes with an id
+// (pushID in relaypush.go), so that it applies once however many servers get it.
 package smarthttp
 
 import (
@@ -48,12 +50,12 @@ type Peers interface {
 
 // A Handler serves the requests that [Match] accepts.
 type Handler struct {
-	Gate    *access.Gate
-	Lanes   *admit.Lanes
-	Uploads *upload.Server
-	Peers   Peers
-	Limits  ingest.Limits
-	Log     *slog.Logger
+	Gate       *access.Gate
+	Lanes      *admit.Lanes
+	UploadPack *upload.Server
+	Peers      Peers
+	Limits     ingest.Limits
+	Log        *slog.Logger
 
 	bufferBlocks atomic.Int64
 }
@@ -95,7 +97,7 @@ func (x *exchange) serve() error {
 	if x.service == receivePack {
 		need = auth.Write
 	}
-	if x.caller, err = x.Gate.Admit(x.r, repo, need); err != nil {
+	if x.caller, err = x.Gate.Authorize(x.r, repo, need); err != nil {
 		return err
 	}
 	defer x.caller.Close()

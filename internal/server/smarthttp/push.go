@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -85,7 +86,9 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	report.keepAlive()
 	_, err = x.caller.Push(x.ctx, push.Request{
 		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
-		Updates: c.updates, Options: c.options, MayAdmit: true,
+		Updates: c.updates, Options: c.options,
+		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
+
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),
 	})
 	return c, err
@@ -106,7 +109,7 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	refusal, ok := errors.AsType[*push.Refusal](err)
 	if !ok {
 		status, message := x.explain(err)
-		return &push.Refusal{Update: push.Whole, Reason: message, BadPack: status == http.StatusBadRequest}
+		return &push.Refusal{Update: push.AllUpdates, Reason: message, BadPack: status == http.StatusBadRequest}
 	}
 	x.explainUnlisted(c.updates, refusal, report)
 	switch code := refusal.Verdict.Code; {
@@ -123,7 +126,7 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 // shown, and a token may not be allowed to write them.
 func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, report *report) {
 	createsSome := slices.ContainsFunc(updates, func(u wal.Update) bool { return u.Old.IsZero() })
-	if !createsSome || refusal.Update == push.Whole {
+	if !createsSome || refusal.Update == push.AllUpdates {
 		return
 	}
 	take := x.caller.ReadRecentToWrite
@@ -148,4 +151,18 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 		report.say("This repository has too many refs to list them all for a push, and some of\n" +
 			"yours exist already. They are listed from now on, for an hour, so push again.\n")
 	}
+}
+
+// mayRefuse reports whether err proves that the push was not applied, here or by
+// another server that it was relayed to, so that the client can be told so.
+func (x *exchange) mayRefuse(err error) bool {
+	refusal, byClient := errors.AsType[*push.Refusal](err)
+	switch {
+	case x.r.Header.Get(repeatHeader) != "":
+		return byClient && refusal.Verdict.Position > 0
+	case cluster.Relayed(x.r):
+		_, malformed := errors.AsType[*access.Denial](err)
+		return byClient || malformed
+	}
+	return !errors.Is(err, replica.ErrUnknown)
 }

@@ -78,7 +78,7 @@ func (c *commands) readOptions(r *pktline.Reader) error {
 		case kind == pktline.KindFlush:
 			return nil
 		case len(c.options) == push.MaxOptions:
-			return &push.Refusal{Update: push.Whole, Reason: "too many push options"}
+			return &push.Refusal{Update: push.AllUpdates, Reason: "too many push options"}
 		}
 		c.options = append(c.options, string(line))
 	}

@@ -100,7 +100,7 @@ func (r *report) refuse(c *commands, refusal *push.Refusal) error {
 	status := pktline.Appendf(nil, "unpack %s\n", unpack)
 	for i, u := range c.updates {
 		why := reason
-		if refusal.Update != push.Whole && refusal.Update != i {
+		if refusal.Update != push.AllUpdates && refusal.Update != i {
 			why = "atomic push failed"
 		}
 		status = pktline.Appendf(status, "ng %s %s\n", u.Name, why)

@@ -13,9 +13,6 @@ import (
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A relayed push carries the id of its entry, so it applies at most once however
@@ -35,20 +32,6 @@ func (x *exchange) assignPushID() error {
 	}
 	x.r.Header.Set(pushIDHeader, fmt.Sprintf("%d %s", position, wal.NewNonce()))
 	return x.w.flush()
-}
-
-// mayRefuse reports whether err proves that the push was not applied, here or by
-// another server that it was relayed to, so that the client can be told so.
-func (x *exchange) mayRefuse(err error) bool {
-	refusal, byClient := errors.AsType[*push.Refusal](err)
-	switch {
-	case x.r.Header.Get(repeatHeader) != "":
-		return byClient && refusal.Verdict.Position > 0
-	case cluster.Relayed(x.r):
-		_, malformed := errors.AsType[*access.Denial](err)
-		return byClient || malformed
-	}
-	return !errors.Is(err, replica.ErrUnknown)
 }
 
 // pushID returns the id that the request was given, if any. A client can set the

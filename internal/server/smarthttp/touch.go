@@ -27,10 +27,10 @@ const (
 	freshDefaultTips = 64
 )
 
-// touchFetched gets the branches that a writer fetches by name into the trimmed
+// logFetchedRefs gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
-func (x *exchange) touchFetched(s *replica.Snapshot, request *upload.Request) error {
+func (x *exchange) logFetchedRefs(s *replica.Snapshot, request *upload.Request) error {
 	if !x.trims(s.State) || x.caller.Grant == nil || !x.caller.Grant.Allows(x.repo, auth.Write) {
 		return nil
 	}

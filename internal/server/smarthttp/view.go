@@ -98,8 +98,8 @@ func (s viewedRepo) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	}
 }
 
-func (s viewedRepo) Stamp(first, end string) ([]byte, bool, error) {
-	return s.snapshot.Refs.AppendStamp(fmt.Appendf(nil, "%q %q", s.view, s.DefaultBranch()), first, end)
+func (s viewedRepo) RangeVersion(first, end string) ([]byte, bool, error) {
+	return s.snapshot.Refs.AppendRangeVersion(fmt.Appendf(nil, "%q %q", s.view, s.DefaultBranch()), first, end)
 }
 
 func (s viewedRepo) TagsVersion() uint64 {

@@ -78,7 +78,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 		if !sent {
 			return nil
 		}
-		d, err := collect(s.ctx, state, c.Fetch, hook)
+		d, err := collect(s.ctx, state, c.ReadFile, hook)
 		if err == nil && (len(d.Events) > 0 || d.Missed) {
 			err = s.post(hook, d)
 		}
@@ -90,7 +90,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
 	return sent, err
 }
 
-func collect(ctx context.Context, state *wal.State, fetch wal.Fetch, hook wal.Hook) (Delivery, error) {
+func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {
 	oldest := history.Oldest(state)
 	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: state.Position}
 	if hook.Done() < oldest {

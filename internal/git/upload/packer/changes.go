@@ -70,7 +70,7 @@ func (d *differ) dropMoved() error {
 	if len(d.removed) == 0 || !slices.ContainsFunc(d.found, func(c change) bool { return c.previous.IsZero() }) {
 		return nil
 	}
-	gone := snapshot{job: d.job, idList: &idList{}}
+	gone := treeAdder{job: d.job, idList: &idList{}}
 	for _, object := range d.removed {
 		if object.Type == git.TypeBlob {
 			gone.add(object.ID)

@@ -89,7 +89,7 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 
 // addSnapshot adds the trees that there is nothing to compare with.
 func (p *listPlan) addSnapshot(commits []*history.Commit) (err error) {
-	s := snapshot{job: p.job, idList: &p.idList}
+	s := treeAdder{job: p.job, idList: &p.idList}
 	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
 		if p.Owner != 0 {
 			if p.kept, err = p.objectLists.selection(p.job, commits[0].Tree); err != nil {

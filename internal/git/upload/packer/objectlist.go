@@ -38,7 +38,7 @@ type tagSubset struct{ all, inside []Tag }
 
 func (j *job) newObjectList(tree git.ID) (*objectList, error) {
 	o := &objectList{owner: j.Owner, filter: j.Filter, firstChild: []int32{0}}
-	s := snapshot{job: j, idList: &o.idList}
+	s := treeAdder{job: j, idList: &o.idList}
 	if err := s.addTree(tree, j.Filter); err != nil {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ type Tag struct{ ID, Target git.ID }
 // Memos holds what is remembered between packs, for all repositories. The zero
 // Memos remembers nothing.
 type Memos struct {
-	listings    *memo.Map[git.ID, *listing]
+	parsedTrees *memo.Map[git.ID, *treeEntries]
 	changes     *memo.Map[comparison, []change]
 	deltas      *memo.Map[change, madeDelta]
 	disk        *memo.Disk // chunks, and objects that were made whole
@@ -100,10 +100,10 @@ type Memos struct {
 // NewMemos returns Memos that use up to diskLimitBytes under tempDir.
 func NewMemos(tempDir string, diskLimitBytes int64) *Memos {
 	return &Memos{
-		listings: memo.NewMap[git.ID](listingMemoBytes, (*listing).size),
-		changes:  memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
-		deltas:   memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
-		disk:     memo.NewDisk(tempDir, diskLimitBytes),
+		parsedTrees: memo.NewMap[git.ID](listingMemoBytes, (*treeEntries).size),
+		changes:     memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
+		deltas:      memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
+		disk:        memo.NewDisk(tempDir, diskLimitBytes),
 	}
 }
 

@@ -17,13 +17,13 @@ const (
 	maxPlanEntries = 4 * maxPlanObjects
 )
 
-// A listing is the ids that one tree names, submodules aside.
-type listing struct{ trees, blobs []git.ID }
+// A treeEntries is the ids that one tree names, submodules aside.
+type treeEntries struct{ trees, blobs []git.ID }
 
-func (l *listing) size() int { return 48 + git.IDBytes*(len(l.trees)+len(l.blobs)) }
+func (l *treeEntries) size() int { return 48 + git.IDBytes*(len(l.trees)+len(l.blobs)) }
 
-func (j *job) listing(tree git.ID) (*listing, error) {
-	if l, ok := j.listings.Get(tree); ok {
+func (j *job) treeEntries(tree git.ID) (*treeEntries, error) {
+	if l, ok := j.parsedTrees.Get(tree); ok {
 		return l, nil
 	}
 	body, err := j.readTree(tree)
@@ -43,8 +43,8 @@ func (j *job) listing(tree git.ID) (*listing, error) {
 		return nil, fmt.Errorf("tree %s: %w", tree, it.Err())
 	}
 	ids := slices.Concat(trees, blobs)
-	l := &listing{trees: ids[:len(trees)], blobs: ids[len(trees):]}
-	j.listings.Put(tree, l)
+	l := &treeEntries{trees: ids[:len(trees)], blobs: ids[len(trees):]}
+	j.parsedTrees.Put(tree, l)
 	return l, nil
 }
 

@@ -2,11 +2,11 @@ package refs
 
 import "encoding/binary"
 
-// AppendStamp appends a stamp of the refs whose names run from first up to, but
-// not including, end. Any two Maps in this process that give the same stamp for a
+// AppendRangeVersion appends a version of the refs whose names run from first up to, but
+// not including, end. Any two Maps in this process that give the same version for a
 // range have the same refs in it. It costs a seek in each table, however long the
-// range is. There is no stamp for a range that has changed since the last flush.
-func (m *Map) AppendStamp(dst []byte, first, end string) (stamp []byte, ok bool, err error) {
+// range is. There is no version for a range that has changed since the last flush.
+func (m *Map) AppendRangeVersion(dst []byte, first, end string) (version []byte, ok bool, err error) {
 	if changes := m.overlay.Iter(); changes.Seek(first) && changes.Key() < end {
 		return dst, false, nil
 	}

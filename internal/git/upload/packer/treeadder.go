@@ -2,22 +2,22 @@ package packer
 
 import "kedge.dev/kedge/internal/git"
 
-// A snapshot adds whole trees to a list, from their remembered listings.
-type snapshot struct {
+// A treeAdder adds whole trees to a list, from their remembered entries.
+type treeAdder struct {
 	*job
 	*idList
 	// kept, unless nil, receives the objects that its object list has, and idList only
 	// the others. Its list must have been made with the filter that addTree is given.
 	kept *selection
 
-	opened             []*listing // of the trees that were just added, in order
-	blobCount, entries int        // of the same trees
+	opened             []*treeEntries // of the trees that were just added, in order
+	blobCount, entries int            // of the same trees
 }
 
 // addTree adds a tree and whatever under it passes filter: first the trees and
 // then the blobs, so that clones with and without blobs begin alike. A tree that
 // is in the list already is taken to have been added in this way.
-func (s *snapshot) addTree(tree git.ID, filter Filter) error {
+func (s *treeAdder) addTree(tree git.ID, filter Filter) error {
 	if !filter.needsTrees() {
 		s.add(tree)
 		return nil
@@ -47,14 +47,14 @@ func (s *snapshot) addTree(tree git.ID, filter Filter) error {
 	return nil
 }
 
-func (s *snapshot) descend(tree git.ID, depth int) error {
+func (s *treeAdder) descend(tree git.ID, depth int) error {
 	if s.kept.choose(tree) || !s.add(tree) {
 		return nil
 	}
 	if len(s.ids) > maxPlanObjects || depth > maxPlanDepth {
 		return errTooLarge
 	}
-	l, err := s.listing(tree)
+	l, err := s.treeEntries(tree)
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,8 @@ var (
 	errNotHere = errors.New("not here")
 )
 
-// Fetch returns the bytes of a link, checked. It is a [wal.Fetch].
-func (r *Replica) Fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
+// ReadFile returns the bytes of a link, checked. It is a [wal.ReadFile].
+func (r *Replica) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) {
 	if !link.Valid() {
 		return nil, fmt.Errorf("malformed link to %q", link.Key)
 	}

@@ -1,0 +1,77 @@
+package push
+
+import (
+	"context"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A pusher's snapshot is unconfirmed for as long as its confirm field is set. That ends
+// in one of two ways:
+//
+//	the checks fail  useConfirmedSnapshot replaces the snapshot, and they run again
+//	the checks pass  awaitConfirmation keeps it, since the log decides the push anyway
+
+// begin takes the first snapshot, and sets Since.
+func (p *pusher) begin(ctx context.Context) (err error) {
+	if p.ID != (wal.EntryID{}) {
+		// The server that chose the id confirmed its stamp, which may be ahead of this replica.
+		p.Since, p.Untouched = p.ID.Stamp, true
+		p.snapshot, err = p.replica.Confirm(ctx)
+		return err
+	}
+	p.snapshot, p.confirm, err = p.replica.ConfirmOptimistically(ctx)
+	if err == nil && p.Since == 0 {
+		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil
+	}
+	return err
+}
+
+// confirmed waits for the confirmed snapshot, and fails if its size limits differ from
+// those under which the push was read. A failure is remembered. If a later call could
+// succeed, a refusal based on the unconfirmed snapshot would seem to be confirmed.
+func (p *pusher) confirmed() (*replica.Snapshot, error) {
+	snapshot, began, err := p.confirm()
+	if err == nil && effectiveLimits(p.Limits, snapshot.Settings) != p.limits {
+		snapshot.Release()
+		err = errLimitsChanged
+	}
+	if err != nil {
+		p.confirm = func() (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
+		return nil, err
+	}
+	if p.sinceUnconfirmed {
+		p.Since, p.sinceUnconfirmed = began, false
+	}
+	return snapshot, nil
+}
+
+// useConfirmedSnapshot reports whether an unconfirmed snapshot has been replaced by a
+// confirmed one, against which the push has yet to be checked.
+func (p *pusher) useConfirmedSnapshot() bool {
+	if p.confirm == nil {
+		return false
+	}
+	snapshot, err := p.confirmed()
+	if err != nil {
+		return false // awaitConfirmation will say why.
+	}
+	p.snapshot.Release()
+	p.snapshot, p.confirm = snapshot, nil
+	return true
+}
+
+// awaitConfirmation comes before any entry is submitted, because that is the last
+// moment at which a push can be refused because storage is unreachable.
+func (p *pusher) awaitConfirmation() error {
+	if p.confirm == nil {
+		return nil
+	}
+	snapshot, err := p.confirmed()
+	if err == nil {
+		snapshot.Release()
+		p.confirm = nil
+	}
+	return err
+}
