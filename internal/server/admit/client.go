@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,11 @@ const (
 	// A body of unknown length is being made as it is sent, and Git goes silent
 	// while it searches for deltas. Its sender may build up a credit of maxSavedTime.
 	maxSavedTime = 10 * time.Minute
+	// A client that falls behind honestBytesPerSecond by these times gives way when its
+	// account has no memory left. A reader shows progress only once in each step.
+	honestBytesPerSecond = 10 << 10
+	maxSenderLag         = 5 * time.Second
+	maxReaderLag         = maxSenderLag + StepBytes*time.Second/honestBytesPerSecond
 	// StepBytes bounds one write, so that a slow client can show progress.
 	StepBytes = 256 << 10
 	// A write of over maxUnchargedBytes was built in memory, and is charged to the request.
@@ -44,6 +50,10 @@ type meter struct {
 	// debt is how far the client is behind the slowest rate. It is at least -maxSaved.
 	debt, maxSaved time.Duration
 	timer          *time.Timer
+	// lag is how far the client is behind the honest rate. It is never negative.
+	lag, maxLag time.Duration
+	// lagsAt is when the present wait takes lag past maxLag, in Unix nanoseconds, or else zero.
+	lagsAt atomic.Int64
 }
 
 type clientKey struct{}
@@ -62,9 +72,12 @@ func (c *Client) move(m *meter, move func() (int, error)) (int, error) {
 		m.timer.Reset(left)
 	}
 	c.seat.pause(begun.Add(left))
+	m.lagsAt.Store(begun.Add(m.maxLag - m.lag).UnixNano())
 	n, err := move()
+	m.lagsAt.Store(0)
 	m.timer.Stop()
 	waited := time.Since(begun)
+	m.lag = max(0, m.lag+waited-time.Duration(n)*time.Second/honestBytesPerSecond)
 	m.debt = max(-m.maxSaved, m.debt+waited-time.Duration(n)*time.Second/slowestBytesPerSecond)
 	if errPlace := c.seat.resume(waited); err == nil {
 		err = errPlace
@@ -72,7 +85,18 @@ func (c *Client) move(m *meter, move func() (int, error)) (int, error) {
 	return n, err
 }
 
-// drop fails the request's present and later waits.
+// overdue returns how long ago the client fell too far behind the honest rate. It is
+// zero if it has not, or if the server is not waiting for it.
+func (c *Client) overdue(now time.Time) (longest time.Duration) {
+	for _, m := range []*meter{&c.sending, &c.reading} {
+		if at := m.lagsAt.Load(); at != 0 {
+			longest = max(longest, now.Sub(time.Unix(0, at)))
+		}
+	}
+	return longest
+}
+
+// drop fails the request's present and later waits. It does not block.
 func (c *Client) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

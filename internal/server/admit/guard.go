@@ -62,10 +62,11 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	client := &Client{conn: conn, cancel: cancel}
+	client.sending.maxLag, client.reading.maxLag = maxReaderLag, maxSenderLag
 	if r.ContentLength < 0 {
 		client.reading.maxSaved = maxSavedTime
 	}
-	seat := &Seat{ctx: ctx, room: g.room, drop: client.drop}
+	seat := &Seat{ctx: ctx, room: g.room, client: client}
 	client.seat = seat
 	seat.admitted = g.room.open(seat)
 	defer func() {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,7 +45,8 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if query.Has("read") {
-		if _, err := io.Copy(io.Discard, r.Body); err != nil {
+		cost := Cost{Factor: number("factor"), MaxBytes: 80 << 20}
+		if _, err := io.Copy(io.Discard, seat.Reserving(r.Context(), r.Body, cost)); err != nil {
 			w.WriteHeader(http.StatusBadRequest)
 		}
 	}
@@ -269,5 +271,97 @@ func TestRequestsThatNeverWaitCannotFillTheRoom(t *testing.T) {
 		}
 		s.expect("another account", s.begin("as=innocent"), http.StatusOK)
 		s.pass(9 * time.Second)
+	})
+}
+
+func TestAnnouncedLengthCostsNothing(t *testing.T) {
+	onSite(t, DefaultCapacity, func(s *site) {
+		for range 9 {
+			s.begin("read&factor=2", "Content-Length: 99999999").Write(make([]byte, 300_000))
+		}
+		s.expect("a heavy request", s.begin("reserve=200000000"), http.StatusOK)
+		s.expectOpen(9)
+		s.pass(2 * StallTime)
+	})
+}
+
+func TestLaggardGivesWayToItsOwnAccount(t *testing.T) {
+	for name, request := range map[string][]string{
+		"a stalled sender":         {"read", "Content-Length: 9999999"},
+		"a sender that has credit": {"read", "Transfer-Encoding: chunked"},
+		"a stalled reader":         {"write=99999"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, Capacity{Requests: 99, Idle: 99, Bytes: 60, Queue: 9}, func(s *site) {
+				stall := func(query string) net.Conn {
+					conn := s.begin(query+request[0], request[1:]...)
+					if request[0] == "read" {
+						fmt.Fprintf(conn, "%x\r\n%s\r\n", 1<<20, make([]byte, 1<<20))
+					}
+					s.pass(time.Second)
+					return conn
+				}
+				stall("as=other&reserve=10&")
+				oldest := stall("reserve=15&")
+				stall("reserve=15&")
+				begun := time.Now()
+				s.expect("the newcomer", s.begin("reserve=10"), http.StatusOK)
+				s.expect("the oldest", oldest, 0)
+				if waited := time.Since(begun); waited > maxReaderLag {
+					s.Errorf("the newcomer waited for %v", waited)
+				}
+				s.pass(graceTime)
+				s.expectOpen(2)
+				s.pass(maxSavedTime + 2*StallTime)
+			})
+		})
+	}
+}
+
+func TestOnlyClientsBelowTheHonestRateGiveWay(t *testing.T) {
+	onSite(t, Capacity{Requests: 99, Idle: 99, Bytes: 2 << 20, Queue: 9}, func(s *site) {
+		// send gives a body to the server at a steady rate, and returns the status.
+		send := func(bytesPerSecond int) int {
+			conn := s.begin("read&reserve=1048576", fmt.Sprint("Content-Length: ", 40*bytesPerSecond))
+			go status(s.begin("reserve=1"))
+			for range 40 {
+				time.Sleep(time.Second)
+				conn.Write(make([]byte, bytesPerSecond))
+			}
+			return status(conn)
+		}
+		if honest, trickling := send(20_000), send(2_000); honest != http.StatusOK || trickling != 0 {
+			s.Errorf("the honest sender got status %d, and the trickling one %d", honest, trickling)
+		}
+		reader := s.begin("write=9000000")
+		go func() {
+			for range 5 {
+				status(s.begin("reserve=1"))
+			}
+		}()
+		s.expect("a slow reader", slowReader{reader}, http.StatusOK)
+	})
+}
+
+func TestGrowingRequestsDoNotWaitForEachOtherForEver(t *testing.T) {
+	const length, count, share = 1 << 20, 8, 2 << 20
+	onSite(t, Capacity{Requests: 99, Idle: 99, Bytes: 2 * share, Queue: 9}, func(s *site) {
+		var clients sync.WaitGroup
+		for range count {
+			conn := s.begin("read&factor=1", fmt.Sprint("Content-Length: ", length))
+			clients.Go(func() {
+				for range length >> 14 {
+					conn.Write(make([]byte, 1<<14))
+					time.Sleep(time.Second / 20)
+					s.room.mu.Lock()
+					if s.room.bytes > share+length+reserveAheadBytes {
+						s.Errorf("%d bytes are reserved", s.room.bytes)
+					}
+					s.room.mu.Unlock()
+				}
+				s.expect("a long request", conn, http.StatusOK)
+			})
+		}
+		clients.Wait()
 	})
 }

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,7 +23,8 @@ var DefaultCapacity = Capacity{Requests: 4096, Idle: 8192, Bytes: 512 << 20, Que
 
 // A Room counts the open requests and their memory, by account. When it is full, it
 // drops a waiting request of the account that uses most. So slow clients keep their
-// share only while no smaller account needs it. It is safe for concurrent use.
+// share only while no smaller account needs it. When an account's own share is full, it
+// drops those of its requests whose clients lag. It is safe for concurrent use.
 type Room struct {
 	capacity Capacity
 
@@ -180,12 +182,30 @@ func (r *Room) dropLocked(a *account, minBytes int64) bool {
 			victim, soonest = s, due
 		}
 	}
+	return r.displaceLocked(victim)
+}
+
+// dropLaggardLocked drops, of the other requests of the same account that hold memory,
+// the one whose client has lagged longest. It reports whether there was one.
+func (r *Room) dropLaggardLocked(newcomer *Seat) bool {
+	var victim *Seat
+	var longest time.Duration
+	now := time.Now()
+	for s, bytes := range newcomer.account.seats {
+		if overdue := s.client.overdue(now); overdue > longest && bytes > 0 && s != newcomer {
+			victim, longest = s, overdue
+		}
+	}
+	return r.displaceLocked(victim)
+}
+
+func (r *Room) displaceLocked(victim *Seat) bool {
 	if victim == nil {
 		return false
 	}
 	r.removeLocked(victim)
 	r.dropped++
-	victim.drop()
+	victim.client.drop()
 	return true
 }
 
@@ -196,8 +216,8 @@ func (r *Room) lackLocked(s *Seat, bytes int64) int64 {
 }
 
 // reserve raises a request's memory to bytes, and returns nil. If it cannot, it
-// returns a channel that is closed when it is worth trying again. Only the request
-// at the front may pass others of its account that wait.
+// returns a channel that is closed when it is worth trying again. A request that
+// holds none may pass others of its account that wait only if it is at the front.
 func (r *Room) reserve(s *Seat, bytes int64, atFront bool) (retry <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -219,11 +239,20 @@ func (r *Room) reserveLocked(s *Seat, bytes int64, atFront bool) bool {
 	if lack <= 0 {
 		return true
 	}
-	behindOthers := a.queued > 0 && !atFront
-	if behindOthers || a.bytes+lack > r.capacity.Bytes/2 {
+	// A request that holds memory may grow as long as all the others are within the limits.
+	// So the largest always can, and requests that grow do not wait for each other for ever.
+	held, change := a.seats[s], lack
+	if held > 0 {
+		change = -held
+	} else if a.queued > 0 && !atFront {
 		return false
 	}
-	for r.bytes+lack > r.capacity.Bytes {
+	for a.bytes+change > r.capacity.Bytes/2 {
+		if !r.dropLaggardLocked(s) {
+			return false
+		}
+	}
+	for r.bytes+change > r.capacity.Bytes {
 		// Drop nothing from an account that would be left with less than this one, or
 		// busy accounts would drop each other's requests in turn.
 		most := r.largestLocked(usedBytes)
@@ -254,19 +283,19 @@ func (r *Room) charge(s *Seat, bytes int64) {
 }
 
 // enqueue joins an account's queue for memory. It returns nil if that is full.
-func (r *Room) enqueue(s *Seat) *account {
+func (r *Room) enqueue(s *Seat) (_ *account, holdsSome bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := s.account
 	if a == nil || a.queued == r.capacity.Queue {
-		return nil
+		return nil, false
 	}
 	if a.front == nil {
 		a.front = make(chan struct{}, 1)
 	}
 	a.queued++
 	r.queued++
-	return a
+	return a, a.seats[s] > 0
 }
 
 func (r *Room) dequeue(a *account) {

@@ -27,9 +27,8 @@ const (
 type Seat struct {
 	ctx      context.Context
 	room     *Room
+	client   *Client
 	admitted bool
-	// drop ends the request. It must not block.
-	drop func()
 	// account is guarded by room.mu, and is nil once the request has left the room.
 	account *account
 	// due is the deadline of the present wait, in Unix nanoseconds, or else zero.
@@ -136,7 +135,7 @@ func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
 	if bytes == 0 || s.room.reserve(s, bytes, false) == nil {
 		return nil
 	}
-	queue := s.room.enqueue(s)
+	queue, holdsSome := s.room.enqueue(s)
 	if queue == nil {
 		return ErrBusy
 	}
@@ -145,14 +144,17 @@ func (s *Seat) Reserve(ctx context.Context, bytes int64) error {
 	defer done()
 	ctx, cancel := context.WithTimeoutCause(ctx, maxMemoryWait, ErrBusy)
 	defer cancel()
+	var err error
 	atFront := false
-	err := s.Await(func() {
-		select {
-		case queue.front <- struct{}{}:
-			atFront = true
-		case <-ctx.Done():
-		}
-	})
+	if !holdsSome { // Otherwise those ahead may be waiting for the memory that it holds.
+		err = s.Await(func() {
+			select {
+			case queue.front <- struct{}{}:
+				atFront = true
+			case <-ctx.Done():
+			}
+		})
+	}
 	if atFront {
 		defer func() { <-queue.front }()
 	}

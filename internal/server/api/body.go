@@ -9,8 +9,10 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/server/admit"
 )
 
 const (
@@ -28,21 +30,14 @@ const (
 // body reads the request's body, whatever its Content-Type says.
 func (x *exchange) body(limit int64) ([]byte, error) {
 	x.seat.Identify(access.AccountOf(x.grant))
-	body := http.MaxBytesReader(x.w, x.r.Body, limit)
-	data, err := io.ReadAll(io.LimitReader(body, maxSmallBodyBytes+1))
-	if err == nil && len(data) > maxSmallBodyBytes {
-		length := limit
-		if x.r.ContentLength > 0 {
-			length = min(limit, x.r.ContentLength)
-		}
-		if err := x.seat.Reserve(x.ctx, bodyMemoryFactor*length); err != nil {
-			return nil, err
-		}
-		data, err = io.ReadAll(io.MultiReader(bytes.NewReader(data), body))
-	}
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+	cost := admit.Cost{FreeBytes: maxSmallBodyBytes, Factor: bodyMemoryFactor, MaxBytes: bodyMemoryFactor * limit}
+	data, err := io.ReadAll(x.seat.Reserving(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), cost))
+	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case tooLarge:
 		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
-	} else if err != nil {
+	case errors.Is(err, admit.ErrBusy), errors.Is(err, bucket.ErrUnavailable):
+		return nil, err
+	case err != nil:
 		return nil, invalid("cannot read the body: %v", err)
 	}
 	return data, nil

@@ -63,8 +63,7 @@ func (x *exchange) fetch() error {
 	if err != nil {
 		return err
 	}
-	limited := &reservingReader{x: x, source: body, freeBytes: maxShortFetchBytes}
-	request, err := upload.ReadRequest(limited, x.version())
+	request, err := upload.ReadRequest(x.seat.Reserving(x.ctx, body, fetchCost), x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil

@@ -71,7 +71,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if busy != nil {
 		body = bytes.NewReader(start)
 	}
-	c, err := readCommands(&reservingReader{x: x, source: body, freeBytes: maxShortCommandsBytes})
+	c, err := readCommands(x.seat.Reserving(x.ctx, body, commandsCost))
 	report.sideband = c.wants("side-band-64k")
 	if busy != nil {
 		return c, busy

@@ -1,30 +1,12 @@
 package smarthttp
 
-import "io"
+import "kedge.dev/kedge/internal/server/admit"
 
 // The lines of a request are kept in memory, and a few kilobytes of gzip can inflate to
-// a million. A request that exceeds the first two reserves enough for the longest allowed.
-const (
-	maxShortFetchBytes    = 256 << 10
-	maxShortCommandsBytes = 2 << 20
-	longRequestBytes      = 80 << 20
+// a million. So they are counted once inflated. No request keeps over longRequestBytes.
+const longRequestBytes = 80 << 20
+
+var (
+	fetchCost    = admit.Cost{FreeBytes: 256 << 10, Factor: 2, MaxBytes: longRequestBytes}
+	commandsCost = admit.Cost{FreeBytes: 2 << 20, Factor: 8, MaxBytes: longRequestBytes}
 )
-
-// A reservingReader reads the part of a request that is parsed, and waits to reserve
-// memory once it has read freeBytes.
-type reservingReader struct {
-	x         *exchange
-	source    io.Reader
-	freeBytes int
-}
-
-func (l *reservingReader) Read(p []byte) (n int, err error) {
-	if l.freeBytes < 0 {
-		if err := l.x.seat.Reserve(l.x.ctx, longRequestBytes); err != nil {
-			return 0, err
-		}
-	}
-	n, err = l.source.Read(p)
-	l.freeBytes -= n
-	return n, err
-}
