@@ -37,7 +37,39 @@ Git 2.39 and the newest Git in turn. One run each. No clone by Git failed in eit
 The 100 slow readers kept that rate for 150 s and then read the rest. None was dropped, and the server had 23 MB of
 anonymous memory.
 
+## Two holes that a later review found
+
+**Memory was reserved for the worst case.** A fetch of over 256 KiB reserved 80 MiB, and an API call four times the length
+that it announced. Four stalled connections so used up a subject's 256 MiB, and all strangers are one subject, as are all the
+jobs of a CI system with one token. Now a body is charged as it arrives. That is not enough, since gzip makes real bytes
+cheap, so a request that finds its subject's memory full displaces the one whose client lags most. The credit that a long
+push saves up does not count here, or 1 MB would buy ten minutes.
+
+Charging by steps lets honest requests each hold a part and all wait for more. So a request that holds memory may grow whenever
+the *others* are within the limit. The largest then always can, and the limit is passed by one request at most.
+
+| an anonymous clone of 6 MB, one run each | before | after |
+|---|---|---|
+| behind 4 stalled fetches that sent 300 KB each | not done in 25 s | 0.2 s |
+| behind 8 whose gzip inflates to 45 MB each | not done in 25 s | 5.2 s |
+
+With the memory full of 256 clones read at 20 KB/s for 110 s, and others waiting, none was displaced and all ended whole.
+
+**Temporary files had no total bound.** They are now charged to one budget as they are written. It follows the disk's free space,
+since the cache shares the disk and has no limit by default. A subject may take three quarters: a half would refuse a lone push
+that the disk can hold, which needs two thirds for these files and one for the cache. An upload is refused rather than made
+to wait, since it would wait with its bytes on the disk.
+
+| a file system of 400 MiB, and stalled LFS uploads of 432 MiB from one subject | before | after |
+|---|---|---|
+| left free | 0 | 100 MiB |
+| another subject's push of 20 MiB | refused | accepted |
+| a push of 120 MiB, once they have gone | accepted | accepted |
+
 ## What remains
+
+Stalled readers are displaced only after 31 s, since an honest one can be silent for 13. Stalled uploads are not displaced from
+the disk: they keep their subject's share until they are dropped as too slow. Two subjects can take all of that budget.
 
 Memory is estimated, and small requests are only counted. One subject can have 256 clones under way on a server, and the
 next waits even if the processors are idle. A place is still held during a wait for the bucket or a peer. Subjects take

@@ -21,6 +21,8 @@ func Explain(err error) string {
 		return "the repository's stored data is damaged; the server's log says where"
 	case errors.Is(err, scratch.ErrDamaged):
 		return scratch.ErrDamaged.Error() + ", so nothing was stored; try again"
+	case errors.Is(err, scratch.ErrFull):
+		return scratch.ErrFull.Error()
 	case errors.Is(err, ErrUnconfirmed):
 		return "storage is unreachable, so the server cannot tell what is current; try again shortly"
 	}

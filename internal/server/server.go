@@ -20,18 +20,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -214,7 +217,7 @@ func (s *server) assemble(others peers) {
 		memoBytes = min(memoBytes, s.CacheBytes/4)
 	}
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), memoBytes)
-	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
+	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check, Disk: s.newDiskBudget()}
 	s.lanes = admit.NewLanes(s.metrics)
 	s.git = &smarthttp.Handler{
 		Gate: s.gate, Lanes: s.lanes, UploadPack: s.uploadPack, Peers: others, Limits: s.Limits, Log: s.Log,
@@ -224,6 +227,20 @@ func (s *server) assemble(others peers) {
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
+}
+
+// newDiskBudget bounds the temporary files of requests. An operator who limits the cache
+// may not have the whole disk, so then a subject gets that much, or enough for one push.
+func (s *server) newDiskBudget() *scratch.Budget {
+	maxShareBytes := int64(math.MaxInt64)
+	if s.CacheBytes > 0 {
+		maxShareBytes = max(s.CacheBytes, s.Limits.DiskBytes())
+	}
+	budget := scratch.NewBudget(s.cache.TempDir(), maxShareBytes)
+	promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kedge_spooled_bytes", Help: "Disk that the temporary files of open requests take.",
+	}, func() float64 { return float64(budget.UsedBytes()) })
+	return budget
 }
 
 func (s *server) stop() {

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/lab/wire"
 )
 
 // sendRaw sends some text on a connection of its own, and reads nothing.
@@ -67,4 +68,53 @@ func TestUnreadAnswersHoldNoPlace(t *testing.T) {
 	testcluster.Eventually(t, "all wait for their clients", allWait)
 	c.Clone(t, "--depth=1", s.Remote("acme/big"))
 	testcluster.Eventually(t, "they are still waiting", allWait)
+}
+
+func TestStalledLongRequestsAreChargedWhatTheySent(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	seed(t, c, s.Remote("acme/big"), files{"a": noise(6 << 20)})
+	haves := append(wire.AppendPacket(nil, "command=fetch\n"), wire.Delim...)
+	for range 6000 {
+		haves = wire.AppendPacket(haves, "have "+zero+"\n")
+	}
+	const each = 4
+	for range each {
+		beginPost(t, s, "/acme/big.git/git-upload-pack", c.Token, fetchType, 16<<20, haves)
+		beginPost(t, s, "/api/v1/repos/acme/big/commits", c.Token, "application/json", 16<<20, haves)
+	}
+	testcluster.Eventually(t, "they are charged", func() bool { return int(s.Metric("kedge_reserved_bytes")) >= each*len(haves) })
+	c.Clone(t, s.Remote("acme/big"))
+	if open, reserved := inLane(s, "open", "running"), s.Metric("kedge_reserved_bytes"); open < 2*each || reserved > 32<<20 {
+		t.Errorf("%d requests are open, and have reserved %v bytes", open, reserved)
+	}
+}
+
+func TestOneSubjectsUploadsCannotFillTheDisk(t *testing.T) {
+	const maxPushBytes, shareBytes = 4 << 20, 96 << 20
+	c := start(t, config{Flags: []string{"--max-push-bytes=4MiB", "--max-object-bytes=4MiB", "--cache-limit=96MiB"}})
+	greedy, ann := c.Mint(auth.Grant{Subject: "greedy"}), makeBusy(t, c)
+	warm := c.Servers[0]
+	cold := startCold(t, c, warm)
+	object := "/acme/web.git/info/lfs/objects/" + strings.Repeat("0", 64)
+	for _, s := range []*server{cold, warm} {
+		// These stop short of their ends, and take the whole share.
+		const stalledBytes = 3 << 20
+		for range shareBytes / stalledBytes {
+			sendRaw(t, s, "PUT %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+				object, greedy, maxPushBytes, noise(stalledBytes))
+		}
+		testcluster.Eventually(t, "they are on the disk", func() bool { return s.Metric("kedge_spooled_bytes") == shareBytes })
+
+		const refusal = "no more disk space to give to your uploads, so nothing was changed"
+		check := unchanged(t, ann, warm.Remote("acme/web"))
+		ann.Commit(files{"large": noise(maxPushBytes - 64<<10)})
+		ann.Fails(refusal, "push", testcluster.WithToken(s.Remote("acme/web"), greedy), "main")
+		_, answer := s.Do(http.MethodPut, object, greedy, strings.NewReader(noise(1<<20+1)))
+		checkSays(t, answer, refusal)
+		check()
+
+		ann.Git("push", s.Remote("acme/web"), "main")
+		testcluster.Eventually(t, "the rest has been given back", func() bool { return s.Metric("kedge_spooled_bytes") == shareBytes })
+	}
 }

@@ -41,8 +41,9 @@ type Options struct {
 	Live, Copyable *pack.Set
 	// Tips are the new values of the refs. Zero ids are ignored.
 	Tips []git.ID
-	// TempDir is where a large push is spooled.
+	// TempDir is where a large push is spooled, and Disk is charged for that.
 	TempDir string
+	Disk    scratch.Account
 	Limits  Limits
 	// Admitted waives checks. It covers the objects of this push alone.
 	Admitted git.Admission
@@ -98,7 +99,7 @@ type Result struct {
 // nil or empty r it checks only the tips. The caller must close the Result.
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
-	result := &Result{options: o, inputSpace: scratch.NewSpace(o.TempDir, o.Limits.PackBytes)}
+	result := &Result{options: o, inputSpace: o.Disk.NewSpace(o.TempDir, o.Limits.PackBytes)}
 	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
 	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
@@ -151,7 +152,7 @@ func (r *Result) Close() {
 // build makes the stored pack. If it fails, r is as it was.
 func (r *Result) build(ctx context.Context, o Options) (changed bool, err error) {
 	var j *job
-	output := scratch.NewSpace(o.TempDir, o.Limits.scratchBytes())
+	output := o.Disk.NewSpace(o.TempDir, o.Limits.scratchBytes())
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) error {
 		j = newJob(ctx, r.input.Bytes(), o, work)
 		return j.run(out)
@@ -170,6 +171,8 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 		output.Close()
 		if errors.Is(err, scratch.ErrLimit) {
 			err = refuse("the pack needs over %s of working space; push it in parts", inUnits(o.Limits.scratchBytes()))
+		} else if errors.Is(err, scratch.ErrFull) {
+			err = scratch.ErrFull // It is no fault of the pack, whatever wrapped it.
 		}
 		return false, err
 	}

@@ -48,6 +48,13 @@ func (l Limits) withDefaults() Limits {
 // scratchBytes bounds the temporary files for working, and again for output.
 func (l Limits) scratchBytes() int64 { return 2*l.PackBytes + 3*l.ObjectBytes }
 
+// DiskBytes is enough temporary files for the largest push: the request if it was kept to be
+// relayed, the pack as it was sent, the working space and the output.
+func (l Limits) DiskBytes() int64 {
+	l = l.withDefaults()
+	return 2*l.PackBytes + 2*l.scratchBytes()
+}
+
 func inUnits(bytes int64) string {
 	for i, unit := range []string{"GiB", "MiB", "KiB"} {
 		if size := int64(1) << (30 - 10*i); bytes >= size {

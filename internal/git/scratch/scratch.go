@@ -9,6 +9,8 @@
 //   - Tables and buffers, from [Make] and [Space.Map], are changed in place, so no
 //     checksum can follow them. They stay in memory while a budget for the process
 //     lasts. [Space.Produce] does a job twice if any of them went to the disk.
+//
+// The files of clients' jobs share a [Budget].
 package scratch
 
 import (
@@ -46,6 +48,7 @@ var (
 type Space struct {
 	dir        string
 	limitBytes int64
+	account    Account
 
 	mu        sync.Mutex
 	usedBytes int64
@@ -59,7 +62,7 @@ type Space struct {
 // NewSpace returns a Space that keeps at most limitBytes at a time in dir, or
 // in the system's temporary directory if dir is empty.
 func NewSpace(dir string, limitBytes int64) *Space {
-	return &Space{dir: dir, limitBytes: limitBytes}
+	return Account{}.NewSpace(dir, limitBytes)
 }
 
 // Close frees everything in the Space. No slice from it may be used afterwards.
@@ -83,10 +86,11 @@ func (s *Space) Close() {
 func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, error) {
 	out := s.Spool()
 	spilled, err := s.run(job, out)
-	if spilled && !errors.Is(err, ErrDamaged) {
+	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrFull) {
 		first, second := err, crc32.New(castagnoli)
 		_, err = s.run(job, second)
 		switch {
+		case errors.Is(err, ErrFull):
 		case first != nil && err == nil:
 			err = fmt.Errorf("%w: a job failed only once: %s", ErrDamaged, first.Error())
 		case first == nil && err != nil:
@@ -105,7 +109,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 }
 
 func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled bool, err error) {
-	work := NewSpace(s.dir, s.limitBytes)
+	work := s.account.NewSpace(s.dir, s.limitBytes)
 	defer work.Close()
 	err = job(out, work)
 	for _, spool := range work.spools {
@@ -135,6 +139,8 @@ type region struct {
 	space    *Space
 	data     []byte
 	inMemory bool
+	// takenBytes is what its file has been charged to the account.
+	takenBytes int64
 }
 
 // Map returns size zero bytes off the heap, and a function to free them early.
@@ -148,7 +154,7 @@ func (s *Space) Map(size int) (data []byte, free func(), err error) {
 	if r.inMemory {
 		r.data, err = syscall.Mmap(-1, 0, length, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	} else {
-		r.data, err = s.mapZeros(length)
+		r.data, err = r.mapZeros(length)
 	}
 	if err != nil {
 		r.refund(int64(length))
@@ -165,8 +171,8 @@ func (s *Space) Map(size int) (data []byte, free func(), err error) {
 
 var zeros [1 << 16]byte
 
-func (s *Space) mapZeros(size int) ([]byte, error) {
-	file, err := s.create()
+func (r *region) mapZeros(size int) ([]byte, error) {
+	file, err := r.space.create()
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +180,7 @@ func (s *Space) mapZeros(size int) ([]byte, error) {
 	// Writing the zeros makes a full disk an error here. In a sparse file it
 	// would be a fatal signal at some later store.
 	for left := size; left > 0; left -= len(zeros) {
-		if _, err := file.Write(zeros[:min(left, len(zeros))]); err != nil {
+		if err := r.space.write(file, zeros[:min(left, len(zeros))], &r.takenBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -194,6 +200,7 @@ func (r *region) refund(size int64) {
 	if r.inMemory {
 		memory.Release(size)
 	}
+	r.space.account.Return(r.takenBytes)
 	r.space.mu.Lock()
 	defer r.space.mu.Unlock()
 	r.space.usedBytes -= size
@@ -208,6 +215,16 @@ func (s *Space) charge(size int64) error {
 	}
 	s.usedBytes += size
 	return nil
+}
+
+// write appends to a file, and adds to takenBytes what must be returned to the account.
+func (s *Space) write(file *os.File, data []byte, takenBytes *int64) error {
+	if err := s.account.Take(int64(len(data))); err != nil {
+		return err
+	}
+	*takenBytes += int64(len(data))
+	_, err := file.Write(data)
+	return err
 }
 
 func (s *Space) create() (*os.File, error) {

@@ -31,6 +31,10 @@ type Spool struct {
 	tail []byte
 	// mapped is set by Finish, if there is a file.
 	mapped []byte
+	// takenBytes is what the file has been charged to the account.
+	takenBytes int64
+	// err is the first failure to store. The disk may have room later, but bytes have been lost.
+	err error
 }
 
 // Spool returns an empty Spool that spills into s.
@@ -52,8 +56,11 @@ func (s *Spool) Grow(n int) {
 	}
 }
 
-// Write appends p. After an error the Spool is useless.
+// Write appends p. After an error the Spool has only its first bytes, and takes no more.
 func (s *Spool) Write(p []byte) (int, error) {
+	if s.err != nil {
+		return 0, s.err
+	}
 	if s.file == nil && len(s.tail)+len(p) <= HeapBytes {
 		s.tail = append(s.tail, p...)
 		return len(p), nil
@@ -69,8 +76,8 @@ func (s *Spool) Write(p []byte) (int, error) {
 		if len(s.tail) < cap(s.tail) {
 			break
 		}
-		if err := s.store(s.tail); err != nil {
-			return 0, err
+		if s.err = s.store(s.tail); s.err != nil {
+			return 0, s.err
 		}
 		s.tail = s.tail[:0]
 	}
@@ -96,7 +103,7 @@ func (s *Spool) store(data []byte) error {
 	if err := s.space.charge(int64(len(data))); err != nil {
 		return err
 	}
-	if _, err := s.file.Write(data); err != nil {
+	if err := s.space.write(s.file, data, &s.takenBytes); err != nil {
 		return err
 	}
 	for block := range slices.Chunk(data, blockBytes) {
@@ -134,13 +141,16 @@ func (s *Spool) Reader() *io.SectionReader { return io.NewSectionReader(s, 0, s.
 
 // Finish ends the Spool, checks it and returns its Bytes.
 func (s *Spool) Finish() (_ []byte, err error) {
+	if s.err != nil {
+		return nil, s.err
+	}
 	if s.file == nil {
 		return s.tail, nil
 	}
 	if err := s.space.charge(int64(len(s.tail))); err != nil {
 		return nil, err
 	}
-	if _, err := s.file.Write(s.tail); err != nil {
+	if err := s.space.write(s.file, s.tail, &s.takenBytes); err != nil {
 		return nil, err
 	}
 	if s.mapped, err = mmap(s.file, s.Len()); err != nil {
@@ -198,4 +208,5 @@ func (s *Spool) close() {
 		_ = syscall.Munmap(s.mapped)
 	}
 	_ = s.file.Close()
+	s.space.account.Return(s.takenBytes)
 }

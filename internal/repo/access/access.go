@@ -11,6 +11,7 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -32,6 +33,8 @@ type Gate struct {
 	Replicas *replica.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
+	// Disk bounds the temporary files of all callers. It may be nil.
+	Disk *scratch.Budget
 }
 
 // Identify returns the grant of the request's token.
@@ -58,7 +61,7 @@ func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Cal
 	grant, denial := g.Identify(r)
 	if denial == nil {
 		if grant.Allows(string(repo), need) {
-			return &Caller{replica: g.Replicas.Open(repo), Grant: grant}, nil
+			return &Caller{replica: g.Replicas.Open(repo), disk: g.Disk, Grant: grant}, nil
 		}
 		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 	}
@@ -66,7 +69,7 @@ func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Cal
 	if need != auth.Read || badToken {
 		return nil, denial
 	}
-	caller := &Caller{replica: g.Replicas.Open(repo), denial: denial}
+	caller := &Caller{replica: g.Replicas.Open(repo), disk: g.Disk, denial: denial}
 	if err := caller.checkPublic(r.Context()); err != nil {
 		caller.Close()
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -22,6 +23,7 @@ type Caller struct {
 	Grant *auth.Grant
 
 	replica *replica.Replica
+	disk    *scratch.Budget
 	// denial is what a caller without a grant is told if the repository is not public.
 	denial error
 }
@@ -34,6 +36,9 @@ func (c *Caller) Close() { c.replica.Close() }
 
 // TempDir returns a folder for scratch files.
 func (c *Caller) TempDir() string { return c.replica.TempDir() }
+
+// Disk returns the account for the caller's scratch files.
+func (c *Caller) Disk() scratch.Account { return scratch.Account{Budget: c.disk, Name: c.Account()} }
 
 // Warmup is how a Git request makes the replica ready, or finds a peer whose replica
 // is. It gives no access to refs or objects.
@@ -118,7 +123,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	}
 	allRefs := len(c.Grant.RefPrefixes) == 0
 	administers := allRefs && c.has(auth.Admin) && c.Grant.View == ""
-	r.Actor, r.Rights = c.Actor(), 0
+	r.Actor, r.Rights, r.Disk = c.Actor(), 0, c.Disk()
 	switch {
 	case administers:
 		r.Rights = wal.MayChangeDefault

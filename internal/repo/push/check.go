@@ -29,7 +29,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.snapshot.Live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: tips,
-		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
+		TempDir: p.replica.TempDir(), Disk: p.Disk, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
 			if !again {

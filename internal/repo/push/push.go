@@ -72,6 +72,8 @@ type Request struct {
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
+	// Disk is charged for the temporary files.
+	Disk scratch.Account
 	// Progress, if set, is given lines for a person who is waiting.
 	Progress func(string)
 }

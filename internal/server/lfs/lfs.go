@@ -25,6 +25,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -90,8 +91,10 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 			x.caller.Close()
 		}
 	}()
-	switch err := x.serve(route); {
-	case errors.Is(err, bucket.ErrUnavailable) && r.Method == http.MethodPut:
+	err := x.serve(route)
+	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, scratch.ErrFull)
+	switch {
+	case interrupted && r.Method == http.MethodPut:
 		// Answer first, since the rest of an upload may take long to arrive.
 		x.w.Header().Set("Connection", "close")
 		x.fail(err)

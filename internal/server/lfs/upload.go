@@ -9,7 +9,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -27,7 +26,7 @@ func (x *exchange) upload(oid string) error {
 	if err != nil {
 		return err
 	}
-	space := scratch.NewSpace(x.caller.TempDir(), store.maxBytes+1)
+	space := x.caller.Disk().NewSpace(x.caller.TempDir(), store.maxBytes+1)
 	defer space.Close()
 	spool := space.Spool()
 	if err := x.receive(spool, oid, store.maxBytes); err != nil {

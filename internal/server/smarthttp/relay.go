@@ -55,10 +55,14 @@ func (x *exchange) relayOr(answerHere func() error) error {
 	if x.Kind() == "push" {
 		limit += x.Limits.PackBytes
 	}
-	space := scratch.NewSpace(x.caller.TempDir(), limit)
+	space := x.caller.Disk().NewSpace(x.caller.TempDir(), limit)
 	defer space.Close()
-	body, err := x.spoolBody(space)
-	if err != nil {
+	body := space.Spool()
+	if err := x.spoolBody(body); errors.Is(err, scratch.ErrFull) && x.Kind() == "push" {
+		c := x.firstCommands(body.Reader())
+		space.Close()
+		return x.refuseUnrelayed(c, err)
+	} else if err != nil {
 		return err
 	}
 	relay := x.relayRead
@@ -81,8 +85,8 @@ func (x *exchange) relayOr(answerHere func() error) error {
 }
 
 // spoolBody reads the whole request. A long one takes its turn with other uploads.
-func (x *exchange) spoolBody(space *scratch.Space) (*scratch.Spool, error) {
-	raw, kept := x.rawBody(), space.Spool()
+func (x *exchange) spoolBody(kept *scratch.Spool) error {
+	raw := x.rawBody()
 	_, err := io.CopyN(kept, raw, maxLightPushBytes)
 	if err == nil {
 		err = x.inLane(x.Lanes.Upload, func() error {
@@ -91,11 +95,11 @@ func (x *exchange) spoolBody(space *scratch.Space) (*scratch.Spool, error) {
 		})
 	}
 	if errors.Is(err, scratch.ErrLimit) {
-		return nil, &access.Denial{Status: http.StatusRequestEntityTooLarge, Reason: "the request is too large"}
+		return &access.Denial{Status: http.StatusRequestEntityTooLarge, Reason: "the request is too large"}
 	} else if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("keep the request: %w", err)
+		return fmt.Errorf("keep the request: %w", err)
 	}
-	return kept, nil
+	return nil
 }
 
 // relayRead passes on a successful answer. This server gives its own refusals.
@@ -110,7 +114,7 @@ func (x *exchange) relayRead(peer cluster.Member, body *scratch.Spool) error {
 		return errGone
 	}
 	defer answer.Close()
-	buffered := relayBuffer{allBlocks: &x.bufferBlocks}
+	buffered := relayBuffer{allBlocks: &x.bufferBlocks, account: x.caller.Disk()}
 	defer buffered.close()
 	err = buffered.fill(answer, x.caller.TempDir())
 	stopWatching()

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // Once a relayed answer has begun to reach the client, no other server can take over,
@@ -33,6 +35,7 @@ type relayBuffer struct {
 	disk *os.File
 	// allBlocks counts those of all the server's answers.
 	allBlocks *atomic.Int64
+	account   scratch.Account
 	// crcs has one for each block, since the disk is not trusted.
 	crcs []uint32
 }
@@ -79,7 +82,11 @@ func (b *relayBuffer) store(block []byte, tempDir string) bool {
 		b.disk = file
 		_ = os.Remove(file.Name()) // If this fails, the file goes with its folder.
 	}
+	if err := b.account.Take(bufferBlockBytes); err != nil {
+		return false
+	}
 	if _, err := b.disk.Write(block); err != nil {
+		b.account.Return(bufferBlockBytes)
 		return false
 	}
 	b.allBlocks.Add(1)
@@ -109,4 +116,5 @@ func (b *relayBuffer) close() {
 	if b.disk != nil {
 		_ = b.disk.Close() // It has no name, so nothing can be lost.
 	}
+	b.account.Return(int64(len(b.crcs)) * bufferBlockBytes)
 }

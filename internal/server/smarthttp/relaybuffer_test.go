@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 func noiseOf(size int) []byte {
@@ -78,4 +80,16 @@ func TestCorruptBufferedAnswerIsNotSent(t *testing.T) {
 	if err := h.send(&sent); err == nil || sent.Len() != bufferHeapBytes+bufferBlockBytes {
 		t.Errorf("%d bytes were sent: %v", sent.Len(), err)
 	}
+}
+
+func TestBufferedAnswerKeepsToItsSubjectsShareOfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := scratch.NewBudget(t.TempDir(), 2*bufferBlockBytes)
+		h := &relayBuffer{allBlocks: new(atomic.Int64), account: scratch.Account{Budget: budget}}
+		err := h.fill(bytes.NewReader(noiseOf(2*bufferHeapBytes)), t.TempDir())
+		h.close()
+		if err != nil || len(h.crcs) != 2 || budget.UsedBytes() != 0 {
+			t.Errorf("it buffered %d blocks, and left %d bytes charged: %v", len(h.crcs), budget.UsedBytes(), err)
+		}
+	})
 }

@@ -55,6 +55,27 @@ func (x *exchange) pushID(updates []wal.Update) (id wal.EntryID, err error) {
 	return id, nil
 }
 
+// firstCommands returns the commands that are in the first bytes of a push.
+func (x *exchange) firstCommands(start io.Reader) *commands {
+	body, err := x.decodePush(start)
+	if err != nil {
+		return new(commands)
+	}
+	c, _ := readCommands(io.LimitReader(body, maxLightPushBytes)) // Those before an error will do.
+	return c
+}
+
+// refuseUnrelayed refuses a push that could not be kept, in a report, since Git
+// does not show the body of a failed POST.
+func (x *exchange) refuseUnrelayed(c *commands, err error) error {
+	_, _ = io.CopyN(io.Discard, x.r.Body, maxDrainBytes)
+	if len(c.updates) == 0 || !x.mayRefuse(err) {
+		return err
+	}
+	report := &report{w: x.w, sideband: c.wants("side-band-64k")}
+	return report.refuse(c, x.refusal(c, err, report))
+}
+
 // relayPush passes on a warm server's progress as it comes, but its report only
 // when that is whole, so until then another server can take over.
 func (x *exchange) relayPush(peer cluster.Member, body *scratch.Spool) error {
