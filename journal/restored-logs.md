@@ -40,6 +40,12 @@ deletion that is on its way. Nothing in the bucket says that a restore has happe
 instructions for operators, and made the simulated operator follow them: put back what a collection has just deleted.
 3,000 schedules, half of them with a restore, then passed.
 
+A later run of the simulation found one more way. A server's own swap was answered just after the restore, and overtook a
+read of the index that had found the restored one. The abandoned log continued the restored log, so the request was
+served from it. Reading again whenever news overtakes a read would add 10 ms to about a third of a busy repository's
+requests, by our estimate. So a busy replica reads again if the news is more than two swaps ahead, and a quiet one always.
+A restore that undoes only the last two swaps of a busy repository can still be missed by a request in that instant.
+
 With the fingerprint planted out again, 2 of 300 schedules catch it. A copy must stay idle and warm until the new log
 has overtaken it, which in a storm is rare. `TestWarmReplicaFollowsARestoredLog` stages it directly.
 

@@ -21,6 +21,8 @@ const (
 	// maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
+	// A busy repository often swaps busyLead times during one read of its index.
+	busyLead = 2
 	// RecentAge is the greatest age of a head that [Replica.RecentHead] returns.
 	RecentAge = time.Second
 )
@@ -64,7 +66,28 @@ func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
+	snapshot, err := r.reach(ctx, head)
+	if err != nil || snapshot.Head.Index.Swaps <= head.Index.Swaps+r.usualLead() {
+		return snapshot, err
+	}
+	// News has overtaken the read. Either it is newer, or it is late and of a log that
+	// a restore has abandoned. A read that is sent now will tell.
+	snapshot.Release()
+	head, err = r.ConfirmHead(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return r.reach(ctx, head)
+}
+
+// usualLead returns how many swaps are expected to land while a read is on its way.
+func (r *Replica) usualLead() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.busyLocked() {
+		return busyLead
+	}
+	return 0
 }
 
 // reach returns a snapshot of the log that head ends, at that position or later.

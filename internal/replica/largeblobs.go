@@ -141,9 +141,7 @@ func (r *Replica) reread(id git.ID) (body []byte, err error) {
 
 // copyWhole returns an entry that outlives its pack.
 func (r *Replica) copyWhole(objects *pack.Set, o pack.Object) (e pack.Entry, err error) {
-	if o.IsAbsent() {
-		return o.Entry()
-	}
+	defer runtime.KeepAlive(o.File) // An absent entry may lie in a file that goes with it.
 	_, err = r.set.rangeReads.blobBudget.load(r.ctx, o.Length, func() (_ []byte, err error) {
 		e, err = objects.Whole(o)
 		return e.Raw, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,5 +132,33 @@ func TestLateNewsOfAnAbandonedLogDoesNotBringItBack(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		close(arrived)
 		requests.Wait()
+	})
+}
+
+func TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(0, 100))
+		restore := writer.backUp()
+		reader.serves()
+		// The reader's swap lands at once, but is answered after the restore. The answers
+		// to its reads of the index then take longer still.
+		var swapped atomic.Bool
+		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Op == buckettest.Swap {
+				swapped.Store(true)
+				time.Sleep(10 * time.Millisecond)
+			} else if indexReads(call) && swapped.Load() {
+				time.Sleep(20 * time.Millisecond)
+			}
+			return err
+		})
+		lost := newBlob(1, 100)
+		var pushing sync.WaitGroup
+		defer pushing.Wait()
+		pushing.Go(func() { reader.push(lost) })
+		time.Sleep(time.Millisecond)
+		restore()
+		reader.lacks(lost)
 	})
 }

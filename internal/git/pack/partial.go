@@ -72,7 +72,7 @@ func (f *File) Absent() iter.Seq[Object] {
 func (s *Set) Whole(o Object) (Entry, error) {
 	if o.Depth == 0 {
 		e, err := o.Entry()
-		if err != nil || o.IsAbsent() {
+		if err != nil {
 			return e, err
 		}
 		return o.Parse(bytes.Clone(e.Raw))
