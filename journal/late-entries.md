@@ -29,8 +29,9 @@ of its refs changed after that. A ref stores the position of its last change. A 
 keeps hashes of the names deleted in the last 8,192 positions, at most 65,536 of them; where it cannot tell, the entry is
 stale. The advice is now true without any clock: "it may yet apply until one of its refs next changes; push again".
 
-Announced entries are also dropped unread once they are a minute old by the bucket's clock. That is no promise. It only
-makes the surprise rare for a client that does not repeat.
+Announced entries are also dropped unread once they are 30 s old by the bucket's clock. That is no promise. It only
+makes the surprise rare for a client that does not repeat. It was a minute at first, until one schedule in 10,000 had an
+unanswered deletion land 50 s late, when all faults had long ended. Its server gives up after 12 s, so nothing needs longer.
 
 The same position now gives a branch its age, through the log's record of when the bucket reached each position. Before,
 the age was the bucket's time less the *receiver's* time, and a server ten minutes slow had new branches deleted.

@@ -26,7 +26,7 @@ const (
 	adoptedTime = 10 * time.Second
 	// A marker is deleted unread at abandonedAge, by the bucket's clock. Its server
 	// has given up by then, or is dead, and no client expects it to land.
-	abandonedAge = time.Minute
+	abandonedAge = 30 * time.Second
 	// Each marker of the last adoptedTime adds gapPerMarker to the time between
 	// records, up to maxRecordGap.
 	gapPerMarker = 200 * time.Microsecond
