@@ -113,7 +113,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.referee = newReferee(w)
 	w.logf("%+v", w.plan)
 	for i := range w.servers {
-		w.machines = append(w.machines, &machine{Member: cluster.Member{Name: fmt.Sprint("s", i)}})
+		name := fmt.Sprint("s", i)
+		w.machines = append(w.machines, &machine{Member: cluster.Member{Name: name}, disk: filepath.Join(w.dir, name)})
 	}
 	for _, m := range w.machines {
 		w.boot(m)
@@ -177,7 +178,7 @@ type server struct {
 func (w *world) boot(m *machine) {
 	s := &server{world: w, machine: m, metrics: prometheus.NewRegistry()}
 	s.alive, s.kill = context.WithCancel(context.Background())
-	s.peers, m.disk = newPeers(s), filepath.Join(w.dir, m.Name)
+	s.peers = newPeers(s)
 	store := w.bucket.Client()
 	store.Intercept(s.callStore)
 	log := slog.New(slog.NewTextHandler(s, nil))
