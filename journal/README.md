@@ -73,6 +73,10 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 - [One path for the administrative commands](admin-commands.md)
 - [The console renders hostile text on a leash, and keeps no history](console.md)
 
+## The code
+
+- [A tree that shows the design, in the field's words](layout-and-words.md)
+
 ## Checking
 
 - [A load generator that checks everything and stays out of the way](load-generator.md)
