@@ -14,6 +14,12 @@ func keyed(position uint64, e *history.Event) *history.Event {
 	return e
 }
 
+// needing says when a ref was last seen to reach the commits that a push does not carry.
+func needing(seen float64, e *history.Event) *history.Event {
+	e.Seen = at(seen)
+	return e
+}
+
 func as(kind history.Kind, position uint64, e *history.Event) *history.Event {
 	e.Kind, e.Position, e.Prefixes = kind, position, []string{"refs/heads/f/"}
 	return e
@@ -47,7 +53,11 @@ func token(kind history.Kind, start float64, server string, outcome history.Outc
 }
 
 func TestRulesOfTheAPI(t *testing.T) {
-	const denied = history.Denied
+	const denied, missing = history.Denied, history.Missing
+	const longAgo = -100
+	revival := func(position uint64, start float64, outcome history.Outcome, seen float64) *history.Event {
+		return keyed(position, needing(seen, push(start, start+1, outcome, "f/a:A>B")))
+	}
 	// Every story starts after a push that made f/a = A, at position 1.
 	stories := map[string]struct {
 		events events
@@ -58,6 +68,15 @@ func TestRulesOfTheAPI(t *testing.T) {
 		"push races a protection":  {events{settings(2, 1, 1, false), push(3, 6, ok, "f/a:A>B"), push(3, 6, denied, "f/a:A>C"), settings(4, 3, 3, true), settings(7, 3, 4, true)}, nil},
 		"fork of its moment":       {events{push(4, 5, ok, "f/a:A>B"), forked(2, 3, list(8, 9, "f/a=A"))}, nil},
 		"revocation on its way":    {events{token(history.Revoke, 2, "s", ok), token(history.Use, 3, "t", ok), token(history.Use, 3, "s", denied)}, nil},
+
+		"key's refusal outlasts its reason":    {events{revival(2, 2, missing, longAgo), revival(2, 6, missing, 5)}, nil},
+		"key's refusal was not heard at first": {events{revival(0, 2, unknown, longAgo), revival(2, 6, missing, 5)}, nil},
+
+		"key's objects missing":         {events{revival(2, 2, missing, 1), revival(2, 6, missing, 1)}, []Rule{Whole}},
+		"missing at the first real try": {events{revival(0, 2, refused, longAgo), revival(2, 6, missing, 5)}, []Rule{Whole}},
+		"missing is decided anew":       {events{revival(2, 2, missing, longAgo), revival(3, 6, missing, longAgo)}, []Rule{SameAnswer}},
+		"missing and then applied":      {events{revival(2, 2, missing, longAgo), revival(3, 6, ok, 5)}, []Rule{SameAnswer}},
+		"applied and then missing":      {events{revival(2, 2, ok, 1), revival(3, 6, missing, 1)}, []Rule{SameAnswer}},
 
 		"key applied twice":           {events{keyed(2, push(2, 3, ok, "f/a:A>B")), push(4, 5, ok, "f/a:B>A"), keyed(4, push(6, 7, ok, "f/a:A>B")), list(8, 9, "f/a=B")}, []Rule{Linearizable, OneOrder, SameAnswer}},
 		"key's refusal forgotten":     {events{keyed(2, push(2, 3, conflict, "f/a:X>B")), keyed(3, push(4, 5, conflict, "f/a:X>B"))}, []Rule{SameAnswer}},

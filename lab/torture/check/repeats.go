@@ -18,7 +18,7 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 	}
 	for _, e := range repo {
 		all := attempts[e.Key]
-		if e.Kind != history.Push || all == nil || e.Outcome == history.Wrong || e.Outcome == history.Missing {
+		if e.Kind != history.Push || all == nil || e.Outcome == history.Wrong {
 			merged = append(merged, e)
 		}
 		if e.Kind != history.Push || all == nil || e != all[0] {
@@ -33,6 +33,9 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 		}
 		push := *first
 		push.Start = e.Start
+		// The first attempt that was not turned away may have decided the answer. What
+		// the client learned after that cannot make it wrong.
+		push.Seen = all[slices.IndexFunc(all, func(attempt *history.Event) bool { return attempt.Outcome != history.Refused })].Seen
 		if !isVerdict(first) {
 			// Each attempt may apply anew, whatever has changed since the one before.
 			for _, attempt := range all {
@@ -48,7 +51,7 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 
 // isVerdict reports whether an attempt got an answer that every repeat must get.
 func isVerdict(e *history.Event) bool {
-	return e.Outcome == history.OK || e.Outcome == history.Conflict || e.Outcome == history.Denied
+	return slices.Contains([]history.Outcome{history.OK, history.Conflict, history.Denied, history.Missing}, e.Outcome)
 }
 
 // firstAnswer returns the verdict that came first, or else an attempt that may have applied, or nil.
@@ -62,8 +65,5 @@ func firstAnswer(attempts []*history.Event) (first *history.Event) {
 }
 
 func contradicts(first, other *history.Event) bool {
-	if isVerdict(other) {
-		return other.Outcome != first.Outcome || other.Position != first.Position
-	}
-	return other.Outcome == history.Missing && isVerdict(first) && first.End < other.Start
+	return isVerdict(other) && (other.Outcome != first.Outcome || other.Position != first.Position)
 }
