@@ -69,14 +69,15 @@ func TestRulesOfTheAPI(t *testing.T) {
 		"fork of its moment":       {events{push(4, 5, ok, "f/a:A>B"), forked(2, 3, list(8, 9, "f/a=A"))}, nil},
 		"revocation on its way":    {events{token(history.Revoke, 2, "s", ok), token(history.Use, 3, "t", ok), token(history.Use, 3, "s", denied)}, nil},
 
-		"key's refusal outlasts its reason":    {events{revival(2, 2, missing, longAgo), revival(2, 6, missing, 5)}, nil},
-		"key's refusal was not heard at first": {events{revival(0, 2, unknown, longAgo), revival(2, 6, missing, 5)}, nil},
+		"key's refusal is repeated": {events{revival(2, 2, missing, longAgo), revival(2, 6, missing, longAgo)}, nil},
 
-		"key's objects missing":         {events{revival(2, 2, missing, 1), revival(2, 6, missing, 1)}, []Rule{Whole}},
-		"missing at the first real try": {events{revival(0, 2, refused, longAgo), revival(2, 6, missing, 5)}, []Rule{Whole}},
-		"missing is decided anew":       {events{revival(2, 2, missing, longAgo), revival(3, 6, missing, longAgo)}, []Rule{SameAnswer}},
-		"missing and then applied":      {events{revival(2, 2, missing, longAgo), revival(3, 6, ok, 5)}, []Rule{SameAnswer}},
-		"applied and then missing":      {events{revival(2, 2, ok, 1), revival(3, 6, missing, 1)}, []Rule{SameAnswer}},
+		"key's objects missing":                       {events{revival(2, 2, missing, 1), revival(2, 6, missing, 1)}, []Rule{Whole}},
+		"missing at the first real try":               {events{revival(0, 2, refused, longAgo), revival(2, 6, missing, 5)}, []Rule{Whole}},
+		"missing is decided anew":                     {events{revival(2, 2, missing, longAgo), revival(3, 6, missing, longAgo)}, []Rule{SameAnswer}},
+		"missing and then applied":                    {events{revival(2, 2, missing, longAgo), revival(3, 6, ok, 5)}, []Rule{SameAnswer}},
+		"applied and then missing":                    {events{revival(2, 2, ok, 1), revival(3, 6, missing, 1)}, []Rule{SameAnswer, Whole}},
+		"missing after a revival, first attempt lost": {events{revival(0, 2, unknown, longAgo), as(history.Push, 2, push(4, 5, ok, "f/b:>B")), revival(3, 8, missing, 4)}, []Rule{Whole}},
+		"missing after a revival, first attempt slow": {events{keyed(3, needing(longAgo, push(2, 8, missing, "f/a:A>B"))), as(history.Push, 2, push(4, 5, ok, "f/b:>B")), revival(3, 9, missing, 4)}, []Rule{Whole}},
 
 		"key applied twice":           {events{keyed(2, push(2, 3, ok, "f/a:A>B")), push(4, 5, ok, "f/a:B>A"), keyed(4, push(6, 7, ok, "f/a:A>B")), list(8, 9, "f/a=B")}, []Rule{Linearizable, OneOrder, SameAnswer}},
 		"key's refusal forgotten":     {events{keyed(2, push(2, 3, conflict, "f/a:X>B")), keyed(3, push(4, 5, conflict, "f/a:X>B"))}, []Rule{SameAnswer}},

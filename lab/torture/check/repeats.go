@@ -18,7 +18,7 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 	}
 	for _, e := range repo {
 		all := attempts[e.Key]
-		if e.Kind != history.Push || all == nil || e.Outcome == history.Wrong {
+		if e.Kind != history.Push || all == nil || e.Outcome == history.Wrong || e.Outcome == history.Missing {
 			merged = append(merged, e)
 		}
 		if e.Kind != history.Push || all == nil || e != all[0] {
@@ -31,11 +31,14 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 		if i := slices.IndexFunc(all, func(other *history.Event) bool { return contradicts(first, other) }); i >= 0 {
 			found = append(found, violation(SameAnswer, "one key got two answers", first, all[i]))
 		}
+		// Each attempt that was told of a missing object is held to the rule whole by itself.
+		// That is too strict if the object came back after the refusal's position, but a
+		// history has no commit's parents, and so cannot show which push brought it back.
+		if first.Outcome == history.Missing {
+			continue
+		}
 		push := *first
 		push.Start = e.Start
-		// The first attempt that was not turned away may have decided the answer. What
-		// the client learned after that cannot make it wrong.
-		push.Seen = all[slices.IndexFunc(all, func(attempt *history.Event) bool { return attempt.Outcome != history.Refused })].Seen
 		if !isVerdict(first) {
 			// Each attempt may apply anew, whatever has changed since the one before.
 			for _, attempt := range all {
