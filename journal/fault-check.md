@@ -233,7 +233,7 @@ caught it.
 
 When most copies began to leave large blobs in the bucket, the load gained `--assets`, with slow readers, under new
 seeds. The old seeds kept their workloads. Automated checks that had not read the server made each run once on each
-build; [the flags and the last figures](../docs/torture.md#results) are in the documents.
+build; [the flags](../docs/torture.md#results) are in the documents.
 
 | build | runs | result |
 |---|---|---|
@@ -255,7 +255,7 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
 23. **A request that is under way when storage goes can wait out the outage.** No rule caught it: `prompt-refusal` skips
     a request that began before the outage was certainly in force. It was found by listing the slowest requests. With
     21 servers 2 took 16 and 20 s, and with 320 servers 25 took 19 to 24 s: forks, listings, fetches, pushes and others.
-    All but four began less than 0.7 s before. The same runs on 91051d6 had 121. The cause is not known. Open.
+    All but four began less than 0.7 s before. The same runs on 91051d6 had 121. The cause was not known then. It is [fixed](outages.md).
 
 - (j) The stand-in closes an idle connection after 20 s, and a long outage for all lasts 20 s, in which the rig makes no
   other call to it. Twice the call that ends the outage failed, the second time with `EOF`, and it is not retried. The
@@ -268,6 +268,79 @@ build; [the flags and the last figures](../docs/torture.md#results) are in the d
   since the rig dates its own faults in the same way, and dated its run so from the start.
 - (l) The script for 320 servers also asked to verify the repository that only `--assets` makes, and was told that there
   is none. The other three were sound. The script now leaves that one out.
+
+### The runs on b70ee8a
+
+| run | operations | faults | large blobs read on demand | violations |
+|---|---|---|---|---|
+| `--seed 5 $LONG` | 1,324,119 | 517 | 1,181 MB | none |
+| `--seed 31 $LONG` | 1,238,522 | 505 | 1,123 MB | none |
+| `--seed 13 --duration 100s --teams 24 --rate 900 $CUTS` | 82,101 | 30 | 195 MB | none |
+| `failover` | 35,858 | 5 | | none; the slowest push took 516 ms |
+| `--seed 41 $SHORT --duration 2m --bulk 1 --assets 1` | 29,490 | 94 | 295 MB | none |
+| `--seed 42 $SHORT --duration 150s --bulk 1 --assets 1 $PEERS`, with `KEDGE_FULL_COPIES=1` | 38,595 | 35 | 1,581 MB | none |
+| `--seed 43 $SHORT --duration 150s --bulk 1 --assets 1 $PEERS` | 38,639 | 37 | 1,275 MB | none |
+| `--seed 45 $SHORT --servers 40 --duration 2m --bulk 0.3 --assets 0.5` | 29,564 | 92 | 537 MB | none |
+| [21 servers on seven machines](../docs/torture.md#the-run-with-21-servers) | 160,235 | 82 | 3,087 MB | none |
+| [320 servers on one machine](../docs/torture.md#the-run-with-320-servers) | 185,430 | 745 | 174 MB | none |
+
+**In that build, a request that was under way when storage went could wait out the outage.** `prompt-refusal` judges only requests
+that begin once an outage is certainly in force. In the last two runs, 27 that began up to 4 s before that took 16 to
+24 s, most of them until storage was back. Their answers were right. The other runs were not searched for this.
+That is [fixed](outages.md).
+
+Seeds 43 and 45 had failed on earlier builds. None of these findings recurred, though each was rare:
+
+| seed | violations | what changed |
+|---|---|---|
+| 43 | 2 of `linearizable`: a fork had the right refs, but named a position that its parent had already left. | 2e1c1ab names one that it was at during the request. |
+| 43 | 3 of `available`: a slow answer outlived a collected blob, and ended with "try again". | 07d6174 says that the object was collected. |
+| 45 | 1 of `no-starvation`: a push waited 16 s in a partition. | f120f36 shortens three waits that could have added up to that. |
+| 43 | 1 of `available`: an answer that was being relayed to a slow reader was broken off by a partition. | f6c6a5d first takes in up to 256 MiB that arrive within 4 s. Longer answers can still be broken off. |
+
+## The runs on 1d1f279
+
+These were the first with [the drills](drills.md), on a shared machine of 32 cores at a load of 40 to 200.
+
+| run | operations | faults | violations |
+|---|---|---|---|
+| `drill`: the ten that run by default | 278,766 | 271 | none |
+| `drill restored-in-mid-push` | 285 | 3 | **fails**: 7 of `available`, and the audit |
+| `failover` | 35,885 | 5 | none; the slowest push took 574 ms |
+| `--seed 13 --duration 100s --teams 24 --rate 900 $CUTS` | 55,723 | 30 | none |
+| `--seed 41 $SHORT --duration 2m --bulk 1 --assets 1` | 29,178 | 94 | none; a first run was [spoiled](drills.md#what-they-found) |
+| `--seed 5 $LONG`, on the earlier commit 2a9a835 | 760,511 | 511 | none |
+
+## A repeat of a refusal
+
+On 2027-01-04, seed 7919 broke `whole` once in 1.27 million operations on cfc9fb6: "objects were missing 242 ms after a ref
+named them". The record showed this:
+
+| second | what happened |
+|---|---|
+| 29.078 to 29.256 | Two attempts with one key ask to set a ref to a commit that no ref has reached for 66 s. Both are told that it is missing, at position 55186. |
+| 28.887 to 29.239 | The `git` program pushes a descendant of that commit, with all its history. The feed has it at position 55194. |
+| 29.256 to 29.273 | A third attempt with the key is told that the commit is missing, at position 55186. |
+
+The record does not hold commits' parents. That the push carried the commit follows from when the recorder took it to be
+reached again, and a fetch of it succeeded 2 s later.
+
+The third answer is the only right one: a key has one answer, refusals included. The checker was older than that promise. It
+let a refusal for a missing object be decided anew by each attempt, and so held each to `whole` by what the client knew then.
+
+The first replacement made that refusal a verdict like any other, and had `whole` judge it once, by what the client knew at its first
+attempt. The same record then passed. An independent review agreed that Kedge had been right, and rejected the replacement: if the first
+attempt is lost or slow, and the commit comes back *before* the refusal's position, the refusal is false, and only the old rule says so.
+
+So `whole` is again as it was, and **seed 7919 stays failed**. An exact excuse must know which push brought the commit back. That needs
+commits' parents in the record, and is still to do.
+
+One half of the change stays: all attempts must agree with such a refusal in outcome and position. So `same-answer` now also catches a key
+that is refused and later applies, or is refused at two positions. A second review accepted that. `TestRulesOfTheAPI` has a history for
+each of these, and the first review's two.
+
+No limit, timing, workload or seed changed, and no run was repeated. All the records of that check were judged again by the stricter
+rule, with no new violation. That of seed 7919 has 23,623 keyed attempts that were told of a missing object.
 
 ## What it can miss
 
