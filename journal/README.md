@@ -82,6 +82,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 - [A load generator that checks everything and stays out of the way](load-generator.md)
 - [Histories for the benchmark: real ones, and generated ones of real shape](real-histories.md)
 - [Each kind of read against stock Git, before this round](reads-before.md)
+- [The main job under field conditions, before this round](field-before.md)
 - [The fault check](fault-check.md)
 - [Why the fault check missed a dozen faults, and the drills that find them](drills.md)
 - [A simulation of the servers, and what it found](simulation.md)

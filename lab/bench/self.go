@@ -74,6 +74,9 @@ func readMachine() machineCounters {
 // probeLink records how long the quickest server takes to answer.
 func (r *run) probeLink(ctx context.Context) {
 	for due := range follow(ctx, periodic(0, probeEvery), r.begin, r.end) {
+		if r.servers.anyUnready() {
+			continue // Servers that are starting are slow whatever the link.
+		}
 		began, first := time.Now(), new(sync.Once)
 		for server := range min(probeServers, len(r.Cluster.Servers)) {
 			r.work.Go(func() {

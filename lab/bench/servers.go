@@ -45,6 +45,15 @@ func (s *servers) setDown(victims []int, down bool) {
 	s.anyStruck.Store(true)
 }
 
+func (s *servers) anyUnready() bool {
+	for server := range s.unready {
+		if s.unready[server].Load() {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *servers) draw(random *rand.Rand) int { return s.drawExcept(random, -1) }
 
 // drawPair returns two servers, which differ unless only one is up.
