@@ -79,7 +79,7 @@ These ran on curl with views, in this order, with the event at 11 s. Without one
 | repack | 4 | 582 (6.5) | 296; 599 | 710 (7.9) | 0 | It took 199 s and wrote 0.96 GB. Only its first 49 s were under load. |
 
 The p99 before the event was itself 296 to 957 ms, from one burst, so differences of under twofold mean little. The
-restart and the second wipe came within three minutes of some or all servers' building their copies. In both wipes the
+restart and the second wipe came two or three minutes after some or all servers had begun to build their copies. In both wipes the
 report blamed the load machines too. In the second that was probably the probe waiting for servers that were starting,
 and it now pauses for those.
 
