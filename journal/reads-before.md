@@ -75,6 +75,23 @@ And in the other ways, for some of the kinds:
 | `imported` | 13 | 20 | 28 | |
 | `pushed-singly`; `api`; `pushed-by-git` | 278; 480; 34 | | –; –; 92 | |
 
+## At 500,000 commits
+
+    kedge-lab reads --start KEDGE --seed 1 --files 100000 --commits 500000 --bulk-mib 1024 --refs 0
+
+Loading and upkeep took Kedge 1,476 s of CPU. **Only seven kinds were measured.** We stopped the run after an hour, when the
+lab had spent nine minutes on `unshallow` and 16 GB of memory. Stock Git's pack is the larger here, which we did not look into.
+
+| | Kedge's CPU, s: first; later | stock's | Kedge's MB | stock's |
+|---|--:|--:|--:|--:|
+| full | 184; 5.8 | 12; 13 | 2,240 | 3,180 |
+| single-branch | 186; 5.4 | 15; 13 | 2,240 | 3,180 |
+| depth-1 | 21; 0.26 | 23; 22 | 116 | 111 |
+| incremental | 2.6; 0.007 | 0.37; 0.36 | 2.0 | 2.1 |
+| behind-1000 | 3.4; 0.03 | 0.49; 0.39 | 5.6 | 9.4 |
+| behind-10000 | 14; 9.1 | 0.85; 0.93 | 45 | 68 |
+| deepen-50 | 7.2; 2.3 | 1.3; 1.4 | 8.8 | 2.7 |
+
 ## What stands out
 
 - A restarted server's first full clone costs 4 to 26 times stock's CPU, and its first blobless one up to 83 times.
