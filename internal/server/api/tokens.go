@@ -113,7 +113,7 @@ func (x *exchange) revokeToken() error {
 	default:
 		r.Under = x.grant.ID
 	}
-	if err := x.awaitTurnToRevoke(); err != nil {
+	if err := x.awaitTurnToRevoke(r); err != nil {
 		return err
 	}
 	if err := x.enter(x.Lanes.Light); err != nil {
@@ -136,8 +136,12 @@ func parentOf(g *auth.Grant) string {
 
 // awaitTurnToRevoke counts as waiting, so that a flood does not use up the share of open
 // requests that its sender's relatives need too.
-func (x *exchange) awaitTurnToRevoke() (err error) {
+func (x *exchange) awaitTurnToRevoke(r revocation.Request) (err error) {
+	await := x.Revocations.AwaitTurn
+	if r.ID == x.grant.ID && r.Under == parentOf(x.grant) {
+		await = x.Revocations.AwaitTurnForSelf
+	}
 	x.seat.Identify(access.AccountOf(x.grant))
-	errSeat := x.seat.Await(func() { err = x.Revocations.AwaitTurn(x.ctx, x.grant) })
+	errSeat := x.seat.Await(func() { err = await(x.ctx, x.grant) })
 	return cmp.Or(err, errSeat)
 }

@@ -50,17 +50,27 @@ type queue struct {
 // AwaitTurn waits until the holder of a grant may call [List.Revoke]. It fails with
 // [admit.ErrBusy] if too many requests are ahead.
 func (l *List) AwaitTurn(ctx context.Context, caller *auth.Grant) error {
+	return l.awaitTurn(ctx, caller, "others")
+}
+
+// AwaitTurnForSelf is AwaitTurn for a caller that revokes its own token. It has its own
+// queue, or the thief of a token could keep the owner waiting with a flood.
+func (l *List) AwaitTurnForSelf(ctx context.Context, caller *auth.Grant) error {
+	return l.awaitTurn(ctx, caller, "self")
+}
+
+func (l *List) awaitTurn(ctx context.Context, caller *auth.Grant, target string) error {
 	ctx, cancel := context.WithTimeout(ctx, maxTurnWait)
 	defer cancel()
-	if l.limiter.wait(ctx, caller) != nil {
+	if l.limiter.wait(ctx, caller, target) != nil {
 		return admit.ErrBusy
 	}
 	return nil
 }
 
-func (l *limiter) wait(ctx context.Context, caller *auth.Grant) error {
-	// No id is empty, so the last queue has only the caller's own requests.
-	queues := l.join(slices.Concat([]string{caller.Subject}, caller.Lineage(), []string{""}))
+func (l *limiter) wait(ctx context.Context, caller *auth.Grant, target string) error {
+	// No id is empty, so the last two queues have only the caller's own requests.
+	queues := l.join(slices.Concat([]string{caller.Subject}, caller.Lineage(), []string{"", target}))
 	defer l.leave(queues)
 	for _, q := range slices.Backward(queues) {
 		if err := q.front.Acquire(ctx, 1); err != nil {

@@ -347,6 +347,34 @@ func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
 	}
 }
 
+func TestThiefsFloodDoesNotKeepATokenFromRevokingItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, buckettest.NewMemory())
+		ctx, stop := context.WithCancel(t.Context())
+		var thieves sync.WaitGroup
+		defer thieves.Wait()
+		defer stop()
+		for i := range 3000 {
+			thieves.Go(func() {
+				time.Sleep(time.Duration(i) * maxTurnWait / 3000)
+				for ctx.Err() == nil {
+					if l.AwaitTurn(ctx, token) != nil {
+						time.Sleep(time.Second)
+					}
+				}
+			})
+		}
+		time.Sleep(4 * maxTurnWait)
+		for range 10 {
+			before := time.Now()
+			if err := l.AwaitTurnForSelf(ctx, token); err != nil || time.Since(before) > 3*time.Second/subjectRate {
+				t.Errorf("it waited %v: %v", time.Since(before), err)
+			}
+			time.Sleep(137 * time.Millisecond)
+		}
+	})
+}
+
 func TestRateBindsRequestsThatComeOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, before := start(t, buckettest.NewMemory()), time.Now()
