@@ -61,13 +61,14 @@ type indexRead struct {
 // server, before the call. The caller must Release it.
 func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 	begun := time.Now()
+	lead := r.usualLead() // Taken first, since late news would make a quiet replica look busy.
 	head, err := r.ConfirmHead(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
 	snapshot, err := r.reach(ctx, head)
-	if err != nil || snapshot.Head.Index.Swaps <= head.Index.Swaps+r.usualLead() {
+	if err != nil || snapshot.Head.Index.Swaps <= head.Index.Swaps+lead {
 		return snapshot, err
 	}
 	// News has overtaken the read. Either it is newer, or it is late and of a log that

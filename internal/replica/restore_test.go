@@ -162,3 +162,33 @@ func TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed(t *testing.T) {
 		reader.lacks(lost)
 	})
 }
+
+func TestAbandonedHeadDoesNotMakeAQuietReplicaLookBusy(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(0, 100))
+		for range 30 {
+			reader.tick()
+		}
+		time.Sleep(5 * time.Second)
+		restore := writer.backUp()
+		reader.serves()
+		var swapped atomic.Bool
+		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Op == buckettest.Swap {
+				swapped.Store(true)
+				time.Sleep(10 * time.Millisecond)
+			} else if indexReads(call) && swapped.Load() {
+				time.Sleep(20 * time.Millisecond)
+			}
+			return err
+		})
+		lost := newBlob(1, 100)
+		var pushing sync.WaitGroup
+		defer pushing.Wait()
+		pushing.Go(func() { reader.push(lost) })
+		time.Sleep(time.Millisecond)
+		restore()
+		reader.lacks(lost)
+	})
+}
