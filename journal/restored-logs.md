@@ -46,6 +46,10 @@ served from it. Reading again whenever news overtakes a read would add 10 ms to 
 requests, by our estimate. So a busy replica reads again if the news is more than two swaps ahead, and a quiet one always.
 A restore that undoes only the last two swaps of a busy repository can still be missed by a request in that instant.
 
+A last reading found that a fork of a fork, made after its grandparent was restored, could lose LFS objects: its hold
+covered stamps only up to the restored log's position. A hold now says how far its fork sees. The converse stays, by our
+reading: a fork's limit is a position of the abandoned log, so it sees what the restored parent stores below that.
+
 With the fingerprint planted out again, 2 of 300 schedules catch it. A copy must stay idle and warm until the new log
 has overtaken it, which in a storm is rare. `TestWarmReplicaFollowsARestoredLog` stages it directly.
 

@@ -187,10 +187,14 @@ func (r *Replica) readFromDisk(p *localPack, o pack.Object) ([]byte, error) {
 	}
 	// Whoever reads the entry has the partial pack, which the whole one now replaces.
 	runtime.AddCleanup(o.File, localFile.release, whole)
+	raw := whole.data[o.Offset : o.Offset+o.Length]
+	if _, err := o.Parse(raw); err != nil && whole.mapped != nil {
+		r.repairInPlace(whole.mapped)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.startFillingLocked(p)
-	return whole.data[o.Offset : o.Offset+o.Length], nil
+	return raw, nil
 }
 
 // readFromBucket outlasts a brief failure, since half an answer may have been sent.

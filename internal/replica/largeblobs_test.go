@@ -188,8 +188,12 @@ func TestSlowClientsThatFillTheBlobBudgetFailNobody(t *testing.T) {
 	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
 		wanted := writer.push(newBlob(1, largeBytes))
 		reader.FillBlobBudget()
-		reader.serves(wanted)
+		objects, release := reader.hold()
+		must(0, read(objects, wanted))
 		synctest.Wait()
+		reader.corrupt()
+		must(0, read(objects, wanted))
+		release()
 		reader.serves(wanted)
 		// The file is let go with the partial pack, which is now garbage.
 		writer.expire(wanted)

@@ -93,10 +93,13 @@ func (s *State) Held(key string) bool {
 type Hold struct {
 	Holder Holder   `cbor:"1,keyasint"`
 	Keys   []string `cbor:"2,keyasint"`
+	// Through is the latest stamp of the LFS objects here that the fork sees. It is
+	// beyond the hold's own position only if this log has been restored.
+	Through Position `cbor:"3,keyasint,omitempty"`
 }
 
 func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
-	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), s.Position)
+	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), max(s.Position, h.Through+1))
 	holders, keys := 0, 0
 	for _, share := range holds {
 		holders, keys = holders+len(share.Holders), keys+len(share.Keys)

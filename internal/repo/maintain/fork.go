@@ -90,7 +90,7 @@ func (f *forker) attempt(ctx context.Context, child *replica.Replica, base *wal.
 		return result, definite(err)
 	}
 	keys := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
-	if err = f.hold(ctx, holder, keys); err == nil {
+	if err = f.hold(ctx, holder, keys, fork.Ancestors); err == nil {
 		err = f.checkInUse(ctx, keys)
 	}
 	err = definite(err)
@@ -194,9 +194,15 @@ func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced 
 	return false, nil
 }
 
-func (f *forker) hold(ctx context.Context, holder wal.Holder, keys []string) error {
+func (f *forker) hold(ctx context.Context, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {
 	return f.tellOwners(ctx, keys, func(owned []string) wal.Entry {
-		return wal.Entry{Hold: &wal.Hold{Holder: holder, Keys: owned}}
+		hold := &wal.Hold{Holder: holder, Keys: owned}
+		for _, a := range ancestors {
+			if a.Repo == ownerOf(owned[0]) {
+				hold.Through = max(hold.Through, a.Through)
+			}
+		}
+		return wal.Entry{Hold: hold}
 	})
 }
 
