@@ -22,12 +22,14 @@ var layers = [][]string{
 	{"internal/server", "internal/admin"},
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
 	{"internal/server/webhook", "internal/server/revocation"},
-	{"internal/server/admit", "internal/server/reply"},
-	{"internal/repo/browse", "internal/repo/maintain"},
+	{"internal/server/flow", "internal/server/reply"},
+	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue"},
 	{"internal/repo/access"},
-	{"internal/repo/push"},
+	{"internal/repo/land"},
+	{"internal/repo/push", "internal/repo/limit"},
 	{"internal/replica"},
-	{"internal/log/commit"},
+	{"internal/log/loss", "internal/log/confirm"},
+	{"internal/log/commit", "internal/blocks"},
 	{"internal/cluster"},
 	{"internal/log/history"},
 	{"internal/log/wal"},
@@ -36,6 +38,8 @@ var layers = [][]string{
 	{"internal/bucket/buckettest"},
 	{"internal/bucket", "internal/dev/standin"},
 	{"internal/base"},
+	{"client"},
+	{"token"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.
@@ -59,7 +63,7 @@ func objection(importer, imported string) string {
 		return ""
 	case toLayer <= fromLayer:
 		return "imports must point down the layers"
-	case from == "internal/git":
+	case from == "internal/git" && to != "internal/base":
 		return "the Git packages know nothing of the rest"
 	case to == "lab" && from != "cmd/kedge-lab":
 		return "the lab is not linked into the product"
@@ -91,7 +95,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		return nil
 	}
-	for _, root := range []string{"cmd", "internal", "lab"} {
+	for _, root := range []string{"cmd", "internal", "lab", "client", "token"} {
 		if err := filepath.WalkDir(root, check); err != nil {
 			t.Fatal(err)
 		}

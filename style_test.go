@@ -6,7 +6,6 @@ import (
 	"go/token"
 	"io/fs"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
@@ -25,7 +24,7 @@ func eachGoFile(t *testing.T, visit func(*token.FileSet, *ast.File)) {
 		}
 		return err
 	}
-	for _, root := range []string{"cmd", "internal", "lab"} {
+	for _, root := range []string{"cmd", "internal", "lab", "client", "token"} {
 		if err := filepath.WalkDir(root, parse); err != nil {
 			t.Fatal(err)
 		}
@@ -85,32 +84,4 @@ func TestDensenessIsRecognised(t *testing.T) {
 			t.Errorf("%s: dense is %v", statement, found)
 		}
 	}
-}
-
-// retiredWords had to be taught to every newcomer. The glossary in docs/design.md has
-// the words that replaced them.
-var retiredWords = regexp.MustCompile(`^(foret[eo]l|foresee|freight|haul|cargo|skeleton|leftover|heirs?$|ladder|rungs?$|` +
-	`shelf|hurr[iy]|leisure|shun|forsak|crowd|dear$|lively|presum(e|ed|ing)$|sighting|tours?$|mend(s|ed|ing)?$|rot(s|ted|ten)?$)`)
-
-// word matches each word of a comment, or of a name in camel case.
-var word = regexp.MustCompile(`[A-Za-z][a-z]*`)
-
-func TestNoRetiredWords(t *testing.T) {
-	eachGoFile(t, func(positions *token.FileSet, file *ast.File) {
-		check := func(text string, at token.Pos) {
-			for _, w := range word.FindAllString(text, -1) {
-				if retiredWords.MatchString(strings.ToLower(w)) {
-					t.Errorf("%s: use the field's word for %q", positions.Position(at), w)
-				}
-			}
-		}
-		for _, comment := range file.Comments {
-			check(comment.Text(), comment.Pos())
-		}
-		for node := range ast.Preorder(file) {
-			if name, ok := node.(*ast.Ident); ok {
-				check(name.Name, name.Pos())
-			}
-		}
-	})
 }

@@ -51,10 +51,10 @@ groups:
           summary: "{{ $labels.instance }} commits through the bucket, because it cannot reach the committer."
 
       - alert: KedgeRequestsQueueing
-        expr: min_over_time(kedge_lane_requests{state="waiting"}[5m]) > 0
+        expr: min_over_time(kedge_waiting_requests[5m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "The {{ $labels.lane }} lane of {{ $labels.instance }} has had a queue for five minutes."
+          summary: "Requests on {{ $labels.instance }} have been waiting for five minutes, for: {{ $labels.for }}."
 
       - alert: KedgeMaintenanceFailing
         expr: sum by (task) (increase(kedge_maintain_failures_total[1h])) > 5
@@ -68,6 +68,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A repository has {{ $value }} packs: repacking is not keeping up."
+
+      - alert: KedgeFilesLost
+        expr: max(kedge_lost_files) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The bucket has lost or damaged a file, and its repository takes no pushes. The servers' logs name it."
 
       - alert: KedgeDiskDamage
         expr: increase(kedge_replica_repairs_total[1h]) > 0

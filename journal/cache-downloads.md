@@ -1,5 +1,7 @@
 # Filling the cache: buffers and pwrite, not a writable mapping
 
+Replaced by [one cache](one-cache.md).
+
 A cold rebuild should take at most 1.5 times a plain parallel download, in bounded heap, on a disk that may fill.
 
     go test ./internal/cache -run '^$' -bench Rebuild -benchtime 1x

@@ -1,5 +1,7 @@
 # What 30 GB showed
 
+Replaced by [one cache](one-cache.md).
+
 `kedge-lab rebuild` loads 30 GB and 2 million refs, keeps the reference load and `gc` running on one server, and has
 another rebuild from the bucket. The commands and every round are in [docs/upkeep.md](../docs/upkeep.md). The cold
 server is given another secret, which cuts it off from its peers with no switch in the product.

@@ -44,3 +44,4 @@ has three. It also removed a retry path from the receiver. A form of option 3 [w
 A request may only use a read that was sent after it arrived. Waiting for the read in flight to end before sending the
 next would cost half a read on average, so reads overlap, at least 3 ms apart. An answer also serves every request that
 waits on an earlier read, which on a busy server hides a slow one for free.
+In a large fleet, servers also [share reads with each other](shared-reads.md).

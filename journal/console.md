@@ -22,8 +22,9 @@ goldmark's own. They look at the context, and count the things that one step cou
 over chroma's tokens looks at the context too: over 38 lexers and 7 repetitive inputs of 128 KiB, with a deadline of
 200 ms, the slowest stopped after 232 ms.
 
-That covers the inputs we thought of. For the rest, all rendering shares two slots, and work keeps its slot until it
-has really stopped. So an attack costs two cores, and other visitors get plain text after two seconds.
+That covers the inputs we thought of. For the rest, all rendering first shared two slots, which work kept until it
+had really stopped. That cost an attack only two cores, but one client could keep both, even while it only waited for a processor, and every other visitor got plain text.
+Since 2027-01-05 a parser's steps count as [long ones](route-costs.md): accounts take turns at them, on a third of the processors. A page falls back to plain text at its first step after two seconds.
 
 Linking chroma adds 15 ms and 2.7 MB of allocation to every start of the program (`GODEBUG=inittrace=1 kedge --help`).
 

@@ -1,6 +1,6 @@
 # A small request that proves costly changes lanes
 
-2027-01-04. This stands.
+2027-01-04. Replaced by [flow control](flow-control.md): the move between lanes caused most slow loops on real histories.
 
 ## The problem
 

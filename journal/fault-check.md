@@ -233,7 +233,12 @@ caught it.
 
 When most copies began to leave large blobs in the bucket, the load gained `--assets`, with slow readers, under new
 seeds. The old seeds kept their workloads. Automated checks that had not read the server made each run once on each
-build; [the flags](../docs/torture.md#results) are in the documents.
+build, with these flags:
+
+    LONG="--duration 11m --teams 72 --rate 2200"
+    SHORT="--teams 8 --rate 250"
+    PEERS="--gap 4s --only isolate,isolate-committer,mute,deafen-committer,split,isolate-all,stutter-committer,kill-committer,cut-off"
+    CUTS="--retain 3s --gap 3s --only cut-off-committer,cut-off,isolate"
 
 | build | runs | result |
 |---|---|---|
@@ -332,8 +337,8 @@ The first replacement made that refusal a verdict like any other, and had `whole
 attempt. The same record then passed. An independent review agreed that Kedge had been right, and rejected the replacement: if the first
 attempt is lost or slow, and the commit comes back *before* the refusal's position, the refusal is false, and only the old rule says so.
 
-So `whole` is again as it was, and **seed 7919 stays failed**. An exact excuse must know which push brought the commit back. That needs
-commits' parents in the record, and is still to do.
+So `whole` went back to what it was, and **seed 7919 stays failed**. An exact excuse must know which push brought the commit back. That needs
+commits' parents in the record.
 
 One half of the change stays: all attempts must agree with such a refusal in outcome and position. So `same-answer` now also catches a key
 that is refused and later applies, or is refused at two positions. A second review accepted that. `TestRulesOfTheAPI` has a history for
@@ -341,6 +346,122 @@ each of these, and the first review's two.
 
 No limit, timing, workload or seed changed, and no run was repeated. All the records of that check were judged again by the stricter
 rule, with no new violation. That of seed 7919 has 23,623 keyed attempts that were told of a missing object.
+
+### The exact excuse
+
+On 2027-01-05 each push's record gained the commits that it needs, and the parents of those that it names. The recorder already had
+both, so it sends and draws nothing new. `whole` fires as before, except on a repeat of which the history proves all this:
+
+- An earlier attempt with the key was refused or lost, began before the log reached the refusal's position, and was itself promised nothing.
+- The feed has no gap from a retention window before the key's first attempt up to that position, and no event there.
+- In all that span, no ref reached one of the commits that the request needs. A value of unknown descent counts as reaching it, and so
+  does a ref whose value a gap hides.
+- The feed shows the push that brought that commit back, after the position.
+
+We also thought of ignoring only the *sightings* that came after the position. That would pass a commit that came back unseen before the
+refusal, went, and came back again. `TestRepeatOfARefusalIsExcusedOnlyWithProof` has that history, the two of the first review, and
+one for each condition. `TestRulesOfTheAPI` is unchanged. A record without parents gets no excuse, so that of seed 7919 would still fail.
+
+One run, `--seed 5 --servers 5 --teams 16 --rate 700 --duration 100s --bulk 1 --assets 0.5`, had 58,643 operations, 70 faults and no
+violation. The record proved the commit unreached for each of its 653 keyed attempts that were told of a missing object.
+
+## The changed tests of 2027-01-05
+
+An independent review, which had written none of them, checked each change to a fault test since 8fbd709.
+
+| test | was the old one wrong? | verdict on the new one |
+|---|---|---|
+| The excuse in `whole` | Yes, as shown above. | **Looser than it claimed, and mended.** It counted the window back from when the refusal was first heard. So a false refusal whose first attempt was lost, and was repeated much later, passed. A repeat more than a window later crashed the check. It now counts from the key's first attempt. Both histories are tests, and it still rejects all that the first replacement let through. |
+| The simulation's default branch | Yes: it demanded that a limited token's push to main leave the default unset. | As strict. It allows only that one choice, and adds a rule that main is never served without being the default. |
+| Planted bugs that were fitted to new code | They no longer compiled. | Each is the same fault, with the same symptom and limit. `trust-gossip` now reaches pushes too. |
+| The referee and restores | No. | It only gains rules. Restores and undeletes have seeds of their own, so the old seeds draw as before. |
+| Starting and stopping processes | No. | The same timeouts, polling and reports of crashes. A stop now also resumes a paused process. |
+| `TestUploadAgainstDeletion` | Yes: a deleted repository's LFS objects must now outlast the window, and the door answers 404. | As strict: the upload fails, is never served, and is swept. Only the window is shorter, so that the sweep can be seen. |
+| `TestForksKeepTheirAncestorsObjects` | Yes: it no longer reached a sweep. | **Mended.** A deletion could be forgotten after the last sweep, which proved nothing. One more sweep follows. |
+| `TestCheckpointsChangeNothing` | No. | **Mended.** Restores had taken 2 of the 11 draws in 20 that were pushes. The old draws are back, and a second run adds restores. |
+| The tests of `--deepen` | In protocol v0, yes: it now follows Git 2.55. | **Mended.** Two cases of protocol v2 had gone with them, and are back. The comparison for v0 runs only with Git 2.55 or later. |
+| `TestLimitsCountWhatIsStored` | Yes: it demanded a waiver that was withdrawn. | **Mended.** It had lost its check of the stored size. |
+| The tests of forgotten deletions | No, but their table was replaced. | As strict. |
+
+`go test ./lab/sim -thorough` was then run once, before the review's own fixes. It passed, and caught all 30 planted bugs.
+
+### Later that day
+
+Another independent review, which had written none of them, checked the changes that followed, and the mends above.
+
+| test | was the old one wrong? | verdict on the new one |
+|---|---|---|
+| `trust-gossip`, `join-read-in-flight`, `collect-without-rescue` | Their code had moved. | The same faults, symptoms and limits. Each is caught. |
+| The simulated network's rule for isolation | Yes: it lacked a rule of the real roster, with the same count of three. | As strict. No limit changed, and only the new clusters of 30 have it. Here an isolation lasts its 2 s, where a real one ends at the first answer. |
+| The client that publishes derived files | No. | **Mended.** It had joined every schedule, and so changed what each old seed tells. It now has seeds of its own, from 2²⁶. So it no longer meets restores, undeletes or shared reads. |
+| The mends of `whole`, `TestCheckpointsChangeNothing`, the tests of `--deepen`, `TestLimitsCountWhatIsStored` and `TestForksKeepTheirAncestorsObjects` | Yes, as above. | Accepted. The first moves the window's start earlier, which excuses less. The others only add cases or checks, and bring back the old draws. |
+| `many-headers` and `unfinished-headers` expect 431 | Yes: over 100 lines are now refused. | **Looser, and mended.** No attack then held long headers that are allowed. `most-headers` and `most-unfinished` do, and found the fault below. |
+| `lfs-batch-echo` expects a refused Host | Yes. | As strict: a stranger in `lfs-token-echo` still gets an answer of over 30 MB. Nothing checked that, and now a test does. |
+| The watcher of an attacked server | Yes: half of an answer is no restart. | Right, but not enough. See below. |
+| `TestUnsentBodiesOnAnyRouteKeepNobodyOut` | Yes: the count of places that it filled is gone. | As strict: the same connections, and all that exceed the room must be shed. |
+| `TestStalledClonesKeepNoNewOneWaiting` | Yes: it demanded a refusal. | Stricter: the same 600 clones, none may be shed, a new one must succeed, and the heap is bounded. |
+| `TestOneSubjectsUploadsCannotFillTheDisk` | Yes: a push now takes its room from stalled uploads. | Accepted. They may lose 16 MiB to a push of 4, and lost 6 and 9 in one run. |
+| The rig's count of range reads | No. | Not deleted: `rangereads.go` became `counters.go`, and reports the same. |
+| The tests of the commit graph, the snapshot pack and rescues in `lab/e2e` | | They only add. |
+
+`go test ./lab/sim -thorough -run PlantedBugsAreCaught` caught all but `sweep-ignores-forks`, whose edit a change by this review had made land in the wrong loop.
+It was pointed at the same fault again, and is caught. That port, and the two mends of the watcher, have had no independent check.
+
+**A death with no restart.** One round had reported `died` though the server ran on. Its record is gone, but the code showed two ways. A server that can open no more
+files leaves its start time out of a whole answer, which read as a new start. And any failure to read `/proc`, as when the flood has taken the lab's own files,
+read as a process without memory. Neither counts now.
+
+**Long headers kept new connections out.** 4,000 connections that each send 30 KB of headers and stall made 12 of the innocent's 32 requests fail. All waited in one account's line
+for memory, and only the head of a line looks for a stalled connection to cut off. But searches were rationed by waiters, so that one searched once in several seconds.
+They are now rationed by accounts, and none of 37 failed. **Both attacks still miss the target for latency**: the p99 is 2.2 and 3.9 s against 0.15, for an innocent that
+shares the attacker's address. Refusing long headers at once when memory is short was tried. It did not meet the target, and broke off an innocent push.
+
+**A slow handshake was cut off beside them.** On an overloaded machine `most-unfinished` failed an innocent request. With the lab and the server on two cores, 28 of 52 rounds did.
+We first blamed the wait for a processor, and excused it. One comparison seemed to agree (3 of 32), but the next two did not (25 of 59, 11 of 21), and that was dropped.
+A log of the cuts showed the cause: the starved client took over a second to answer the server's hello, which counts as a stall. That was [fixed later](new-connections.md).
+Sparing such a connection while others from its address hold long headers (`7e373d9`) failed 3 of 30 rounds, beside 4 of 10 without it. But an independent check showed that
+one such connection then shields all the stalled ones, and keeps every newcomer out. So it was taken back. The test is unchanged.
+
+## The check of 33c298a
+
+An independent check, which had written none of the code, made [these runs](../docs/torture.md#earlier-checks). Of the 159 rows in
+[the list of promises](../docs/promises.md), 74 named a rule of the record or a fault, and the rest only Go tests, all of which exist.
+
+**A webhook's pauses added up.** At 900 pushes a second its sender never caught up, so it never ended, and only its end reset the pause.
+The receiver fails 2% of posts, and the pause reached 64 s with hundreds of good posts in between. Nothing was skipped. A delivery now resets the
+pause. That fix is the checker's own, and nobody else has read it. One post of 100 events and its logged cursor take 130 ms, so a hook still
+falls behind a repository that stays above about 750 pushes a second. (Since then a sender posts for half a second before it logs its cursor. A backlog of
+10,000 events reached a receiver on loopback at 15,700 a second, against 1,200. Larger posts would have needed the memory that large deliveries compete for.)
+
+**A full cache refused requests, and still can.** The same seed had passed on the build before, which differs only in webhooks. A ref table
+was larger than the replicas' whole share of a 1 MB cache. Such a file is kept in memory, up to a total for the server, and by the code
+that total must have been reached. We did not see what held it; the run's large packs are likely. A reserve for ref tables would only
+move the refusal to packs, so nothing was changed, and the failure stands.
+
+**Folds that only copy** showed no fault. Every object's first form is copied in order, so a base stays earlier than its delta, and a delta whose base
+is condemned or too deep is stored whole and hashed. Checksums are tested before and after each copy. New tests mix such copies into random
+pushes and collections, split off large blobs, and damage every byte of an input. Unlike a full rewrite, a copy would not notice an entry that was
+already wrong when it got its checksum. It is also chosen in ordinary urgent rounds, since 3,072 packs are fewer than their 4,096 entries.
+
+| test | verdict on the change |
+|---|---|
+| Seeds of their own for the client that publishes derived files | As strict as before that client, whose old draws are back. Narrower than just before: it meets no restore, undelete or shared read. |
+| The port of `sweep-ignores-forks` | The same fault, symptom and limit. 7 of 43 schedules caught it. |
+| The watcher's idea of a death | As strict: a local process that ends is still seen, and a remote one's new start time. While the lab has no files left, it misses samples of memory. |
+| `TestFleet`'s tolerances | **Looser.** Six figures get twice their worst value and not 1.25 times, and two of those values were raised. The busiest sender may have 26% and 34%, for 10% and 19%. The old test failed on one build and seed, but the cause is untraced, and this is no replacement that is as strict. **Not accepted.** The ceilings were then put back, and [the cause was fixed](fleet-simulation.md#how-well-it-repeats). |
+| Heap limits without the ballast | **Looser by 32 to 40 MiB** than just before, and the same as before there was a ballast. Accepted, since that is never touched. With a budget over 2 GiB it would subtract too much. |
+| A refusal that keeps its connection | Stricter for a request with no body. But no test in the package failed if one with an unsent body was kept waiting too. **Mended** with a test. |
+| CI runs the attacks alone | The same tests and limits, but **easier conditions**, chosen after a failure whose cause is not fixed. That failure stands, and CI runs them with the other packages again. |
+| CI's 20 minutes for a package; one compressor for the packs of upkeep's tests | No assertion or workload changes. |
+
+## The check of 77f7c48
+
+It found [two failures](../docs/torture.md#failures-that-stand), and judged two changed tests.
+
+| test | verdict on the change |
+|---|---|
+| `TestEachKindOfLostFile` passes over the carried record | Accepted. The index has that record's bytes, so its absence is no loss to a new server. The test still loses one file of each kind, with the same limits, and two others cover the carried one. |
+| `TestFleet`'s ceiling on clones was doubled | **Rejected.** The test was right: over 17 runs of each build, clones' p90 after all servers restart went from 33 to 60 ms, at the median. 7896fea took back that change and its figures. |
 
 ## What it can miss
 

@@ -1,5 +1,7 @@
 # Writing a push's record before the push is submitted
 
+Replaced on 2027-01-05: [the record and the swap are now written at once](one-write.md).
+
 ## The problem
 
 The loop took 133 ms at the median against a floor of 90, and its p99 was set by the 1% of pushes that carry

@@ -1,6 +1,6 @@
 # Entries that land late
 
-2027-01-04. This stands.
+2027-01-04. This stands, but [deleted names are now remembered differently](large-deletions.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Which LFS objects a fork sees, and how a damaged one is repaired
 
-2027-01-04. This decision stands. It changes [where LFS objects live](lfs-objects.md). It was decided by argument, and
+2027-01-04. This decision stands, but [a stamp now comes from an entry](ordered-uploads.md). It changes [where LFS objects live](lfs-objects.md). It was decided by argument, and
 nothing was timed.
 
 ## Forks

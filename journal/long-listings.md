@@ -60,7 +60,7 @@ for a port on a real network, where the choice is the operator's.
 | `sendfile` (`3b5c5d4`) | 521 ms | 222 ms | 6.9 |
 | and no pacing (`6c859f7`) | 257 ms | 104 ms | 6.2 |
 
-Compressed sections were not built. A made-up listing of 100,000 tags shrinks from 6.9 MB to 2.6, but takes the client
+Compressed sections were built [later](compressed-listings.md). A made-up listing of 100,000 tags shrinks from 6.9 MB to 2.6, but takes the client
 35 ms to inflate, so it would pay only on links under about 1 Gbit/s.
 
 A listing of the tags still costs the server about 3 ms, a third of it for the CRC. A view avoids all of this, and so

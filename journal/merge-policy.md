@@ -1,5 +1,7 @@
 # When to merge packs
 
+The rule that was chosen here has been [replaced](upkeep-rules.md). The problem and the method stand.
+
 ## The problem
 
 Every byte that the primary rewrites is downloaded by every copy, so all repacking together may write at most five

@@ -1,5 +1,7 @@
 # Three hundred servers that cannot reach each other
 
+2026. [A later entry](crowds.md) found a livelock in this design, and replaces its rules for racing and for the gap between records.
+
 Announcing was built for a few cut-off servers beside a busy committer, and a timing model said that it would also do
 with no peers at all. The model assumed a winner, and did not count the copies' reads. Real servers showed both gaps.
 [docs/fleet.md](../docs/fleet.md) has the command; the first two rows had a larger tree and all the reads as well.

@@ -1,6 +1,7 @@
 # Refuse what hurts a client, not what `git fsck --strict` dislikes
 
-2027-01-04. This stands, and replaces "What is refused" in [ingest.md](ingest.md).
+2027-01-04. This stands, and replaces "What is refused" in [ingest.md](ingest.md). What can be admitted was later
+[narrowed](waivers.md).
 
 ## The problem
 

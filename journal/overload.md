@@ -1,5 +1,7 @@
 # What gives way at ten times the load
 
+The lanes described here have been replaced by [flow control](flow-control.md), and the stretch has [been tried again](five-thousand.md).
+
 ## The problem
 
 At 2,000 pushes a second, with bursts of 6,000, the servers did not just queue. They got slower as they went: the heap

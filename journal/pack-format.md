@@ -49,6 +49,8 @@ is opened, and accepts only the right answer or `ErrCorrupt`.
 
 ## The depth rule
 
+Superseded on 2027-01-05 by [the order rule](delta-search.md).
+
 Packs stay thin, and two servers can accept the same objects at once, each as a delta
 on the other. Checking every push for cycles against all concurrent ones would put
 objects on the commit path. Instead each stored form records a depth, and a reader

@@ -1,7 +1,8 @@
 # What a push is shown
 
 Partly replaced: [a later entry](unlisted-refs.md) lists all branches and tags of most repositories, and changes what
-follows a refusal.
+follows a refusal. [Another](late-agents.md) remembers the commits of shallow clones. And a clone in protocol v2 does name its branch, so
+[only v0 is still searched for](active-view.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # When the committer begins a record
 
+This stands for entries that go record first. Since 2027-01-05 [small pushes are written beside their swap](one-write.md).
+
 ## The problem
 
 A push waits for a record to begin, for its write, for the swap in flight to end, and for its own swap. With 30 ms

@@ -1,5 +1,7 @@
 # A push that a cold server relays
 
+Replaced on 2027-01-05: [a cold server answers for itself](no-relays.md). The tests that are named here are gone.
+
 ## The problem
 
 A server without a copy of a large repository hands requests to one that has. The first version was a streaming proxy.
@@ -51,7 +53,7 @@ be resumed elsewhere, and answering it locally would make the cold server downlo
 The answer is now taken in at the warm server's speed, up to 256 MiB or 4 s, and the same seed has passed since. That
 narrows the window and does not close it. A relayed clone starts later by that much, which was not measured.
 
-## A slow push (2027-01-04; this stands)
+## A slow push (2027-01-04)
 
 The id was stamped once, so a relayed push was void if 8,192 others landed during its upload: 33 s at 250 pushes a second.
 A direct push takes a new stamp, but servers that share an id cannot each choose their own. So a void id has a successor, as

@@ -1,6 +1,6 @@
 # A replaced pack stays only while all its objects exist
 
-2027-01-04. This decision stands.
+2027-01-04. Replaced by [one cache](one-cache.md).
 
 ## The problem
 

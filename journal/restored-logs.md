@@ -1,6 +1,7 @@
 # Telling a restored log from the one that it replaced
 
-2027-01-04. This stands.
+2027-01-04. The fingerprint stands. The advice to put an index back by hand is superseded by
+[restoring forward](restoring-forward.md).
 
 ## The problem
 

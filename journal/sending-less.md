@@ -1,5 +1,7 @@
 # Shallow clones for little more than their SHA-1
 
+The outlines and chunks here no longer stand: a [snapshot pack](snapshot-pack.md) replaced them. Sending without a copy does.
+
 ## The problem
 
 In two minutes of the reference load, sending packs took 232 of the servers' 590 seconds of CPU. SHA-1, which Git

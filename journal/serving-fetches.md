@@ -1,5 +1,8 @@
 # Serving fetches and clones
 
+The chunks here no longer stand: a [snapshot pack](snapshot-pack.md) replaced them. Nor do the remembered marks of full clones: a
+[commit graph](commit-graph.md) replaced those.
+
 ## The problem
 
 A busy repository gets about 285 incremental fetches and 17 depth-1 clones a second, nearly each for a commit that

@@ -1,5 +1,7 @@
 # Most copies leave large blobs in the bucket
 
+Replaced by [one cache](one-cache.md).
+
 ## The problem
 
 On 400 servers each copy received 11 MB a second, and the fleet over 4 GB. Nine tenths of it was large blobs: once as

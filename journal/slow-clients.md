@@ -1,6 +1,6 @@
 # A request that waits holds no place
 
-2027-01-04. This decision stands. It is a first step toward counting processors, memory and the link each by itself.
+2027-01-04. Replaced by [flow control](flow-control.md), which counts processors, memory and the link each by itself.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # How records and packs reach 400 copies
 
+Its tree of records stands. The rest is replaced by [one cache](one-cache.md).
+
 The first design was one tree with eight children to a parent. A cold copy downloaded from any warm one, and a peer
 that was slow with anything was shunned for a second in favour of the bucket. That worked with 8 servers. With 400, ten
 to a virtual machine, it fell over in the first seconds. Every figure below is from

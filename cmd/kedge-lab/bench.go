@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,22 +23,26 @@ const gcPercent = 300
 type clientFlags struct {
 	Branches uint `group:"Load" help:"Live branches (500 or 5,000)."`
 	Plain    bool `group:"Load" help:"Use the repository's plain URL, not each agent's view."`
+	Active   bool `group:"Load" help:"Use the plain URL, and one shared token that carries the active view."`
 	NoTags   bool `group:"Load" help:"Fetch and clone with --no-tags."`
 }
 
 func (f clientFlags) load(preset scale) bench.Load {
-	return bench.Load{Branches: cmp.Or(int(f.Branches), preset.branches), Plain: f.Plain, NoTags: f.NoTags, Shards: 1}
+	return bench.Load{Branches: cmp.Or(int(f.Branches), preset.branches), Plain: f.Plain || f.Active, Active: f.Active, NoTags: f.NoTags, Shards: 1}
 }
 
 // fieldFlags say how the clients behave under field conditions.
 type fieldFlags struct {
-	Clients        string        `group:"Field" enum:"generator,git" default:"generator" help:"Who sends the requests: the generator, or only real git."`
+	Clients        string        `group:"Field" enum:"generator,git,git-clones" default:"generator" help:"Who sends the requests: the generator, only real git, or real git for the depth-1 clones."`
+	PerRef         time.Duration `group:"Load" default:"4us" help:"The generator waits so long for each listed ref, as git works on it."`
 	ReadRate       float64       `group:"Field" default:"35" help:"The most that one of the generator's commands reads, in MB a second; 0 for no limit."`
 	RoundTrip      time.Duration `group:"Field" help:"Add this to each of the generator's round trips."`
 	Fan            int           `group:"Field" default:"20" help:"The most CI jobs that one push starts."`
 	BehindShare    float64       `group:"Field" default:"0.003" help:"Share of the reads that are 1,000 to 10,000 commits behind."`
 	DeepenShare    float64       `group:"Field" default:"0.003" help:"Share that deepen a depth-1 clone by 50 commits."`
 	BlobsShare     float64       `group:"Field" default:"0.01" help:"Share that fetch 100 files for a blobless clone."`
+	OldGitShare    float64       `group:"Field" default:"0.1" help:"Share of the fetches by id that list all refs, as Git 2.39 does."`
+	CheckoutShare  float64       `group:"Field" default:"0.1" help:"Share of the blobless clones that check out."`
 	UnshallowEvery time.Duration `group:"Field" default:"1m" help:"Time between fetches with --unshallow; 0 for none."`
 	LateShare      float64       `group:"Field" default:"0.001" help:"Share of the pushes that come from an old depth-1 clone."`
 	LateMoves      int           `group:"Field" default:"3600" help:"How often the default branch has moved since that clone."`
@@ -45,11 +50,13 @@ type fieldFlags struct {
 
 // field ignores the flags that have a default, unless on.
 func (f fieldFlags) field(on bool) bench.Field {
-	field := bench.Field{RealGit: f.Clients == "git", Network: client.Network{RoundTrip: f.RoundTrip}}
+	field := bench.Field{RealGit: f.Clients == "git", GitClones: f.Clients == "git-clones", Network: client.Network{RoundTrip: f.RoundTrip, PerRef: f.PerRef}}
 	if on {
 		field.Network.ReadRate, field.Probe, field.Fan = f.ReadRate*1e6, true, f.Fan
 		field.BehindShare, field.DeepenShare, field.BlobsShare = f.BehindShare, f.DeepenShare, f.BlobsShare
 		field.UnshallowEvery, field.LateShare, field.LateMoves = f.UnshallowEvery, f.LateShare, f.LateMoves
+		field.OldGitShare = f.OldGitShare
+		field.CheckoutShare = f.CheckoutShare
 	}
 	return field
 }
@@ -69,21 +76,29 @@ type benchCommand struct {
 	GitLoops       float64       `group:"Load" default:"2" help:"Loops a second run by the real git program."`
 	EvenServers    bool          `group:"Load" help:"Draw servers evenly, not by Zipf."`
 	Followers      int           `group:"Load" help:"So many of the servers get a copy but no requests, to see what following costs."`
+	Steady         bool          `group:"Load" help:"Send no bursts."`
+	Quiet          bool          `group:"Load" xor:"quiet" help:"Leave out the clones and the unusual reads."`
+	VersusQuiet    int           `group:"Load" xor:"quiet" placeholder:"N" help:"Run with --quiet and without, N times each in turn, and compare the small loops' p99."`
+	CompareShare   float64       `group:"Load" default:"0.02" help:"Share of the listings that are compared whole."`
 	Timeout        time.Duration `group:"Load" default:"30s" help:"How long after it was due a request has failed."`
 
-	Shard   int    `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
-	Shards  int    `group:"Several load machines" default:"1" help:"How many parts there are."`
-	StartAt int64  `group:"Several load machines" xor:"begin" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
-	Meet    string `group:"Several load machines" xor:"begin" help:"Or begin once all have set up. Give them the same name, new for each run." placeholder:"NAME"`
+	Shard       int    `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
+	Shards      int    `group:"Several load machines" default:"1" help:"How many parts there are."`
+	EventShards int    `group:"Several load machines" help:"So many shards, the last ones, send only the slow or link-filling clones. Default: all shards share those."`
+	StartAt     int64  `group:"Several load machines" xor:"begin" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
+	Meet        string `group:"Several load machines" xor:"begin" help:"Or begin once all have set up. Give them the same name, new for each run." placeholder:"NAME"`
 
 	Fault    bench.Action  `group:"Fault" enum:",kill,pause,external" default:"" help:"Take servers out: kill, pause, or external if someone else does it."`
 	Victim   []string      `group:"Fault" default:"committer" help:"Which: numbers from 0, and 'committer'."`
 	FaultAt  time.Duration `group:"Fault" default:"5s" help:"When, from the start of measuring."`
 	FaultFor time.Duration `group:"Fault" default:"20s" help:"How long they are paused, or get no new requests."`
 
-	Event      bench.EventKind `group:"Event" enum:",restart,wipe,repack,link" default:"" help:"What happens at peak: restart (rolling), wipe (every cache), repack or link (full)."`
+	Event      bench.EventKind `group:"Event" enum:",restart,wipe,repack,link,slow,overload" default:"" help:"What happens at peak: restart (rolling), wipe (every cache), repack, link (full), slow (clones) or overload."`
 	EventAfter time.Duration   `group:"Event" default:"10s" help:"It comes with the first burst after so much measuring."`
-	EventFor   time.Duration   `group:"Event" default:"20s" help:"How long the link is full."`
+	EventFor   time.Duration   `group:"Event" default:"20s" help:"How long each of its phases lasts: the full link; the slow clones' arrival, and then their reading; each multiple of the load."`
+	SlowClones int             `group:"Event" default:"2000" help:"Slow clones for each server."`
+	SlowRate   float64         `group:"Event" default:"20" help:"What each reads, in KB a second."`
+	Times      []float64       `group:"Event" default:"3" help:"The multiples of the load in an overload, one after another."`
 
 	Interval time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
 	JSON     string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`
@@ -97,12 +112,16 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.LargeShare, load.LargeBytes = c.LargeShare, int(c.LargeKiB)<<10
 	load.FullCloneEvery, load.GitLoops, load.EvenServers = c.FullCloneEvery, c.GitLoops, c.EvenServers
 	load.Shard, load.Shards, load.Meet, load.Followers = c.Shard, c.Shards, c.Meet, c.Followers
+	load.EventShards = c.EventShards
+	load.Steady = c.Steady
+	load.Quiet = c.Quiet
+	load.CompareShare = c.CompareShare
 	load.Field = c.Field.field(c.Subject.Target.Field)
 	if load.Field.RealGit {
 		load.GitLoops = 0
 	}
 	if c.Event != "" {
-		load.Event = bench.Event{Kind: c.Event, After: c.EventAfter, For: c.EventFor}
+		load.Event = bench.Event{Kind: c.Event, After: c.EventAfter, For: c.EventFor, Clones: c.SlowClones, ReadRate: c.SlowRate * 1e3, Times: c.Times}
 	}
 	if c.StartAt != 0 {
 		load.StartAt = time.Unix(c.StartAt, 0)
@@ -133,6 +152,9 @@ func (c *benchCommand) around(ctx context.Context, do func(s bench.Subject, run 
 	if err != nil {
 		return err
 	}
+	if c.VersusQuiet > 0 && (c.Shards > 1 || c.Fault == bench.Kill) {
+		return errors.New("--versus-quiet needs one load machine, and servers that live; use --quiet in runs of its own")
+	}
 	if c.Subject.Stock && (c.Fault != "" || c.Event != "") {
 		return errors.New("--fault and --event need several servers, and --stock has one")
 	}
@@ -141,16 +163,48 @@ func (c *benchCommand) around(ctx context.Context, do func(s bench.Subject, run 
 		return fmt.Errorf("with --start, --event %s needs --field", c.Event)
 	}
 	debug.SetGCPercent(gcPercent)
-	var results []*report.Result
+	var (
+		results     []*report.Result
+		comparisons bytes.Buffer
+	)
 	run := func(s bench.Subject) error {
-		result, err := bench.Run(ctx, s, load)
-		if err == nil {
-			results = append(results, result)
+		var loaded, quiet []*report.Result
+		for range max(1, c.VersusQuiet) {
+			if c.VersusQuiet > 0 {
+				result, err := c.runOnce(ctx, s, load, true)
+				if err != nil {
+					return err
+				}
+				results, quiet = append(results, result), append(quiet, result)
+			}
+			result, err := c.runOnce(ctx, s, load, c.Quiet)
+			if err != nil {
+				return err
+			}
+			results, loaded = append(results, result), append(loaded, result)
 		}
-		return err
+		if quiet != nil {
+			report.PrintVersusQuiet(&comparisons, loaded, quiet)
+		}
+		return nil
 	}
 	err = c.Subject.each(ctx, func(s bench.Subject) error { return do(s, run) })
-	return errors.Join(err, publish(results, c.JSON))
+	err = errors.Join(err, publish(results, c.JSON))
+	fmt.Print(&comparisons)
+	return err
+}
+
+func (c *benchCommand) runOnce(ctx context.Context, s bench.Subject, load bench.Load, quiet bool) (*report.Result, error) {
+	load.Quiet = quiet
+	if quiet {
+		s.Label += "-quiet"
+	}
+	silences := c.Subject.Target.silences()
+	result, err := bench.Run(ctx, s, load)
+	if err == nil && c.Subject.Target.Start != "" && c.Event != "" {
+		result.Notes = append(result.Notes, fmt.Sprintf("the servers logged %d times that a peer was silent", c.Subject.Target.silences()-silences))
+	}
+	return result, err
 }
 
 // publish prints results and writes them to the file, if one is named. It

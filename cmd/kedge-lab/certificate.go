@@ -1,6 +1,6 @@
 package main
 
-import "kedge.dev/kedge/lab/target"
+import "kedge.dev/kedge/lab/certificate"
 
 type certificateCommand struct {
 	Dir   string   `arg:"" type:"path" help:"Where to write cert.pem and key.pem."`
@@ -8,6 +8,6 @@ type certificateCommand struct {
 }
 
 func (c *certificateCommand) Run() error {
-	_, _, err := target.WriteCertificate(c.Dir, c.Hosts)
+	_, _, err := certificate.Write(c.Dir, c.Hosts)
 	return err
 }

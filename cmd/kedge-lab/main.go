@@ -14,14 +14,18 @@ import (
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
+	Abuse       abuseCommand       `cmd:"" help:"Flood your own cluster with costly requests, and judge what other clients suffer."`
 	Bench       benchCommand       `cmd:"" help:"Run the load of a busy monorepo, check every answer, and measure."`
+	Ceph        cephCommand        `cmd:"" help:"Run a small Ceph on this machine, for tests that take any bucket."`
 	Certificate certificateCommand `cmd:"" help:"Make a TLS certificate for servers on several machines."`
 	Cost        costCommand        `cmd:"" help:"Measure what each kind of request costs the servers."`
+	Front       frontCommand       `cmd:"" help:"Pass one machine's requests to the stand-in store, so that the store's link is not the limit."`
+	Land        landCommand        `cmd:"" help:"Have many agents land changes on one branch, beside rebasing and retrying."`
 	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
 	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`
-	Rebuild     rebuildCommand     `cmd:"" help:"Time a cold server's rebuild from the bucket against a plain download, under load."`
+	Cold        coldCommand        `cmd:"" help:"Time the first requests to a server with an empty disk."`
 	Size        sizeCommand        `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
 	Stats       statsCommand       `cmd:"" help:"Print the statistics of a real or generated history."`
 	Tail        tailCommand        `cmd:"" help:"Create many small repositories, and clone a sample cold."`

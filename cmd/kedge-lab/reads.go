@@ -24,9 +24,11 @@ type readsCommand struct {
 	dataFlags `embed:""`
 	Arrival   reads.Arrival `group:"Data" enum:"imported,pushed,pushed-singly,pushed-by-git,api" default:"pushed" help:"How the history gets into Kedge: ${enum}."`
 
-	Kind   []string      `group:"Load" help:"Measure only these kinds of read."`
-	Settle time.Duration `group:"Load" default:"10s" help:"How long Kedge must be idle after loading."`
-	JSON   string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`
+	Kind    []string      `group:"Load" help:"Measure only these kinds of read."`
+	Firsts  int           `group:"Load" default:"3" help:"How many restarts each kind's first read is the median of."`
+	Settle  time.Duration `group:"Load" default:"10s" help:"How long Kedge must be idle after loading."`
+	LoadFor time.Duration `group:"Load" help:"Stop pushing singly, or committing through the API, after so long, and measure what has arrived."`
+	JSON    string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`
 }
 
 func (c *readsCommand) Run(ctx context.Context) error {
@@ -35,7 +37,7 @@ func (c *readsCommand) Run(ctx context.Context) error {
 		rows, err := reads.Run{
 			Binary: c.Start, DevArgs: c.DevArg, Tier: strings.Replace(c.Tier, "reference", "standard", 1),
 			Model: s.Model, Name: s.Repository, Arrival: c.Arrival, Dir: subject.Target.Dir, Scratch: s.Dir,
-			Settle: c.Settle, Quiet: quietTime, Kinds: c.Kind, Progress: progressOf,
+			Settle: c.Settle, LoadFor: c.LoadFor, Quiet: quietTime, Kinds: c.Kind, Firsts: c.Firsts, Progress: progressOf,
 		}.Do(ctx)
 		if len(rows) == 0 {
 			return err

@@ -55,14 +55,20 @@ func (f *dataFlags) spec() (gen.Spec, error) {
 	return spec, nil
 }
 
-// open returns the history, and a name that only the same one gets.
-func (f *dataFlags) open(ctx context.Context, scratch string) (model *gen.Repository, name string, err error) {
+// open returns the history, and a name that only the same one gets. Keep, unless
+// empty, is the folder for generated histories.
+func (f *dataFlags) open(ctx context.Context, scratch, keep string) (model *gen.Repository, name string, err error) {
 	spec, err := f.spec()
 	if err != nil {
 		return nil, "", err
 	}
 	progressOf("data")(fmt.Sprintf("preparing %s with seed %d", cmp.Or(spec.History, "a generated history"), spec.Seed))
-	if model, err = gen.Open(ctx, spec, scratch); err != nil {
+	if keep == "" {
+		model, err = gen.Open(ctx, spec, scratch)
+	} else {
+		model, err = gen.OpenKept(ctx, spec, scratch, keep)
+	}
+	if err != nil {
 		return nil, "", err
 	}
 	if spec.Shape == gen.Linear {
@@ -107,6 +113,10 @@ func (f *subjectFlags) prepare(ctx context.Context, do func(bench.Subject) error
 	if f.Target.Field {
 		f.Shape = cmp.Or(f.Shape, string(gen.Real))
 	}
+	keep := ""
+	if f.Target.Dir != "" && f.Seed != 0 { // Only then can another run ask for the same.
+		keep = filepath.Join(f.Target.Dir, "histories")
+	}
 	remove, err := f.Target.makeDir()
 	if err != nil {
 		return err
@@ -118,7 +128,7 @@ func (f *subjectFlags) prepare(ctx context.Context, do func(bench.Subject) error
 	}
 	defer os.RemoveAll(scratch)
 
-	model, name, err := f.open(ctx, scratch)
+	model, name, err := f.open(ctx, scratch, keep)
 	if err != nil {
 		return err
 	}

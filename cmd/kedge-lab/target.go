@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,6 +22,7 @@ type targetFlags struct {
 	CA      string   `group:"Target" name:"ca" type:"existingfile" help:"Trust this certificate, for servers with TLS." placeholder:"FILE"`
 	Cluster string   `group:"Target" xor:"target" type:"existingfile" help:"Use the cluster of this cluster.json." placeholder:"FILE"`
 	Start   string   `group:"Target" xor:"target" help:"Run this kedge binary as 'kedge dev', and stop it afterwards." placeholder:"BINARY"`
+	Bucket  string   `group:"Target" help:"Have --start run its servers on this bucket, with TLS and four cores each, and no stand-in." placeholder:"URL"`
 	Servers int      `group:"Target" default:"8" help:"How many servers --start runs."`
 	DevArg  []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev', or with --field for 'kedge serve', as in --dev-arg=--retain=1m."`
 	Tier    string   `group:"Target" enum:",reference,fast,slow,none" default:"" help:"Set the stand-in's latency: reference, fast, slow or none."`
@@ -78,7 +80,7 @@ func (f *targetFlags) use(ctx context.Context, do func(*target.Cluster) error) (
 
 func (f *targetFlags) start(ctx context.Context) (cluster *target.Cluster, stop func(), err error) {
 	dir := filepath.Join(f.Dir, "kedge")
-	if !f.Field {
+	if !f.Field && f.Bucket == "" {
 		return target.StartDev(ctx, f.Start, dir, f.Servers, f.DevArg)
 	}
 	self, err := os.Executable()
@@ -86,7 +88,7 @@ func (f *targetFlags) start(ctx context.Context) (cluster *target.Cluster, stop 
 		return nil, nil, err
 	}
 	store := cmp.Or(f.StoreBinary, filepath.Join(filepath.Dir(self), "kedge"))
-	return target.Field{Binary: f.Start, StoreBinary: store, Dir: dir, Servers: f.Servers, Cores: fieldCores, Flags: f.DevArg}.Start(ctx)
+	return target.Field{Binary: f.Start, StoreBinary: store, Bucket: f.Bucket, Dir: dir, Servers: f.Servers, Cores: fieldCores, Flags: f.DevArg}.Start(ctx)
 }
 
 func (f *targetFlags) configure(ctx context.Context, cluster *target.Cluster) (err error) {
@@ -103,6 +105,19 @@ func (f *targetFlags) configure(ctx context.Context, cluster *target.Cluster) (e
 		progressOf(f.Label)("these servers have no TLS, so this is short of field conditions")
 	}
 	return err
+}
+
+// silences counts how often the servers of --start have logged that a peer stopped
+// answering. No metric has that.
+func (f *targetFlags) silences() (count int) {
+	for _, pattern := range []string{"*.log", "*/*.log"} {
+		logs, _ := filepath.Glob(filepath.Join(f.Dir, "kedge", pattern))
+		for _, name := range logs {
+			log, _ := os.ReadFile(name)
+			count += bytes.Count(log, []byte("peer is silent"))
+		}
+	}
+	return count
 }
 
 var launched = time.Now()

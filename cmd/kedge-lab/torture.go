@@ -35,11 +35,13 @@ type tortureCommon struct {
 }
 
 type tortureCluster struct {
-	Kedge   string `default:"kedge" help:"The program under test."`
-	Dir     string `help:"A new folder for histories, logs and data. Default: a temporary one."`
-	Servers int    `default:"8"`
-	Tier    string `default:"standard" help:"The store's latency tier."`
-	Port    int    `help:"The first port for the store and the servers. Default: any."`
+	Kedge       string `default:"kedge" help:"The program under test."`
+	Dir         string `help:"A new folder for histories, logs and data. Default: a temporary one."`
+	Servers     int    `default:"8"`
+	Bucket      string `placeholder:"URL" help:"Keep the objects in this real bucket, behind the store's faults. Each run leaves a prefix there."`
+	Tier        string `default:"standard" help:"The store's latency tier."`
+	Port        int    `help:"The first port for the store and the servers. Default: any."`
+	DirectReads int    `help:"The servers' --direct-reads. With 1, every read of an index goes through a peer. Default: theirs."`
 }
 
 type tortureSchedule struct {
@@ -71,7 +73,7 @@ func (c tortureCluster) config(retain time.Duration) (rig.Config, error) {
 	if c.Dir == "" {
 		c.Dir, err = os.MkdirTemp("", "kedge-torture")
 	}
-	return rig.Config{Kedge: kedge, Dir: c.Dir, Servers: c.Servers, Tier: c.Tier, Retain: retain, Port: c.Port}, err
+	return rig.Config{Kedge: kedge, Dir: c.Dir, Servers: c.Servers, Bucket: c.Bucket, Tier: c.Tier, Retain: retain, Port: c.Port, DirectReads: c.DirectReads}, err
 }
 
 func (s tortureSchedule) seeded(seed uint64) rig.Schedule {

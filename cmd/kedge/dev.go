@@ -21,7 +21,6 @@ type devCommand struct {
 	TailFactor   *float64       `help:"How many times slower those are."`
 	GossipLoss   float64        `default:"0.01" help:"The fraction of gossip that is lost. 1 turns gossip off."`
 	IdleAfter    *time.Duration `help:"How long a server keeps its replica of an unused repository."`
-	FullReplicas *int           `name:"full-copies" help:"How many replicas of a repository download its large blobs in advance."`
 	Retain       *time.Duration `help:"How long old log positions stay readable. Here it may be as short as you like."`
 }
 
@@ -45,7 +44,6 @@ func (c *devCommand) Run(ctx context.Context) error {
 	store = appendFlag(store, "tail-factor", c.TailFactor)
 	server := appendFlag(nil, "gossip-loss", &c.GossipLoss)
 	server = appendFlag(server, "idle-after", c.IdleAfter)
-	server = appendFlag(server, "full-copies", c.FullReplicas)
 	server = appendFlag(server, "retain", c.Retain)
 	return dev.Run(ctx, dev.Config{
 		Executable:  executable,

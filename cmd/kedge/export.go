@@ -2,10 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 type exportCommand struct {
@@ -16,22 +22,62 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository until the retention window has passed. Examples:
+	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository until the retention window has passed. If the bucket has lost a file, it exports the refs that are still whole, lists what it left out, and exits with status 3. Examples:
 
     kedge export acme/web web.git --bucket s3://acme-git
     kedge export acme/web before.git --at 1041`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	return c.with(ctx, func(r *admin.Remote) error {
-		done, err := r.Export(ctx, admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, Progress: progress})
-		if err != nil {
-			return err
-		}
-		if done.LFSMissing > 0 {
-			progress(fmt.Sprintf("Warning: %d LFS objects are pointed to, but were never uploaded", done.LFSMissing))
-		}
-		return c.print(done, "Exported %s at position %d to %s: %d refs, %s, %d LFS objects",
-			done.Repo, done.Position, done.Dir, done.Refs, byteSize(done.Bytes), done.LFSObjects)
+	var done admin.Exported
+	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, Progress: progress}
+	err := c.with(ctx, func(r *admin.Remote) (err error) {
+		done, err = r.Export(ctx, options)
+		return err
 	})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeDamaged {
+		if c.Bucket == "" {
+			return fmt.Errorf("%w; if there is no copy, export with --bucket to rescue what is left", refusal)
+		}
+		progress("Warning: " + refusal.Message)
+		err = c.onBucket(ctx, func(store bucket.Bucket, dir string) (err error) {
+			done, err = admin.Rescue(ctx, store, options, dir)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if done.LFSMissing > 0 {
+		progress(fmt.Sprintf("Warning: %d LFS objects are pointed to, but were never uploaded or have been lost", done.LFSMissing))
+	}
+	err = c.print(done, "Exported %s at position %d to %s: %d refs, %s, %d LFS objects",
+		done.Repo, done.Position, done.Dir, done.Refs, byteSize(done.Bytes), done.LFSObjects)
+	if err == nil && done.LeftOut.Any() {
+		return incomplete{done.LeftOut}
+	}
+	return err
+}
+
+// incomplete is an export that has succeeded as far as it could.
+type incomplete struct{ *admin.LeftOut }
+
+// ExitCode tells it from a failure, after which there is no export.
+func (incomplete) ExitCode() int { return 3 }
+
+func (e incomplete) Error() string {
+	lines := []string{"the export is incomplete"}
+	for _, key := range e.LostFiles {
+		lines = append(lines, "the bucket has lost "+key)
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.Refs)) {
+		lines = append(lines, fmt.Sprintf("left out: %s, which was %s", name, e.Refs[name]))
+	}
+	for _, gap := range e.Log {
+		lines = append(lines, "left out: "+gap+", so some refs may be absent or have another value")
+	}
+	for _, oid := range e.LFSObjects {
+		lines = append(lines, "left out: LFS object "+oid+", which is damaged")
+	}
+	return strings.Join(lines, "\n")
 }

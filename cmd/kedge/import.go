@@ -1,36 +1,47 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 type importCommand struct {
-	Repo       repoName `arg:"" help:"OWNER/NAME. It is created if need be."`
-	From       string   `arg:"" help:"The path or URL of a Git repository."`
-	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
-	Force      bool     `help:"Replace refs that exist with other values."`
-	Admit      []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
+	Repo       repoName      `arg:"" help:"OWNER/NAME. It is created if need be."`
+	From       string        `arg:"" help:"The path or URL of a Git repository."`
+	SliceBytes byteSize      `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
+	Force      bool          `xor:"how" help:"Replace refs that exist with other values."`
+	Replace    bool          `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
+	Follow     time.Duration `xor:"how" placeholder:"GAP" help:"Keep running, and import again this long after each time, such as 1m."`
+	Admit      []string      `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
 	remoteFlags
 }
 
 func (*importCommand) Help() string {
-	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. LFS objects come along from a path, but not from a URL. Examples:
+	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. A later run takes the fast-forwards of the source, and names the refs that have diverged. LFS objects come along from a path, but not from a URL. Examples:
 
     kedge import acme/web https://git.example.com/web.git
 
     git clone --mirror https://git.example.com/art.git && git -C art.git lfs fetch --all
-    kedge import acme/art art.git`
+    kedge import acme/art art.git
+
+With --replace the servers stay up, protections apply, and it lists the refs that it changed. Their old values are kept for the retention window:
+
+    kedge import --replace acme/web backup.git`
 }
 
 func (c *importCommand) Validate() error {
-	if c.SliceBytes <= 0 {
-		return errors.New("--slice-bytes must be positive")
+	if c.SliceBytes <= 0 || c.Follow < 0 {
+		return errors.New("--slice-bytes and --follow must be positive")
 	}
 	for _, name := range c.Admit {
 		if err := new(git.Admission).Add(name); err != nil {
@@ -42,14 +53,49 @@ func (c *importCommand) Validate() error {
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		done, err := r.Import(ctx, admin.ImportOptions{
-			Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
-			Progress: progress, GitOutput: os.Stderr,
-		})
-		if err != nil {
-			return err
+		done, err := c.once(ctx, r)
+		if err != nil || c.Follow == 0 {
+			return cmp.Or(err, done.Divergence())
 		}
-		return c.print(done, "Imported %s: %d refs; sent %s in %d pushes, and %d LFS objects",
-			done.Repo, done.Refs, byteSize(done.SentBytes), done.Pushes, done.LFSObjects)
+		// The first run has shown that the arguments are right. From now on, failures may pass.
+		for said := ""; ; done, err = c.once(ctx, r) {
+			if trouble := cmp.Or(err, done.Divergence()); trouble == nil {
+				said = ""
+			} else if trouble.Error() != said && ctx.Err() == nil {
+				said = trouble.Error()
+				progress(said)
+			}
+			if !clock.Sleep(ctx, c.Follow) {
+				return nil
+			}
+		}
 	})
+}
+
+func (c *importCommand) once(ctx context.Context, r *admin.Remote) (admin.Imported, error) {
+	done, err := r.Import(ctx, admin.ImportOptions{
+		Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
+		Replace: c.Replace, Following: c.Follow > 0, Progress: progress, GitOutput: os.Stderr,
+	})
+	switch {
+	case err != nil, c.Follow > 0 && done.Pushes == 0:
+		return done, err
+	case done.Replaced != nil:
+		return done, c.print(done, "%s", describeReplacement(done.Repo, done.Replaced))
+	}
+	return done, c.print(done, "Imported %s: %d refs; sent %s in %d pushes, and %d LFS objects",
+		done.Repo, done.Refs-len(done.Diverged), byteSize(done.SentBytes), done.Pushes, done.LFSObjects)
+}
+
+func describeReplacement(repo wal.Repo, r *admin.Replacement) string {
+	var text strings.Builder
+	for _, u := range r.Updates {
+		fmt.Fprintln(&text, describeUpdate(u))
+	}
+	if r.Omitted > 0 {
+		fmt.Fprintf(&text, "and %d more, which kedge log --ref shows\n", r.Omitted)
+	}
+	fmt.Fprintf(&text, "Restored %s at position %d: %d refs changed. For now, this has what it replaced: kedge export %[1]s DIR --at %[4]d",
+		repo, r.Position, len(r.Updates)+r.Omitted, r.Position-1)
+	return text.String()
 }

@@ -48,23 +48,33 @@ func (c *logCommand) Run(ctx context.Context) error {
 // describeEvent gives each update a whole line, so that grep can be used.
 func describeEvent(e browse.Event) string {
 	start := fmt.Sprintf("%-6d %s  %s  ", e.Position, e.Time.Format(time.RFC3339), printable(e.Actor))
-	if len(e.Updates) == 0 {
-		return start + e.Kind
+	var lines []string
+	if e.Kind != "push" {
+		lines = append(lines, start+e.Kind)
 	}
-	lines := make([]string, len(e.Updates))
-	for i, u := range e.Updates {
-		how := fmt.Sprintf("%s..%s", u.Old, u.New)
-		switch {
-		case u.New.IsZero():
-			how = fmt.Sprintf("deleted, was %s", u.Old)
-		case u.Old.IsZero():
-			how = fmt.Sprintf("created at %s", u.New)
-		case u.Forced:
-			how = fmt.Sprintf("forced %s...%s", u.Old, u.New)
-		}
-		lines[i] = start + printable(u.Ref) + "  " + how
+	for _, u := range e.Updates {
+		lines = append(lines, start+describeUpdate(u))
+	}
+	for _, l := range e.Landings {
+		lines = append(lines, fmt.Sprintf("%slanded by %s as %s", start, printable(l.Actor), l.New))
+	}
+	if e.Omitted > 0 {
+		lines = append(lines, fmt.Sprintf("%sand %d more, which --ref shows", start, e.Omitted))
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeUpdate(u browse.Update) string {
+	how := fmt.Sprintf("%s..%s", u.Old, u.New)
+	switch {
+	case u.New.IsZero():
+		how = fmt.Sprintf("deleted, was %s", u.Old)
+	case u.Old.IsZero():
+		how = fmt.Sprintf("created at %s", u.New)
+	case u.Forced:
+		how = fmt.Sprintf("forced %s...%s", u.Old, u.New)
+	}
+	return printable(u.Ref) + "  " + how
 }
 
 // printable quotes a name that has control characters, which a terminal would obey.

@@ -8,11 +8,15 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"kedge.dev/kedge/internal/base/version"
 )
 
 // commands lists the subcommands. Each has a file of its own, with its flags
 // and a Run method that takes the process's context.
 type commands struct {
+	Version kong.VersionFlag `env:"-" help:"Print the release and the commit."`
+
 	Dev   devCommand   `cmd:"" help:"Run a store and some servers on this machine."`
 	Serve serveCommand `cmd:"" help:"Run one server."`
 	Store storeCommand `cmd:"" help:"Run a stand-in for S3, with latency and faults on demand."`
@@ -22,7 +26,10 @@ type commands struct {
 	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
 	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
 	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
+	Repair repairCommand `cmd:"" help:"Put back files that the bucket has lost or damaged."`
+	Bucket bucketCommand `cmd:"" help:"Check a store before you use it."`
 	Token  tokenCommand  `cmd:"" help:"Print a new token, or revoke one."`
+	Limits limitsCommand `cmd:"" help:"Show or change the limits on owners and tokens."`
 }
 
 func main() {
@@ -33,6 +40,7 @@ func main() {
 		kong.Description("Git hosting with one ordered log in object storage. Try: kedge dev"),
 		kong.DefaultEnvars("KEDGE"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Vars{"version": "kedge " + version.Release + " " + version.Commit()},
 		kong.ShortUsageOnError(),
 	)
 	command.FatalIfErrorf(command.Run())

@@ -47,13 +47,14 @@ func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) erro
 		return err
 	}
 	if f.Server == "" {
-		return f.withBucket(ctx, command)
+		return f.onBucket(ctx, func(store bucket.Bucket, dir string) error { return withLocalServer(ctx, store, dir, command) })
 	}
 	return advise(command(&admin.Remote{Client: client.Client{Server: f.Server, Token: f.Token}}))
 }
 
-// resolve sets Server, or else Bucket. The command line takes precedence over the
-// environment, so that a variable cannot send a command to another cluster.
+// resolve sets Server, or else Bucket, and both if they are known to be of one cluster. The
+// command line takes precedence over the environment, so that a variable cannot send a
+// command to another cluster.
 func (f *remoteFlags) resolve() error {
 	toServer, toBucket := onCommandLine(f.Server, "KEDGE_SERVER"), onCommandLine(f.Bucket, "KEDGE_BUCKET")
 	switch {
@@ -62,14 +63,17 @@ func (f *remoteFlags) resolve() error {
 	case toBucket:
 		f.Server = ""
 	case !toServer && (onCommandLine(f.Cluster, "KEDGE_CLUSTER") || f.Server+f.Bucket == ""):
-		server, token, err := dev.Locate(f.Cluster)
+		server, token, store, err := dev.Locate(f.Cluster)
 		if err != nil {
 			return fmt.Errorf("give --server and --token, or --bucket, or start kedge dev: %w", err)
 		}
 		f.Server = server
+		f.Bucket = store
 		if !onCommandLine(f.Token, "KEDGE_TOKEN") {
 			f.Token = token
 		}
+	case f.Server != "":
+		f.Bucket = ""
 	}
 	if u, err := url.Parse(f.Server); f.Server != "" && (err != nil || u.Host == "") {
 		return errors.New("--server must be a URL such as http://127.0.0.1:7401")
@@ -87,8 +91,12 @@ func (f *remoteFlags) resolve() error {
 // onCommandLine reports whether a flag's value came from the command line.
 func onCommandLine(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
 
-func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote) error) error {
-	store, err := bucket.Open(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})
+// onBucket runs a command with the bucket and an empty folder, once the flags are resolved.
+func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bucket, dir string) error) error {
+	if f.Bucket == "" {
+		return errors.New("this works on the bucket itself: give --bucket in place of --server")
+	}
+	store, err := openBucket(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})
 	if err != nil {
 		return err
 	}
@@ -101,6 +109,10 @@ func (f *remoteFlags) withBucket(ctx context.Context, command func(*admin.Remote
 		return err
 	}
 	defer os.RemoveAll(dir)
+	return command(store, dir)
+}
+
+func withLocalServer(ctx context.Context, store bucket.Bucket, dir string, command func(*admin.Remote) error) error {
 	actor := "operator"
 	if who, err := user.Current(); err == nil {
 		actor = who.Username
@@ -135,7 +147,7 @@ func advise(err error) error {
 		next = "see kedge repo list"
 	case refusal.Status == http.StatusGone:
 		next = "kedge log shows the positions that are left"
-	case refusal.Code == "damaged":
+	case refusal.Code == api.CodeDamaged:
 		next = `see "When things fail" in docs/operations.md`
 	default:
 		return err

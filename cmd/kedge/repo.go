@@ -11,15 +11,16 @@ import (
 )
 
 type repoCommand struct {
-	Create  createCommand  `cmd:"" help:"Create an empty repository. A first push does so too."`
-	List    listCommand    `cmd:"" help:"List repositories."`
-	Show    showCommand    `cmd:"" help:"Describe a repository."`
-	Set     setCommand     `cmd:"" help:"Change a repository's settings."`
-	Fork    forkCommand    `cmd:"" help:"Make a repository with the refs of another, sharing its packs."`
-	Delete  deleteCommand  `cmd:"" help:"Delete a repository."`
-	Restore restoreCommand `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
-	GC      gcCommand      `cmd:"" name:"gc" help:"Repack and collect a repository now."`
-	Sweep   sweepCommand   `cmd:"" help:"Collect all the repositories that are idle."`
+	Create   createCommand   `cmd:"" help:"Create an empty repository. A first push does so too."`
+	List     listCommand     `cmd:"" help:"List repositories."`
+	Show     showCommand     `cmd:"" help:"Describe a repository."`
+	Set      setCommand      `cmd:"" help:"Change a repository's settings."`
+	Fork     forkCommand     `cmd:"" help:"Make a repository with the refs of another, sharing its packs."`
+	Delete   deleteCommand   `cmd:"" help:"Delete a repository."`
+	Undelete undeleteCommand `cmd:"" help:"Bring a deleted repository back."`
+	Restore  restoreCommand  `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
+	GC       gcCommand       `cmd:"" name:"gc" help:"Repack and collect a repository now."`
+	Sweep    sweepCommand    `cmd:"" help:"Collect all the repositories that are idle."`
 }
 
 type createCommand struct {
@@ -96,9 +97,13 @@ func (c *showCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s",
+		advice := ""
+		if repo.Advice != "" {
+			advice = "\n\n" + printable(repo.Advice)
+		}
+		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
 			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), repo.Refs, byteSize(repo.Bytes), repo.Packs,
-			describeSettings(repo.Settings))
+			describeSettings(repo.Settings), advice)
 	})
 }
 
@@ -117,6 +122,7 @@ func (*setCommand) Help() string {
 	return `A change applies to every push that is ordered after it. A list is given in JSON, and is replaced whole. Examples:
 
     kedge repo set acme/web default_branch=main max_push_bytes=500MiB
+    kedge repo set acme/web active_by_default=true pinned='["v*"]'
     kedge repo set acme/web protections='[{"pattern": "main", "no_force": true, "no_delete": true}]'`
 }
 
@@ -162,7 +168,7 @@ type deleteCommand struct {
 }
 
 func (*deleteCommand) Help() string {
-	return `It is gone for clients at once. kedge export can still rescue it until the retention window has passed, or the name is used again. Example:
+	return `It is gone for clients at once. kedge repo undelete brings it back until the retention window has passed, even if the name is used again. Example:
 
     kedge repo delete acme/scratch`
 }
@@ -173,7 +179,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.print(logged, "Deleted %s. For now, this rescues it: kedge export %[1]s DIR", c.Repo)
+		return c.print(logged, "Deleted %s. Until the retention window has passed, this brings it back: kedge repo undelete %[1]s", c.Repo)
 	})
 }
 

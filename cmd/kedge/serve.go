@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -32,20 +31,28 @@ const minRetention = 10 * time.Minute
 const gcPercent = 50
 
 type serveCommand struct {
-	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, or http(s)://HOST/NAME/PREFIX for another store."`
+	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, http(s)://HOST/NAME/PREFIX for another store, or file:///DIR for a folder of this machine."`
 	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for replicas, the server's cached repositories. It may be wiped at any time."`
 	Secret string `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs and all verify."`
+
+	PreviousSecret string        `help:"The secret before --secret, if that changed in one step. It is trusted for nothing."`
+	TokenKeys      string        `placeholder:"FILE-OR-URL" help:"Public keys, in PEM or as a JSON Web Key Set. Only tokens that they verify are then valid, and those narrowed from them."`
+	TokenIssuer    string        `placeholder:"NAME" help:"The iss that such tokens must have."`
+	TokenAudience  string        `placeholder:"NAME" help:"The aud that they must have, such as this cluster's URL."`
+	TokenMaxLife   time.Duration `default:"24h" help:"The longest that one may last."`
 
 	Listen    string `default:"127.0.0.1:7401" help:"Address for clients and peers."`
 	Advertise string `placeholder:"URL" help:"Where peers reach this server. Default: the address it listens on."`
 	Name      string `help:"A name that is unique in the cluster. Default: the advertised host and port."`
+	Zone      string `placeholder:"NAME" help:"The availability zone, such as us-east-1a. Servers with none form one zone."`
 	TLSCert   string `name:"tls-cert" type:"existingfile" help:"Certificate chain, in PEM. Turns TLS on."`
 	TLSKey    string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
 	TLSCA     string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
 
-	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk that replicas may use, such as 200GiB. Default: all there is."`
+	Memory         byteSize      `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
+	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
 	IdleAfter      time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
-	FullReplicas   int           `name:"full-copies" default:"3" help:"How many replicas of a repository download its large blobs in advance. The others read them from the bucket on demand."`
+	DirectReads    int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
 	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
 	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
 	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
@@ -61,10 +68,12 @@ type serveCommand struct {
 	GossipDuplicate float64       `group:"Testing" help:"Fraction of gossip to send twice."`
 	GossipDelay     time.Duration `group:"Testing" help:"Delay gossip by up to this long."`
 	ClockSkew       time.Duration `group:"Testing" help:"Set the server's clock wrong by this much. Needs --dev."`
+	AnySecret       bool          `group:"Testing" help:"Start even if the secret is not the cluster's. Webhooks then fail. Needs --dev."`
 	Dev             bool          `group:"Testing" help:"Allow settings that are unsafe with real data."`
 	Pprof           string        `group:"Testing" placeholder:"HOST:PORT" help:"Serve Go's profiles here, to anyone."`
 
 	LogLevel  slog.Level `default:"info" help:"One of debug, which logs every request, info, warn and error."`
+	AccessLog string     `placeholder:"FILE" help:"Write a line of JSON for each request here, or with - to standard output."`
 	LogFormat string     `default:"text" enum:"text,json" help:"One of text and json."`
 }
 
@@ -72,19 +81,25 @@ func (*serveCommand) Help() string {
 	return `Example:
 
     KEDGE_SECRET=... kedge serve --bucket s3://acme-git --cache /var/cache/kedge \
-        --listen :7401 --advertise http://10.0.0.7:7401 --gossip-listen :7402`
+        --listen :7401 --advertise http://10.0.0.7:7401 --gossip-listen :7402
+
+SIGHUP reloads the certificate and the token keys, and opens the access log again.`
 }
 
 func (c *serveCommand) Validate() error {
 	switch {
 	case c.Retain < minRetention && !c.Dev:
 		return fmt.Errorf("--retain must be at least %v, or a slow client could lose objects that it was shown", minRetention)
-	case c.ClockSkew != 0 && !c.Dev:
-		return errors.New("--clock-skew needs --dev")
-	case c.Retain < 0 || c.IdleAfter <= 0 || c.FullReplicas <= 0:
-		return errors.New("--retain, --idle-after and --full-copies must be positive")
+	case (c.ClockSkew != 0 || c.AnySecret) && !c.Dev:
+		return errors.New("--clock-skew and --any-secret need --dev")
+	case c.Retain < 0 || c.IdleAfter <= 0 || c.DirectReads <= 0:
+		return errors.New("--retain, --idle-after and --direct-reads must be positive")
 	case c.SweepRate <= 0:
 		return errors.New("--sweep-rate must be positive")
+	case (c.TokenKeys == "") != (c.TokenIssuer == "") || (c.TokenKeys == "") != (c.TokenAudience == ""):
+		return errors.New("--token-keys, --token-issuer and --token-audience go together")
+	case strings.Contains(c.TokenKeys, "://") && !strings.HasPrefix(c.TokenKeys, "https://") && !c.Dev:
+		return errors.New("--token-keys must be a file, or a URL that starts with https://")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
 	}
@@ -92,17 +107,24 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context) (err error) {
+	memory := cmp.Or(int64(c.Memory), server.DefaultMemory())
+	if memory < server.MinMemoryBytes {
+		return fmt.Errorf("--memory must be at least %d MiB", server.MinMemoryBytes>>20)
+	}
+	server.LimitProcess(memory)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	config := server.Config{
+		Zone: c.Zone, AnySecret: c.AnySecret,
 		Gossip: cluster.GossipConfig{
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,
 		},
-		CacheDir: c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, FullReplicas: c.FullReplicas, Retain: c.Retain,
+		MemoryBytes: memory,
+		CacheDir:    c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
-		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate,
+		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads,
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),
@@ -111,7 +133,20 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	config.Keys.Now = config.Now
-	if config.TLS, err = c.tlsConfig(); err != nil {
+	if c.PreviousSecret != "" {
+		if config.PreviousKeys, err = auth.ParseKeys(c.PreviousSecret); err != nil {
+			return err
+		}
+	}
+	files := &reloadable{serveCommand: c, keys: config.Keys}
+	if err := files.load(ctx); err != nil {
+		return err
+	}
+	files.watch(ctx, config.Log)
+	if c.AccessLog != "" {
+		config.AccessLog = slog.New(slog.NewJSONHandler(&files.accessLog, nil))
+	}
+	if config.TLS, err = files.tlsConfig(); err != nil {
 		return err
 	}
 	if config.Listener, err = server.Listen(c.Listen); err != nil {
@@ -120,12 +155,13 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.Self, err = c.member(config.Listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
-	store, err := bucket.Open(ctx, bucket.Config{URL: c.Bucket, Name: config.Self.Name})
+	store, err := openBucket(ctx, bucket.Config{URL: c.Bucket, Name: config.Self.Name})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	config.Bucket = store
+	config.BucketAddress = store.Address()
 	if err := c.serveProfiles(config.Log); err != nil {
 		return err
 	}
@@ -158,28 +194,6 @@ func (c *serveCommand) member(listening *net.TCPAddr) (cluster.Member, error) {
 		return cluster.Member{}, fmt.Errorf("--advertise must be a URL such as %s", &own)
 	}
 	return cluster.Member{Name: cmp.Or(c.Name, advertised.Host), URL: advertised.Scheme + "://" + advertised.Host}, nil
-}
-
-func (c *serveCommand) tlsConfig() (*tls.Config, error) {
-	if c.TLSCert == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	if c.TLSCA != "" {
-		authorities, err := os.ReadFile(c.TLSCA)
-		if err != nil {
-			return nil, err
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(authorities) {
-			return nil, fmt.Errorf("%s holds no certificate", c.TLSCA)
-		}
-	}
-	return config, nil
 }
 
 func (c *serveCommand) serveProfiles(log *slog.Logger) error {

@@ -20,11 +20,12 @@ type storeCommand struct {
 	TailFraction *float64       `placeholder:"0.01" help:"Fraction of requests that are slower."`
 	TailFactor   *float64       `placeholder:"4" help:"How many times slower they are."`
 	S3Limits     bool           `name:"s3-limits" help:"Have S3's limits: 90 MB/s a connection, and 5,500 reads and 3,500 writes a second a prefix."`
+	Upstream     string         `placeholder:"URL" help:"Keep the objects in this real bucket, http(s)://HOST/NAME/PREFIX, and only add latency and faults. It takes credentials from AWS_*."`
 	Fault        []string       `sep:"none" placeholder:"KIND,..." help:"A fault to start with, such as late,ops=put+swap,probability=0.01,delay=2s. See docs/store.md."`
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {
-	config := standin.Config{Dir: c.Dir, Latency: c.latency()}
+	config := standin.Config{Dir: c.Dir, Upstream: c.Upstream, Latency: c.latency()}
 	if c.S3Limits {
 		config.Limits = control.S3Limits
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
+	"kedge.dev/kedge/token"
 )
 
 type tokenCommand struct {
@@ -24,19 +26,22 @@ func (*tokenCommand) Help() string {
 }
 
 type mintCommand struct {
-	Secret    string        `help:"The cluster's secret. Of a comma-separated list, the first signs."`
-	Subject   string        `help:"Who holds the token, as the log will show it. Default: operator."`
-	Agent     string        `placeholder:"NAME" help:"Which of the subject's agents holds it. Each has its own idempotency keys."`
-	Repo      []string      `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
-	Access    auth.Access   `default:"write" help:"One of read, write and admin."`
-	RefPrefix []string      `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
-	View      string        `placeholder:"PREFIX" help:"List only the default branch and the branches with this prefix."`
-	TTL       time.Duration `default:"1h" help:"How long the token lasts."`
+	Secret        string        `help:"The cluster's secret. Of a comma-separated list, the first signs."`
+	PrivateKey    string        `type:"existingfile" placeholder:"FILE" help:"Sign with this key in PEM, for servers that have --token-keys."`
+	TokenIssuer   string        `placeholder:"NAME" help:"With --private-key: the servers' --token-issuer."`
+	TokenAudience string        `placeholder:"NAME" help:"With --private-key: the servers' --token-audience."`
+	Subject       string        `help:"Who holds the token, as the log will show it. Default: operator."`
+	Agent         string        `placeholder:"NAME" help:"Which of the subject's agents holds it. Each has its own idempotency keys."`
+	Repo          []string      `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
+	Access        auth.Access   `default:"write" help:"One of read, write and admin."`
+	RefPrefix     []string      `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
+	View          string        `placeholder:"PREFIX" help:"List only the default branch and the branches with this prefix. Or 'active', which shortens long lists to the refs that were used last."`
+	TTL           time.Duration `default:"1h" help:"How long the token lasts."`
 	remoteFlags
 }
 
 func (*mintCommand) Help() string {
-	return `With --secret, a token is minted offline. With --server, it is narrowed from --token, and keeps whatever limits of that one you leave out. Examples, for an agent that may push its own branches for an hour, and a reader:
+	return `With --secret or --private-key, a token is minted offline. With --server, it is narrowed from --token, and keeps whatever limits of that one you leave out. Examples, for an agent that may push its own branches for an hour, and a reader:
 
     KEDGE_SECRET=... kedge token --subject agent-42 --repo acme/web --ref-prefix refs/heads/agent/42/ --view agent/42/
     kedge token --server https://git.example.com --token "$MINE" --access read --ttl 10m`
@@ -47,41 +52,60 @@ func (c *mintCommand) Run(ctx context.Context) error {
 		return errors.New("--ttl must be positive")
 	}
 	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
-	if c.Secret != "" && !onCommandLine(c.Server, "KEDGE_SERVER") && !onCommandLine(c.Cluster, "KEDGE_CLUSTER") {
+	if c.Secret+c.PrivateKey != "" && !onCommandLine(c.Server, "KEDGE_SERVER") && !onCommandLine(c.Cluster, "KEDGE_CLUSTER") {
 		return c.mintOffline(scope)
 	}
 	if err := c.resolve(); err != nil || c.Server == "" {
-		return errors.New("give --secret, or else --server and a --token to narrow")
+		return errors.New("give --secret or --private-key, or else --server and a --token to narrow")
 	}
 	return c.with(ctx, func(r *admin.Remote) error {
 		request := api.NewToken{Scope: scope, TTLSeconds: max(1, int64(c.TTL.Seconds()))}
-		token, err := client.Call[api.Token](ctx, &r.Client, http.MethodPost, "tokens", nil, request)
+		minted, err := client.Call[api.Token](ctx, &r.Client, http.MethodPost, "tokens", nil, request)
 		if err != nil {
 			return err
 		}
-		return c.print(token, "%s", token.Token)
+		return c.print(minted, "%s", minted.Token)
 	})
 }
 
-func (c *mintCommand) mintOffline(s api.Scope) error {
-	keys, err := auth.ParseKeys(c.Secret)
-	if err != nil {
-		return err
-	}
+func (c *mintCommand) mintOffline(s api.Scope) (err error) {
 	s.Subject = cmp.Or(s.Subject, "operator")
 	s.Expires = time.Now().Add(c.TTL).UTC().Truncate(time.Second)
 	if len(s.Repos) == 0 {
 		s.Repos = []string{"*"}
 	}
-	token := api.Token{Scope: s}
-	token.Token, err = keys.Mint(auth.Grant{
-		Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
-	})
-	if err != nil {
+	minted := api.Token{Scope: s}
+	if minted.Token, err = c.sign(s); err != nil {
 		return err
 	}
-	token.ID, _ = auth.IDOf(token.Token)
-	return c.print(token, "%s", token.Token)
+	minted.ID, _ = auth.IDOf(minted.Token)
+	return c.print(minted, "%s", minted.Token)
+}
+
+func (c *mintCommand) sign(s api.Scope) (string, error) {
+	if c.PrivateKey == "" {
+		keys, err := auth.ParseKeys(c.Secret)
+		if err != nil {
+			return "", err
+		}
+		return keys.Mint(auth.Grant{
+			Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
+		})
+	}
+	if c.TokenIssuer == "" || c.TokenAudience == "" {
+		return "", errors.New("--private-key needs --token-issuer and --token-audience")
+	}
+	pem, err := os.ReadFile(c.PrivateKey)
+	if err != nil {
+		return "", err
+	}
+	signer, err := token.ParsePrivateKey(pem)
+	if err != nil {
+		return "", err
+	}
+	signer.Issuer = c.TokenIssuer
+	signer.Audience = c.TokenAudience
+	return signer.Mint(s.Subject, token.Scope{Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View}, c.TTL)
 }
 
 type revokeCommand struct {

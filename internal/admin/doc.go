@@ -1,4 +1,4 @@
-// Package admin implements the administrative commands: import, export, log,
+// Package admin implements the administrative commands: import, replace, export, log,
 // restore and settings. Start with [Remote], whose methods they are.
 //
 // Every command is a client of a server's HTTP routes, and has no other access

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
@@ -42,8 +44,10 @@ type Exported struct {
 	Refs       int          `json:"refs"`
 	Bytes      int64        `json:"bytes"`
 	LFSObjects int          `json:"lfs_objects"`
-	// LFSMissing counts pointers to objects that were never uploaded.
+	// LFSMissing counts pointers to objects that were never uploaded, or have been lost.
 	LFSMissing int `json:"lfs_missing"`
+	// LeftOut is set by [Rescue], and for damaged LFS objects.
+	LeftOut *LeftOut `json:"left_out,omitempty"`
 }
 
 // Export writes a plain bare repository, with the refs of one position and only
@@ -101,7 +105,8 @@ func (x *exporter) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := x.fetchLFSObjects(ctx); err != nil {
+	err = x.saveLFSObjects(ctx, func(oid string) error { return x.remote.fetchLFSObject(ctx, x.Repo, oid, x.Dir) })
+	if err != nil {
 		return err
 	}
 	return os.Rename(draft, filepath.Join(x.Dir, "packed-refs"))
@@ -160,15 +165,20 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 	}
 }
 
-func (x *exporter) fetchLFSObjects(ctx context.Context) error {
+// saveLFSObjects calls save for each object that the export points to, and goes on without damaged ones.
+func (x *exporter) saveLFSObjects(ctx context.Context, save func(oid string) error) error {
 	oids, err := x.git.pointers(ctx)
 	if err != nil {
 		return err
 	}
 	for oid := range oids {
-		switch err := x.remote.fetchLFSObject(ctx, x.Repo, oid, x.Dir); {
-		case isNotFound(err):
+		err := save(oid)
+		switch refusal, refused := errors.AsType[*api.Error](err); {
+		case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
 			x.done.LFSMissing++
+		case errors.Is(err, errDamagedLFS), refused && refusal.Code == api.CodeDamaged:
+			x.done.LeftOut = cmp.Or(x.done.LeftOut, new(LeftOut))
+			x.done.LeftOut.LFSObjects = append(x.done.LeftOut.LFSObjects, oid)
 		case err != nil:
 			return err
 		default:

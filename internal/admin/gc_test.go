@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/dev"
 	"kedge.dev/kedge/internal/git/gittest"
@@ -22,20 +21,6 @@ import (
 
 // pastRetention is a retention of one second, on a clock that counts whole ones.
 const pastRetention = 3 * time.Second
-
-// freePorts returns the first of n, below those that the kernel hands out.
-func freePorts(n int) int {
-	for first, free := 0, 0; ; free++ {
-		if free == 0 {
-			first = 10_000 + rand.N(20_000)
-		} else if free == n {
-			return first
-		}
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free)); err != nil || listener.Close() != nil {
-			free = -1
-		}
-	}
-}
 
 func folderBytes(t *testing.T, dir string) (total int64) {
 	err := filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
@@ -57,7 +42,7 @@ func TestOneCollectionShrinksTheStore(t *testing.T) {
 	for _, via := range []string{"cluster.json", "bucket"} {
 		t.Run(via, func(t *testing.T) {
 			t.Parallel()
-			home, port := t.TempDir(), freePorts(4)
+			home, port := t.TempDir(), child.FreePorts(4)
 			kedge := func(args ...string) *exec.Cmd {
 				cmd := exec.Command(testcluster.Program(t), args...)
 				cmd.Dir, cmd.Env = home, []string{"HOME=" + home}
@@ -70,7 +55,7 @@ func TestOneCollectionShrinksTheStore(t *testing.T) {
 			defer func() { _, _ = cluster.Process.Signal(os.Interrupt), cluster.Wait() }()
 			var remote string
 			testcluster.Eventually(t, "kedge dev to be ready", func() bool {
-				server, token, err := dev.Locate(filepath.Join(home, ".kedge", "cluster.json"))
+				server, token, _, err := dev.Locate(filepath.Join(home, ".kedge", "cluster.json"))
 				if err == nil {
 					remote = testcluster.WithToken(server+"/acme/web.git", token)
 				}

@@ -13,7 +13,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -43,6 +45,10 @@ type ImportOptions struct {
 	SliceBytes int64
 	// Force lets the source replace refs that have other values.
 	Force bool
+	// Replace gives a repository that exists exactly the source's refs, as one change.
+	Replace bool
+	// Following says that the import will be run again and again. It then keeps its mirror of a URL.
+	Following bool
 	// Admit lists the object ids and the checks to waive.
 	Admit    []string
 	Progress func(string)
@@ -58,11 +64,16 @@ type Imported struct {
 	Pushes        int      `json:"pushes"`
 	SentBytes     int64    `json:"sent_bytes"`
 	LFSObjects    int      `json:"lfs_objects"`
+	// Diverged has the refs that were left alone, because the source has moved them in a way that would drop a commit.
+	Diverged []string `json:"diverged,omitempty"`
+	// Replaced is nil unless the import was to replace.
+	Replaced *Replacement `json:"replaced,omitempty"`
 }
 
 // Import copies a repository's refs, and all that they reach, by ordinary
-// pushes. It deletes no ref. Its only state is the refs that have arrived, so to
-// resume it is to run it again.
+// pushes. It deletes no ref, and without Force only moves them forward. Its only state is the refs that have
+// arrived, so to resume it, or to follow the source, is to run it again.
+// With Replace it is a restore instead (replace.go).
 func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) {
 	if err := os.MkdirAll(o.WorkDir, 0o700); err != nil {
 		return Imported{}, err
@@ -84,10 +95,12 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 			return m.done, fmt.Errorf("%w; delete it from %s with git update-ref -d, and import that folder", err, from.gitDir)
 		}
 	}
-	if err := retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err != nil {
-		return m.done, err
+	if o.Replace {
+		err = m.replace(ctx)
+	} else {
+		err = retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt)
 	}
-	if from.mirror {
+	if err == nil && from.mirror && !o.Following {
 		err = os.RemoveAll(string(from.gitDir))
 	}
 	return m.done, err
@@ -112,15 +125,16 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 	if m.target, err = m.remote.listAll(ctx, m.Repo); err != nil {
 		return err
 	}
-	missing, err := m.missing()
-	if err != nil {
-		return err
-	}
 	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
 		return err
 	}
+	missing, err := m.missing(ctx)
+	if err != nil {
+		return err
+	}
 	m.left = len(missing)
-	if len(m.target) > 0 {
+	begun := len(m.target) > 0
+	if begun && m.left > 0 {
 		m.Progress(fmt.Sprintf("Carrying on: %d of %d refs are left", m.left, len(m.wanted)))
 	}
 	// LFS objects go before the pointers to them, as in any push.
@@ -138,11 +152,12 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 		return err
 	}
 	if !m.target[ImportRef].IsZero() {
-		if err := m.push(ctx, nil, git.Ref{Name: ImportRef}); err != nil {
+		if err := m.push(ctx, contents{}, git.Ref{Name: ImportRef}); err != nil {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
+	// A follower must not undo an administrator's choice.
+	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) || (m.Following && begun) {
 		return nil
 	}
 	m.done.DefaultBranch = m.source.defaultBranch
@@ -150,19 +165,6 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 }
 
 func (m *importer) isDefaultBranch(ref git.Ref) bool { return ref.Name == m.source.defaultBranch }
-
-func (m *importer) missing() (refs []git.Ref, err error) {
-	for _, ref := range m.wanted {
-		switch present := m.target[ref.Name]; {
-		case present == ref.ID:
-		case present.IsZero() || m.Force:
-			refs = append(refs, ref)
-		default:
-			return nil, fmt.Errorf("%s already has %s, with another value; import under a new name, or give --force to replace it", m.Repo, ref.Name)
-		}
-	}
-	return refs, nil
-}
 
 // sendRefs halves the refs until they fit into a push.
 func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
@@ -178,14 +180,17 @@ func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
 		return err
 	case size == 0:
 		for batch := range slices.Chunk(refs, batchRefs) {
-			if err := m.pushWanted(ctx, nil, batch...); err != nil {
+			if err := m.pushWanted(ctx, contents{}, batch...); err != nil {
 				return err
 			}
 		}
 		return nil
 	case size <= m.SliceBytes && len(refs) <= batchRefs:
-		return m.pushWanted(ctx, tips, refs...)
-	case len(refs) == 1:
+		if err := m.pushWanted(ctx, contents{tips: tips}, refs...); !isTooLarge(err) {
+			return err
+		}
+	}
+	if len(refs) == 1 {
 		return m.sendRef(ctx, refs[0])
 	}
 	if err := m.sendRefs(ctx, refs[:len(refs)/2]); err != nil {
@@ -201,32 +206,47 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 	if err != nil {
 		return err
 	}
-	for sent, step := 0, firstSliceCommits; sent < len(commits); {
+	for sent, step := 0, firstSliceCommits; ; {
 		step = min(step, len(commits)-sent)
-		tip := commits[sent+step-1]
-		size, err := m.source.estimatePackSize(ctx, []git.ID{tip}, m.known)
+		send, next := m.pushWanted, ref
+		if sent+step < len(commits) {
+			send, next = m.push, git.Ref{Name: ImportRef, ID: commits[sent+step-1]}
+		}
+		slice := contents{tips: []git.ID{next.ID}}
+		size, err := m.source.estimatePackSize(ctx, slice.tips, m.known)
 		if err != nil {
 			return err
 		}
-		if size <= m.SliceBytes*3/2 || step == 1 {
-			sent += step
-			if sent == len(commits) {
-				break
+		if size <= m.SliceBytes*3/2 || step <= 1 {
+			err := send(ctx, slice, next)
+			if isTooLarge(err) && step > 1 {
+				step /= 2
+				continue
 			}
-			if err := m.push(ctx, []git.ID{tip}, git.Ref{Name: ImportRef, ID: tip}); err != nil {
+			if isTooLarge(err) { // One merge can bring any number of deltas.
+				slice.noDeltas = true
+				err = send(ctx, slice, next)
+			}
+			sent += step
+			if err != nil || sent == len(commits) {
 				return err
 			}
 			m.Progress(fmt.Sprintf("%s: %d of %d commits, %s sent", ref.Name, sent, len(commits), m.sentSoFar()))
 		}
 		step = max(1, int(float64(step)*min(sliceGrowth, float64(m.SliceBytes)/float64(size))))
 	}
-	return m.pushWanted(ctx, []git.ID{ref.ID}, ref)
+}
+
+// isTooLarge reports whether a push was refused for what it would cost the server,
+// which the size of its pack does not tell.
+func isTooLarge(err error) bool {
+	return errors.Is(err, errRefused) && strings.Contains(err.Error(), ingest.InParts)
 }
 
 func (m *importer) sentSoFar() string { return humanize.IBytes(uint64(m.done.SentBytes)) }
 
-func (m *importer) pushWanted(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
-	if err := m.push(ctx, tips, refs...); err != nil {
+func (m *importer) pushWanted(ctx context.Context, c contents, refs ...git.Ref) error {
+	if err := m.push(ctx, c, refs...); err != nil {
 		return err
 	}
 	m.left -= len(refs)
@@ -234,26 +254,35 @@ func (m *importer) pushWanted(ctx context.Context, tips []git.ID, refs ...git.Re
 	return nil
 }
 
-func (m *importer) pushOptions() (options []string) {
+func (m *importer) pushOptions(refs []git.Ref) (options []string) {
+	if slices.ContainsFunc(refs, func(ref git.Ref) bool { return strings.HasPrefix(ref.Name, land.RefPrefix) }) {
+		options = append(options, land.LiteralOption)
+	}
 	for names := range slices.Chunk(m.Admit, namesPerOption) {
 		options = append(options, push.AdmitOption+strings.Join(names, ","))
 	}
 	return options
 }
 
-// push updates refs, and sends the objects that the tips reach. The pack goes to
+// The contents of a pack are the objects that its tips reach and the target lacks.
+type contents struct {
+	tips     []git.ID
+	noDeltas bool
+}
+
+// push updates refs, and sends a pack. The pack goes to
 // a file first, since Git can pause for longer than a server waits for a client.
-func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) error {
+func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error {
 	pack, err := os.CreateTemp(m.WorkDir, "pack")
 	if err != nil {
 		return err
 	}
 	defer pack.Close()
 	_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
-	if len(tips) == 0 {
+	if len(c.tips) == 0 {
 		_, err = io.Copy(pack, emptyPack())
 	} else {
-		err = m.source.writePack(ctx, pack, tips, m.known)
+		err = m.source.writePack(ctx, pack, c, m.known)
 	}
 	if err != nil {
 		return err
@@ -266,14 +295,14 @@ func (m *importer) push(ctx context.Context, tips []git.ID, refs ...git.Ref) err
 	for i, ref := range refs {
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
-	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size)); err != nil {
+	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(refs), io.NewSectionReader(pack, 0, size)); err != nil {
 		return err
 	}
 	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size
 	for _, ref := range refs {
 		m.target[ref.Name] = ref.ID
 	}
-	for _, id := range tips {
+	for _, id := range c.tips {
 		m.known[id] = true
 	}
 	return nil

@@ -4,11 +4,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -20,6 +23,7 @@ func TestImportAndExportAgree(t *testing.T) {
 		source.Grow(2, 30, 120)
 		source.Git("symbolic-ref", "HEAD", "refs/heads/side")
 		source.Git("tag", "a-tree", "main^{tree}")
+		source.Git("update-ref", "refs/for/main", "main~2")
 		source.Git("replace", "main~3", "main~50")
 		// These are more than one push takes, and than a push is usually shown.
 		many := []byte("# pack-refs with: \n")
@@ -55,7 +59,8 @@ func TestImportFromURL(t *testing.T) {
 	if got := result[admin.Imported](w, "import", "acme/web", url); got.DefaultBranch != "refs/heads/side" {
 		t.Errorf("import gives %+v", got)
 	}
-	source.Git("push", "--force", url, "main~1:refs/heads/main")
+	source.Git("commit", "--allow-empty", "--amend", "-m", "rewritten")
+	source.Git("push", "--force", url, "main")
 	w.fails("give --force", "import", "acme/web", url)
 	w.run("import", "acme/web", url, "--force")
 	if got, want := source.Listed(c.Servers[0].Remote("acme/web")), source.Listed(url); fmt.Sprint(got) != fmt.Sprint(want) {
@@ -63,6 +68,63 @@ func TestImportFromURL(t *testing.T) {
 	}
 	w.fails("neither a folder nor a URL", "import", "acme/app", "no/such/path")
 	w.fails("git fetch --unshallow", "import", "acme/app", c.Clone(t, "--depth", "1", url).Dir)
+}
+
+// Each version is stored whole, so a few bytes of deltas cost the server too much at once.
+func TestImportFollowsItsSourceAndDropsNoCommit(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	source, w, remote := c.Init(t), viaServer(t, c), c.Servers[0].Remote("acme/web")
+	source.Commit(map[string]string{"a": "1"})
+	source.Git("branch", "ahead")
+	source.Git("branch", "diverges")
+	w.run("import", "acme/web", source.Dir)
+	here := c.Clone(t, remote)
+	ours := here.Commit(map[string]string{"ours": "1"}).String()
+	here.Git("push", "origin", "HEAD:ahead", "HEAD:diverges")
+	source.Commit(map[string]string{"a": "2"})
+	w.run("import", "acme/web", source.Dir)
+	source.Git("branch", "-f", "diverges")
+	source.Git("tag", "v1")
+	w.fails("in 1 of its refs, which were left alone: refs/heads/diverges;", "import", "acme/web", source.Dir)
+
+	follower := exec.CommandContext(t.Context(), testcluster.Program(t), "import", "acme/web", source.Dir, "--follow=50ms",
+		"--server", c.Servers[0].URL, "--token", c.Token, "--work-dir", t.TempDir())
+	if err := follower.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer follower.Wait()
+	defer follower.Process.Kill()
+	for i := range 2 {
+		tip := source.Commit(map[string]string{"b": fmt.Sprint(i)}).String()
+		testcluster.Eventually(t, "the follower has pushed", func() bool { return source.Listed(remote)["refs/heads/main"] == tip })
+	}
+	if got := source.Listed(remote); got["refs/heads/ahead"] != ours || got["refs/heads/diverges"] != ours || got["refs/tags/v1"] == "" {
+		t.Errorf("got %v, want the tag, and %s kept on both branches", got, ours)
+	}
+}
+
+func TestImportOfManyEditsOfALargeFile(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	source, w, large := c.Init(t), viaServer(t, c), noise(1, pack.MaxDeltaBytes+1)
+	source.Git("config", "core.compression", "0")
+	source.Commit(map[string]string{"large": large})
+	w.run("import", "acme/web", source.Dir)
+	source.Git("switch", "-c", "side")
+	for i := range 4 {
+		source.Commit(map[string]string{"large": fmt.Sprint(large, i)})
+	}
+	source.Git("switch", "main")
+	source.Commit(nil)
+	source.Git("merge", "--no-ff", "side")
+	source.Git("branch", "-d", "side")
+	if got := result[admin.Imported](w, "import", "acme/web", source.Dir, "--force"); got.Pushes < 2 {
+		t.Errorf("the history was not sliced: %+v", got)
+	}
+	if got := source.Listed(c.Servers[0].Remote("acme/web"))["refs/heads/main"]; got != source.Git("rev-parse", "main") {
+		t.Errorf("main is at %s", got)
+	}
 }
 
 func TestImportNamesAnUnusableRefBeforeItSendsAnything(t *testing.T) {
@@ -97,9 +159,16 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 		if err := run.Start(); err != nil {
 			t.Fatal(err)
 		}
+		signal := func(s syscall.Signal) {
+			if err := run.Process.Signal(s); err != nil {
+				t.Fatal(err)
+			}
+		}
 		first.Await(1)
+		signal(syscall.SIGSTOP) // Otherwise it would give the upload up after a second, and go on with another.
 		collector.awaitExpiry("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
 		first.End()
+		signal(syscall.SIGCONT)
 		last.Await(1)
 		if run.Process.Kill() != nil || run.Wait() == nil {
 			t.Fatal("the import ended before it was killed")

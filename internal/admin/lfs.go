@@ -3,6 +3,7 @@ package admin
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -17,6 +18,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -26,6 +30,9 @@ const (
 	minPointerBytes = 120
 	maxPointerBytes = 1024
 )
+
+// lfsUploads run at once, since each waits for two commits. It is as many as Git LFS sends.
+const lfsUploads = 8
 
 var pointerForm = regexp.MustCompile(`^version https://git-lfs\.github\.com/spec/v1\n(?:.*\n)*?oid sha256:([0-9a-f]{64})\n`)
 
@@ -44,37 +51,48 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i, path := range paths {
-		info, err := fs.Stat(store, path)
-		if err != nil {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lfsUploads)
+	var reporting sync.Mutex
+	for _, path := range paths {
+		group.Go(func() error {
+			sent, err := m.sendLFSObject(ctx, store, path)
+			reporting.Lock()
+			defer reporting.Unlock()
+			if sent {
+				m.done.LFSObjects++
+				m.Progress(fmt.Sprintf("%d of %d LFS objects", m.done.LFSObjects, len(paths)))
+			}
 			return err
-		}
-		wanted, err := m.remote.needsLFSObject(ctx, m.Repo, info.Name(), info.Size())
-		if err != nil {
-			return err
-		}
-		if !wanted {
-			continue
-		}
-		url := lfsObjectURL(m.Repo, info.Name())
-		file, err := store.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := m.remote.call(ctx, http.MethodPut, url, file); err != nil { // This closes the file.
-			return fmt.Errorf("upload LFS object %s: %w", filepath.Base(path), err)
-		}
-		m.done.LFSObjects++
-		m.Progress(fmt.Sprintf("%d of %d LFS objects", i+1, len(paths)))
+		})
 	}
-	return nil
+	return group.Wait()
+}
+
+func (m *importer) sendLFSObject(ctx context.Context, store fs.FS, path string) (sent bool, err error) {
+	info, err := fs.Stat(store, path)
+	if err != nil {
+		return false, err
+	}
+	if wanted, err := m.remote.needsLFSObject(ctx, m.Repo, info.Name(), info.Size()); !wanted || err != nil {
+		return false, err
+	}
+	file, err := store.Open(path)
+	if err != nil {
+		return false, err
+	}
+	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, info.Name()), file); err != nil { // This closes the file.
+		return false, fmt.Errorf("upload LFS object %s: %w", info.Name(), err)
+	}
+	return true, nil
 }
 
 // needsLFSObject reports whether the server lacks an object, or has a damaged one.
 // It is also true if the server would refuse it, so that the upload reports why.
 func (r *Remote) needsLFSObject(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
 	question := fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":%d}]}`, oid, size)
-	answer, err := r.send(ctx, http.MethodPost, lfsObjectURL(repo, "batch"), "application/vnd.git-lfs+json", strings.NewReader(question))
+	header := http.Header{"Content-Type": {"application/vnd.git-lfs+json"}}
+	answer, err := r.send(ctx, http.MethodPost, lfsObjectURL(repo, "batch"), header, strings.NewReader(question))
 	if err != nil {
 		return false, err
 	}
@@ -126,11 +144,26 @@ func parseBlobLine(line string) (id string, size int) {
 
 // fetchLFSObject puts an object where git-lfs looks for it in the repository dir.
 func (r *Remote) fetchLFSObject(ctx context.Context, repo wal.Repo, oid, dir string) error {
-	answer, err := r.send(ctx, http.MethodGet, lfsObjectURL(repo, oid), "", nil)
+	answer, err := r.send(ctx, http.MethodGet, lfsObjectURL(repo, oid), nil, nil)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
+	if err = saveLFSObject(answer.Body, oid, dir); !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	// A server that finds damage in mid-answer breaks off, and says why when asked for the rest.
+	last := http.Header{"Range": {fmt.Sprintf("bytes=%d-", answer.ContentLength-1)}}
+	rest, why := r.send(ctx, http.MethodGet, lfsObjectURL(repo, oid), last, nil)
+	if why == nil {
+		why = rest.Body.Close()
+	}
+	return cmp.Or(why, err)
+}
+
+var errDamagedLFS = errors.New("is damaged in the bucket")
+
+func saveLFSObject(content io.Reader, oid, dir string) error {
 	path := filepath.Join(dir, "lfs", "objects", oid[:2], oid[2:4], oid)
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return err
@@ -140,8 +173,11 @@ func (r *Remote) fetchLFSObject(ctx context.Context, repo wal.Repo, oid, dir str
 		return err
 	}
 	hash := sha256.New()
-	if _, err = io.Copy(io.MultiWriter(file, hash), answer.Body); err == nil && hex.EncodeToString(hash.Sum(nil)) != oid {
-		err = fmt.Errorf("LFS object %s is damaged in the bucket", oid)
+	if _, err = io.Copy(io.MultiWriter(file, hash), content); err == nil && hex.EncodeToString(hash.Sum(nil)) != oid {
+		err = fmt.Errorf("LFS object %s %w", oid, errDamagedLFS)
+	}
+	if err != nil {
+		err = errors.Join(err, os.Remove(path))
 	}
 	return errors.Join(err, file.Close())
 }

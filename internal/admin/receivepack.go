@@ -25,7 +25,7 @@ var errRefused = errors.New("the push was refused")
 
 // listAll returns every ref of a repository, which need not exist.
 func (r *Remote) listAll(ctx context.Context, repo wal.Repo) (map[string]git.ID, error) {
-	answer, err := r.send(ctx, http.MethodGet, "/"+string(repo)+".git/only/refs/info/refs?service=git-receive-pack", "", nil)
+	answer, err := r.send(ctx, http.MethodGet, "/"+string(repo)+".git/only/refs/info/refs?service=git-receive-pack", nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,8 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 		commands = pktline.Appendf(commands, "%s", option)
 	}
 	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
-	answer, err := r.send(ctx, http.MethodPost, "/"+string(repo)+".git/git-receive-pack", "application/x-git-receive-pack-request", body)
+	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
+	answer, err := r.send(ctx, http.MethodPost, "/"+string(repo)+".git/git-receive-pack", header, body)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 
@@ -23,14 +24,12 @@ type Remote struct{ client.Client }
 
 // send makes a request of Git's or LFS's routes, and returns a successful answer,
 // which the caller must close. A refusal is an [*api.Error].
-func (r *Remote) send(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
+func (r *Remote) send(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(r.Server, "/")+path, body)
 	if err != nil {
 		return nil, err
 	}
-	if contentType != "" {
-		request.Header.Set("Content-Type", contentType)
-	}
+	maps.Copy(request.Header, header)
 	if r.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+r.Token)
 	}
@@ -42,13 +41,14 @@ func (r *Remote) send(ctx context.Context, method, path, contentType string, bod
 	text, _ := io.ReadAll(io.LimitReader(answer.Body, maxRefusalBytes))
 	refusal := api.Error{Message: cmp.Or(strings.TrimSpace(string(text)), answer.Status)}
 	_ = json.Unmarshal(text, &refusal) // LFS gives its message in JSON, and Git as it is.
+	_ = json.Unmarshal(text, &api.Failure{Error: &refusal})
 	refusal.Status = answer.StatusCode
 	return nil, &refusal
 }
 
 // call is send for an answer with nothing to read.
 func (r *Remote) call(ctx context.Context, method, path string, body io.Reader) error {
-	answer, err := r.send(ctx, method, path, "", body)
+	answer, err := r.send(ctx, method, path, nil, body)
 	if err != nil {
 		return err
 	}

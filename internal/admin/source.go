@@ -120,6 +120,10 @@ func (s *source) firstParents(ctx context.Context, tip git.ID, known map[git.ID]
 	return line, err
 }
 
-func (s *source) writePack(ctx context.Context, w io.Writer, tips []git.ID, known map[git.ID]bool) error {
-	return s.run(ctx, revisions(tips, known), w, "pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet")
+func (s *source) writePack(ctx context.Context, w io.Writer, c contents, known map[git.ID]bool) error {
+	args := []string{"pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet"}
+	if c.noDeltas {
+		args = append(args, "--depth=0", "--no-use-bitmap-index")
+	}
+	return s.run(ctx, revisions(c.tips, known), w, args...)
 }

@@ -8,11 +8,27 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"kedge.dev/kedge/token"
+)
+
+// Access is how much a grant allows.
+type Access = token.Access
+
+// The levels of access.
+const (
+	Read  = token.Read
+	Write = token.Write
+	Admin = token.Admin
 )
 
 const (
 	// MaxParents bounds how many times a grant can be narrowed in a row.
 	MaxParents = 8
+
+	// ActiveView is the view that only shortens lists. The branches that start with the
+	// same word are the view "refs/heads/active".
+	ActiveView = "active"
 
 	// maxNameBytes bounds a grant's id, subject and agent.
 	maxNameBytes = 256
@@ -38,13 +54,24 @@ type Grant struct {
 	// RefPrefixes, unless empty, limits writes to the refs that start with one
 	// of them, whatever the access.
 	RefPrefixes []string
-	// View, unless empty, trims listings as the URL /only/VIEW does. It hides
-	// no objects: a reader may fetch any of them by id.
+	// View, unless empty, trims listings as the URL /only/VIEW does, or is [ActiveView].
+	// It hides no objects: a reader may fetch any of them by id.
 	View    string
 	Expires time.Time
 	// Parents lists the ids of the tokens that this one was narrowed from,
 	// oldest first, so that revoking one revokes its descendants.
 	Parents []string
+	// ChargedTo, unless empty, is the [Grant.Payer] of the token that this one was narrowed from.
+	ChargedTo string
+
+	// ancestor, unless empty, is the issuer's token that this is, or was narrowed from.
+	ancestor string
+}
+
+// Payer returns the owner whose share of a server the token uses: by default, that of its first repository.
+func (g *Grant) Payer() string {
+	owner, _, _ := strings.Cut(g.Repos[0], "/")
+	return cmp.Or(g.ChargedTo, owner)
 }
 
 // Lineage returns the ids of the grant's ancestors, oldest first, and then its own.
@@ -94,6 +121,18 @@ func ViewPrefix(view string) string {
 	return "refs/heads/" + view
 }
 
+// ShownPrefix returns the prefix of the refs that the grant's view shows. It is empty if
+// the holder can see all refs, as with the active view, or with no grant.
+func (g *Grant) ShownPrefix() string {
+	if g == nil || g.View == "" || g.View == ActiveView {
+		return ""
+	}
+	return ViewPrefix(g.View)
+}
+
+// CoversAllRefs reports whether the grant is limited neither to writing some refs, nor to seeing some.
+func (g *Grant) CoversAllRefs() bool { return len(g.RefPrefixes) == 0 && g.ShownPrefix() == "" }
+
 // Narrow returns a new grant with the limits in want, taking from g those that
 // want leaves empty. It fails with ErrWider if that would allow anything that g
 // does not. The subject stays g's, or a holder could act in another's name.
@@ -109,6 +148,7 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 		View:        cmp.Or(want.View, g.View),
 		Expires:     want.Expires,
 		Parents:     append(slices.Clone(g.Parents), g.ID),
+		ancestor:    g.ancestor,
 	}
 	if want.Agent != "" {
 		child.Agent = want.Agent
@@ -124,6 +164,10 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 	}
 	if excess := g.excess(&child); excess != "" {
 		return Grant{}, fmt.Errorf("%s: %w", excess, ErrWider)
+	}
+	// Otherwise a token for several owners could take a share for each name, or use up another's.
+	if child.Payer() != g.Payer() && !g.Allows("*", Admin) {
+		child.ChargedTo = g.Payer()
 	}
 	return child, nil
 }
@@ -152,7 +196,7 @@ func (g *Grant) excess(child *Grant) string {
 		return fmt.Sprintf("subject %q", child.Subject)
 	case child.Access > g.Access:
 		return child.Access.String() + " access"
-	case g.View != "" && !strings.HasPrefix(ViewPrefix(child.View), ViewPrefix(g.View)):
+	case !strings.HasPrefix(child.ShownPrefix(), g.ShownPrefix()):
 		return fmt.Sprintf("view %q", child.View)
 	case child.Expires.After(g.Expires):
 		return "expiry"
@@ -165,7 +209,7 @@ func (g *Grant) check() error {
 	switch {
 	case len(g.Repos) == 0:
 		return errors.New("no repository pattern")
-	case !g.Access.valid():
+	case !g.Access.Valid():
 		return errors.New("no access level")
 	case g.Expires.IsZero():
 		return errors.New("no expiry")

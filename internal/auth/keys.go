@@ -1,7 +1,7 @@
 // Package auth decides who may do what, with no state but the cluster's secret.
 //
-// A token is a JSON Web Token signed with HS256 that carries its own Grant, so
-// any server can check it, and a platform can mint it, without asking anyone.
+// A token is a JSON Web Token that carries its own Grant, so any server can check it, and a
+// platform can mint it, without asking anyone. It is signed by an [Issuer], or else by the cluster.
 // The secret itself signs nothing. Each use of it (tokens, gossip, peer calls)
 // has its own derived key, so a signature made for one is worthless for the
 // others. docs/security.md gives the format. Start with [Keys.Verify] and [Grant].
@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,7 +36,9 @@ type Keys struct {
 
 	secrets   [][]byte
 	tokenKeys [][]byte
-	verified  grantCache
+	// ancestors keeps the holder of a narrowed token from reading the wider one inside it.
+	ancestors Sealer
+	trusted   atomic.Pointer[trust]
 }
 
 // NewSecret returns a random secret.
@@ -57,6 +60,8 @@ func ParseKeys(secret string) (*Keys, error) {
 		k.secrets = append(k.secrets, []byte(s))
 	}
 	k.tokenKeys = k.Derive(tokenPurpose)
+	k.ancestors = k.Derive(ancestorPurpose)
+	k.Trust(nil)
 	return k, nil
 }
 

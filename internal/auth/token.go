@@ -1,22 +1,19 @@
 package auth
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
-)
 
-// maxTokenBytes bounds what is parsed for an unauthenticated client.
-const maxTokenBytes = 4096
+	"kedge.dev/kedge/token"
+)
 
 // Verify fails with one of these. Their messages are fit for the client.
 var (
@@ -25,81 +22,61 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
-// claims is a Grant as it is encoded in a token.
-type claims struct {
-	jwt.RegisteredClaims
-	Agent       string   `json:"agent,omitempty"`
-	Repos       []string `json:"repos"`
-	Access      Access   `json:"access"`
-	RefPrefixes []string `json:"ref_prefixes,omitempty"`
-	View        string   `json:"view,omitempty"`
-	Parents     []string `json:"parents,omitempty"`
-}
-
-// UnmarshalJSON refuses unknown claims. A limit that is misspelled, or newer
-// than this server, would otherwise be no limit at all.
-func (c *claims) UnmarshalJSON(data []byte) error {
-	type plain claims
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode((*plain)(c))
-}
-
 // FromRequest returns the token that a request carries as its Basic password
 // or its Bearer token, or "" if there is none.
 func FromRequest(r *http.Request) string {
 	if _, password, ok := r.BasicAuth(); ok {
 		return password
 	}
-	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return strings.TrimSpace(token)
+	if scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(text)
 	}
 	return ""
 }
 
-// Mint signs a token for the grant, under a random id if it has none.
+// Mint signs a token for the grant with the cluster's secret, under a random id if it has none.
 func (k *Keys) Mint(g Grant) (string, error) {
 	if err := g.check(); err != nil {
 		return "", fmt.Errorf("mint token: %w", err)
 	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, &claims{
-		RegisteredClaims: jwt.RegisteredClaims{
-			ID:        cmp.Or(g.ID, rand.Text()),
-			Subject:   g.Subject,
-			ExpiresAt: jwt.NewNumericDate(g.Expires),
-		},
-		Agent:       g.Agent,
-		Repos:       g.Repos,
-		Access:      g.Access,
-		RefPrefixes: g.RefPrefixes,
-		View:        g.View,
-		Parents:     g.Parents,
-	}).SignedString(k.tokenKeys[0])
+	claims := &token.Claims{
+		RegisteredClaims: jwt.RegisteredClaims{ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires)},
+		Scope:            token.Scope{Agent: g.Agent, Repos: g.Repos, Access: g.Access, RefPrefixes: g.RefPrefixes, View: g.View},
+		Parents:          g.Parents,
+		ChargedTo:        g.ChargedTo,
+	}
+	if g.ancestor != "" {
+		claims.Ancestor = k.ancestors.Seal(g.ancestor)
+	}
+	text, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.tokenKeys[0])
 	if err != nil {
 		return "", fmt.Errorf("mint token: %w", err)
 	}
-	if len(token) > maxTokenBytes {
-		return "", fmt.Errorf("mint token: longer than %d bytes", maxTokenBytes)
+	if len(text) > token.MaxBytes {
+		return "", fmt.Errorf("mint token: longer than %d bytes", token.MaxBytes)
 	}
-	return token, nil
+	return text, nil
 }
 
-// Verify returns the grant of a token that one of the secrets signed and that
-// has not expired.
-func (k *Keys) Verify(token string) (*Grant, error) {
-	if token == "" {
+// Verify returns the grant of a token that has not expired, and that one of the secrets signed.
+// After [Keys.Trust] it must instead be the issuer's, or be narrowed from one of those.
+func (k *Keys) Verify(text string) (*Grant, error) {
+	if text == "" {
 		return nil, ErrNoToken
 	}
-	if len(token) > maxTokenBytes {
-		return nil, fmt.Errorf("%w: longer than %d bytes", ErrInvalid, maxTokenBytes)
+	if len(text) > token.MaxBytes {
+		return nil, fmt.Errorf("%w: longer than %d bytes", ErrInvalid, token.MaxBytes)
 	}
-	grant, ok := k.verified.get(token)
+	trusted := k.trusted.Load()
+	grant, ok := trusted.verified.get(text)
 	if !ok {
 		var err error
-		if grant, err = k.parse(token); err != nil {
-			return nil, err
+		if grant, err = k.parse(text, trusted.issuer); errors.Is(err, jwt.ErrTokenExpired) {
+			return nil, ErrExpired
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		k.verified.put(token, grant)
+		trusted.verified.put(text, grant)
 	}
 	if !k.Now().Before(grant.Expires) {
 		return nil, ErrExpired
@@ -107,22 +84,18 @@ func (k *Keys) Verify(token string) (*Grant, error) {
 	return grant, nil
 }
 
-func (k *Keys) parse(token string) (*Grant, error) {
-	var c claims
-	_, err := jwt.ParseWithClaims(token, &c, k.keySet,
-		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+func (k *Keys) parse(text string, issuer *Issuer) (*Grant, error) {
+	var c token.Claims
+	parsed, err := jwt.ParseWithClaims(text, &c, func(t *jwt.Token) (any, error) { return k.keySet(t, issuer), nil },
 		jwt.WithExpirationRequired(),
 		jwt.WithStrictDecoding(),
 		jwt.WithTimeFunc(k.Now),
 	)
-	if errors.Is(err, jwt.ErrTokenExpired) {
-		return nil, ErrExpired
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, err
 	}
 	grant := &Grant{
-		ID:          cmp.Or(c.ID, impliedID(token)),
+		ID:          cmp.Or(c.ID, impliedID(text)),
 		Subject:     c.Subject,
 		Agent:       c.Agent,
 		Repos:       c.Repos,
@@ -131,34 +104,55 @@ func (k *Keys) parse(token string) (*Grant, error) {
 		View:        c.View,
 		Expires:     c.ExpiresAt.Time,
 		Parents:     c.Parents,
+		ChargedTo:   c.ChargedTo,
 	}
-	if err := grant.check(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	switch err := grant.check(); {
+	case err != nil:
+		return nil, err
+	case parsed.Method != jwt.SigningMethodHS256:
+		grant.ancestor = text
+		return grant, issuer.check(&c, k.Now())
+	case issuer == nil && c.Ancestor == "":
+		return grant, nil
 	}
-	return grant, nil
+	// The ancestor is shorter than this token, so the recursion ends.
+	sealed, err := k.ancestors.Open(c.Ancestor)
+	if err != nil {
+		return nil, errors.New("this cluster takes only its issuer's tokens, and those narrowed from them")
+	}
+	ancestor, err := k.parse(sealed, issuer)
+	if err != nil {
+		return nil, err
+	}
+	return within(ancestor, grant)
 }
 
 // IDOf returns a token's id without checking the token, in order to revoke it.
 // It reports false for text that is not in the form of one.
-func IDOf(token string) (string, bool) {
-	var c claims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &c); err != nil {
+func IDOf(text string) (string, bool) {
+	var c token.Claims
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &c); err != nil {
 		return "", false
 	}
-	return cmp.Or(c.ID, impliedID(token)), true
+	return cmp.Or(c.ID, impliedID(text)), true
 }
 
-func (k *Keys) keySet(*jwt.Token) (any, error) {
-	var set jwt.VerificationKeySet
-	for _, key := range k.tokenKeys {
-		set.Keys = append(set.Keys, key)
+// keySet returns only keys that are meant for the token's algorithm. With none, the token is invalid.
+func (k *Keys) keySet(t *jwt.Token, issuer *Issuer) (set jwt.VerificationKeySet) {
+	switch {
+	case t.Method == jwt.SigningMethodHS256:
+		for _, key := range k.tokenKeys {
+			set.Keys = append(set.Keys, key)
+		}
+	case issuer != nil:
+		set = issuer.keySet(t)
 	}
-	return set, nil
+	return set
 }
 
 // impliedID names a token that was minted without an id. It hashes the signed
 // part only, since the holder can encode the signature in another way.
-func impliedID(token string) string {
-	sum := sha256.Sum256([]byte(token[:strings.LastIndexByte(token, '.')]))
+func impliedID(text string) string {
+	sum := sha256.Sum256([]byte(text[:strings.LastIndexByte(text, '.')]))
 	return hex.EncodeToString(sum[:16])
 }

@@ -111,7 +111,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 		"misspelled limit":      sign(hs256, key, "ref_prefix", []string{"refs/heads/x"}),
 		"star in the middle":    sign(hs256, key, "repos", []string{"*/web"}),
 		"not yet valid":         sign(hs256, key, "nbf", noon.Unix()+1),
-		"too long":              sign(hs256, key, "view", strings.Repeat("x", maxTokenBytes)),
+		"too long":              sign(hs256, key, "view", strings.Repeat("x", 4096)),
 	} {
 		if _, err := keys.Verify(token); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v", name, err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -17,7 +16,7 @@ import (
 // the bucket. Set KEDGE_TEST_BUCKET to the URL of a bucket in another process
 // to keep the store's CPU out of the figures.
 func benchmark(b *testing.B, size int, op func(s bucket.Bucket, info bucket.Info) error) {
-	url := os.Getenv("KEDGE_TEST_BUCKET")
+	url := buckettest.Given(b)
 	if url == "" {
 		url, _ = buckettest.StartStandin(b)
 	}

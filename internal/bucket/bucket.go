@@ -1,6 +1,6 @@
 // Package bucket is all that Kedge uses of object storage: one narrow interface, [Bucket],
 // its S3 client, and links, which name immutable bytes by hash. A [Monitor] wraps a Bucket
-// to detect outages.
+// to detect outages, and to send overdue calls again (hedge.go).
 package bucket
 
 import (
@@ -50,14 +50,15 @@ type Bucket interface {
 	// returns ErrUnchanged. With known Absent the read is unconditional.
 	Get(ctx context.Context, key string, known Version) ([]byte, Info, error)
 
-	// ReadAt fills dst from the object, starting at offset.
+	// ReadAt fills dst from the object, starting at offset. If the object is too short
+	// for that, it fails with [ErrMismatch].
 	ReadAt(ctx context.Context, key string, dst []byte, offset int64) error
 
 	// Put stores size bytes under key, in parallel parts if there are many.
 	Put(ctx context.Context, key string, body io.ReaderAt, size int64) error
 
 	// Swap replaces the object if it has the version old, or creates it if old
-	// is Absent. It sends one request and never repeats it. After any error
+	// is Absent. It never repeats a request that may have landed. After any error
 	// other than ErrConflict the outcome is unknown: the write may have
 	// landed, and may yet.
 	Swap(ctx context.Context, key string, old Version, body []byte) (Version, error)
@@ -72,6 +73,7 @@ type Bucket interface {
 	// Uploads lists the unfinished multipart uploads under prefix.
 	Uploads(ctx context.Context, prefix string) ([]Upload, error)
 
-	// Abort discards an unfinished upload.
+	// Abort discards an unfinished upload. If that was being completed, or a store lists it
+	// though it has been, the object may lose its bytes.
 	Abort(ctx context.Context, upload Upload) error
 }

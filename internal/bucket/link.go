@@ -11,9 +11,16 @@ import (
 	"strconv"
 )
 
-// ChunkBytes is the unit in which linked bytes are hashed, so it is also the
-// unit in which they are downloaded, checked, resumed and passed between peers.
-const ChunkBytes = 8 << 20
+// Linked bytes are hashed in chunks, which are therefore the least that can be read and checked.
+// A link's chunks have one of three sizes, and the number of its sums tells which.
+const (
+	// ChunkBytes keeps a link short. It is for what is read whole.
+	ChunkBytes = 8 << 20
+	// StripeBytes is for what many servers read whole at once, and so share the reading of.
+	StripeBytes = 4 * BlockBytes
+	// BlockBytes is for what is read in parts.
+	BlockBytes = 256 << 10
+)
 
 // ErrMismatch means that bytes are not the ones that their link names.
 var ErrMismatch = errors.New("bytes do not match their checksum")
@@ -39,12 +46,12 @@ func NewLink(key string, data []byte) Link {
 	return link
 }
 
-// LinkOf is NewLink for bytes that have to be read.
-func LinkOf(key string, body io.ReaderAt, size int64) (Link, error) {
-	link := Link{Key: key, Size: size}
-	for start := int64(0); start < size; start += ChunkBytes {
-		hash := sha256.New()
-		if _, err := io.Copy(hash, io.NewSectionReader(body, start, min(ChunkBytes, size-start))); err != nil {
+// LinkOf is NewLink for bytes that have to be read, in chunks of one of those sizes.
+func LinkOf(key string, body io.ReaderAt, size, chunkBytes int64) (Link, error) {
+	link, hash, buffer := Link{Key: key, Size: size}, sha256.New(), make([]byte, min(size, BlockBytes/8))
+	for start := int64(0); start < size; start += chunkBytes {
+		hash.Reset()
+		if _, err := io.CopyBuffer(hash, io.NewSectionReader(body, start, min(chunkBytes, size-start)), buffer); err != nil {
 			return Link{}, err
 		}
 		link.Sums = append(link.Sums, Sum(hash.Sum(nil)))
@@ -57,7 +64,24 @@ func (l Link) IsZero() bool { return l.Key == "" }
 
 // Valid reports whether l has one sum for each of its chunks.
 func (l Link) Valid() bool {
-	return l.Key != "" && l.Offset >= 0 && l.Size > 0 && int64(len(l.Sums)) == (l.Size-1)/ChunkBytes+1
+	return l.Key != "" && l.Offset >= 0 && l.Size > 0 && l.Offset+l.Size > 0 && int64(len(l.Sums)) == (l.Size-1)/l.ChunkBytes()+1
+}
+
+// ChunkBytes returns the size of all but the last of l's chunks.
+func (l Link) ChunkBytes() int64 {
+	for _, size := range [...]int64{BlockBytes, StripeBytes} {
+		if int64(len(l.Sums)) == (l.Size-1)/size+1 {
+			return size
+		}
+	}
+	return ChunkBytes
+}
+
+// Slice returns the link to the chunks from first up to end.
+func (l Link) Slice(first, end int) Link {
+	from, _ := l.Chunk(first)
+	_, to := l.Chunk(end - 1)
+	return Link{Key: l.Key, Offset: l.Offset + from, Size: to - from, Sums: l.Sums[first:end]}
 }
 
 // Name tells l from every other link, since keys are never used twice.
@@ -70,8 +94,8 @@ func (l Link) Name() string {
 
 // Chunk returns where chunk i starts and ends within the linked bytes.
 func (l Link) Chunk(i int) (start, end int64) {
-	start = int64(i) * ChunkBytes
-	return start, min(start+ChunkBytes, l.Size)
+	size := l.ChunkBytes()
+	return int64(i) * size, min(int64(i+1)*size, l.Size)
 }
 
 // CheckChunk returns ErrMismatch unless data is chunk i.
@@ -80,6 +104,15 @@ func (l Link) CheckChunk(i int, data []byte) error {
 		return fmt.Errorf("%s, chunk %d: %w", l.Name(), i, ErrMismatch)
 	}
 	return nil
+}
+
+// Check returns ErrMismatch unless data, which has the link's size, is the linked bytes.
+func (l Link) Check(data []byte) (err error) {
+	for i := 0; i < len(l.Sums) && err == nil; i++ {
+		start, end := l.Chunk(i)
+		err = l.CheckChunk(i, data[start:end])
+	}
+	return err
 }
 
 // Write stores data under key and returns its link.

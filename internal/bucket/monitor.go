@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 // A Monitor counts time in ticks, so a pause of the process is not taken for
@@ -22,6 +24,11 @@ const (
 	// the 9 s still ends within 15 s.
 	graceTicks = 4
 
+	// A server that has made steadySwaps swaps finds it odd to hear nothing for as long as silentSwaps take, or minSilence.
+	steadySwaps = 64
+	silentSwaps = 6
+	minSilence  = 180 * time.Millisecond
+
 	pingTimeout = graceTicks * tick
 	pingKey     = probePrefix + "ping" // never written
 )
@@ -36,7 +43,7 @@ var ErrUnavailable = errors.New("storage is unreachable")
 // only pings are sent until one is answered. An idle Monitor has no timer and
 // sends nothing.
 type Monitor struct {
-	inner Bucket
+	inner *hedger
 
 	mu    sync.Mutex
 	waits map[*wait]struct{}
@@ -46,6 +53,8 @@ type Monitor struct {
 	ticking                bool
 	// answered is when storage last answered, or zero if a call has failed since.
 	answered time.Time
+	// lastAnswer is the same, whatever has failed since.
+	lastAnswer time.Time
 	// recovered is nil unless storage is down. The next answer closes it.
 	recovered chan struct{}
 	// pings is nil unless a ping has been sent for the present waits.
@@ -66,7 +75,7 @@ func Monitored(b Bucket) *Monitor {
 	if m, ok := b.(*Monitor); ok {
 		return m
 	}
-	return &Monitor{inner: b, waits: map[*wait]struct{}{}}
+	return &Monitor{inner: newHedger(b), waits: map[*wait]struct{}{}}
 }
 
 type monitorKey struct{}
@@ -79,8 +88,9 @@ func (m *Monitor) Watch(ctx context.Context) (_ context.Context, done func()) {
 }
 
 // Wait returns a context for a wait that depends on storage. It ends, with the
-// cause [ErrUnavailable], if storage is down.
+// cause [ErrUnavailable], if storage is down. The request gives its processor back.
 func (m *Monitor) Wait(ctx context.Context) (_ context.Context, done func()) {
+	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithCancelCause(ctx)
 	remove := m.add(&wait{cancel: cancel})
 	return ctx, func() {
@@ -178,6 +188,7 @@ func (m *Monitor) note(err error) {
 	switch {
 	case isAnswer(err):
 		m.answered = time.Now()
+		m.lastAnswer = m.answered
 		m.forgetSilenceLocked()
 	case !errors.Is(err, context.Canceled): // A caller that leaves says nothing of the store.
 		m.answered = time.Time{}
@@ -186,7 +197,8 @@ func (m *Monitor) note(err error) {
 
 // isAnswer reports whether err is what a working store may say.
 func isAnswer(err error) bool {
-	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)
+	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) ||
+		errors.Is(err, ErrMismatch)
 }
 
 // Ready returns nil if storage is answering. It sends a request of its own
@@ -208,6 +220,42 @@ func (m *Monitor) LastCallFailed() bool {
 	return m.answered.IsZero()
 }
 
+// Twins returns how many calls have been sent a second time. See [Hedge].
+func (m *Monitor) Twins() int64 { return m.inner.twins.Load() }
+
+// AfterSilence calls f if, before stop is called, storage answers nothing at all for many times as long as
+// a swap takes. It is for a caller who is waiting for writes. A server that has made few swaps cannot tell, and never calls f.
+func (m *Monitor) AfterSilence(f func()) (stop func()) {
+	usual, _, known := m.inner.swaps.times(steadySwaps)
+	if !known {
+		return func() {}
+	}
+	var (
+		limit   = max(minSilence, silentSwaps*usual)
+		timer   *time.Timer
+		stopped bool
+	)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	timer = time.AfterFunc(limit, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		switch left := limit - time.Since(m.lastAnswer); {
+		case stopped:
+		case left > 0:
+			timer.Reset(left)
+		default:
+			go f()
+		}
+	})
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		stopped = true
+		timer.Stop()
+	}
+}
+
 // call makes one call of the inner Bucket, unless storage is down and stays so.
 func (m *Monitor) call(ctx context.Context, send func(context.Context) error) error {
 	ctx, done := m.Wait(ctx)
@@ -222,7 +270,12 @@ func (m *Monitor) call(ctx context.Context, send func(context.Context) error) er
 			return context.Cause(ctx)
 		}
 	}
-	err := send(context.WithValue(ctx, progressKey{}, m))
+	leave, err := cost.Of(ctx).UseBucket(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	err = send(context.WithValue(ctx, progressKey{}, m))
 	cutOff := errors.Is(context.Cause(ctx), ErrUnavailable) && !isAnswer(err)
 	if cutOff && !errors.Is(err, ErrUnavailable) {
 		err = ErrUnavailable

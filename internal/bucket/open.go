@@ -92,6 +92,11 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	return b, nil
 }
 
+// Address says where the bucket is, also if the environment has chosen the endpoint.
+func (b *S3) Address() string {
+	return aws.ToString(b.client.Options().BaseEndpoint) + "/" + b.name + "/" + b.prefix
+}
+
 // credentialVariables each show that the environment has AWS credentials.
 var credentialVariables = []string{
 	"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE",

@@ -52,6 +52,7 @@ type probe struct {
 	bucket  Bucket
 	key     string
 	version Version // the latest that was read
+	stale   Version // the one before
 }
 
 // A racer is one of the racing writes, and what came of it.
@@ -133,7 +134,7 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 		}
 	}
 	if err == nil {
-		p.version = info.Version
+		p.stale, p.version = p.version, info.Version
 	}
 	return winner != nil, nil
 }
@@ -142,6 +143,9 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 func (p *probe) checkAtRest(ctx context.Context) error {
 	if _, err := p.bucket.Swap(ctx, p.key, Absent, []byte(rand.Text())); err == nil {
 		return fmt.Errorf("%w: an object was created twice", ErrUnsafe)
+	}
+	if _, err := p.bucket.Swap(ctx, p.key, p.stale, []byte(rand.Text())); err == nil {
+		return fmt.Errorf("%w: a swap of a stale version won", ErrUnsafe)
 	}
 	_, _, err := p.bucket.Get(ctx, p.key, p.version)
 	switch {

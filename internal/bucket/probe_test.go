@@ -70,7 +70,6 @@ func TestProbeCatchesRacyVersity(t *testing.T) {
 		t.Skip("KEDGE_TEST_RACY_VERSITY is not set")
 	}
 	b := buckettest.Open(t, buckettest.StartVersityProgram(t, program), buckettest.Name)
-	checkSwap(t, b)
 	wantError(t, bucket.Probe(t.Context(), b), bucket.ErrUnsafe)
 }
 

@@ -24,6 +24,8 @@ const (
 	emptySHA256   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
 
+var errTooShort = fmt.Errorf("%w: the object is too short", ErrMismatch)
+
 // A reader sends GETs with the SDK's endpoint, credentials and signer, but not
 // through its middleware, which is built anew for each call and costs more
 // than the request itself. Every Git request waits for such a GET.
@@ -86,8 +88,11 @@ func readFailure(resp *http.Response) error {
 	var api smithy.GenericAPIError
 	// A proxy may answer with anything. The status is then all there is to go on.
 	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&api)
-	if api.Code == "NoSuchKey" {
+	switch api.Code {
+	case "NoSuchKey":
 		return finalError{ErrNotFound}
+	case "InvalidRange":
+		return finalError{errTooShort}
 	}
 	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: resp}, Err: &api}
 }
@@ -128,6 +133,10 @@ func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) e
 		}
 		defer resp.Body.Close()
 		if got := resp.Header.Get("Content-Range"); !strings.HasPrefix(got, "bytes "+span+"/") {
+			var first, last, size int64
+			if _, err := fmt.Sscanf(got, "bytes %d-%d/%d", &first, &last, &size); err == nil && size < offset+int64(len(dst)) {
+				return finalError{errTooShort}
+			}
 			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
 		}
 		_, err = io.ReadFull(resp.Body, dst)

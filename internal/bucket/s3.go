@@ -3,10 +3,12 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -23,6 +25,8 @@ type S3 struct {
 	client    *s3.Client
 	reader    *reader
 	transport transport
+	// These say which form of If-Match the store has been seen to need. See [S3.Swap].
+	quotedTags, bareTags atomic.Bool
 }
 
 var _ Bucket = (*S3)(nil)
@@ -38,25 +42,52 @@ func describe(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}
+	if codeOf(err) == "QuotaExceeded" || statusOf(err) == http.StatusInsufficientStorage {
+		err = fmt.Errorf("%w: %w", ErrNoWrites, err)
+	}
 	return fmt.Errorf("%s %s: %w", verb, key, err)
 }
 
 // Swap implements Bucket. Only ctx limits how long it waits.
+//
+// Some stores, such as Ceph, match an ETag only without its quotes. So until a store has
+// taken one with them, a refusal is followed by a read. If the refused version is
+// current, the quotes are left out from then on. The first swaps of [Probe] settle this.
 func (b *S3) Swap(ctx context.Context, key string, old Version, body []byte) (Version, error) {
+	bare := b.bareTags.Load()
+	version, err := b.putIf(ctx, key, old, body, bare)
+	switch {
+	case old == Absent || bare:
+	case err == nil:
+		b.quotedTags.Store(true)
+	case statusOf(err) == http.StatusPreconditionFailed && !b.quotedTags.Load():
+		if _, _, errRead := b.Get(ctx, key, old); errors.Is(errRead, ErrUnchanged) {
+			b.bareTags.Store(true)
+			version, err = b.putIf(ctx, key, old, body, true)
+		}
+	}
+	if status := statusOf(err); status == http.StatusPreconditionFailed || status == http.StatusConflict || codeOf(err) == "NoSuchKey" {
+		err = ErrConflict
+	}
+	return version, describe("swap", key, err)
+}
+
+func (b *S3) putIf(ctx context.Context, key string, old Version, body []byte, bare bool) (Version, error) {
 	in := &s3.PutObjectInput{Bucket: &b.name, Key: b.fullKey(key), Body: bytes.NewReader(body)}
-	if old == Absent {
+	switch {
+	case old == Absent:
 		in.IfNoneMatch = new("*")
-	} else {
+	case bare:
+		in.IfMatch = new(strings.Trim(string(old), `"`))
+	default:
 		in.IfMatch = new(string(old))
 	}
 	out, err := b.client.PutObject(ctx, in)
-	switch status := statusOf(err); {
-	case status == http.StatusPreconditionFailed, status == http.StatusConflict, codeOf(err) == "NoSuchKey":
-		return Absent, describe("swap", key, ErrConflict)
+	switch {
 	case err != nil:
-		return Absent, describe("swap", key, err)
+		return Absent, err
 	case aws.ToString(out.ETag) == "":
-		return Absent, fmt.Errorf("swap %s: reply has no version", key)
+		return Absent, errors.New("reply has no version")
 	}
 	return Version(*out.ETag), nil
 }

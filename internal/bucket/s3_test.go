@@ -174,3 +174,63 @@ func TestOpenRefusesBadURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestNoAbortFollowsACompletion(t *testing.T) {
+	t.Parallel()
+	b, store := startFaulty(t, control.Fault{Kind: control.Hold, Ops: []control.Op{control.Complete}})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		if _, err := store.AwaitFault(ctx, 1, 1); err != nil {
+			t.Error(err)
+		}
+	}()
+	wantError(t, b.Put(ctx, "k", bytes.NewReader(make([]byte, bucket.PartBytes+1)), bucket.PartBytes+1), context.Canceled)
+	wantRequests(t, store, control.Abort, 0)
+}
+
+// A store might take a tag without quotes for no condition at all.
+func TestStaleVersionIsNeverSentWithoutQuotes(t *testing.T) {
+	b, store := startFaulty(t)
+	put(t, b, "k", nil)
+	_, err := b.Swap(t.Context(), "k", `"stale"`, nil)
+	wantError(t, err, bucket.ErrConflict)
+	wantRequests(t, store, control.Swap, 1)
+}
+
+func TestTagsFormIsLearnedOnce(t *testing.T) {
+	b, store := startFaulty(t, control.Fault{Kind: control.BareTags})
+	version := bucket.Absent
+	for range 4 {
+		var err error
+		version, err = b.Swap(t.Context(), "k", version, randomBytes(8))
+		must(t, err)
+	}
+	wantRequests(t, store, control.Swap, 5)
+	wantRequests(t, store, control.Get, 1)
+	must(t, bucket.Probe(t.Context(), b))
+}
+
+// Nothing tells this error from one that came after the write.
+func TestErrorForALostRaceIsNoConflict(t *testing.T) {
+	b, _ := startFaulty(t, control.Fault{Kind: control.LoserError})
+	must(t, bucket.Probe(t.Context(), b))
+	put(t, b, "k", nil)
+	if _, err := b.Swap(t.Context(), "k", bucket.Absent, nil); err == nil || errors.Is(err, bucket.ErrConflict) {
+		t.Errorf("want an unknown outcome, got %v", err)
+	}
+}
+
+// This is why a sweep looks for the object before it aborts an upload.
+func TestAbortCanDestroyAnObject(t *testing.T) {
+	t.Parallel()
+	b, _ := startFaulty(t, control.Fault{Kind: control.KeepUpload})
+	put(t, b, "k", make([]byte, bucket.PartBytes+1))
+	uploads, err := b.Uploads(t.Context(), "")
+	if err != nil || len(uploads) != 1 {
+		t.Fatalf("want the completed upload listed, got %v, %v", uploads, err)
+	}
+	must(t, b.ReadAt(t.Context(), "k", make([]byte, 1), 0))
+	must(t, b.Abort(t.Context(), uploads[0]))
+	wantError(t, b.ReadAt(t.Context(), "k", make([]byte, 1), 0), bucket.ErrNotFound)
+}

@@ -91,13 +91,13 @@ func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size in
 	}
 	parts, err := b.sendParts(ctx, upload, body, size)
 	if err == nil {
-		err = b.complete(ctx, upload, parts)
+		// No abort may follow this, even if it fails. It may yet land, and Ceph would then
+		// keep an object whose parts are gone.
+		return b.complete(ctx, upload, parts)
 	}
-	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-		defer cancel()
-		_ = b.Abort(ctx, upload) // if this fails too, Uploads finds what is left
-	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	_ = b.Abort(ctx, upload) // if this fails too, Uploads finds what is left
 	return err
 }
 

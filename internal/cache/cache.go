@@ -1,32 +1,33 @@
-// Package cache keeps linked bytes on a local disk and maps them into memory. Start
-// reading at [Cache.Get].
+// Package cache keeps blocks of stored files on a local disk. It reads nothing from anywhere else:
+// package blocks fills it. Start reading at [File].
 //
-// The disk is disposable. Nothing is synced and there is no record of what is complete: a
-// file found on disk is only a source of chunks, each of which is used if it matches the
-// link and fetched if it does not. That one rule resumes a download after a failure or a
-// kill, reuses the files of an earlier run, and repairs a corrupt file.
+// Each stored file is one sparse local file, mapped into memory, with whichever of its blocks have been
+// put there. When the limit is reached, blocks are evicted one by one (tier.go). What the disk
+// refuses goes to a small tier in memory, so a full or broken disk only costs time.
 //
-// Files are reference-counted, and are removed with their last reference. An unused file,
-// such as an unfinished download or one from an earlier run, stays until its space is
-// needed or Prune is called. An idle cache runs no goroutine.
+// The disk is disposable. Nothing is synced and there is no record of what is there: a block that an earlier
+// run left is used if it matches its hash, or the CRC of bytes that did (checksums.go). An idle cache runs no goroutine.
 package cache
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"maps"
 	"math"
-	"runtime/debug"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/bucket"
 )
 
+// defaultMemoryBytes is the size of the tier in memory, unless [Cache.Share] says otherwise.
+const defaultMemoryBytes = 128 << 20
+
 var (
-	// ErrFull means that a file fits neither the limit nor the disk, even with
-	// the unused files removed.
+	// ErrFull means that there is no room for a block, even with all others evicted that may be.
 	ErrFull = errors.New("cache is full")
 	// ErrClosed means that Close has been called.
 	ErrClosed = errors.New("cache is closed")
@@ -34,25 +35,24 @@ var (
 
 // A Cache is a folder of files. It is safe for concurrent use.
 type Cache struct {
-	folder     *folder
-	limitBytes int64
-	budget     budget
-	filling    sync.WaitGroup
-	closing    context.Context
-	close      context.CancelCauseFunc
+	folder       *folder
+	checksums    checksums
+	disk, memory tier
+	// now counts the calls of Tick.
+	now    atomic.Uint32
+	closed atomic.Bool
+	// heldBytes is the blocks that [File.Hold] keeps.
+	heldBytes atomic.Int64
 
-	// evicting makes one who needs room wait for removals that are under way.
-	evicting sync.Mutex
-
-	// mu is never held across a system call.
-	mu sync.Mutex
-	// No name is in both files and unused.
+	// mu is never held across a system call. A File's lock comes before it.
+	mu        sync.Mutex
 	files     map[name]*File
-	unused    map[name]*space
-	usedBytes int64
+	leftovers map[name]leftover
+	// heirs are the files that have taken a leftover, which they may not have opened yet.
+	heirs map[*File]bool
 }
 
-// Open takes sole use of dir, creating it if need be. Its files will total at
+// Open takes sole use of dir, creating it if need be. Its files will take at
 // most limitBytes, temporary ones aside. Zero means no limit.
 func Open(dir string, limitBytes int64) (*Cache, error) {
 	if limitBytes == 0 {
@@ -62,32 +62,44 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open cache: %w", err)
 	}
-	c := &Cache{folder: folder, limitBytes: limitBytes, files: map[name]*File{}, unused: map[name]*space{}}
-	c.closing, c.close = context.WithCancelCause(context.Background())
-	for _, s := range found {
-		c.usedBytes += s.sizeBytes
-		c.addUnusedLocked(s)
+	c := &Cache{folder: folder, files: map[name]*File{}, heirs: map[*File]bool{}}
+	c.checksums.path = filepath.Join(folder.filesDir, checksumsFile)
+	c.checksums.slots = uint64(min(limitBytes/bytesPerSlot+1, maxSlots))
+	c.disk.limitBytes = limitBytes
+	for _, l := range found {
+		c.disk.add(l.usedBytes)
 	}
-	c.evict(0)
+	c.fileLeftoversLocked(found)
+	c.tidy()
+	c.Share(defaultMemoryBytes, func() int64 { return 0 })
 	return c, nil
 }
 
-// Close stops downloads and gives up the folder, leaving every file in it for
-// the next run. Files stay mapped until they are released.
+// Share keeps the cache to its part of a server, and must come before any other use. OthersBytes
+// returns how much of the limit on the disk is for other files just now.
+func (c *Cache) Share(memoryBytes int64, othersBytes func() int64) {
+	c.memory.limitBytes = memoryBytes
+	c.disk.othersBytes = othersBytes
+	c.reserveDisk(0)
+}
+
+// Close gives up the folder, leaving every file in it for the next run. Files
+// stay mapped until they are released.
 func (c *Cache) Close() error {
-	c.mu.Lock()
-	c.close(ErrClosed)
-	c.mu.Unlock()
-	c.filling.Wait()
+	c.closed.Store(true)
+	c.expire(math.MaxUint32)
+	c.checksums.tick(checksumTicks)
 	return c.folder.close()
 }
 
-// Usage returns the bytes on disk, counting a download as if it were complete.
-func (c *Cache) Usage() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.usedBytes
-}
+// Usage returns the bytes on disk.
+func (c *Cache) Usage() int64 { return c.disk.used() }
+
+// PinnedUsage returns those of them that cannot be evicted.
+func (c *Cache) PinnedUsage() int64 { return c.disk.pinned() }
+
+// Room returns the most that blocks may take on the disk just now.
+func (c *Cache) Room() int64 { return c.disk.roomBytes() }
 
 // TempDir returns a folder for scratch files, which Open empties. Call it for each
 // use: it restores a folder that was wiped.
@@ -96,61 +108,108 @@ func (c *Cache) TempDir() string {
 	return c.folder.tempDir
 }
 
-// Chunk returns chunk i of the link with the given key and offset, for a peer,
-// who must check it. If the file is being downloaded, Chunk waits for that
-// chunk; it never starts or prolongs a download. Data is valid until release.
-func (c *Cache) Chunk(ctx context.Context, key string, offset int64, i int) (data []byte, release func(), ok bool) {
+// File returns the file for some linked bytes, which are cut into blocks of blockBytes. It
+// does no I/O, and needs no sums. The caller must Release it.
+func (c *Cache) File(link bucket.Link, blockBytes int64) (*File, error) {
+	n := nameOf(link.Key, link.Offset)
 	c.mu.Lock()
-	f := c.files[nameOf(key, offset)]
-	if f == nil || i < 0 || i >= len(f.chunkReady) {
-		c.mu.Unlock()
-		return nil, nil, false
-	}
-	f.refs++
-	c.mu.Unlock()
-
-	select {
-	case <-f.chunkReady[i]:
-	case <-f.filled:
-	case <-ctx.Done():
-	}
-	start, end := f.link.Chunk(i)
-	if !isClosed(f.chunkReady[i]) || !isBacked(f.data[end-1:end]) {
-		f.Release()
-		return nil, nil, false
-	}
-	return f.data[start:end:end], f.Release, true
-}
-
-// isBacked reports whether mapped bytes can be read. Past the end of a file that
-// has been cut short they cannot, and trying would end the process.
-func isBacked(data []byte) bool {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }()
-	crc32.ChecksumIEEE(data)
-	return true
-}
-
-// findLocked returns the file that stands for link, or nil.
-func (c *Cache) findLocked(link bucket.Link) (*File, error) {
-	if err := context.Cause(c.closing); err != nil {
-		return nil, err
-	}
-	if !link.Valid() {
-		return nil, fmt.Errorf("malformed link to %q", link.Key)
-	}
-	f := c.files[nameOf(link.Key, link.Offset)]
-	if f != nil && (f.link.Size != link.Size || !slices.Equal(f.link.Sums, link.Sums)) {
+	defer c.mu.Unlock()
+	f := c.files[n]
+	switch {
+	case c.closed.Load():
+		return nil, ErrClosed
+	case f == nil:
+		f = &File{cache: c, name: n, key: link.Key, size: link.Size, blockBytes: blockBytes, leftover: c.leftovers[n]}
+		if f.leftover.path != "" {
+			f.inherited = true
+			c.heirs[f] = true
+		}
+		f.blocks = make([]block, (link.Size-1)/blockBytes+1)
+		delete(c.leftovers, n)
+		c.files[n] = f
+	case f.size != link.Size || f.blockBytes != blockBytes:
 		return nil, fmt.Errorf("two links to %s: %w", link.Name(), bucket.ErrMismatch)
 	}
+	f.refs++
 	return f, nil
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
+// Tick tells the cache that about a second has passed.
+func (c *Cache) Tick() {
+	c.expire(c.now.Add(1))
+	c.checksums.tick(1)
+	c.reserveDisk(0) // Other files may have grown.
+}
+
+// expire drops the references that [File.Linger] took.
+func (c *Cache) expire(now uint32) {
+	c.mu.Lock()
+	expired := slices.DeleteFunc(slices.Collect(maps.Values(c.files)), func(f *File) bool { return f.lingers == 0 || f.lingers > now })
+	for _, f := range expired {
+		f.lingers = 0
+	}
+	c.mu.Unlock()
+	for _, f := range expired {
+		f.Release()
+	}
+}
+
+// reserveDisk takes room on the disk, from an earlier run's files before this run's.
+func (c *Cache) reserveDisk(bytes int64) bool {
+	for !c.disk.fits(bytes) && (c.removeLeftover() || c.openHeir()) {
+	}
+	return c.disk.reserve(bytes)
+}
+
+// openHeir reports whether there was one. Nothing can be evicted from it until it is open.
+func (c *Cache) openHeir() bool {
+	var f *File
+	c.mu.Lock()
+	for f = range c.heirs {
+		delete(c.heirs, f)
+		f.refs++
+		break
+	}
+	c.mu.Unlock()
+	if f != nil {
+		f.takeOver()
+		f.Release()
+	}
+	return f != nil
+}
+
+// unlink removes a file of this run. If the disk refuses, Prune tries again.
+func (c *Cache) unlink(path string) {
+	if c.closed.Load() {
+		return
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.leftovers[name(path)] = leftover{path: path}
+	}
+}
+
+// Prune removes the files of an earlier run that this one has not used.
+func (c *Cache) Prune() {
+	for c.removeLeftover() {
+	}
+}
+
+func (c *Cache) removeLeftover() bool {
+	var l leftover
+	c.mu.Lock()
+	for n := range c.leftovers {
+		l = c.leftovers[n]
+		delete(c.leftovers, n)
+		break
+	}
+	c.mu.Unlock()
+	if l.path == "" || c.closed.Load() {
 		return false
 	}
+	_ = os.Remove(l.path) // If the disk refuses, the next run tries again.
+	c.disk.add(-l.usedBytes)
+	c.tidy()
+	return true
 }

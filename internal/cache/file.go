@@ -1,67 +1,408 @@
 package cache
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"io"
+	"hash/crc32"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sync/singleflight"
-
-	"kedge.dev/kedge/internal/bucket"
+	"golang.org/x/sys/unix"
 )
 
-// maxWriteBytes bounds one write. On a virtual machine whose memory has been
-// idle, writing whole chunks takes about twice as long.
-const maxWriteBytes = 256 << 10
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A File is the bytes of one link, mapped read-only.
+// The states of a block.
+const (
+	absent    uint32 = iota
+	unchecked        // an earlier run left it
+	reserved         // an earlier run left it, and it is pinned once it has been checked
+	cached           // it may be evicted, so it is only copied out
+	pinned           // it stays until the file is released, so it can be read in place
+)
+
+// A File is the blocks that are here of some linked bytes. They were right when they were put
+// here, but the disk may have changed them since. So a reader checks what it uses, by
+// checksums of its own or with [File.Intact].
 type File struct {
-	cache *Cache
-	link  bucket.Link
-	name  name
-	space *space
-	// data is set before the first of chunkReady is closed.
-	data       []byte
-	chunkReady []chan struct{}
-	// filled is closed once filling has ended, and err says how.
-	filled chan struct{}
-	err    error
-	// writing lets writers sleep here, rather than spin on the kernel's lock for
-	// the file, which admits one at a time anyway.
-	writing   sync.Mutex
-	repairing singleflight.Group
+	cache            *Cache
+	name             name
+	key              string
+	size, blockBytes int64
+	inherited        bool
 
-	// These are guarded by cache.mu.
-	filling bool
-	refs    int // everyone who may touch data, waiters and the filler included
-	waiters int // callers who want the filling to go on; it never rises from zero
-	abandon context.CancelFunc
+	// These belong to the cache's lock. Lingers, unless zero, is the tick at which one reference ends.
+	refs    int
+	lingers uint32
+
+	// mu is held to change a block, and for reading while one that is not pinned is copied.
+	mu     sync.RWMutex
+	blocks []block
+	// leftover is an earlier run's file, until it is opened.
+	leftover leftover
+	// These are set before any block is on the disk, and then never change.
+	disk   *os.File
+	mapped []byte
+	// trailerBytes follow the blocks on the disk.
+	trailerBytes int64
 }
 
-// Bytes returns the content, which is valid until the caller's Release. It was
-// right when it was written or found, but the disk may have changed it since.
-func (f *File) Bytes() []byte { return f.data }
+type block struct {
+	state atomic.Uint32
+	// memory is the bytes, if the disk refused them.
+	memory atomic.Pointer[[]byte]
+	crc    uint32
+	slot   *slot
+	// holds counts the readers who need it to stay. If its turn to leave comes, it waits outside the queues.
+	holds int
+	// ticksRead counts the ticks in which the block was read, of which lastRead was the last, plus one.
+	ticksRead, lastRead atomic.Uint32
+}
 
-// Copy returns a copy of the content from an offset on, unless the disk fails.
-func (f *File) Copy(offset int64) ([]byte, bool) {
-	if !isBacked(f.data[offset:]) {
-		return nil, false
+func (f *File) start(i int) int64  { return int64(i) * f.blockBytes }
+func (f *File) length(i int) int64 { return min(f.blockBytes, f.size-f.start(i)) }
+
+func (f *File) tierOf(i int) *tier {
+	if f.blocks[i].memory.Load() != nil {
+		return &f.cache.memory
 	}
-	return slices.Clone(f.data[offset:]), true
+	return &f.cache.disk
+}
+
+func (f *File) bytesOf(i int) []byte {
+	if data := f.blocks[i].memory.Load(); data != nil {
+		return *data
+	}
+	return f.mapped[f.start(i):][:f.length(i)]
+}
+
+// Has reports whether block i is here.
+func (f *File) Has(i int) bool { return f.blocks[i].state.Load() >= cached }
+
+// IsPinned reports whether block i is here to stay.
+func (f *File) IsPinned(i int) bool { return f.blocks[i].state.Load() == pinned }
+
+// Copy fills dst from an offset within block i. It fails if that is not here, or the disk fails.
+func (f *File) Copy(dst []byte, i int, offset int64) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	b := &f.blocks[i]
+	if now := f.cache.now.Load() + 1; b.lastRead.Load() != now {
+		b.lastRead.Store(now)
+		b.ticksRead.Add(1)
+	}
+	return f.Has(i) && readable(func() { copy(dst, f.bytesOf(i)[offset:]) })
+}
+
+// Intact reports whether block i is here, and as it was put.
+func (f *File) Intact(i int) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.intactLocked(i)
+}
+
+func (f *File) intactLocked(i int) (intact bool) {
+	return f.Has(i) && readable(func() { intact = crc32.Checksum(f.bytesOf(i), castagnoli) == f.blocks[i].crc }) && intact
+}
+
+// readable runs a read of mapped bytes. Past the end of a file that has been cut short,
+// or on a failing disk, that would otherwise end the process.
+func readable(read func()) bool {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	read()
+	return true
+}
+
+// View returns a range in place, or nil unless all its blocks are pinned. It is valid until Release.
+func (f *File) View(start, end int64) []byte {
+	first, last, inMemory := int(start/f.blockBytes), int((end-1)/f.blockBytes), false
+	for i := first; i <= last; i++ {
+		if !f.IsPinned(i) {
+			return nil
+		}
+		inMemory = inMemory || f.blocks[i].memory.Load() != nil
+	}
+	if !inMemory {
+		return f.mapped[start:end:end]
+	}
+	if first == last {
+		return f.bytesOf(first)[start-f.start(first):][:end-start]
+	}
+	data := make([]byte, end-start)
+	for i := first; i <= last; i++ {
+		from := max(start, f.start(i))
+		readable(func() { copy(data[from-start:], f.bytesOf(i)[from-f.start(i):]) }) // Else the reader finds damage.
+	}
+	return data
+}
+
+// Pin keeps block i here until the file is released. It fails if the block is not here, or
+// with onDisk, not there.
+func (f *File) Pin(i int, onDisk bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b := &f.blocks[i]
+	if !f.Has(i) || (onDisk && b.memory.Load() != nil) {
+		return false
+	}
+	f.pinLocked(i)
+	return true
+}
+
+func (f *File) pinLocked(i int) {
+	if b := &f.blocks[i]; b.state.Swap(pinned) != pinned {
+		f.tierOf(i).withdraw(b.slot, 0, f.length(i))
+		b.slot = nil
+	}
+}
+
+// Hold keeps a range of blocks from eviction, once they are on the disk, until release is called. Readers of
+// one block share its room. Holds may take half of the disk, and beyond that release is nil.
+func (f *File) Hold(first, stop int) (release func()) {
+	f.hold(first, stop, 1)
+	if f.cache.heldBytes.Load() > f.cache.disk.roomBytes()/2 {
+		f.hold(first, stop, -1)
+		return nil
+	}
+	return func() { f.hold(first, stop, -1) }
+}
+
+// AllOnDisk reports whether a range of blocks is there.
+func (f *File) AllOnDisk(first, stop int) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for i := first; i < stop; i++ {
+		if !f.Has(i) || f.blocks[i].memory.Load() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *File) hold(first, stop, change int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := first; i < stop; i++ {
+		b := &f.blocks[i]
+		if b.holds == 0 || b.holds+change == 0 {
+			f.cache.heldBytes.Add(int64(change) * f.length(i))
+		}
+		b.holds += change
+		if b.holds == 0 && b.slot != nil {
+			f.tierOf(i).enter(b.slot)
+		}
+	}
+}
+
+// PutOnDisk stores block i, or writes it again where it is.
+func (f *File) PutOnDisk(i int, data []byte, pin bool) error {
+	c := f.cache
+	if again, err := f.rewrite(i, data, pin); again {
+		return err
+	}
+	if !c.reserveDisk(f.length(i)) {
+		return ErrFull
+	}
+	err := f.put(i, data, pin, &c.disk)
+	if isDiskFull(err) {
+		c.Prune()
+		c.disk.evictOne()
+		err = errors.Join(ErrFull, err)
+	}
+	return err
+}
+
+// PutInMemory is PutOnDisk for when that has failed.
+func (f *File) PutInMemory(i int, data []byte, pin bool) error {
+	if !f.cache.memory.reserve(f.length(i)) {
+		return ErrFull
+	}
+	return f.put(i, data, pin, &f.cache.memory)
+}
+
+// rewrite reports whether block i has its room on the disk already.
+func (f *File) rewrite(i int, data []byte, pin bool) (bool, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.Has(i) || f.blocks[i].memory.Load() != nil {
+		return false, nil
+	}
+	_, err := f.disk.WriteAt(data, f.start(i))
+	if err == nil && pin {
+		f.pinLocked(i)
+	}
+	return true, err
+}
+
+// put takes over room that has been reserved in a tier. A pinned block stays pinned, and
+// its readers never find it absent.
+func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
+	crc := crc32.Checksum(data, castagnoli)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var memory *[]byte
+	if to == &f.cache.memory {
+		if f.IsPinned(i) && f.intactLocked(i) { // Someone else has found room, which cannot be given back.
+			to.add(-f.length(i))
+			return nil
+		}
+		f.dropLocked(i)
+		memory = new(slices.Clone(data))
+	} else if err = f.openLocked(); err == nil {
+		// Through the mapping, a full disk would be a SIGBUS rather than an error.
+		_, err = f.disk.WriteAt(data, f.start(i))
+	}
+	if err != nil {
+		to.add(-f.length(i))
+		return err
+	}
+	b := &f.blocks[i]
+	f.uncountLocked(i)
+	b.memory.Store(memory)
+	b.crc = crc
+	if pin || f.IsPinned(i) || b.state.Load() == reserved {
+		to.withdraw(nil, 0, f.length(i))
+		b.state.Store(pinned)
+	} else {
+		f.enterLocked(i, cached)
+	}
+	return nil
+}
+
+func (f *File) enterLocked(i int, state uint32) {
+	b := &f.blocks[i]
+	b.slot = &slot{file: f, index: i}
+	b.state.Store(state)
+	f.tierOf(i).enter(b.slot)
+}
+
+// uncountLocked gives back the room of a block.
+func (f *File) uncountLocked(i int) {
+	switch b := &f.blocks[i]; b.state.Load() {
+	case absent:
+	case pinned, reserved:
+		f.tierOf(i).withdraw(nil, -f.length(i), -f.length(i))
+	default:
+		f.tierOf(i).withdraw(b.slot, -f.length(i), 0)
+		b.slot = nil
+	}
+}
+
+// Drop forgets block i, unless it is pinned.
+func (f *File) Drop(i int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.dropLocked(i)
+}
+
+func (f *File) evict(s *slot) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if b := &f.blocks[s.index]; b.slot == s && (b.holds == 0 || b.memory.Load() != nil) {
+		f.dropLocked(s.index)
+	}
+}
+
+func (f *File) dropLocked(i int) {
+	b := &f.blocks[i]
+	if b.slot == nil {
+		return
+	}
+	if b.memory.Load() == nil {
+		punchHole(f.disk, f.start(i), f.length(i))
+	}
+	f.uncountLocked(i)
+	b.state.Store(absent)
+	b.memory.Store(nil)
+}
+
+// PutTrailer writes what follows the linked bytes in their stored file, once any block is on the disk.
+// A file with all its blocks is then a copy from which the bucket can be repaired.
+func (f *File) PutTrailer(trailer []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.disk != nil && f.trailerBytes == 0 && f.cache.disk.fits(int64(len(trailer))) {
+		f.trailerBytes = int64(len(trailer))
+		f.cache.disk.add(f.trailerBytes)
+		_, _ = f.disk.WriteAt(trailer, f.size) // Only a repair would miss it.
+	}
+}
+
+// openLocked creates the local file, or takes over an earlier run's, and maps its whole length.
+func (f *File) openLocked() error {
+	if f.disk != nil {
+		return nil
+	}
+	c, left := f.cache, f.leftover
+	if err := c.folder.prepare(); err != nil {
+		return err
+	}
+	path := left.path
+	if path == "" {
+		path = c.folder.newPath(f.name) + c.folder.label(f.key)
+	}
+	disk, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	mapped, err := syscall.Mmap(int(disk.Fd()), 0, int(f.size), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return errors.Join(os.NewSyscallError("mmap", err), disk.Close(), os.Remove(path))
+	}
+	f.disk = disk
+	f.mapped = mapped
+	f.leftover = leftover{}
+	var foundBytes int64
+	for i := 0; left.path != "" && i < len(f.blocks); i++ {
+		if f.Has(i) { // It is in memory.
+			punchHole(disk, f.start(i), f.length(i))
+		} else if data, err := disk.Seek(f.start(i), unix.SEEK_DATA); err == nil && data < f.start(i)+f.length(i) {
+			foundBytes += f.length(i)
+			f.enterLocked(i, unchecked)
+		}
+	}
+	c.disk.add(foundBytes - left.usedBytes) // In two steps, another could take the room between them.
+	return nil
+}
+
+// Linger keeps the file for some ticks, even if it is released.
+func (f *File) Linger(ticks int) {
+	c := f.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.files[f.name] != f || c.closed.Load() {
+		return
+	}
+	if f.lingers == 0 {
+		f.refs++
+	}
+	f.lingers = c.now.Load() + uint32(ticks)
+}
+
+// Discard says that the file cannot be repaired, so that the cache will make another
+// for its link. Its users keep this one, and must still call Release.
+func (f *File) Discard() {
+	c := f.cache
+	c.mu.Lock()
+	lingered := f.lingers != 0
+	f.lingers = 0
+	if c.files[f.name] == f {
+		delete(c.files, f.name)
+	}
+	c.mu.Unlock()
+	if lingered {
+		f.Release()
+	}
 }
 
 // Retain adds a reference. The caller must already have one.
 func (f *File) Retain() {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
-	if f.refs <= 0 {
-		panic("cache: Retain of a released file")
-	}
 	f.refs++
 }
 
@@ -74,145 +415,40 @@ func (f *File) Release() {
 	if refs == 0 && c.files[f.name] == f {
 		delete(c.files, f.name)
 	}
+	if refs == 0 && f.inherited {
+		delete(c.heirs, f)
+		if f.leftover.path != "" {
+			c.leftovers[f.name] = f.leftover
+		}
+	}
 	c.mu.Unlock()
 	if refs < 0 {
 		panic("cache: Release of a released file")
 	}
-	if refs > 0 {
-		return
-	}
-	if f.data != nil {
-		_ = syscall.Munmap(f.data) // Only a range that is not mapped can fail.
-	}
-	c.vacate(f.space)
-}
-
-// Discard reports that the file is corrupt. The next Get returns another File,
-// for which it checks every chunk and fetches the bad ones, or all of them if
-// this File has been released by then. Its users keep their mapping and must
-// still call Release.
-func (f *File) Discard() {
-	f.cache.mu.Lock()
-	defer f.cache.mu.Unlock()
-	f.cache.retireLocked(f)
-}
-
-// retireLocked marks f's space as unused, for the next download to repair.
-func (c *Cache) retireLocked(f *File) {
-	if c.files[f.name] == f {
-		delete(c.files, f.name)
-		c.addUnusedLocked(f.space)
+	if refs == 0 {
+		f.remove()
 	}
 }
 
-// newFileLocked returns a file with one waiter and one reference. The caller must fill it,
-// and call finishFilling.
-func (c *Cache) newFileLocked(link bucket.Link) *File {
-	f := &File{
-		cache: c, link: link, name: nameOf(link.Key, link.Offset),
-		chunkReady: make([]chan struct{}, len(link.Sums)), filled: make(chan struct{}),
-		filling: true, refs: 1, waiters: 1,
+func (f *File) remove() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.disk != nil {
+		// Neither can fail in a way that matters to a cache.
+		_ = syscall.Munmap(f.mapped)
+		_ = f.disk.Close()
+		f.cache.unlink(f.disk.Name())
 	}
-	for i := range f.chunkReady {
-		f.chunkReady[i] = make(chan struct{})
+	f.cache.disk.add(-f.trailerBytes)
+	for i := range f.blocks {
+		f.uncountLocked(i)
+		f.blocks[i].state.Store(absent)
 	}
-	f.space = c.occupyLocked(f.name)
-	c.files[f.name] = f
-	c.filling.Add(1)
-	return f
+	if f.disk != nil {
+		f.cache.tidy()
+	}
 }
 
-// prepare makes room for f and sees that its folder exists.
-func (f *File) prepare() error {
-	if err := f.cache.reserve(f.space, f.link.Size); err != nil {
-		return err
-	}
-	return f.cache.withRoom(f.cache.folder.prepare)
-}
-
-// open opens f on disk, empty or as it was left, and maps its whole length.
-// Writes go through the descriptor: through the mapping, a full disk would be
-// a SIGBUS rather than an error.
-func (f *File) open() (disk *os.File, err error) {
-	err = f.cache.withRoom(func() (err error) {
-		disk, err = os.OpenFile(f.space.path, os.O_RDWR|os.O_CREATE, 0o600)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	f.data, err = syscall.Mmap(int(disk.Fd()), 0, int(f.link.Size), syscall.PROT_READ, syscall.MAP_SHARED)
-	if err != nil {
-		return nil, errors.Join(os.NewSyscallError("mmap", err), disk.Close())
-	}
-	return disk, nil
-}
-
-func (f *File) write(disk *os.File, data []byte, offset int64) error {
-	return f.cache.withRoom(func() error {
-		f.writing.Lock()
-		defer f.writing.Unlock()
-		w := io.NewOffsetWriter(disk, offset)
-		for piece := range slices.Chunk(data, maxWriteBytes) {
-			if _, err := w.Write(piece); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// finishFilling ends the filling and drops the filler's reference.
-func (f *File) finishFilling(err error) {
-	c := f.cache
-	c.mu.Lock()
-	f.filling = false
-	if err != nil {
-		f.err = fmt.Errorf("cache %s: %w", f.link.Name(), err)
-	}
-	if err != nil || f.waiters == 0 {
-		for _, ready := range f.chunkReady {
-			f.space.keep = f.space.keep || isClosed(ready)
-		}
-		c.retireLocked(f)
-	} else {
-		f.space.keep = false
-	}
-	c.mu.Unlock()
-	f.Release()
-	close(f.filled)
-	c.filling.Done()
-}
-
-// wait returns f once it is filled. The caller is one of its waiters and has a reference,
-// which it keeps only if wait succeeds.
-func (f *File) wait(ctx context.Context) (*File, error) {
-	select {
-	case <-f.filled:
-	case <-ctx.Done():
-		if f.stopWaiting() {
-			f.Release()
-			return nil, context.Cause(ctx)
-		}
-		<-f.filled
-	}
-	if f.err != nil {
-		f.Release()
-		return nil, f.err
-	}
-	return f, nil
-}
-
-// stopWaiting reports false if it is too late, because the filling has ended.
-func (f *File) stopWaiting() bool {
-	f.cache.mu.Lock()
-	defer f.cache.mu.Unlock()
-	if !f.filling {
-		return false
-	}
-	f.waiters--
-	if f.waiters == 0 {
-		f.abandon()
-	}
-	return true
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

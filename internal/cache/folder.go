@@ -13,6 +13,8 @@ import (
 	"syscall"
 )
 
+const filesFolder = "kedge-files"
+
 // A name stands for a link's key and offset, and is safe in a path.
 type name string
 
@@ -25,6 +27,8 @@ func nameOf(key string, offset int64) name {
 // in dir, so only its two subfolders are ever touched.
 type folder struct {
 	dir, filesDir, tempDir string
+	// owner ends the name of each file. It stands for the bucket that the file came from.
+	owner string
 
 	mu     sync.Mutex
 	lock   *os.File // dir itself, so that emptying it does not break the lock
@@ -32,12 +36,12 @@ type folder struct {
 }
 
 // openFolder locks dir and returns the files that an earlier run left in it.
-func openFolder(dir string) (*folder, []*space, error) {
+func openFolder(dir string) (*folder, []leftover, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, nil, err
 	}
-	f := &folder{dir: dir, filesDir: filepath.Join(dir, "kedge-files"), tempDir: filepath.Join(dir, "kedge-temp")}
+	f := &folder{dir: dir, filesDir: filepath.Join(dir, filesFolder), tempDir: filepath.Join(dir, "kedge-temp")}
 	found, err := f.takeOver()
 	if err != nil {
 		return nil, nil, errors.Join(err, f.close())
@@ -45,7 +49,7 @@ func openFolder(dir string) (*folder, []*space, error) {
 	return f, found, nil
 }
 
-func (f *folder) takeOver() (found []*space, err error) {
+func (f *folder) takeOver() (found []leftover, err error) {
 	if err := f.claimLocked(); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func (f *folder) takeOver() (found []*space, err error) {
 		info, err := entry.Info()
 		if ours && len(n) == len(nameOf("", 0)) && err == nil && info.Mode().IsRegular() {
 			path := filepath.Join(f.filesDir, entry.Name())
-			found = append(found, &space{name: name(n), path: path, sizeBytes: info.Size(), keep: true})
+			found = append(found, leftover{path: path, sizeBytes: info.Size(), usedBytes: min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)})
 		}
 	}
 	return found, err

@@ -28,7 +28,7 @@ func TestLimitEvictsOnlyUnusedFiles(t *testing.T) {
 	defer newSource("d", 100).get(t, c, 0).Release()
 	expect(t, c, 2, 200)
 	held, extra := newSource("e", 100).get(t, c, 0), newSource("f", 1)
-	if _, err := c.Get(t.Context(), extra.link, extra.fetch); !errors.Is(err, ErrFull) {
+	if _, _, err := extra.pin(c); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v, want ErrFull", err)
 	}
 	held.Release()
@@ -70,7 +70,7 @@ func TestWipedFolder(t *testing.T) {
 	expectLocked(t, dir)
 	held.Discard()
 	a.get(t, c, 0).Release()
-	if !bytes.Equal(held.Bytes(), a.data) {
+	if !bytes.Equal(all(held), a.data) {
 		t.Fatal("the wipe changed a mapped file")
 	}
 	held.Release()
@@ -87,8 +87,8 @@ func TestUnwritableFolder(t *testing.T) {
 	dir := c.folder.filesDir
 	must(t, os.Rename(dir, dir+".aside"))
 	must(t, os.WriteFile(dir, nil, 0o600))
-	if _, err := c.Get(t.Context(), b.link, b.fetch); err == nil {
-		t.Fatal("Get needs a folder")
+	if _, _, err := b.pin(c); err == nil {
+		t.Fatal("a block was put on the disk with no folder")
 	}
 	held.Release()
 
@@ -102,15 +102,19 @@ func TestUnwritableFolder(t *testing.T) {
 // A limit on file size makes writes fail part of the way, as a full disk does.
 func TestFullDisk(t *testing.T) {
 	c, s := reopenWith(t, 0, newSource("unused", 100)), newSource("pack", bucket.ChunkBytes)
+	cached := newSource("cached", 100)
+	cachedFile := cached.open(t, c)
+	cached.read(t, cachedFile, 0)
 	var usual syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: bucket.ChunkBytes / 2, Max: usual.Max}))
-	_, getErr := c.Get(t.Context(), s.link, s.fetch)
-	_, putErr := c.Put(s.link, s.data)
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: bucket.ChunkBytes/2 + 1000, Max: usual.Max}))
+	_, _, err := s.pin(c)
 	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
-	if !errors.Is(getErr, ErrFull) || !errors.Is(putErr, ErrFull) {
-		t.Fatalf("got %v and %v, want ErrFull", getErr, putErr)
+	if !errors.Is(err, ErrFull) {
+		t.Fatalf("got %v, want ErrFull", err)
 	}
-	expect(t, c, 0, 0)
-	s.get(t, c, 0, 0).Release()
+	expect(t, c, 1, 0) // Only the empty file of the evicted block is left.
+	f, _, err := s.pin(c)
+	must(t, err)
+	f.Release()
 }

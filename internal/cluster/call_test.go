@@ -200,25 +200,6 @@ func TestChangedAnswersAreNeverRead(t *testing.T) {
 	}
 }
 
-func TestForward(t *testing.T) {
-	t.Parallel()
-	a, b := startPair(t)
-	b.intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		body, _ := io.ReadAll(r.Body)
-		fmt.Fprintf(w, "%s %s %s %v", r.RequestURI, r.Header.Get("Authorization"), body, Relayed(r))
-	})
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/a/b.git/x?y", strings.NewReader("body"))
-	request.Header.Set("Authorization", "token")
-	response, err := a.Forward(b.Self()).RoundTrip(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if got, _ := io.ReadAll(response.Body); string(got) != "/a/b.git/x?y token body true" || Relayed(request) {
-		t.Errorf("got %q", got)
-	}
-}
-
 func FuzzReadFrame(f *testing.F) {
 	key := []byte("key")
 	f.Add(requestSeal(key).appendFrame(nil, frameLast, []byte("honest")))

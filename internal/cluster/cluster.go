@@ -60,7 +60,9 @@ type Member struct {
 
 // Config describes the server that joins. Self, Bucket and Keys are required.
 type Config struct {
-	Self   Member
+	Self Member
+	// Zone names the servers between which traffic is cheap. Those with none form one zone.
+	Zone   string
 	Bucket bucket.Bucket
 	Keys   *auth.Keys
 	Gossip GossipConfig
@@ -69,6 +71,8 @@ type Config struct {
 	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
+	// OnCall, unless nil, is given the context of each call once it is known to be from a peer.
+	OnCall func(context.Context)
 	// ForgetAfter is how long a server must be silent before its entry is
 	// removed from the bucket. The default is ten minutes.
 	ForgetAfter time.Duration
@@ -77,12 +81,14 @@ type Config struct {
 
 // A Cluster is what one server knows of the others. It is safe for concurrent use.
 type Cluster struct {
+	id        string
 	self      Member
 	log       *slog.Logger
 	roster    *roster
 	directory *directory
 	gossip    *gossip
 	hints     *hints
+	onCall    func(context.Context)
 	peerKeys  [][]byte
 	transport *http.Transport
 	routes    sync.Map // of route, by URL path
@@ -133,9 +139,11 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	log := cmp.Or(config.Log, slog.Default())
 	c := &Cluster{
+		id:         id,
 		self:       config.Self,
 		log:        log,
-		roster:     newRoster(config.Self, log),
+		roster:     newRoster(config.Self, config.Zone, log),
+		onCall:     config.OnCall,
 		hints:      newHints(config.OnHint),
 		peerKeys:   config.Keys.Derive("peer " + id),
 		transport:  newTransport(config.TLS),
@@ -150,12 +158,19 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
+// ID returns the cluster's random name, which is kept in its bucket.
+func (c *Cluster) ID() string { return c.id }
+
 // Self returns this server.
 func (c *Cluster) Self() Member { return c.self }
 
 // Members returns this server and the peers that it reaches, by name, whether
 // or not they are ranked. The slice is shared and must not be changed.
 func (c *Cluster) Members() []Member { return c.roster.ranking().members }
+
+// Neighbours returns this server and the ranked peers of its zone, by name. This
+// server is there even when it is not ranked. The slice is shared and must not be changed.
+func (c *Cluster) Neighbours() []Member { return c.roster.ranking().neighbours }
 
 // Rank returns the servers that can work on the repository, the preferred one
 // first. Servers that see the same members agree on the order. It is never

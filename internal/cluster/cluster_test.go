@@ -52,6 +52,34 @@ func TestServersMeetAndAgreeOnWarmPeers(t *testing.T) {
 	})
 }
 
+func TestServersLearnEachOthersZones(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, weather option) {
+		b := buckettest.NewMemory()
+		start := func(name, zone string) *node {
+			return startNode(t, b, name, weather, func(c *Config, _ *httptest.Server) { c.Zone = zone })
+		}
+		nodes := []*node{start("a", "east"), start("b", "east"), start("c", ""), start("d", "west")}
+		awaitNeighbours := func(zone ...*node) {
+			var want []Member
+			for _, n := range zone {
+				want = append(want, n.Self())
+			}
+			for _, n := range zone {
+				eventually(t, "the zone is known", func() bool { return slices.Equal(n.Neighbours(), want) })
+			}
+		}
+		awaitAgreement(t, nodes...)
+		awaitNeighbours(nodes[0], nodes[1])
+		awaitNeighbours(nodes[2])
+		awaitNeighbours(nodes[3])
+
+		nodes[1].crash()
+		moved := start("b", "west")
+		awaitNeighbours(nodes[0])
+		awaitNeighbours(moved, nodes[3])
+	})
+}
+
 func TestRestartUnderTheSameName(t *testing.T) {
 	inAllWeathers(t, func(t *testing.T, weather option) {
 		b := buckettest.NewMemory()

@@ -26,6 +26,9 @@ const (
 	maxGoodbyeWait = 500 * time.Millisecond
 )
 
+// ErrGossipAddress means that the address for gossip is malformed, or taken.
+var ErrGossipAddress = errors.New("cannot listen for gossip")
+
 var errNoGossip = errors.New("gossip is off")
 
 // GossipConfig says where a server gossips, and what faults to inject.
@@ -65,7 +68,7 @@ func startGossip(config GossipConfig, keys [][]byte, r *roster, onMessage func([
 	logger := slog.NewLogLogger(log.Handler(), slog.LevelDebug)
 	transport, addr, err := listenGossip(config, r.ownStatus().URL, logger)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrGossipAddress, err)
 	}
 	r.updateSelf(func(self *status) bool {
 		self.GossipAddr = addr.String()

@@ -55,6 +55,9 @@ func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this path is for the servers of this cluster", http.StatusForbidden)
 		return
 	}
+	if c.onCall != nil {
+		c.onCall(r.Context())
+	}
 	_, body, err := requestSeal(callKey).readFrame(r.Body, nil, r.ContentLength)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

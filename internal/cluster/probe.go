@@ -30,14 +30,17 @@ const (
 )
 
 // Ping checks that a peer is running, and exchanges statuses with it. It is for a peer
-// that is in use, so the connection is kept.
+// that is in use, so the connection is kept. It waits for as long as ctx lasts.
 func (c *Cluster) Ping(ctx context.Context, member Member) error {
 	return c.ping(ctx, member, keepConnection)
 }
 
 func (c *Cluster) ping(ctx context.Context, member Member, use connectionUse) error {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
+	if use == closeConnection {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, pingTimeout)
+		defer cancel()
+	}
 	answer, err := c.call(ctx, member, pingPath, encode(c.roster.ownStatus()), use)
 	if err != nil {
 		return err

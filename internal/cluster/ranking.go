@@ -16,6 +16,7 @@ const maxCachedOrders = 64
 // the roster makes a new one.
 type ranking struct {
 	members    []Member
+	neighbours []Member
 	candidates []candidate
 	isolated   bool
 
@@ -36,17 +37,23 @@ type order struct{ all, warm []Member }
 // for work.
 func newRanking(self status, reachable []status, isolated bool) *ranking {
 	r := &ranking{isolated: isolated, orders: make(map[string]order)}
-	for _, s := range append(reachable, self) {
+	all := append(reachable, self)
+	slices.SortFunc(all, func(a, b status) int { return strings.Compare(a.Name, b.Name) })
+	for _, s := range all {
 		r.members = append(r.members, s.member())
-		if !s.Draining && !s.Unready {
+		fit := !s.Draining && !s.Unready
+		if fit {
 			r.candidates = append(r.candidates, newCandidate(s))
+		}
+		if s.Name == self.Name || (fit && s.Zone == self.Zone) {
+			r.neighbours = append(r.neighbours, s.member())
 		}
 	}
 	if len(r.candidates) == 0 {
 		r.candidates = []candidate{newCandidate(self)}
 	}
 	r.members = slices.Clip(r.members)
-	slices.SortFunc(r.members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	r.neighbours = slices.Clip(r.neighbours)
 	return r
 }
 
@@ -106,3 +113,6 @@ func mix(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+// Score ranks a server for anything but a repository, given a hash of that thing's name.
+func Score(seed uint64, m Member) uint64 { return mix(seed ^ hashName(m.Name)) }

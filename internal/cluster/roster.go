@@ -65,13 +65,13 @@ func (p *peer) gossiped() bool {
 
 func (p *peer) doubtful() bool { return p.silent() || !p.gossiped() }
 
-func newRoster(self Member, log *slog.Logger) *roster {
+func newRoster(self Member, zone string, log *slog.Logger) *roster {
 	return &roster{
 		log:         log,
 		selfChanged: newSignal(),
 		doubted:     newSignal(),
 		cutOff:      newSignal(),
-		self:        status{Name: self.Name, URL: self.URL, Run: uint64(time.Now().UnixMicro())},
+		self:        status{Name: self.Name, URL: self.URL, Zone: zone, Run: uint64(time.Now().UnixMicro())},
 		peers:       make(map[string]*peer),
 	}
 }

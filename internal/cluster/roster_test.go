@@ -13,7 +13,7 @@ import (
 )
 
 func rosterOf(peers int) *roster {
-	r := newRoster(Member{Name: "self", URL: "http://self"}, slog.New(slog.DiscardHandler))
+	r := newRoster(Member{Name: "self", URL: "http://self"}, "", slog.New(slog.DiscardHandler))
 	for i := range peers {
 		r.gossipAlive(status{Name: fmt.Sprint("10.0.0.", i, ":7401"), Run: 1})
 	}
@@ -42,6 +42,31 @@ func TestRankingIsEvenAndStable(t *testing.T) {
 	}
 	if n := len(whole.ranking().orders); n > maxCachedOrders {
 		t.Errorf("%d orders are cached", n)
+	}
+}
+
+func TestNeighboursAreThisServerAndTheFitOfItsZone(t *testing.T) {
+	r := newRoster(Member{Name: "m"}, "east", slog.New(slog.DiscardHandler))
+	for _, s := range []status{
+		{Name: "z", Zone: "east"},
+		{Name: "a", Zone: "east"},
+		{Name: "silent", Zone: "east"},
+		{Name: "unready", Zone: "east", Unready: true},
+		{Name: "draining", Zone: "east", Draining: true},
+		{Name: "far", Zone: "west"},
+		{Name: "nowhere"},
+	} {
+		s.Run = 1
+		r.gossipAlive(s)
+	}
+	r.suspect("silent")
+	r.updateSelf(func(self *status) bool {
+		self.Draining = true
+		return true
+	})
+	want := []Member{{Name: "a"}, {Name: "m"}, {Name: "z"}}
+	if got := r.ranking().neighbours; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 
@@ -126,10 +151,15 @@ func TestLargestStatusFitsInGossip(t *testing.T) {
 		t.Error("a waiting hold did not take the free place")
 	}
 	s.URL, s.GossipAddr = "https://"+strings.Repeat("u", 50), strings.Repeat("g", 50)
-	s.Name = strings.Repeat("n", maxIdentityBytes-len(s.URL)-len(s.GossipAddr))
+	s.Zone = strings.Repeat("z", 50)
+	s.Name = strings.Repeat("n", maxIdentityBytes-len(s.URL)-len(s.GossipAddr)-len(s.Zone))
 	s.Run, s.Revision, s.Unready, s.Draining = math.MaxUint64, math.MaxUint64, true, true
 	if _, err := decodeStatus(encode(s)); err != nil || len(encode(s)) > memberlist.MetaMaxSize {
 		t.Errorf("%d bytes: %v", len(encode(s)), err)
+	}
+	s.Zone += "z"
+	if s.check() == nil {
+		t.Error("a status with a longer zone was accepted")
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // These bounds keep a status within the 512 bytes that memberlist carries.
 const (
 	maxWarmTags      = 48
-	maxIdentityBytes = 220 // of the name, the URL and the gossip address together
+	maxIdentityBytes = 220 // of the name, the URL, the gossip address and the zone together
 )
 
 // A status is what a server says about itself: in its entry in the bucket, in
@@ -32,6 +32,7 @@ type status struct {
 	// Warm is the repositories of which the server has a warm replica. It is never changed
 	// in place, so copies of a status can share it.
 	Warm []repoTag `cbor:"8,keyasint,omitempty"`
+	Zone string    `cbor:"9,keyasint,omitempty"`
 }
 
 // A repoTag stands for a repository's name. A collision makes a server look as
@@ -56,8 +57,8 @@ func (s status) check() error {
 	if !isOrigin(s.URL) {
 		return fmt.Errorf("server URL %q is not http://HOST:PORT or https://HOST:PORT", s.URL)
 	}
-	if len(s.Name)+len(s.URL)+len(s.GossipAddr) > maxIdentityBytes {
-		return fmt.Errorf("server name and addresses exceed %d bytes", maxIdentityBytes)
+	if len(s.Name)+len(s.URL)+len(s.GossipAddr)+len(s.Zone) > maxIdentityBytes {
+		return fmt.Errorf("server name, addresses and zone exceed %d bytes", maxIdentityBytes)
 	}
 	if len(s.Warm) > maxWarmTags {
 		return fmt.Errorf("more than %d warm repositories", maxWarmTags)

@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 )
 
@@ -24,8 +22,6 @@ const (
 
 	// writeBufferBytes lets a typical call leave in one system call.
 	writeBufferBytes = 16 << 10
-
-	relayHeader = "Kedge-Relayed"
 )
 
 // newTransport speaks HTTP/1.1 only. Calls then have a connection each, so a
@@ -49,34 +45,4 @@ func newTransport(config *tls.Config) *http.Transport {
 		WriteBufferSize:     writeBufferBytes,
 		DisableCompression:  true,
 	}
-}
-
-// Forward returns a transport that sends a client's requests to a peer, whatever
-// host they name, for use in a reverse proxy. It adds no authority: the peer
-// checks the client's own token. It never sends a POST twice.
-func (c *Cluster) Forward(member Member) http.RoundTripper { return relay{c, member} }
-
-// Relayed reports whether a request came through Forward, and so must not be
-// forwarded again. A client can claim so, and gains nothing by it.
-func Relayed(r *http.Request) bool { return r.Header.Get(relayHeader) != "" }
-
-type relay struct {
-	cluster *Cluster
-	member  Member
-}
-
-func (r relay) RoundTrip(request *http.Request) (*http.Response, error) {
-	peer, err := url.Parse(r.member.URL)
-	if err != nil {
-		return nil, fmt.Errorf("relay: %w", err)
-	}
-	request = request.Clone(request.Context())
-	request.URL.Scheme, request.URL.Host, request.RequestURI = peer.Scheme, peer.Host, ""
-	request.Header.Set(relayHeader, "1")
-	request.GetBody = nil
-	response, err := r.cluster.transport.RoundTrip(request)
-	if err != nil {
-		return nil, r.cluster.failed(request.Context(), r.member, err)
-	}
-	return response, nil
 }

@@ -16,6 +16,15 @@ import (
 const (
 	quietTime       = 100 * time.Millisecond
 	watchdogTimeout = 250 * time.Millisecond
+	latePingTime    = 80 * time.Millisecond
+)
+
+// When processors or links are short, all peers are slow, and giving them up only adds work: rival
+// committers, new connections and reads of the bucket. So a ping that is answered, but so late that
+// a caller may have left, doubles every timeout, up to maxDoublings times. Each calmTime without one undoes a doubling.
+const (
+	maxDoublings = 4
+	calmTime     = 5 * time.Second
 )
 
 // A Pinger is what a Watchdog needs of a [Cluster].
@@ -32,6 +41,12 @@ type Watchdog struct {
 	// lastHeard has the time of each peer's latest answer, by name.
 	lastHeard sync.Map
 	pings     singleflight.Group
+
+	mu sync.Mutex
+	// doublings is as of lastSlow, when slowPeer caused the last one.
+	doublings int
+	lastSlow  time.Time
+	slowPeer  Member
 }
 
 // NewWatchdog returns a Watchdog that works until ctx ends.
@@ -62,21 +77,96 @@ func (w *Watchdog) Watch(member Member, silent func()) (stop func()) {
 	}
 }
 
+// Stretch returns the time to allow a peer for what takes a healthy one well under d.
+func (w *Watchdog) Stretch(d time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return d << w.doublingsLocked()
+}
+
+func (w *Watchdog) doublingsLocked() int {
+	return max(0, w.doublings-int(time.Since(w.lastSlow)/calmTime))
+}
+
+// noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up.
+func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.doublingsLocked()
+	newEvidence := now == 0 || (sent.After(w.lastSlow) && member != w.slowPeer)
+	if newEvidence && time.Since(sent) > latePingTime<<now {
+		w.doublings = min(now+1, maxDoublings)
+		w.lastSlow = time.Now()
+		w.slowPeer = member
+	}
+}
+
+// WatchClosely is Watch for a caller who loses little by turning to another peer. It calls silent once a
+// ping has taken latePingTime, though the peer is suspected only if the ping goes on to fail.
+func (w *Watchdog) WatchClosely(member Member, silent func()) (stop func()) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	timer := time.AfterFunc(quietTime, func() {
+		for clock.Sleep(ctx, quietTime-w.sinceHeard(member)) {
+			late := time.AfterFunc(w.Stretch(latePingTime), func() {
+				if ctx.Err() == nil && w.sinceHeard(member) > latePingTime {
+					silent()
+				}
+			})
+			if !w.Alive(member) {
+				late.Reset(0)
+				return
+			}
+			late.Stop()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (w *Watchdog) sinceHeard(member Member) time.Duration {
+	at, _ := w.lastHeard.Load(member.Name)
+	heard, _ := at.(time.Time)
+	return time.Since(heard)
+}
+
 // Alive reports whether a peer is running, and suspects it if not.
 func (w *Watchdog) Alive(member Member) bool {
-	if at, ok := w.lastHeard.Load(member.Name); ok && time.Since(at.(time.Time)) < quietTime {
+	if w.sinceHeard(member) < quietTime {
 		return true
 	}
-	_, err, _ := w.pings.Do(member.Name, func() (any, error) {
-		ctx, cancel := context.WithTimeout(w.ctx, watchdogTimeout)
-		defer cancel()
-		if err := w.pinger.Ping(ctx, member); err != nil {
-			w.lastHeard.Delete(member.Name)
-			w.pinger.Suspect(member)
-			return nil, err
+	alive, _, _ := w.pings.Do(member.Name, func() (any, error) {
+		if w.ping(member) {
+			return true, nil
 		}
-		w.Heard(member)
-		return nil, nil
+		w.lastHeard.Delete(member.Name)
+		w.pinger.Suspect(member)
+		return false, nil
 	})
-	return err == nil
+	return alive.(bool)
+}
+
+// ping reports whether a peer answers in time. The ping is left to go on, since a late answer tells a slow peer from a dead one.
+func (w *Watchdog) ping(member Member) bool {
+	sent, answered := time.Now(), make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(w.ctx, watchdogTimeout<<maxDoublings)
+		defer cancel()
+		err := w.pinger.Ping(ctx, member)
+		if err == nil {
+			w.noteAnswer(member, sent)
+			w.Heard(member)
+		}
+		answered <- err == nil
+	}()
+	// Other pings may stretch the time meanwhile.
+	for left := w.Stretch(watchdogTimeout); left > 0; left = w.Stretch(watchdogTimeout) - time.Since(sent) {
+		select {
+		case ok := <-answered:
+			return ok
+		case <-time.After(left):
+		}
+	}
+	return false
 }

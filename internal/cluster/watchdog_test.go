@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
 
@@ -80,4 +81,61 @@ func TestPingKeepsItsConnectionAndAProbeDoesNot(t *testing.T) {
 	if err := a.ping(t.Context(), a.Self(), closeConnection); err != nil || !<-closes {
 		t.Errorf("a probe failed, or kept its connection: %v", err)
 	}
+}
+
+// slowPeers is a [Pinger] whose peers answer after a delay.
+type slowPeers struct{ delay atomic.Int64 }
+
+func (*slowPeers) Suspect(Member) {}
+
+func (p *slowPeers) Ping(ctx context.Context, _ Member) error {
+	clock.Sleep(ctx, time.Duration(p.delay.Load()))
+	return ctx.Err()
+}
+
+func TestWatchdogGrowsPatientOnlyWhileSeveralPeersAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p slowPeers
+		w := NewWatchdog(t.Context(), &p)
+		givenUp := func(names ...string) (count int) {
+			for i := range 40 {
+				if !w.Alive(Member{Name: names[i%len(names)]}) {
+					count++
+				}
+				time.Sleep(time.Second)
+			}
+			return count
+		}
+		p.delay.Store(int64(3 * watchdogTimeout))
+		if n := givenUp("a", "b"); n > 3 {
+			t.Errorf("slow peers were given up %d times of 40, want only the first few", n)
+		}
+		time.Sleep(maxDoublings * calmTime)
+		if got := w.Stretch(time.Second); got != time.Second {
+			t.Errorf("after a calm, a second is stretched to %v", got)
+		}
+		if n := givenUp("a"); n < 40 {
+			t.Errorf("a lone slow peer was given up %d times of 40, want all", n)
+		}
+	})
+}
+
+// Each caller that leaves a slow committer makes a rival of the next in rank.
+func TestCallersStopLeavingPeersThatAllAnswerALittleLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			p    slowPeers
+			left atomic.Int64
+		)
+		p.delay.Store(int64(latePingTime * 5 / 4))
+		w := NewWatchdog(t.Context(), &p)
+		for i := range 20 {
+			stop := w.WatchClosely(Member{Name: []string{"a", "b"}[i%2]}, func() { left.Add(1) })
+			time.Sleep(quietTime + 2*latePingTime)
+			stop()
+		}
+		if left.Load() > 2 {
+			t.Errorf("%d callers of 20 left, want only the first", left.Load())
+		}
+	})
 }

@@ -98,8 +98,8 @@ func checkPorts(first, last int) error {
 type cluster struct {
 	folder  *folder
 	token   string
-	store   *child
-	servers []*child
+	store   *node
+	servers []*node
 	out     *log.Logger
 	// restarted is signalled when a child is ready again under a new process id.
 	restarted chan struct{}
@@ -115,24 +115,15 @@ func newCluster(config Config, folder *folder) (*cluster, error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(processorsEach(config.Servers)))
 	}
-	newChild := func(name string, port int, readyPath, command, dirFlag, dir string, flags []string) *child {
-		return &child{
-			name:      name,
-			address:   address(port),
-			readyPath: readyPath,
-			dir:       dir,
-			logPath:   folder.path("logs", name+".log"),
-			argv:      append([]string{config.Executable, command, "--listen", address(port), dirFlag, dir}, flags...),
-			env:       env,
-			out:       c.out,
-			restarted: c.restarted,
-		}
+	newNode := func(name string, port int, readyPath, command, dirFlag, dir string, flags []string) *node {
+		argv := append([]string{config.Executable, command, "--listen", address(port), dirFlag, dir}, flags...)
+		return c.newNode(name, address(port), readyPath, dir, argv, env)
 	}
-	c.store = newChild("store", config.Port, "/_standin/health", "store", "--dir", folder.path("store"), config.StoreFlags)
+	c.store = newNode("store", config.Port, "/_standin/health", "store", "--dir", folder.path("store"), config.StoreFlags)
 	flags := append([]string{"--dev", "--webhook-private", "--bucket", c.bucketURL()}, config.ServerFlags...)
 	for i := 1; i <= config.Servers; i++ {
 		n := strconv.Itoa(i)
-		c.servers = append(c.servers, newChild("server-"+n, config.Port+i, "/readyz", "serve", "--cache", folder.path("cache", n), flags))
+		c.servers = append(c.servers, newNode("server-"+n, config.Port+i, "/readyz", "serve", "--cache", folder.path("cache", n), flags))
 	}
 	return c, nil
 }
@@ -202,10 +193,10 @@ func (c *cluster) publish() error {
 		Token:  c.token,
 		Secret: c.folder.secret,
 		Bucket: c.bucketURL(),
-		Store:  process{URL: c.store.url(), PID: c.store.readyPID.Load()},
+		Store:  process{URL: c.store.url(), PID: c.store.PID()},
 	}
 	for _, server := range c.servers {
-		m.Servers = append(m.Servers, process{URL: server.url(), PID: server.readyPID.Load(), Name: server.address, Cache: server.dir})
+		m.Servers = append(m.Servers, process{URL: server.url(), PID: server.PID(), Name: server.address, Cache: server.dir})
 	}
 	return c.folder.writeManifest(m)
 }
@@ -233,7 +224,7 @@ Look at it all in a browser, by signing in at %[3]s with this token:
 
 Kill any of the processes and it is restarted. Ctrl-C stops them all.`,
 		took.Round(100*time.Millisecond), len(c.servers), first.url(), last.url(), c.bucketURL(),
-		filepath.Dir(first.logPath), c.folder.path(manifestName), c.token, first.address, last.address, exampleRepo)
+		filepath.Dir(first.Log), c.folder.path(manifestName), c.token, first.address, last.address, exampleRepo)
 }
 
 // WhileParentLives returns a context that also ends when this process's parent

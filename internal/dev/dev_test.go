@@ -101,7 +101,7 @@ func describe(p process) string {
 
 func signalProcess(t *testing.T, p process, signal syscall.Signal) {
 	t.Helper()
-	if err := syscall.Kill(int(p.PID), signal); err != nil {
+	if err := syscall.Kill(p.PID, signal); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -126,7 +126,7 @@ func TestChildrenAreRestartedAndStopped(t *testing.T) {
 	signalProcess(t, after.Servers[0], syscall.SIGSTOP)
 	stop()
 	for _, p := range append(after.Servers, after.Store) {
-		if syscall.Kill(int(p.PID), 0) == nil {
+		if syscall.Kill(p.PID, 0) == nil {
 			t.Errorf("%s outlived the cluster", p.URL)
 		}
 	}

@@ -30,7 +30,7 @@ type manifest struct {
 
 type process struct {
 	URL   string `json:"url"`
-	PID   int64  `json:"pid"`
+	PID   int    `json:"pid"`
 	Name  string `json:"name,omitempty"`
 	Cache string `json:"cache,omitempty"`
 }

@@ -17,8 +17,9 @@ const (
 )
 
 // Check returns a *Fault for an object that can hurt a client, unless that check
-// is waived, and another error for one that Git cannot read. What is merely odd
-// passes: padded modes, odd permissions, and any identity, date or extra header.
+// is waived, a LimitError for one that can hurt the server, and another error for one
+// that Git cannot read. What is merely odd passes: padded modes, odd permissions,
+// and any identity, date or extra header.
 //
 // For a tree it also returns the entries whose content needs [SpecialFile.Check].
 func Check(t Type, body []byte, waived Rules) (specials []TreeEntry, err error) {
@@ -52,9 +53,7 @@ func checkCommit(body []byte, waived Rules) error {
 	if c.Committer == nil {
 		err = cmp.Or(err, waived.Enforce(RuleCommitter, "missing or misplaced committer line"))
 	}
-	if len(c.Parents) > MaxParents {
-		err = cmp.Or(err, waived.Enforce(RuleParents, "it has %d parents, over the limit of %d", len(c.Parents), MaxParents))
-	}
+	err = cmp.Or(err, waived.EnforceBound(RuleParents, len(c.Parents), MaxParents, "it has over %d parents"))
 	if bytes.IndexByte(body, 0) >= 0 {
 		err = cmp.Or(err, waived.Enforce(RuleNUL, "a NUL byte hides the rest of its message"))
 	}
@@ -79,10 +78,8 @@ func checkHeaders(body []byte, waived Rules) error {
 		return errors.New("NUL byte in a header")
 	case !hasMessage && !bytes.HasSuffix(body, []byte("\n")):
 		return errors.New("unterminated header")
-	case len(body) > maxMessageBytes:
-		return waived.Enforce(RuleMessageBytes, "it is over %d MiB", maxMessageBytes>>20)
 	}
-	return nil
+	return waived.EnforceBound(RuleMessageBytes, len(body), maxMessageBytes, "it has over %d bytes")
 }
 
 func checkTree(body []byte, waived Rules) (specials []TreeEntry, err error) {

@@ -146,7 +146,7 @@ func TestSpecialFilesAgainstFsck(t *testing.T) {
 		e := git.TreeEntry{Mode: git.ModeFile, Name: []byte(name)}
 		j.verdicts[id] = e.Special().Check([]byte(content), 0)
 	}
-	pieces := []string{"", " ", "\n", "\r\n", `"`, `\`, "\\\n", `\n`, "#", "-", "..", "/", "[", "]", "=", "!"}
+	pieces := []string{"", " ", "\n", "\r\n", `"`, `\`, "\\\n", `\n`, "#", "-", "..", "/", "[", "]", "=", "!", "\r", "\x00"}
 	for _, setting := range []string{
 		"url = -u./x", "URL=../../:x", "url = ./%0ax", "url = ../x", "url = git@host:x", "path = -x",
 		"update = !rm", "update = none", "url = https:///x", "url = http::x", "url = https://u:p@host:80/x",

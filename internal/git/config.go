@@ -9,55 +9,97 @@ import (
 // maxSectionBytes bounds a section's name, which every variable in it repeats.
 const maxSectionBytes = 4096
 
-// scanConfig calls fn with each "section.subsection.key" and value of a file in
-// Git's configuration syntax. Git acts on what precedes a syntax error and
-// fsck only warns of one, so an error ends the scan but is not returned.
+// scanConfig calls fn with each "section.subsection.key" and value that any build of Git
+// finds in a configuration file. Builds differ: where C's char is signed, as on x86, Git
+// reads a blob's byte 0xff as the end of the file, and yet does not always stop there.
 func scanConfig(text []byte, fn func(variable, value string) error) error {
-	s := configScanner{rest: bytes.TrimPrefix(text, []byte("\ufeff"))}
-	section := ""
-	for ok := true; ok && len(s.rest) > 0; {
-		switch c := s.next(); {
+	if err := newConfigScanner(text, false).scan(fn); err != nil || bytes.IndexByte(text, signedEOF) < 0 {
+		return err
+	}
+	return newConfigScanner(text, true).scan(fn)
+}
+
+const signedEOF = 0xff
+
+// A configScanner reads a file exactly as one build of Git does.
+type configScanner struct {
+	rest   []byte
+	signed bool
+	// ended is set at the first end of file. If that was a signedEOF, more can be read.
+	ended bool
+}
+
+func newConfigScanner(text []byte, signed bool) *configScanner {
+	if !signed { // Signed bytes never equal those of the byte order mark.
+		text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	}
+	return &configScanner{rest: text, signed: signed}
+}
+
+// scan ends at a syntax error but does not return it: Git acts on what precedes
+// one, and fsck only warns.
+func (s *configScanner) scan(fn func(variable, value string) error) error {
+	prefix := ""
+	for {
+		switch c := s.skipComment(s.next()); {
+		case c == '\n' && s.ended:
+			return nil
 		case isConfigSpace(c):
-		case c == '#' || c == ';':
-			s.skipLine()
 		case c == '[':
-			if section, ok = s.section(); ok && len(section) > maxSectionBytes {
+			section, ok := s.section()
+			if !ok {
+				return nil
+			}
+			if len(section) > maxSectionBytes {
 				return fmt.Errorf("a section's name is longer than %d bytes", maxSectionBytes)
 			}
+			prefix = section + "."
 		case isLetter(c):
-			var key, value string
-			if key, value, ok = s.setting(c); !ok {
-				break
+			key, value, ok := s.setting(c)
+			if !ok {
+				return nil
 			}
 			// Git handles both as C strings.
-			variable, _, _ := strings.Cut(section+"."+key, "\x00")
+			variable, _, _ := strings.Cut(prefix+key, "\x00")
 			value, _, _ = strings.Cut(value, "\x00")
 			if err := fn(variable, value); err != nil {
 				return err
 			}
 		default:
-			ok = false
+			return nil
 		}
 	}
-	return nil
 }
 
-type configScanner struct{ rest []byte }
+func (s *configScanner) atEOF() bool { return len(s.rest) == 0 || (s.signed && s.rest[0] == signedEOF) }
 
-// next reads CR LF, and the end of the text, as a newline.
+func (s *configScanner) skip() { s.rest = s.rest[min(1, len(s.rest)):] }
+
+// next reads CR LF, and an end of file, as a newline. An end of file after a CR is lost.
 func (s *configScanner) next() byte {
-	if bytes.HasPrefix(s.rest, []byte("\r\n")) {
-		s.rest = s.rest[1:]
-	}
-	if len(s.rest) == 0 {
+	if s.atEOF() {
+		s.skip()
+		s.ended = true
 		return '\n'
 	}
+	if bytes.HasPrefix(s.rest, []byte("\r\n")) {
+		s.skip()
+	}
 	c := s.rest[0]
-	s.rest = s.rest[1:]
+	s.skip()
+	if c == '\r' && s.atEOF() {
+		s.skip()
+	}
 	return c
 }
 
-func (s *configScanner) skipLine() { _, s.rest, _ = bytes.Cut(s.rest, []byte("\n")) }
+// skipComment returns c, or the newline that ends the comment that c starts.
+func (s *configScanner) skipComment(c byte) byte {
+	for inComment := c == '#' || c == ';'; inComment && c != '\n'; {
+		c = s.next()
+	}
+	return c
+}
 
 // section reads `name]` or `name "subsection"]`.
 func (s *configScanner) section() (string, bool) {
@@ -65,6 +107,9 @@ func (s *configScanner) section() (string, bool) {
 	c := s.next()
 	for ; isKeyByte(c) || c == '.'; c = s.next() {
 		name = append(name, lower(c))
+	}
+	if s.ended {
+		return "", false
 	}
 	if !isConfigSpace(c) {
 		return string(name), c == ']' && len(name) > 0
@@ -90,8 +135,8 @@ func (s *configScanner) section() (string, bool) {
 
 // setting reads `key` or `key = value`, of which c was the first byte.
 func (s *configScanner) setting(c byte) (key, value string, ok bool) {
-	var name []byte
-	for ; isKeyByte(c); c = s.next() {
+	name := []byte{lower(c)}
+	for c = s.next(); isKeyByte(c) && !s.ended; c = s.next() {
 		name = append(name, lower(c))
 	}
 	for c == ' ' || c == '\t' {
@@ -107,32 +152,35 @@ func (s *configScanner) setting(c byte) (key, value string, ok bool) {
 func (s *configScanner) value() (string, bool) {
 	var value []byte
 	quoted := false
-	for c := s.next(); c != '\n'; c = s.next() {
+	kept := 0 // the length of value without the unquoted space at its end
+	for {
+		c := s.next()
+		if !quoted {
+			c = s.skipComment(c)
+		}
 		switch {
-		case !quoted && (c == '#' || c == ';'):
-			s.skipLine()
-			return strings.TrimRight(string(value), " "), true
+		case c == '\n':
+			return string(value[:kept]), !quoted
 		case !quoted && isConfigSpace(c):
+			// Older versions of Git put a blank here. No check tells the two apart.
 			if len(value) > 0 {
-				value = append(value, ' ')
+				value = append(value, c)
 			}
+			continue
 		case c == '"':
 			quoted = !quoted
 		case c == '\\':
 			c = s.next()
-			if c == '\n' {
-				continue
-			}
-			i := strings.IndexByte(`tbn\"`, c)
-			if i < 0 {
+			if i := strings.IndexByte(`tbn\"`, c); i >= 0 {
+				value = append(value, "\t\b\n\\\""[i])
+			} else if c != '\n' {
 				return "", false
 			}
-			value = append(value, "\t\b\n\\\""[i])
 		default:
 			value = append(value, c)
 		}
+		kept = len(value)
 	}
-	return strings.TrimRight(string(value), " "), !quoted
 }
 
 func isConfigSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }

@@ -1,6 +1,9 @@
 package git
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // The limits on the paths under a tree.
 const (
@@ -35,13 +38,9 @@ func (e Extent) Max(other Extent) Extent {
 	return Extent{max(e.Depth, other.Depth), max(e.PathBytes, other.PathBytes)}
 }
 
-// Check returns a *Fault if e is beyond a limit that is not waived.
+// Check returns a *Fault or a LimitError if e is beyond a limit that is not waived.
 func (e Extent) Check(waived Rules) error {
-	if e.Depth > MaxTreeDepth && waived&RuleTreeDepth == 0 {
-		return waived.Enforce(RuleTreeDepth, "its folders are nested more than %d deep", MaxTreeDepth)
-	}
-	if e.PathBytes > MaxPathBytes {
-		return waived.Enforce(RulePathBytes, "a path in it is longer than %d bytes", MaxPathBytes)
-	}
-	return nil
+	return cmp.Or(
+		waived.EnforceBound(RuleTreeDepth, int(e.Depth), MaxTreeDepth, "its folders are nested more than %d deep"),
+		waived.EnforceBound(RulePathBytes, int(e.PathBytes), MaxPathBytes, "a path in it is longer than %d bytes"))
 }

@@ -1,6 +1,7 @@
 package git
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"strconv"
 )
@@ -31,4 +32,9 @@ func parseType(name string) (Type, bool) {
 		}
 	}
 	return 0, false
+}
+
+// IsBinary guesses as Git does: by a NUL near the start.
+func IsBinary(content []byte) bool {
+	return bytes.IndexByte(content[:min(len(content), 8000)], 0) >= 0
 }

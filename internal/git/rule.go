@@ -7,8 +7,9 @@ import (
 	"strings"
 )
 
-// Rules is a set of the checks that an administrator may waive. An object that
-// fails one can hurt a client, but Kedge can store and serve it.
+// Rules is a set of the checks that protect clients, which a repository's administrator
+// may waive. What protects the server, and so every other repository, is never a Rule:
+// see [LimitError].
 type Rules uint32
 
 // The checks, in the order of ruleNames.
@@ -36,7 +37,6 @@ const (
 	RuleNUL
 	RuleParents
 	RuleMessageBytes
-	RuleExpansion
 
 	// AllRules holds every check.
 	AllRules Rules = 1<<iota - 1
@@ -48,7 +48,7 @@ var ruleNames = []string{
 	"largePathname", "deepTree",
 	"gitmodulesSymlink", "gitmodulesBlob", "gitmodulesName", "gitmodulesUrl", "gitmodulesPath", "gitmodulesUpdate",
 	"gitattributesBlob", "gitattributesLineLength",
-	"missingAuthor", "missingCommitter", "nulInCommit", "manyParents", "largeMessage", "largeExpansion",
+	"missingAuthor", "missingCommitter", "nulInCommit", "manyParents", "largeMessage",
 }
 
 func (r Rules) String() string {
@@ -66,6 +66,26 @@ func (r Rules) Enforce(rule Rules, format string, args ...any) error {
 	}
 	return &Fault{rule, fmt.Sprintf(format, args...)}
 }
+
+// waivedFactor is how far a waiver stretches a bound. Beyond that, the bound protects the
+// server, whose walks hold whole paths and lists of parents in memory.
+const waivedFactor = 10
+
+// EnforceBound checks a quantity n against its bound. The format describes a breach, given the bound.
+func (r Rules) EnforceBound(rule Rules, n, bound int, format string) error {
+	switch {
+	case n <= bound:
+		return nil
+	case n <= waivedFactor*bound:
+		return r.Enforce(rule, format, bound)
+	}
+	return LimitError(fmt.Sprintf(format, waivedFactor*bound))
+}
+
+// A LimitError is the failure of a check that protects the server. Nobody can waive it.
+type LimitError string
+
+func (e LimitError) Error() string { return string(e) }
 
 // A Fault is the failure of a check that can be waived.
 type Fault struct {

@@ -6,12 +6,12 @@
 // and then works on an immutable [Snapshot] with no lock held. A write is proposed to the
 // log, and its verdict is read back from the replica (propose.go). Every byte of a replica
 // is checked against a hash that chains from the index, so it may come from a peer, an old
-// disk or the bucket (readfile.go).
+// disk or the bucket (files.go, and package blocks).
 //
 // A replica of a busy repository has records streamed to it as they are written (feed.go),
 // so the read usually finds nothing left to do. Applying a push inflates nothing and makes
-// no file: its pack comes with its own index. Large packs arrive in the background, and
-// only a request that needs one waits for it (packs.go).
+// no file: its pack comes with its own index. Of a larger pack a replica has only the tail, which rides
+// in the log. The rest is read in blocks, when something needs them (packs.go, storedpack.go).
 //
 // A replica that nobody uses is dropped, and then nothing of it remains.
 package replica

@@ -3,8 +3,11 @@ package replica
 import (
 	"errors"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -12,6 +15,9 @@ import (
 // Explain returns what any client may be told of a failure that is the server's
 // own. The error's text is for the log, since it may name keys and hosts.
 func Explain(err error) string {
+	if lost, ok := errors.AsType[*loss.Error](err); ok {
+		return lost.ForClient()
+	}
 	switch {
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
@@ -21,8 +27,12 @@ func Explain(err error) string {
 		return "the repository's stored data is damaged; the server's log says where"
 	case errors.Is(err, scratch.ErrDamaged):
 		return scratch.ErrDamaged.Error() + ", so nothing was stored; try again"
-	case errors.Is(err, scratch.ErrFull):
-		return scratch.ErrFull.Error()
+	case errors.Is(err, cost.ErrDiskFull):
+		return cost.ErrDiskFull.Error()
+	case errors.Is(err, ErrOvertaken):
+		return ErrOvertaken.Error()
+	case errors.Is(err, bucket.ErrNoWrites):
+		return "storage is unreachable for writes, and may be full; tell the server's operator if this lasts"
 	case errors.Is(err, ErrUnconfirmed):
 		return "storage is unreachable, so the server cannot tell what is current; try again shortly"
 	}

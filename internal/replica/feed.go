@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -23,12 +24,13 @@ import (
 const (
 	feedCall = "feed"
 
-	messageRecord = 'R'
-	messageHead   = 'H'
+	messageRecord  = 'R'
+	messageHead    = 'H'
+	messagePreview = 'P'
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
-	maxMessageBytes   = maxRecentBytes
+	maxMessageBytes   = blocks.MaxRecentBytes
 
 	// With over manyReplicas, each gets so few requests that following is most of
 	// its work. It is then sent one head in each headGap, and applies several
@@ -127,7 +129,7 @@ func (f *feeds) keepIfLocked(repo wal.Repo, keep func(chan []byte) bool) {
 
 // spreadRecord passes on a record that may soon be committed.
 func (s *Set) spreadRecord(repo wal.Repo, key string, data []byte) {
-	if s.recent.put(key, data) {
+	if s.blocks.Remember(key, data) {
 		s.feeds.send(repo, func() []byte {
 			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
 		})
@@ -224,6 +226,8 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 			s.spreadHead(repo, head)
 		}
 		return err
+	case messagePreview:
+		return s.spreadPreview(repo, body)
 	}
 	return fmt.Errorf("message of unknown kind %d", kind)
 }

@@ -4,144 +4,186 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
-const (
-	// Files up to smallFileBytes are kept in memory, so a small repository never
-	// touches the disk.
-	smallFileBytes = 256 << 10
-	// When the disk fails, larger files are kept in memory too, up to this total.
-	maxEmergencyHeapBytes = maxHeapBytes + 64<<20
-	// keepTime is how long a file that the state does not name yet is kept.
-	keepTime = 15 * time.Second
-)
+// smallFileBytes is the most that is read whole into memory, so a small repository never touches the disk.
+const smallFileBytes = bucket.BlockBytes
 
-// A localFile is the bytes of a link, either mapped or in memory.
-type localFile struct {
-	name   string
-	data   []byte
-	mapped *cache.File
-	// heapBytes is the total that a file in memory counts toward.
-	heapBytes *atomic.Int64
+// Files reads and writes the stored files of one repository, through package blocks. It knows
+// who else may have them, and has every failure judged, since it may be a loss.
+type Files struct {
+	set  *Set
+	repo wal.Repo
+	// busy says that other servers are reading the same files at about the same time.
+	busy atomic.Bool
+	// previews has each localPack that may soon be listed, by name.
+	previews sync.Map
+
+	mu sync.Mutex
+	// parent feeds the replica, and committer last committed for it. Either may be zero.
+	parent, committer cluster.Member
+	committerSeen     time.Time
 }
 
-func (s *Set) inHeap(name string, data []byte) localFile {
-	f := localFile{name: name, data: data, heapBytes: &s.heapBytes}
-	f.retain()
-	return f
+// isShared spares a small or little used repository the owners, who would hold its blocks for nobody.
+func (f *Files) isShared() bool {
+	return f.busy.Load() || len(f.set.config.Peers.WarmPeers(string(f.repo))) > 2
 }
 
-func onDisk(link bucket.Link, file *cache.File) localFile {
-	return localFile{name: link.Name(), data: file.Bytes(), mapped: file}
-}
-
-func (f localFile) retain() {
-	if f.mapped != nil {
-		f.mapped.Retain()
-	} else {
-		f.heapBytes.Add(int64(len(f.data)))
+func (f *Files) route(link bucket.Link) blocks.Route {
+	via := blocks.Route{Shared: f.isShared()}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch kind := wal.KindOf(link.Key); {
+	case (kind != wal.KindRecord && kind != wal.KindPage) || link.Offset > 0:
+	case f.parent.Name != "":
+		via.Holder = f.parent
+	case kind == wal.KindRecord && !via.Shared && time.Since(f.committerSeen) < quietTime:
+		via.Holder = f.committer
 	}
+	return via
 }
 
-func (f localFile) release() {
-	if f.mapped != nil {
-		f.mapped.Release()
-	} else {
-		f.heapBytes.Add(-int64(len(f.data)))
-	}
+func (f *Files) noteParent(parent cluster.Member) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.parent = parent
 }
 
-func (f localFile) discard() {
-	if f.mapped != nil {
-		f.mapped.Discard()
-	}
+func (f *Files) noteCommitter(committer cluster.Member) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.committer = committer
+	f.committerSeen = time.Now()
 }
 
-// load brings the bytes of a link here. The caller must release them.
-func (r *Replica) load(ctx context.Context, link bucket.Link) (localFile, error) {
-	s := r.set
-	if !link.Valid() {
-		return localFile{}, fmt.Errorf("malformed link to %q", link.Key)
-	}
-	if link.Size > smallFileBytes {
-		file, err := s.config.Cache.Get(ctx, link, r.fetchChunk)
-		for errors.Is(err, cache.ErrFull) && s.evictOldest(r) {
-			file, err = s.config.Cache.Get(ctx, link, r.fetchChunk)
-		}
-		if err == nil {
-			return onDisk(link, file), nil
-		}
-		if errors.Is(err, errFetch) || ctx.Err() != nil || s.heapBytes.Load()+link.Size > maxEmergencyHeapBytes {
-			return localFile{}, err
-		}
-	}
-	data, err := r.ReadFile(ctx, link)
+// Judge is [loss.Watch.Judge]. Every failed read of a linked file passes through it.
+func (f *Files) Judge(ctx context.Context, err error) error {
+	return f.set.losses.Judge(ctx, f.repo, err)
+}
+
+// ReadFile returns the bytes of a link, checked. It is a [wal.ReadFile].
+func (f *Files) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) {
+	data, err := f.set.blocks.Read(ctx, link, f.route(link))
 	if err != nil {
-		return localFile{}, err
+		return nil, f.Judge(ctx, loss.Doubt(err, link, 0, link.Size))
 	}
-	return s.inHeap(link.Name(), data), nil
+	return data, nil
 }
 
 // Store puts a link's content in the bucket, and keeps it here for long enough
-// that an entry which names it will not cause it to be downloaded again.
-func (r *Replica) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
-	var (
-		data  = content.Bytes()
-		file  *cache.File
-		local sync.WaitGroup
-	)
-	local.Go(func() {
-		if link.Size <= smallFileBytes {
-			r.set.recent.put(link.Key, bytes.Clone(data))
-			return
-		}
-		file, _ = r.set.config.Cache.Put(link, data) // Failing costs only a download.
-	})
-	err := r.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
-	local.Wait()
-	if err == nil {
-		// The bucket was sent checked bytes, but the caller may have used the mapping too.
-		err = content.Check()
-	}
-	if file != nil {
+// that an entry which names it will not cause it to be read again.
+func (f *Files) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+	var local sync.WaitGroup
+	if link.Size <= smallFileBytes {
+		f.set.blocks.Remember(link.Key, bytes.Clone(content.Bytes()))
+	} else if file, err := f.openStored(link, content.Bytes()); err == nil { // Failing costs only a read.
 		defer file.Release()
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if err == nil {
-			r.keepAWhileLocked(onDisk(link, file))
-		}
+		defer file.Linger()
+		local.Go(func() { file.Fill(content.Bytes()) })
 	}
-	return err
+	if f.busy.Load() && !bucket.IsBackground(ctx) {
+		ctx = bucket.Hedge(ctx)
+	}
+	err := f.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
+	local.Wait()
+	if err != nil {
+		return err
+	}
+	// The bucket was sent checked bytes, but the cache and the caller have used the mapping.
+	return content.Check()
 }
 
-type keptFile struct {
-	localFile
-	since time.Time
+// openStored opens a large file as its readers will. Tail is the end of its content.
+func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
+	if wal.KindOf(link.Key) == wal.KindPack {
+		return f.openPack(link, tail)
+	}
+	return f.set.blocks.Open(link, nil, f.isShared)
 }
 
-// keepAWhileLocked holds a file for keepTime.
-func (r *Replica) keepAWhileLocked(f localFile) {
-	if r.ctx.Err() == nil {
-		f.retain()
-		r.kept = append(r.kept, keptFile{f, time.Now()})
+// A holding is something local that is freed when its last user lets go.
+type holding struct {
+	users atomic.Int64
+	free  func()
+}
+
+func newHolding(free func()) *holding { return (&holding{free: free}).retain() }
+
+func (h *holding) retain() *holding {
+	h.users.Add(1)
+	return h
+}
+
+func (h *holding) release() {
+	if h.users.Add(-1) == 0 {
+		h.free()
 	}
 }
 
-func (r *Replica) releaseKeptLocked(age time.Duration) {
-	r.kept = slices.DeleteFunc(r.kept, func(f keptFile) bool {
-		old := time.Since(f.since) >= age
-		if old {
-			f.release()
-		}
-		return old
-	})
+// inHeap counts bytes in memory until the result is released.
+func (s *Set) inHeap(bytes int) *holding {
+	s.heapBytes.Add(int64(bytes))
+	return newHolding(func() { s.heapBytes.Add(-int64(bytes)) })
+}
+
+// A wholeFile is all the bytes of a link, in memory or mapped.
+type wholeFile struct {
+	*holding
+	data []byte
+	// These are nil unless the bytes are mapped. Repair reports whether it has made them right again.
+	repair  func() bool
+	discard func()
+}
+
+// load brings the bytes of a link here. The caller must release them.
+func (f *Files) load(ctx context.Context, link bucket.Link) (wholeFile, error) {
+	if link.Size <= smallFileBytes {
+		return f.loadIntoMemory(ctx, link)
+	}
+	file, err := f.set.blocks.Open(link, nil, f.isShared)
+	if err != nil {
+		return wholeFile{}, err
+	}
+	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard}
+	whole.repair = func() bool { return f.repair(f.set.ctx, file) }
+	if whole.data, err = file.Map(ctx); err != nil {
+		file.Release()
+		return wholeFile{}, f.Judge(ctx, loss.Doubt(err, link, 0, link.Size))
+	}
+	return whole, nil
+}
+
+// loadAnyhow is load for a file that is needed even if the disk does not take it.
+func (f *Files) loadAnyhow(ctx context.Context, link bucket.Link) (wholeFile, error) {
+	whole, err := f.load(ctx, link)
+	if errors.Is(err, blocks.ErrNoDisk) && link.Size <= f.set.config.MemoryBytes/8 {
+		return f.loadIntoMemory(ctx, link)
+	}
+	return whole, err
+}
+
+func (f *Files) loadIntoMemory(ctx context.Context, link bucket.Link) (wholeFile, error) {
+	data, err := f.ReadFile(ctx, link)
+	if err != nil {
+		return wholeFile{}, err
+	}
+	return wholeFile{holding: f.set.inHeap(len(data)), data: data}, nil
+}
+
+// repair mends a file under a request that is reading it, and may have sent half its answer.
+func (f *Files) repair(ctx context.Context, file *blocks.File) bool {
+	err := file.Repair(ctx)
+	f.set.config.Log.Warn("local file is damaged", "repo", f.repo, "repaired", err == nil, "error", err)
+	return err == nil
 }

@@ -15,13 +15,13 @@ const (
 	// for quietTime.
 	busyHeads = 4
 	quietTime = 20 * time.Second
+	// A replica of a busy repository rests once nobody has used it for restAfter. Following for that
+	// long costs more than starting again from the checkpoint does.
+	restAfter = 10 * time.Second
 	// feedFanout is how many children a replica feeds with records. With 400 replicas
 	// the tree has five levels below its root, which a record passes long before
 	// its swap lands. Each child costs its parent a write for each record.
 	feedFanout = 4
-	// packFanout is the same for packs, which are large and seldom waited for, so
-	// half of the replicas share the sending.
-	packFanout = 2
 	// A parent may be off its place in the order by one part in parentSlack.
 	parentSlack = 4
 	// largeBytes is the size from which a replica is worth telling peers of, even
@@ -31,36 +31,37 @@ const (
 
 // following is a replica's place among the other replicas. The replicas of a busy
 // repository form a tree, in order of rank, with the committer at its root.
-// Records flow down it, and packs down a narrower one, so no server feeds more than
-// a few others and the bucket is asked once.
+// Records flow down it, so no server feeds more than a few others and the bucket is not asked.
 type following struct {
 	heads        int
 	lastActivity time.Time
-	// warm says that all packs have been here at some time, and advertised that the peers
-	// have been told.
-	warm, advertised bool
+	// advertised says that the peers have been told of the replica.
+	advertised bool
 
-	// parent feeds this replica. It is zero if nobody does.
-	parent   cluster.Member
+	// fedBy is the parent. It is zero if there is none.
+	fedBy    cluster.Member
 	stopFeed context.CancelFunc
-	// committer is the peer that last committed for this replica.
-	committer     cluster.Member
-	committerSeen time.Time
-	// Until backOffUntil, no peer is asked for what must come within backOffWithin.
-	backOffUntil  time.Time
-	backOffWithin time.Duration
-	// Until packBackOffUntil, no peer is asked while a request is waiting for a pack.
-	packBackOffUntil time.Time
 }
 
 // noteActivityLocked counts a new head.
 func (r *Replica) noteActivityLocked() {
-	if time.Since(r.lastActivity) > quietTime {
+	if time.Since(r.lastActivity) > quietTime && !r.resting {
 		r.heads = 0
 	}
 	r.lastActivity = time.Now()
 	r.heads++
 	if r.heads == busyHeads {
+		r.updateFeedLocked()
+	}
+}
+
+// rest stops the following of a busy log, until a state is next wanted. The replica keeps its files.
+func (r *Replica) rest() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.busyLocked() && r.fedBy.Name != "" && len(r.waiters) == 0 {
+		r.wanted = false
+		r.resting = true
 		r.updateFeedLocked()
 	}
 }
@@ -71,22 +72,22 @@ func (r *Replica) updateFeedLocked() {
 		return
 	}
 	busy := r.heads >= busyHeads && time.Since(r.lastActivity) < quietTime
-	if !r.warm {
-		r.warm = r.downloading && r.covers(r.current.state.Base+1)
-	}
+	r.busy.Store(busy)
 	r.costly.Store(busy || sizeOf(r.current.state, largeBytes) >= largeBytes)
-	r.advertiseLocked(r.warm && r.costly.Load())
+	r.advertiseLocked(r.costly.Load() && r.wanted)
 	var parent cluster.Member
-	if busy {
-		parent = r.findParent(feedFanout, r.parent)
+	if busy && r.wanted {
+		parent = findParent(r.set.config.Peers, r.set.config.Neighbours(), r.repo, r.fedBy)
 	}
-	if parent == r.parent {
+	if parent == r.fedBy {
 		return
 	}
 	if r.stopFeed != nil {
 		r.stopFeed()
 	}
-	r.parent, r.stopFeed = parent, nil
+	r.fedBy = parent
+	r.stopFeed = nil
+	r.noteParent(parent)
 	if parent.Name == "" {
 		return
 	}
@@ -125,30 +126,36 @@ func (r *Replica) advertiseLocked(advertised bool) {
 	}
 }
 
-// findParent returns this server's parent, or nothing for the root. A parent
-// outranks its child, unless the child has left its own ranking.
-func (r *Replica) findParent(fanout int, present cluster.Member) cluster.Member {
-	peers := r.set.config.Peers
-	self, warmPeers := peers.Self(), peers.WarmPeers(string(r.repo))
-	isWarm := make(map[cluster.Member]bool, len(warmPeers))
-	for _, m := range warmPeers {
-		isWarm[m] = true
+// findParent returns this server's parent, or nothing for the root. A parent outranks its child, unless
+// the child has left its own ranking. Each zone has a tree of its own under the root, so a record enters it once.
+func findParent(peers Peers, zone []cluster.Member, repo wal.Repo, present cluster.Member) cluster.Member {
+	self, ranking := peers.Self(), peers.Rank(string(repo))
+	if len(ranking) == 0 || ranking[0] == self {
+		return cluster.Member{}
+	}
+	const inZone, warm = 1, 2
+	known := make(map[cluster.Member]int, len(zone))
+	for _, m := range zone {
+		known[m] = inZone
+	}
+	for _, m := range append([]cluster.Member{ranking[0]}, peers.WarmPeers(string(repo))...) {
+		known[m] |= warm
 	}
 	var above []cluster.Member
-	for i, m := range peers.Rank(string(r.repo)) {
+	for _, m := range ranking {
 		if m == self {
 			break
 		}
-		if i == 0 || isWarm[m] {
+		if known[m] == inZone|warm {
 			above = append(above, m)
 		}
 	}
 	if len(above) == 0 {
-		return cluster.Member{}
+		return ranking[0]
 	}
 	// Whenever a server comes or goes, all below it move by a place. A change of
 	// parent loses what is on its way, so one that is nearly right is kept.
-	place := (len(above) - 1) / fanout
+	place := (len(above) - 1) / feedFanout
 	if i := slices.Index(above, present); i >= 0 && max(i-place, place-i) <= place/parentSlack {
 		return present
 	}

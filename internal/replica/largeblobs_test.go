@@ -3,59 +3,24 @@ package replica_test
 import (
 	"context"
 	"errors"
-	"io"
-	"runtime"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 )
 
-// outranked is the peers of a server that is not among the full replicas, and can
-// get nothing from them.
-type outranked struct{}
-
-func (outranked) Self() cluster.Member           { return cluster.Member{Name: "last"} }
-func (o outranked) Rank(string) []cluster.Member { return []cluster.Member{o.Self()} }
-func (outranked) Isolated() bool                 { return false }
-func (outranked) Suspect(cluster.Member)         {}
-func (outranked) SetWarm(string, bool)           {}
-func (outranked) Hint(string, uint64)            {}
-
-func (outranked) WarmPeers(string) []cluster.Member {
-	return make([]cluster.Member, replica.DefaultFullReplicas)
-}
-
-func (outranked) Ping(context.Context, cluster.Member) error { return cluster.ErrUnreachable }
-
-func (outranked) Call(context.Context, cluster.Member, string, []byte) ([]byte, error) {
-	return nil, cluster.ErrUnreachable
-}
-
-func (outranked) Stream(context.Context, cluster.Member, string, []byte) (io.ReadCloser, error) {
-	return nil, cluster.ErrUnreachable
-}
-
-func (outranked) Handle(string, func(context.Context, cluster.Member, []byte) ([]byte, error)) {}
-
-func (outranked) HandleStream(string, func(context.Context, cluster.Member, []byte, io.Writer) error) {
-}
-
-// withPartialPacks is inWorld with a reader that leaves large blobs in the bucket.
-func withPartialPacks(t *testing.T, story func(t *testing.T, writer, reader *server)) {
-	synctest.Test(t, func(t *testing.T) {
-		store := buckettest.NewMemory()
-		writer, reader := start(t, store), startAmong(t, store, outranked{})
+// withFollower is inWorld with a reader that has a replica before the story begins.
+func withFollower(t *testing.T, story func(t *testing.T, writer, reader *server)) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
 		writer.push(newBlob(0, 10))
 		reader.serves()
 		story(t, writer, reader)
-		writer.checkEviction()
-		reader.checkEviction()
 	})
 }
 
@@ -70,7 +35,7 @@ func (s *server) hold() (*pack.Set, func()) {
 }
 
 func TestLargeBlobIsReadOnlyWhenItIsAskedFor(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		reads := reader.count(packReads)
 		wanted, unwanted := writer.push(newBlob(1, largeBytes)), writer.push(newBlob(2, largeBytes))
 		objects, release := reader.hold()
@@ -80,30 +45,30 @@ func TestLargeBlobIsReadOnlyWhenItIsAskedFor(t *testing.T) {
 		}
 		reader.serves(wanted, wanted, writer.push(wanted.edited()))
 		synctest.Wait()
-		if reads.Load() != 1 || len(reader.files()) > 0 {
+		if reads.Load() != 1 || len(reader.files()) != 1 {
 			t.Errorf("%d reads of packs have left the files %v", reads.Load(), reader.files())
 		}
 	})
 }
 
-func TestColdReplicaReadsOnlyPartialPacks(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, _ *server) {
+func TestColdReplicaReadsOnlyTheLargeBlobThatIsAskedFor(t *testing.T) {
+	withFollower(t, func(t *testing.T, writer, _ *server) {
 		var blobs []blob
 		for seed := range byte(3) {
 			blobs = append(blobs, writer.push(newBlob(seed, 20*largeBytes)))
 		}
 		writer.gc()
-		cold := startAmong(t, writer.store, outranked{})
+		cold := start(t, writer.store)
 		cold.serves(blobs[1])
-		if cold.rangeReadBytes() != 20 || len(cold.files()) > 0 {
-			t.Errorf("its range reads are %d, and has the files %v", cold.rangeReadBytes(), cold.files())
+		if cold.rangeReadBytes() != 20 {
+			t.Errorf("it has read %d times %d bytes, want 20", cold.rangeReadBytes(), largeBytes)
 		}
 		cold.checkEviction()
 	})
 }
 
-func TestPackWithManyRangeReadsIsDownloaded(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+func TestLargeBlobIsReadOnceHoweverOftenItIsAskedFor(t *testing.T) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		before, release := reader.hold()
 		defer release()
@@ -112,14 +77,15 @@ func TestPackWithManyRangeReadsIsDownloaded(t *testing.T) {
 			must(0, read(before, b))
 			time.Sleep(time.Minute)
 		}
-		if reader.rangeReadBytes() != 3 || len(reader.files()) != 1 {
-			t.Errorf("its range reads are %d times, and has the files %v", reader.rangeReadBytes(), reader.files())
+		copies := slices.DeleteFunc(reader.files(), func(path string) bool { return filepath.Base(path) == "checksums" })
+		if reader.rangeReadBytes() != 1 || len(copies) != 1 {
+			t.Errorf("it has read the blob %d times, and has the files %v", reader.rangeReadBytes(), reader.files())
 		}
 	})
 }
 
 func TestSlowRequestFindsALargeBlobAfterItsPackIsSwept(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		kept, garbage := writer.push(newBlob(1, 60*largeBytes/2)), writer.push(newBlob(2, 60*largeBytes/2))
 		objects, release := reader.hold()
 		defer release()
@@ -135,7 +101,7 @@ func TestSlowRequestFindsALargeBlobAfterItsPackIsSwept(t *testing.T) {
 }
 
 func TestRangeReadOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		for outage, want := range map[time.Duration]error{3 * time.Second: nil, time.Hour: replica.ErrUnconfirmed} {
 			reader.store.Intercept(nil)
 			b := writer.push(newBlob(byte(outage.Seconds()), largeBytes))
@@ -152,7 +118,7 @@ func TestRangeReadOutlastsABriefOutageAndReportsALongOne(t *testing.T) {
 }
 
 func TestLargeBlobThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		objects, release := reader.hold()
 		defer release()
@@ -168,7 +134,7 @@ func TestLargeBlobThatTheBucketHasDamagedOrLostIsAnError(t *testing.T) {
 }
 
 func TestSlowRequestReadsADeltaWhoseBaseHasBeenCollected(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
+	withFollower(t, func(t *testing.T, writer, reader *server) {
 		base := writer.push(newBlob(1, largeBytes))
 		delta := writer.push(base.edited())
 		objects, release := reader.hold()
@@ -184,24 +150,47 @@ func TestSlowRequestReadsADeltaWhoseBaseHasBeenCollected(t *testing.T) {
 	})
 }
 
-func TestSlowClientsThatFillTheBlobBudgetFailNobody(t *testing.T) {
-	withPartialPacks(t, func(t *testing.T, writer, reader *server) {
-		wanted := writer.push(newBlob(1, largeBytes))
-		reader.FillBlobBudget()
+func TestLargeBlobIsServedThroughADiskThatIsDamagedOrTooSmall(t *testing.T) {
+	withFollower(t, func(t *testing.T, writer, _ *server) {
+		for _, diskBytes := range []int64{1, bucket.BlockBytes, 1 << 30} {
+			reader, wanted := startWithDisk(t, writer.store, diskBytes), writer.push(newBlob(1, 3*largeBytes))
+			objects, release := reader.hold()
+			must(0, read(objects, wanted))
+			synctest.Wait()
+			reader.corrupt()
+			must(0, read(objects, wanted))
+			release()
+			reader.serves(wanted)
+			writer.expire(wanted)
+			writer.gc()
+			reader.serves()
+			time.Sleep(time.Minute)
+			if len(reader.files()) > 0 {
+				t.Errorf("the disk still holds %v", reader.files())
+			}
+			reader.checkEviction()
+		}
+	})
+}
+
+func TestSweptBlobIsServedThoughTheDiskCannotHoldIt(t *testing.T) {
+	withFollower(t, func(t *testing.T, writer, _ *server) {
+		reader := startWithDisk(t, writer.store, bucket.BlockBytes)
+		kept, garbage := writer.push(newBlob(1, 60*largeBytes/2)), writer.push(newBlob(2, 60*largeBytes/2))
 		objects, release := reader.hold()
-		must(0, read(objects, wanted))
-		synctest.Wait()
-		reader.corrupt()
-		must(0, read(objects, wanted))
+		writer.expire(garbage)
+		writer.gc()
+		if err := read(objects, kept); err != nil {
+			t.Error(err)
+		}
 		release()
-		reader.serves(wanted)
-		// The file is let go with the partial pack, which is now garbage.
-		writer.expire(wanted)
+		writer.expire(kept)
 		writer.gc()
 		reader.serves()
 		time.Sleep(time.Minute)
-		for len(reader.files()) > 0 {
-			runtime.GC()
+		if len(reader.files()) > 0 {
+			t.Errorf("the disk still holds %v", reader.files())
 		}
+		reader.checkEviction()
 	})
 }

@@ -3,12 +3,13 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 type metrics struct {
-	restores, repairs      prometheus.Counter
-	fromPeers, fromBucket  prometheus.Counter
-	rangeReadBytes         prometheus.Counter
+	restores, outlasted    prometheus.Counter
+	derivedUses            *prometheus.CounterVec
 	confirmSeconds, commit prometheus.Observer
 }
 
@@ -25,7 +26,11 @@ func newMetrics(s *Set) metrics {
 	}
 	gauge("kedge_replicas", "Repositories of which this server has a replica.", func() int64 { return int64(len(s.all())) })
 	gauge("kedge_replica_heap_bytes", "Small files that replicas keep in memory.", s.heapBytes.Load)
-	gauge("kedge_cache_bytes", "Files that replicas keep on disk.", s.config.Cache.Usage)
+	gauge("kedge_lost_files", "Files that a log links, and that this server found missing or damaged in the bucket.", s.losses.Lost)
+	gauge("kedge_cache_bytes", "Blocks that are kept on disk.", s.config.Cache.Usage)
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "kedge_storage_hedges_total", Help: "Overdue calls to object storage that were sent a second time.",
+	}, func() float64 { return float64(s.storage.Twins()) })
 	largest := func(measure func(*readState) int) func() int64 {
 		return func() (most int64) {
 			for _, r := range s.all() {
@@ -38,18 +43,18 @@ func newMetrics(s *Set) metrics {
 			return most
 		}
 	}
-	gauge("kedge_packs", "Packs of the replica that has most.", largest(func(v *readState) int { return len(v.listed) }))
-	gauge("kedge_replica_missing_bytes", "Packs that have yet to arrive, in the replica that lacks most.", largest((*readState).missingBytes))
+	gauge("kedge_packs", "Packs of the replica that has most.", largest(func(v *readState) int { return len(v.packs.listed) }))
 	gauge("kedge_index_bytes", "Size of the largest index.", largest(func(v *readState) int { return v.head.Size() }))
-	fetched := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "kedge_replica_fetched_bytes_total", Help: "Bytes that replicas had to ask for, by source.",
-	}, []string{"source"})
+	uses := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "kedge_derived_uses_total", Help: "Times that a request took part of its answer from a derived file, by kind.",
+	}, []string{"kind"})
+	for _, kind := range []wal.Kind{wal.KindSnapshot, wal.KindPaths, wal.KindGraph} {
+		uses.WithLabelValues(string(kind))
+	}
 	return metrics{
+		derivedUses:    uses,
 		restores:       counter("kedge_replica_restores_total", "Replicas built from a checkpoint, or from the start of their log."),
-		repairs:        counter("kedge_replica_repairs_total", "Local files found to be damaged."),
-		rangeReadBytes: counter("kedge_replica_range_read_bytes_total", "Large blobs read from the bucket because a request wanted them."),
-		fromPeers:      fetched.WithLabelValues("peer"),
-		fromBucket:     fetched.WithLabelValues("bucket"),
+		outlasted:      counter("kedge_replica_outlasted_sweeps_total", "Times that a request found a pack swept, and went on in the packs that replaced it."),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a replica is fresh, catching up included."),
 		commit:         seconds("kedge_commit_seconds", "Time from proposing an entry to seeing its verdict."),
 	}

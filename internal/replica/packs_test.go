@@ -1,15 +1,23 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -37,26 +45,17 @@ func TestOnlyARequestThatNeedsAPackWaitsForIt(t *testing.T) {
 	})
 }
 
-func TestColdReplicaTakesHugePacksAFewAtATime(t *testing.T) {
+func TestColdReplicaReadsNothingOfHugePacksButTheirTails(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
-		const packs, chunks = 20, 32
 		small := writer.push(newBlob(1, 100))
-		for range packs {
-			key := writer.Repo().NewKey(0, wal.KindPack)
-			link := bucket.Link{Key: key, Size: chunks * bucket.ChunkBytes, Sums: make([]bucket.Sum, chunks)}
-			writer.log(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: link}}})
+		for seed := range byte(5) {
+			writer.push(newBlob(seed, 2*bucket.ChunkBytes))
 		}
-		reader.when(packReads, func(ctx context.Context, _ func() error) error {
-			<-ctx.Done()
-			return ctx.Err()
-		})
+		writer.gc()
 		reader.serves(small)
-		synctest.Wait()
-		if begun := reader.metric("kedge_cache_bytes") / (chunks * bucket.ChunkBytes); begun == 0 || begun > packs/2 {
-			t.Errorf("%d downloads have begun", begun)
-		}
-		if missing := reader.metric("kedge_replica_missing_bytes"); missing != packs*chunks*bucket.ChunkBytes {
-			t.Errorf("%d bytes are said to be missing", missing)
+		time.Sleep(time.Minute)
+		if read := reader.metric("kedge_replica_range_read_bytes_total"); read > 0 {
+			t.Errorf("%d bytes of blocks were read", read)
 		}
 	})
 }
@@ -64,7 +63,7 @@ func TestColdReplicaTakesHugePacksAFewAtATime(t *testing.T) {
 func TestColdReplicaTakesSmallPacksAFewAtATime(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		var blobs []blob
-		for seed := range byte(30) {
+		for seed := range byte(100) {
 			blobs = append(blobs, writer.push(newBlob(seed, wal.MaxInlinePackBytes)))
 		}
 		var begun atomic.Int64
@@ -74,10 +73,10 @@ func TestColdReplicaTakesSmallPacksAFewAtATime(t *testing.T) {
 			<-held
 			return apply()
 		})
-		reader.confirm().Release()
-		reader.Preload()
+		_, release := reader.hold()
+		defer release()
 		synctest.Wait()
-		if begun.Load() == 0 || begun.Load() > 8 {
+		if begun.Load() == 0 || begun.Load() > 32 {
 			t.Errorf("%d downloads at once", begun.Load())
 		}
 		close(held)
@@ -102,25 +101,147 @@ func TestReplicaThatFellBehindASweepStartsFromTheCheckpoint(t *testing.T) {
 func (s *server) rewrite(b blob) {
 	snap := s.confirm()
 	defer snap.Release()
-	link := must(bucket.Write(s.t.Context(), s.store, testRepo.NewKey(snap.Generation, wal.KindPack), b.pack()))
-	s.log(wal.Entry{Repack: &wal.Repack{Inputs: []string{snap.Packs[0].Link.Name()}, Outputs: []*wal.Pack{{Link: link, Repacked: true}}}})
+	data := b.pack()
+	output := &wal.Pack{Link: must(bucket.Write(s.t.Context(), s.store, testRepo.NewKey(snap.Generation, wal.KindPack), data)), Repacked: true}
+	e := wal.Entry{Repack: &wal.Repack{Inputs: []string{snap.Packs[0].Link.Name()}, Outputs: []*wal.Pack{output}}}
+	must(0, e.AttachTail(output, must(pack.Open(data)), bytes.NewReader(data)))
+	s.log(e)
 }
 
-func TestReplacedPacksAreServedUntilTheirSuccessorArrives(t *testing.T) {
+func TestRepackMovesNoBytesUntilTheyAreNeeded(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		b := writer.push(newBlob(1, largeBytes))
 		reader.serves(b)
-		letGo := reader.holdBack(packReads)
+		reads := reader.count(packReads)
 		writer.rewrite(b)
+		reader.serves()
+		time.Sleep(time.Minute)
+		if reads.Load() > 0 {
+			t.Errorf("a repack cost %d reads", reads.Load())
+		}
 		reader.serves(b)
 		writer.log(wal.Entry{Condemn: &wal.Condemn{}}) // The successor outlives the generation.
 		reader.serves(b)
-		letGo()
-		synctest.Wait()
-		if len(reader.files()) != 1 {
-			t.Fatalf("the disk holds %v", reader.files())
+		if reads.Load() != 1 || len(reader.files()) != 1 {
+			t.Fatalf("after %d reads, the disk holds %v", reads.Load(), reader.files())
 		}
 	})
+}
+
+func TestFoldedObjectsAreServedFromMemory(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		base := writer.push(newBlob(1, 1000))
+		blobs := []blob{base, writer.push(base.edited())}
+		reader.serves(blobs...)
+		writer.foldAll()
+		// The new pack's tail is read in the background, but nothing may wait for that.
+		time.AfterFunc(time.Second, reader.holdBack(packReads))
+		begun := time.Now()
+		reader.serves(blobs...)
+		if waited := time.Since(begun); waited > 0 {
+			t.Errorf("after a fold, objects that were here took %v", waited)
+		}
+
+		snap := reader.confirm()
+		defer snap.Release()
+		complete := must(snap.Objects(t.Context()).Complete())
+		if o := must(complete.Oldest(base.id())); !slices.Contains(complete.Files(), o.File) {
+			t.Error("a complete set has answered from a pack that is not listed")
+		}
+	})
+}
+
+func TestCollectedObjectIsNotServedFromAFoldedPack(t *testing.T) {
+	for name, meanwhile := range map[string]func(writer, reader *server){
+		"idle throughout": func(*server, *server) {},
+		"saw the fold": func(writer, reader *server) {
+			writer.foldAll()
+			reader.confirm().Release()
+		},
+		"saw it condemned": func(writer, reader *server) {
+			snap := writer.confirm()
+			defer snap.Release()
+			writer.log(wal.Entry{Condemn: &wal.Condemn{Packs: []string{snap.Packs[0].Link.Name()}}})
+			reader.confirm().Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, writer, reader *server) {
+				secret := writer.push(newBlob(1, 1000))
+				reader.serves(secret)
+				writer.expire(secret)
+				meanwhile(writer, reader)
+				writer.gc()
+				writer.gc()
+				snap := reader.confirm()
+				defer snap.Release()
+				for _, set := range []*pack.Set{snap.Live(t.Context()), snap.Objects(t.Context())} {
+					if err := read(set, secret); !errors.Is(err, pack.ErrMissing) {
+						t.Errorf("got %v, want a missing object", err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNewRepositoryHasNoFoldedObjectsOfTheDeletedOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		secret := writer.push(newBlob(1, 1000))
+		writer.log(wal.Entry{Delete: &wal.Delete{}})
+		reader.confirm().Release()
+		writer.push(newBlob(2, 1000))
+		snap := reader.confirm()
+		defer snap.Release()
+		if err := read(snap.Objects(t.Context()), secret); !errors.Is(err, pack.ErrMissing) {
+			t.Errorf("got %v, want a missing object", err)
+		}
+	})
+}
+
+// Replicas that are open or costly are not evicted, however much they hold.
+func TestFoldedObjectsOfAllRepositoriesShareOneLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryBytes, repositories = 16 << 20, 12
+		disk, metrics := must(cache.Open(t.TempDir(), 0)), prometheus.NewRegistry()
+		defer disk.Close()
+		set := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk, MemoryBytes: memoryBytes, Metrics: metrics})
+		defer set.Close()
+		var s *server
+		for i := range repositories {
+			s = &server{t: t, Replica: set.Open(wal.Repo(fmt.Sprint("acme/app", i))), metrics: metrics}
+			defer s.Close()
+			for seed := range byte(3) {
+				s.push(newBlob(seed, 100<<10))
+			}
+			s.foldAll()
+		}
+		if held := s.metric("kedge_replica_heap_bytes"); held == 0 || held > memoryBytes/16 {
+			t.Errorf("the replicas hold %d bytes of folded packs, want some and at most %d", held, memoryBytes/16)
+		}
+		time.Sleep(time.Minute)
+		if held := s.metric("kedge_replica_heap_bytes"); held > 0 {
+			t.Errorf("quiet replicas keep %d bytes from the busy ones", held)
+		}
+	})
+}
+
+// foldAll replaces all packs with one, and closes no generation.
+func (s *server) foldAll() {
+	snap := s.confirm()
+	defer snap.Release()
+	objects, repack := snap.Objects(s.t.Context()), new(wal.Repack)
+	var out bytes.Buffer
+	w := must(pack.NewWriter(&out, objects.Len(), nil))
+	for i, file := range objects.Files() {
+		repack.Inputs = append(repack.Inputs, snap.Packs[i].Link.Name())
+		must(0, w.Keep(must(file.At(0)), objects))
+	}
+	must(0, w.Close())
+	link := bucket.NewLink(s.Repo().NewKey(snap.Generation, wal.KindPack), out.Bytes())
+	must(0, s.Store(s.t.Context(), link, scratch.SpoolOf(out.Bytes())))
+	repack.Outputs = []*wal.Pack{{Link: link, Repacked: true}}
+	s.log(wal.Entry{Repack: repack})
 }
 
 // The reader has the object's pack, and lacks the pack of what the collection kept.
@@ -211,12 +332,17 @@ func TestPushMayCopyFromAPackThatIsCondemnedBeforeItArrives(t *testing.T) {
 
 func TestFilesSaysWhenAPackIsGoneForGood(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
-		writer.push(newBlob(1, largeBytes))
+		large := writer.push(newBlob(1, largeBytes))
+		writer.push(newBlob(2, wal.MaxInlinePackBytes))
 		snap := reader.confirm()
 		defer snap.Release()
 		writer.gc()
-		if _, err := snap.Files(t.Context(), snap.Packs); !errors.Is(err, replica.ErrSuperseded) {
-			t.Fatalf("got %v", err)
+		// Only the first one's tail came in the log.
+		if err := read(pack.NewSet(nil, must(snap.Files(t.Context(), snap.Packs[:1]))...), large); !errors.Is(err, pack.ErrGone) {
+			t.Errorf("reading gave %v", err)
+		}
+		if _, err := snap.Files(t.Context(), snap.Packs); !errors.Is(err, pack.ErrGone) {
+			t.Errorf("opening gave %v", err)
 		}
 	})
 }
@@ -262,26 +388,50 @@ func TestSuccessorOfADeletedRepositoryServesNothingOfIt(t *testing.T) {
 	})
 }
 
-// A pushed pack that is still on its way when it is replaced stays wanted, since
-// it should come sooner than its replacement. Here it is swept instead.
 func TestPackThatIsSweptOnItsWayIsGivenUp(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		reader.serves(writer.push(newBlob(1, 100)))
-		reader.Preload()
-		time.Sleep(2 * time.Second) // The replica is warm.
 		letGo := reader.holdBack(packReads)
-		garbage := writer.push(newBlob(2, largeBytes))
+		garbage := writer.push(newBlob(2, wal.MaxInlinePackBytes))
 		writer.log(wal.Entry{Condemn: &wal.Condemn{}})
-		reader.confirm().Release()
+		_, release := reader.hold()
+		release()
 		writer.expire(garbage)
 		writer.gc()
 		reader.confirm().Release()
 		letGo()
+		time.Sleep(time.Second)
+		reads := reader.count(packReads)
 		time.Sleep(time.Minute)
-		snap := reader.confirm()
-		defer snap.Release()
-		if !snap.Complete() {
-			t.Fatal("the replica is still waiting for a pack")
+		if reads.Load() > 0 || reader.metric("kedge_lost_files") > 0 {
+			t.Fatal("the replica is still looking for a pack")
 		}
 	})
+}
+
+func TestPreviewedPackIsHereWhenItsEntryComes(t *testing.T) {
+	for _, honest := range []bool{true, false} {
+		inWorld(t, func(t *testing.T, writer, reader *server) {
+			var blobs []blob
+			for i := range 8 {
+				blobs = append(blobs, writer.push(newBlob(byte(i), largeBytes/4)))
+			}
+			reader.serves(blobs...)
+			writer.gc()
+			repacked := writer.confirm()
+			defer repacked.Release()
+			previewed := *repacked.Packs[0]
+			if !honest {
+				previewed.Tail = previewed.Link
+				previewed.Tail.Sums = []bucket.Sum{{}}
+			}
+			reader.Preview(t.Context(), previewed)
+
+			reads := reader.count(packReads)
+			reader.serves(blobs...)
+			if honest != (reads.Load() == 0) {
+				t.Errorf("%d reads after a preview that was honest: %t", reads.Load(), honest)
+			}
+		})
+	}
 }

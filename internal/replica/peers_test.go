@@ -3,9 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"io"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,39 +51,36 @@ func newSet(t testing.TB, store bucket.Bucket, peers Peers) *Set {
 	return s
 }
 
-// A page is on a request's way, so no peer may hold it up for long.
-func TestPageComesFromTheBucketIfThePeerFails(t *testing.T) {
-	for name, failure := range map[string]func(*testing.T) func(context.Context, []byte, io.Writer) error{
-		"lies": func(*testing.T) func(context.Context, []byte, io.Writer) error {
-			return func(_ context.Context, _ []byte, w io.Writer) error {
-				_, err := w.Write([]byte("wrong"))
-				return err
-			}
+// The log is on a request's way, so no peer may hold it up for long.
+func TestLogComesFromTheBucketIfTheParentFails(t *testing.T) {
+	for name, failure := range map[string]func(context.Context, io.Writer) error{
+		"lies": func(_ context.Context, w io.Writer) error {
+			_, err := w.Write([]byte("wrong"))
+			return err
 		},
-		"is silent": func(*testing.T) func(context.Context, []byte, io.Writer) error {
-			return func(ctx context.Context, _ []byte, _ io.Writer) error {
-				<-ctx.Done()
-				return ctx.Err()
-			}
+		"is silent": func(ctx context.Context, _ io.Writer) error {
+			<-ctx.Done()
+			return ctx.Err()
 		},
-		"lacks it": func(t *testing.T) func(context.Context, []byte, io.Writer) error {
-			other := newSet(t, buckettest.NewMemory(), nil)
-			other.Open(peerRepo)
-			return func(ctx context.Context, body []byte, w io.Writer) error {
-				return other.serveChunk(context.WithoutCancel(ctx), peer, body, w)
-			}
-		},
+		"lacks it": func(context.Context, io.Writer) error { return io.ErrUnexpectedEOF },
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			store := buckettest.NewMemory()
-			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPage), []byte("right"))
-			ctx, cancel := context.WithTimeout(t.Context(), 2*recordTimeout)
-			defer cancel()
-			data, err := newSet(t, store, onePeer{answer: failure(t)}).Open(peerRepo).ReadFile(ctx, link)
-			if string(data) != "right" {
-				t.Errorf("a peer that %s: %q, %v", name, data, err)
-			}
-		})
+		for _, kind := range []wal.Kind{wal.KindRecord, wal.KindPage} {
+			synctest.Test(t, func(t *testing.T) {
+				store, asked := buckettest.NewMemory(), 0
+				link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, kind), []byte("right"))
+				r := newSet(t, store, onePeer{answer: func(ctx context.Context, _ []byte, w io.Writer) error {
+					asked++
+					return failure(ctx, w)
+				}}).Open(peerRepo)
+				r.busy.Store(true)
+				r.noteParent(peer)
+				ctx, cancel := context.WithTimeout(t.Context(), 120*time.Millisecond)
+				defer cancel()
+				if data, err := r.ReadFile(ctx, link); string(data) != "right" || asked != 1 {
+					t.Errorf("a parent that %s was asked %d times for a %s: %q, %v", name, asked, kind, data, err)
+				}
+			})
+		}
 	}
 }
 
@@ -154,121 +149,6 @@ func FuzzFeed(f *testing.F) {
 		stream = data
 		if s.readFeed(t.Context(), peerRepo, peer) == nil {
 			t.Fatal("a feed has ended well")
-		}
-	})
-}
-
-func FuzzChunkRequest(f *testing.F) {
-	const content = "a recent file"
-	s := newSet(f, buckettest.NewMemory(), nil)
-	s.Open(peerRepo)
-	for _, r := range []chunkRequest{{Repo: peerRepo, Key: "key", Offset: 2, Size: 6}, {Key: "key", Offset: 1<<63 - 1, Size: 2, Chunk: 1}} {
-		body, _ := json.Marshal(r)
-		f.Add(body)
-	}
-	f.Fuzz(func(t *testing.T, body []byte) {
-		s.recent.put("key", []byte(content))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-		defer cancel()
-		var answer bytes.Buffer
-		s.serveChunk(ctx, peer, body, &answer)
-		if !bytes.Contains([]byte(content), answer.Bytes()) {
-			t.Fatalf("%q is served", answer.Bytes())
-		}
-	})
-}
-
-func TestStuckPeerIsGivenUpSoonerWhileARequestWaits(t *testing.T) {
-	for waiters, within := range []time.Duration{2 * longChunkTimeout, 2 * waitedTimeout} {
-		synctest.Test(t, func(t *testing.T) {
-			store := buckettest.NewMemory()
-			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, bucket.ChunkBytes+1))
-			stuck := func(ctx context.Context, _ []byte, _ io.Writer) error {
-				<-ctx.Done()
-				return ctx.Err()
-			}
-			c := newSet(t, store, onePeer{answer: stuck}).Open(peerRepo)
-			c.packWaiters.Store(int64(waiters))
-			ctx, cancel := context.WithTimeout(t.Context(), within)
-			defer cancel()
-			if _, err := c.ReadFile(ctx, link); err != nil {
-				t.Errorf("with %d waiting: %v", waiters, err)
-			}
-		})
-	}
-}
-
-// A peerAmongMany is one of hundreds that hold every repository.
-type peerAmongMany struct{ onePeer }
-
-func (peerAmongMany) WarmPeers(string) []cluster.Member {
-	return slices.Repeat([]cluster.Member{peer}, 400)
-}
-
-func TestRequestWaitsForAStuckPeerOnlyOnceEvenAmongManyReplicas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := buckettest.NewMemory()
-		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 3*bucket.ChunkBytes))
-		store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			time.Sleep(backOffTime + time.Millisecond)
-			return apply()
-		})
-		stuck := func(ctx context.Context, _ []byte, _ io.Writer) error {
-			<-ctx.Done()
-			return ctx.Err()
-		}
-		c := newSet(t, store, peerAmongMany{onePeer{answer: stuck}}).Open(peerRepo)
-		c.seed = peer
-		c.packWaiters.Store(1)
-		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
-		defer cancel()
-		if _, err := c.ReadFile(ctx, link); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-// A silentPeer does not even answer pings.
-type silentPeer struct{ onePeer }
-
-func (silentPeer) Ping(ctx context.Context, _ cluster.Member) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-func TestRequestDoesNotWaitForAPeerThatIsCutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := buckettest.NewMemory()
-		link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, 2*bucket.ChunkBytes))
-		c := newSet(t, store, silentPeer{onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
-			<-ctx.Done()
-			return ctx.Err()
-		}}}).Open(peerRepo)
-		c.seed = peer
-		c.packWaiters.Store(1)
-		ctx, cancel := context.WithTimeout(t.Context(), waitedTimeout/2)
-		defer cancel()
-		if _, err := c.ReadFile(ctx, link); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-// In a partition, many of the peers that a cold replica picks at random are silent.
-func TestReplicaThatIsBuiltForARequestWaitsForOnlyOneSilentPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, asked := buckettest.NewMemory(), 0
-		c := newSet(t, store, onePeer{answer: func(ctx context.Context, _ []byte, _ io.Writer) error {
-			asked++
-			<-ctx.Done()
-			return ctx.Err()
-		}}).Open(peerRepo)
-		for _, size := range []int{10, 10, bucket.ChunkBytes + 1} {
-			link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindPack), make([]byte, size))
-			if _, err := c.ReadFile(t.Context(), link); err != nil || asked != 1 {
-				t.Fatalf("peers were asked %d times: %v", asked, err)
-			}
-			time.Sleep(2 * backOffTime)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -24,11 +25,10 @@ const (
 	submitGrace = 50 * time.Millisecond
 	// maxStamps bounds how often an entry is given a new id, when it comes back void.
 	maxStamps = 4
-	// An entry is given a new id if the log moves on by agedPositions before it is
-	// submitted.
-	agedPositions = wal.Window / 16
-	// maxPrewriteBytes bounds a push that is sent to the committer twice.
-	maxPrewriteBytes = 2 * wal.MaxInlinePackBytes
+	// Every push waits while those before it in the log are applied. So pushes of over fewUpdates
+	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
+	fewUpdates         = 256
+	maxUpdatesInFlight = 16 << 10
 )
 
 // ErrUnknown means that an entry may or may not have been applied, and that it
@@ -47,37 +47,59 @@ func (r *Replica) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wa
 }
 
 // ProposeAfter is Propose for a push that must not be logged unless prepare, if it
-// is not nil, succeeds. Its record is written meanwhile. An error of prepare's is
-// returned as it is, and the push will then never be applied. The caller sets
-// the entry's Since, and may set its id.
-func (r *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (verdict wal.Verdict, err error) {
+// is not nil, succeeds. An error of prepare's is returned as it is, and the push
+// will then never be applied. The caller sets the entry's Since.
+func (r *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error) {
+	return r.ProposeIf(ctx, base, e, prepare, func(context.Context) error { return nil })
+}
+
+// ProposeIf is ProposeAfter for an entry that leaves only if allowed succeeds. That is
+// called after every wait, as the last thing before the entry is submitted.
+func (r *Replica) ProposeIf(
+	ctx context.Context, base *wal.State, e wal.Entry, prepare func() error, allowed func(context.Context) error,
+) (verdict wal.Verdict, err error) {
 	begun := time.Now()
 	defer func() { r.set.metrics.commit.Observe(time.Since(begun).Seconds()) }()
-	e.Generation = base.Generation
-	named := e.ID != wal.EntryID{}
-	proposal, err := r.stamp(base, e)
-	if err != nil {
+	if err := r.set.writable.Check(ctx, r.set.storage); err != nil {
 		return wal.Verdict{}, err
 	}
+	if e.ChangesRefs() {
+		if err := r.awaitBorrowed(ctx, base); err != nil {
+			return wal.Verdict{}, err
+		}
+	}
+	e.Generation = base.Generation
 	if prepare != nil {
-		r.prewrite(proposal)
-		// Nothing is submitted until this has succeeded. It is what keeps an entry out of
-		// the log until its pack is in the bucket.
+		// This is what keeps an entry out of the log until its pack is in the bucket.
 		if err := prepare(); err != nil {
 			return wal.Verdict{}, err
 		}
-		// During a long upload the log may move so far that the id is void or forgotten.
-		// It is still safe to take another.
-		if r.hasAged(proposal.ID) {
-			proposal, err = r.stamp(base, e)
+	}
+	if e.Push != nil && len(e.Push.Updates) > fewUpdates {
+		weight := int64(min(len(e.Push.Updates), maxUpdatesInFlight))
+		cost.Of(ctx).Pause()
+		if r.updatesInFlight.Acquire(ctx, weight) != nil {
+			return wal.Verdict{}, context.Cause(ctx)
 		}
+		defer r.updatesInFlight.Release(weight)
+	}
+	// The id is taken after those waits, during which it could have become void.
+	proposal, err := r.stamp(base, e)
+	if err == nil && e.ChangesRefs() {
+		err = r.set.losses.AdmitPush(ctx, base)
 	}
 	for stamps := 1; err == nil; stamps++ {
+		if err := allowed(ctx); err != nil {
+			return wal.Verdict{}, err
+		}
 		verdict, err = r.awaitVerdict(ctx, proposal)
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			r.set.writable.Doubt()
+		}
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
-		if verdict.Code != wal.Void || named || stamps == maxStamps {
+		if verdict.Code != wal.Void || stamps == maxStamps {
 			return verdict, nil
 		}
 		proposal, err = r.stamp(base, e)
@@ -85,40 +107,29 @@ func (r *Replica) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry
 	return wal.Verdict{}, err
 }
 
-// stamp ties an entry to the log of base, and gives it its time, and an id unless
-// it has one.
+// stamp ties an entry to the log of base, and gives it its time and an id.
 func (r *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	e.UnixMillis = r.set.config.Now().UnixMilli()
 	r.mu.Lock()
-	if e.ID == (wal.EntryID{}) {
-		e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
-	}
+	e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
 	// A state remembers only recent fingerprints, so the entry names the newest state that
 	// is known to continue base.
 	if r.current != nil && r.current.state.Continues(base) {
 		base = r.current.state
 	}
-	seen := r.seen
+	seen := r.index.Dated()
 	r.mu.Unlock()
 	e.After = base.Fingerprint()
+	if e.Push != nil {
+		push := *e.Push
+		push.Lead = base.LeadFor(decideTimeout)
+		e.ID.Stamp += push.Lead
+		e.Push = &push
+	}
 	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
 		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
 	}
 	return wal.Propose(&e)
-}
-
-func (r *Replica) hasAged(id wal.EntryID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.head.Index.Position > id.Stamp+agedPositions
-}
-
-func (r *Replica) prewrite(p wal.Proposal) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.busyLocked() && len(p.Bytes) <= maxPrewriteBytes {
-		r.spawnLocked(func() { r.set.commits.Prewrite(r.repo, p) })
-	}
 }
 
 // awaitVerdict submits a proposal and watches the log for its verdict.
@@ -127,6 +138,7 @@ func (r *Replica) prewrite(p wal.Proposal) {
 // from a peer or a poll, starts an advance (advance.go), which applies the new records
 // and publishes the state. The state remembers the verdict, and publishing wakes this wait.
 func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict, error) {
+	cost.Of(ctx).Pause()
 	timeout := decideTimeout + time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -145,12 +157,15 @@ func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict
 	)
 	decided := func() bool {
 		if r.current != nil && outcome == wal.Pending {
-			outcome, verdict = r.current.state.Outcome(p.ID)
+			outcome, verdict = r.current.state.OutcomeSince(p.ID, known.Index.Position)
 		}
 		return outcome != wal.Pending
 	}
-	if !decided() {
-		if err := r.waitLocked(ctx, decided); err != nil {
+	// A verdict can be read from a carried record, but is not given until that record is durable.
+	// The head that Submit returns says so, and so does any later one.
+	durable := func() bool { return decided() && r.current != nil && verdict.Position <= r.current.head.Index.Stored() }
+	if !durable() {
+		if err := r.waitLocked(ctx, durable); err != nil {
 			return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 		}
 	}
@@ -170,7 +185,7 @@ func (r *Replica) submit(ctx context.Context, p wal.Proposal, known commit.Head)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if committer != r.set.config.Peers.Self() {
-		r.committer, r.committerSeen = committer, time.Now()
+		r.noteCommitter(committer)
 	}
 	r.learnLocked(head)
 }
@@ -187,8 +202,8 @@ func (r *Replica) pollLocked() (stop func()) {
 		if stopped {
 			return
 		}
-		if time.Since(r.lastSent) >= pollGap/2 {
-			r.nextReadLocked()
+		if r.index.SinceSent() >= pollGap/2 {
+			r.index.Next()
 		}
 		r.startAdvanceLocked()
 		timer.Reset(pollGap)

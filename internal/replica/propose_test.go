@@ -3,8 +3,11 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -28,6 +31,39 @@ func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {
 	})
 }
 
+func TestSmallPushPassesLargeOnesThatWaitForEachOther(t *testing.T) {
+	inWorld(t, func(t *testing.T, s, _ *server) {
+		b := s.push(newBlob(1, 100))
+		base := s.confirm()
+		defer base.Release()
+		letGo := s.holdBack(func(call buckettest.Call) bool { return call.Op == buckettest.Swap })
+		var (
+			pushes    sync.WaitGroup
+			positions [4]wal.Position
+		)
+		for n, refs := range []int{10_000, 10_000, 10_000, 1} {
+			push := new(wal.Push)
+			for i := range refs {
+				push.Updates = append(push.Updates, wal.Update{Name: fmt.Sprint("refs/many/", n, "/", i), New: b.id()})
+			}
+			pushes.Go(func() {
+				verdict, err := s.Propose(t.Context(), base.State, wal.Entry{Push: push})
+				if err != nil || verdict.Code != wal.Accepted {
+					t.Errorf("push %d: %v, %v", n, verdict.Code, err)
+				}
+				positions[n] = verdict.Position
+			})
+			time.Sleep(100 * time.Millisecond)
+			synctest.Wait()
+		}
+		letGo()
+		pushes.Wait()
+		if positions[3] > positions[1] {
+			t.Errorf("want the last push, which is small, behind one large push only; they are at %v", positions)
+		}
+	})
+}
+
 func TestUnconfirmedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, s *server) {
 		defer s.holdBack(packReads)()
@@ -44,7 +80,7 @@ func TestUnconfirmedSnapshotWaitsForNoPackWithoutStorage(t *testing.T) {
 			t.Fatalf("the snapshot is not optimistic: %v", err)
 		}
 		defer unconfirmed.Release()
-		if _, err := unconfirmed.Live(ctx).Get(last.id()); !errors.Is(err, replica.ErrUnconfirmed) {
+		if err := read(unconfirmed.Live(ctx), last); !errors.Is(err, replica.ErrUnconfirmed) {
 			t.Errorf("the wait ended with %v", err)
 		}
 	})

@@ -29,7 +29,7 @@ type recordRead struct {
 
 // readRecords starts to read the records after a fingerprint, many at a time, and
 // yields them in order. The caller must end ctx when it has finished.
-func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fingerprint, ahead int64) iter.Seq2[*recordRead, error] {
+func (b builder) readRecords(ctx context.Context, index *wal.Index, from wal.Fingerprint, ahead int64) iter.Seq2[*recordRead, error] {
 	var (
 		reads  = make(chan *recordRead, ahead)
 		budget = semaphore.NewWeighted(readAheadBytes)
@@ -39,7 +39,7 @@ func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 	go func() {
 		defer close(reads)
 		var records []wal.RecordRef
-		records, _, failure = index.RecordsAfter(ctx, from, r.ReadFile)
+		records, _, failure = index.RecordsAfter(ctx, from, b.ReadFile)
 		for _, record := range records {
 			// The least weight keeps the channel from ever being full.
 			weight := min(readAheadBytes, max(record.Size, readAheadBytes/ahead))
@@ -49,7 +49,7 @@ func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 			}
 			read := &recordRead{done: make(chan struct{}), weight: weight, record: record}
 			reads <- read
-			go r.readRecord(ctx, read)
+			go b.readRecord(ctx, read)
 		}
 	}()
 	return func(yield func(*recordRead, error) bool) {
@@ -66,11 +66,7 @@ func (r *Replica) readRecords(ctx context.Context, index *wal.Index, from wal.Fi
 	}
 }
 
-func (r *Replica) readRecord(ctx context.Context, read *recordRead) {
+func (b builder) readRecord(ctx context.Context, read *recordRead) {
 	defer close(read.done)
-	var data []byte
-	data, read.err = r.ReadFile(ctx, read.record.Link(r.repo))
-	if read.err == nil {
-		read.entries, read.err = read.record.Decode(r.repo, data)
-	}
+	read.entries, read.err = read.record.Read(ctx, b.repo, b.ReadFile)
 }

@@ -5,20 +5,31 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// maxRestarts bounds the corrupt or replaced files that one read outlasts.
-const maxRestarts = 16
+const (
+	// maxRestarts bounds the corrupt or replaced files that one request outlasts.
+	maxRestarts = 16
+	// maxRaces bounds the races with other entries that it may lose.
+	maxRaces = 64
+)
+
+// ErrOvertaken means that a change lost a race with another, and was not applied.
+// Prepared again from a newer snapshot, it may be.
+var ErrOvertaken = errors.New("other changes kept coming first; try again")
 
 // A Source takes a snapshot, as [Replica.Confirm] and [Replica.Recent] do.
 type Source func(context.Context) (*Snapshot, error)
 
-// WithSnapshot calls use with a snapshot, and releases it. If use fails for a reason
-// that a newer snapshot will not have, it is called again with one, unless answering
-// reports that part of the answer has been sent. Answering may be nil.
+// WithSnapshot is the one loop of every request, whether it reads or writes. It calls use
+// with a snapshot, and releases it. If use fails with [ErrOvertaken], or for another reason
+// that a newer snapshot will not have, it is called again with one. That never happens
+// after [ErrUnknown], or once answering reports that part of the answer has been sent.
+// Answering may be nil.
 func (r *Replica) WithSnapshot(ctx context.Context, take Source, answering func() bool, use func(*Snapshot) error) error {
-	for restarts := 0; ; restarts++ {
+	for restarts, races := 0, 0; ; {
 		snapshot, err := take(ctx)
 		if err != nil {
 			return err
@@ -27,7 +38,17 @@ func (r *Replica) WithSnapshot(ctx context.Context, take Source, answering func(
 			defer snapshot.Release()
 			return use(snapshot)
 		}()
-		if !r.Recover(err) || restarts == maxRestarts || (answering != nil && answering()) {
+		switch {
+		case errors.Is(err, ErrUnknown):
+			return err
+		case errors.Is(err, ErrOvertaken):
+			races++
+		case r.Recover(err):
+			restarts++
+		default:
+			return err
+		}
+		if restarts > maxRestarts || races == maxRaces || (answering != nil && answering()) {
 			return err
 		}
 		if wasReplaced(err) {
@@ -42,10 +63,10 @@ func (r *Replica) WithSnapshot(ctx context.Context, take Source, answering func(
 // a local file was corrupt, and is now being fetched again, or a file was replaced.
 func (r *Replica) Recover(err error) bool { return r.Repair(err) || wasReplaced(err) }
 
-// wasReplaced reports whether a file has been superseded, and perhaps swept, since
+// wasReplaced reports whether a file has been replaced, and perhaps swept, since
 // the snapshot that names it was taken.
 func wasReplaced(err error) bool {
-	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrSuperseded)
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, pack.ErrGone) || errors.Is(err, pack.ErrCollected)
 }
 
 // awaitCheckpoint waits for the replica to move to the latest checkpoint. Until then

@@ -2,16 +2,18 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// unlink takes away the files' names, without which they cannot be repaired.
+// unlink takes away the files' names, as a wipe does.
 func (s *server) unlink() {
 	for _, path := range s.files() {
 		os.Remove(path)
@@ -39,14 +41,8 @@ func TestCorruptPackIsFetchedAgain(t *testing.T) {
 		reader.unlink()
 		snap := reader.confirm()
 		defer snap.Release()
-		err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b)
-		if !reader.Repair(err) || reader.Repair(errStore) {
+		if err := read(pack.NewSet(nil, snap.Objects(t.Context()).Files()...), b); err != nil || reader.Repair(errStore) {
 			t.Fatalf("got %v", err)
-		}
-		repaired := reader.confirm()
-		defer repaired.Release()
-		if err := read(pack.NewSet(nil, must(repaired.Files(t.Context(), repaired.Packs))...), b); err != nil {
-			t.Fatal(err)
 		}
 	})
 }
@@ -61,12 +57,10 @@ func TestRepairReusesAPackThatIsStillBeingRead(t *testing.T) {
 		reader.when(packReads, func(context.Context, func() error) error { return errStore })
 		err := read(clone.Objects(t.Context()), b)
 		chunks := reader.count(packReads)
-		if !reader.Repair(err) {
+		if !errors.Is(err, errStore) {
 			t.Fatalf("got %v", err)
 		}
-		repaired := reader.confirm()
-		defer repaired.Release()
-		must(repaired.Files(t.Context(), repaired.Packs))
+		reader.serves(b)
 		if chunks.Load() != 1 || len(reader.files()) != 1 {
 			t.Errorf("%d chunks were fetched, into %v", chunks.Load(), reader.files())
 		}
@@ -110,6 +104,8 @@ func TestCorruptRefTableIsRepairedUnderAListing(t *testing.T) {
 	})
 }
 
+func tableReads(call buckettest.Call) bool { return wal.KindOf(call.Key) == wal.KindTable }
+
 func TestCorruptRefTableIsFetchedAgain(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		bulk := writer.pushManyRefs()
@@ -117,7 +113,13 @@ func TestCorruptRefTableIsFetchedAgain(t *testing.T) {
 			reader.corrupt()
 			reader.unlink()
 		}
-		if _, err := reader.list(ruin); !reader.Repair(err) {
+		ruinForGood := func() {
+			ruin()
+			reader.when(tableReads, func(context.Context, func() error) error { return errStore })
+		}
+		_, err := reader.list(ruinForGood)
+		reader.store.Intercept(nil)
+		if !reader.Repair(err) {
 			t.Fatalf("got %v", err)
 		}
 		if n := must(reader.list(func() {})); n != len(bulk.Updates)+1 {

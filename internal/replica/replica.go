@@ -1,79 +1,82 @@
 package replica
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A Replica is one repository on this server.
 type Replica struct {
-	set  *Set
-	repo wal.Repo
+	*Files
 	// ctx ends when the replica is dropped.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// index makes the reads that confirm the replica.
+	index *confirm.Reader
 	// served caches work that fetches can share.
-	served upload.Cache
-	// packReads holds a token for each small pack that is coming from the bucket.
-	packReads chan struct{}
-	// smallDownloads holds one for each pack that is coming into memory, from anywhere.
-	smallDownloads chan struct{}
+	served  upload.Cache
+	derived derivedFiles
+	// updatesInFlight counts the refs of the large pushes that this server has submitted.
+	updatesInFlight *semaphore.Weighted
 
-	// These three are guarded by set.mu.
-	users       int
-	idleSince   time.Time
-	idleElement *list.Element
 	// costly says that the replica is large or busy, so evicting it would cost much.
 	costly atomic.Bool
+	// stateBytes is the [wal.State.MemoryBytes] of its read state, and receiptBytes the ReceiptBytes.
+	stateBytes, receiptBytes atomic.Int64
 
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.
 	head commit.Head
+	// rolledBack says that the log has not grown since an older index was put back.
+	// Until it does, a head of the abandoned log would pass for a later one.
+	rolledBack bool
 	// current is the replica's content, or nil before it is built. Its head is never
 	// later than head.
 	current *readState
 	// waiters are checked whenever current or failure changes.
 	waiters []*waiter
-	// failure is why the replica last could not advance. Failures counts them.
-	failure  error
-	failures int
+	// failure is why the replica last could not advance. Each is a new value.
+	failure error
+	// borrowed is the latest check of a fork's holds, or nil.
+	borrowed *borrowCheck
+	// packs is those of the latest read state, and outlasts a reset.
+	packs packList
 
-	confirming
 	advancing
-	localFiles
 	following
-	warming
 }
 
 func newReplica(s *Set, repo wal.Repo) *Replica {
-	r := &Replica{set: s, repo: repo}
-	r.packReads, r.smallDownloads = make(chan struct{}, maxPackReads), make(chan struct{}, maxSmallDownloads)
+	r := &Replica{Files: &Files{set: s, repo: repo}, updatesInFlight: semaphore.NewWeighted(maxUpdatesInFlight)}
 	r.ctx, r.cancel = context.WithCancel(s.ctx)
+	r.index = s.confirms.Reader(r.ctx, repo, follower{r})
 	return r
 }
 
 // Repo returns the name of the repository.
-func (r *Replica) Repo() wal.Repo { return r.repo }
+func (f *Files) Repo() wal.Repo { return f.repo }
 
 // TempDir returns a folder for scratch files.
-func (r *Replica) TempDir() string { return r.set.config.Cache.TempDir() }
+func (f *Files) TempDir() string { return f.set.config.Cache.TempDir() }
 
 // spawnLocked runs background work, unless the replica has been dropped.
-func (r *Replica) spawnLocked(work func()) {
-	if r.ctx.Err() == nil {
+func (r *Replica) spawnLocked(work func()) (begun bool) {
+	if begun = r.ctx.Err() == nil; begun {
 		r.set.work.Go(work)
 	}
+	return begun
 }
 
 // A waiter is a goroutine that sleeps until done returns true.
@@ -99,6 +102,8 @@ func (r *Replica) notifyLocked() {
 // again by the time waitLocked returns. Done is called with the lock held. Every change
 // comes from storage in the end, so the wait fails if that is down.
 func (r *Replica) waitLocked(ctx context.Context, done func() bool) error {
+	r.wanted = true
+	r.startAdvanceLocked()
 	w := &waiter{done: done, woken: make(chan struct{})}
 	r.waiters = append(r.waiters, w)
 	r.mu.Unlock()
@@ -129,36 +134,33 @@ func (r *Replica) await(ctx context.Context, ready func(*readState) bool) (*Snap
 	defer r.mu.Unlock()
 	r.wanted = true
 	r.startAdvanceLocked()
-	failures := r.failures
+	earlier := r.failure
+	failed := func() bool { return r.failure != earlier } //nolint:errorlint // It asks for a later failure, of any kind.
 	arrived := func() bool { return r.current != nil && ready(r.current) }
 	for !arrived() {
-		if r.failures != failures {
+		if failed() {
 			return nil, r.failure
 		}
-		if err := r.waitLocked(ctx, func() bool { return arrived() || r.failures != failures }); err != nil {
+		if err := r.waitLocked(ctx, func() bool { return arrived() || failed() }); err != nil {
 			return nil, err
 		}
 	}
 	return r.snapshotLocked(), nil
 }
 
-// Repair reports whether err means that local bytes are damaged. If so, they
-// are thrown away, and a new snapshot will have them afresh.
+// Repair reports whether err means that local bytes are damaged, and could not be repaired
+// under their reader. If so, a new snapshot will have them afresh.
 func (r *Replica) Repair(err error) bool {
 	if !errors.Is(err, pack.ErrCorrupt) && !errors.Is(err, refs.ErrCorrupt) {
 		return false
 	}
-	r.set.metrics.repairs.Inc()
 	r.set.config.Log.Warn("local file is damaged, and will be fetched again", "repo", r.repo, "error", err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if damage, ok := errors.AsType[*pack.CorruptError](err); ok {
-		r.repairPackLocked(damage.File)
-	}
-	if damage, ok := errors.AsType[*refs.CorruptError](err); ok {
-		for _, t := range r.tables {
+	if damage, ok := errors.AsType[*refs.CorruptError](err); ok && r.current != nil {
+		for _, t := range r.current.tables {
 			if t.table == damage.Table {
-				t.discard()
+				t.forget()
 				r.resetLocked()
 			}
 		}
@@ -170,7 +172,6 @@ func (r *Replica) Repair(err error) bool {
 // are kept, to be used if the new state names them.
 func (r *Replica) resetLocked() {
 	r.resets++
-	r.setTablesLocked(nil)
 	r.setRebaseLocked(nil)
 	r.setCurrentLocked(nil)
 	r.startAdvanceLocked()
@@ -181,8 +182,8 @@ func (r *Replica) tick() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.gone })
-	r.releaseKeptLocked(keepTime)
 	r.updateFeedLocked()
+	r.dropFoldedIfQuietLocked()
 }
 
 // drop frees all that the replica holds. Snapshots keep their own files.
@@ -190,8 +191,8 @@ func (r *Replica) drop() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.cancel()
+	r.index.Stop()
 	r.resetLocked()
-	r.dropPacksLocked()
-	r.releaseKeptLocked(0)
+	r.packs = r.packs.relist(r.Files, new(wal.State), nil)
 	r.advertiseLocked(false)
 }

@@ -1,21 +1,26 @@
 package replica
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/confirm"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -24,9 +29,9 @@ const (
 	// maxReplicas or they hold more than maxHeapBytes of small files.
 	maxReplicas  = 4096
 	maxHeapBytes = 96 << 20
-	// objectCacheBytes bounds the inflated objects of all replicas together.
-	objectCacheBytes = 32 << 20
-	tickInterval     = time.Second
+	// maxObjectCacheBytes bounds the inflated objects of all replicas together.
+	maxObjectCacheBytes = 512 << 20
+	tickInterval        = time.Second
 )
 
 // Peers is what replicas need of a [cluster.Cluster].
@@ -34,7 +39,6 @@ type Peers interface {
 	commit.Peers
 	cluster.Pinger
 	WarmPeers(repo string) []cluster.Member
-	Isolated() bool
 	SetWarm(repo string, warm bool)
 	Hint(repo string, position uint64)
 	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)
@@ -47,13 +51,20 @@ type Config struct {
 	Cache  *cache.Cache
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
+	// BucketAddress and DirectReads are those of [confirm.Config]. The default is [confirm.DefaultDirectReads].
+	BucketAddress string
+	DirectReads   int
 	// IdleAfter is how long an unused replica is kept. The default is ten minutes.
 	IdleAfter time.Duration
-	// FullReplicas is how many of a repository's replicas download its large blobs before
-	// any request reads them. The default is [DefaultFullReplicas].
-	FullReplicas int
+	// Neighbours is [cluster.Cluster.Neighbours]. By default all servers are in one zone.
+	Neighbours func() []cluster.Member
+	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
+	MemoryBytes int64
 	// OnCommit is called for each swap that this server wins. It must not block.
-	OnCommit func(repo wal.Repo, head commit.Head, recordBytes int64)
+	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
+	// OnUnprepared is called now and then, on a repository's first-ranked server, if reads
+	// lack derived files. It must not block.
+	OnUnprepared func(wal.Repo)
 	// Now gives the time that is written in entries.
 	Now     func() time.Time
 	Log     *slog.Logger
@@ -64,28 +75,41 @@ type Config struct {
 type Set struct {
 	config Config
 	// storage is config.Bucket.
-	storage    *bucket.Monitor
-	commits    *commit.Service
-	watchdog   *cluster.Watchdog
-	objects    *pack.Cache
-	recent     recentFiles
-	rangeReads rangeReads
-	feeds      feeds
-	pacer      pacer
-	seeded     seeded
-	metrics    metrics
+	storage  *bucket.Monitor
+	writable bucket.Writable
+	commits  *commit.Service
+	confirms *confirm.Service
+	losses   *loss.Watch
+	watchdog *cluster.Watchdog
+	objects  *pack.Cache
+	blocks   *blocks.Store
+	feeds    feeds
+	metrics  metrics
 	// heapBytes is the size of the files that replicas keep in memory.
 	heapBytes atomic.Int64
+	// foldedBytes is the part of that which is in [packList.folded].
+	foldedBytes atomic.Int64
+	// stateBytes and receiptBytes are the sums of theirs.
+	stateBytes, receiptBytes atomic.Int64
+	forkGuard                atomic.Pointer[func(context.Context, wal.Repo) error]
 
 	ctx, feeding      context.Context
 	stop, stopFeeding context.CancelFunc
 	work              sync.WaitGroup
 
 	mu     sync.Mutex
-	byRepo map[wal.Repo]*Replica
+	byRepo map[wal.Repo]*resident
 	// The replicas that nobody has open, the longest idle first. Costly ones have a list
 	// of their own, so that a flood of small repositories cannot push them out.
 	idle, idleCostly list.List
+}
+
+// A resident is a replica and its use, which belongs to the Set's lock. It is not evicted while it has users.
+type resident struct {
+	*Replica
+	users       int
+	idleSince   time.Time
+	idleElement *list.Element
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.
@@ -96,8 +120,8 @@ func New(config Config) *Set {
 	if config.IdleAfter == 0 {
 		config.IdleAfter = 10 * time.Minute
 	}
-	if config.FullReplicas == 0 {
-		config.FullReplicas = DefaultFullReplicas
+	if config.Neighbours == nil {
+		config.Neighbours = func() []cluster.Member { return config.Peers.Rank("") }
 	}
 	if config.Now == nil {
 		config.Now = time.Now
@@ -105,22 +129,38 @@ func New(config Config) *Set {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
-	s := &Set{config: config, storage: storage, objects: pack.NewCache(objectCacheBytes), byRepo: map[wal.Repo]*Replica{}}
-	s.rangeReads.turns = make(chan struct{}, maxRangeReads)
+	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8)), byRepo: map[wal.Repo]*resident{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
+	s.losses = loss.NewWatch(s.ctx, loss.Config{
+		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log,
+		Open: func(repo wal.Repo) loss.Log { return s.Open(repo) },
+	})
 	s.metrics = newMetrics(s)
 	s.watchdog = cluster.NewWatchdog(s.ctx, config.Peers)
+	s.blocks = blocks.New(s.ctx, blocks.Config{
+		Bucket: storage, Cache: config.Cache, Peers: config.Peers, Watchdog: s.watchdog, Neighbours: config.Neighbours,
+		MemoryBytes: config.MemoryBytes / 16, MakeRoom: s.evictOldest, Metrics: config.Metrics,
+	})
 	s.commits = commit.New(commit.Config{
 		Bucket: config.Bucket, Peers: config.Peers, Watchdog: s.watchdog, Log: config.Log, Metrics: config.Metrics,
 		OnRecord: s.spreadRecord, OnCommit: s.committed,
 	})
+	s.confirms = confirm.New(confirm.Config{
+		Bucket: config.Bucket, BucketAddress: config.BucketAddress, DirectReads: cmp.Or(config.DirectReads, confirm.DefaultDirectReads),
+		Peers: config.Peers, Watchdog: s.watchdog, Work: &s.work, Metrics: config.Metrics,
+		Open: func(repo wal.Repo) (*confirm.Reader, func()) {
+			r := s.Open(repo)
+			return r.index, r.Close
+		},
+	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
-	config.Peers.HandleStream(chunkCall, s.serveChunk)
-	config.Peers.Handle(seedCall, s.seeded.admit)
+	s.suspectLeftovers()
 	s.work.Go(s.tick)
+	s.work.Go(s.losses.Run)
 	return s
 }
 
@@ -132,6 +172,13 @@ func (s *Set) Close() {
 		r.drop()
 	}
 	s.work.Wait()
+	s.blocks.Wait()
+}
+
+// Shrink frees the memory that is only kept for speed.
+func (s *Set) Shrink() {
+	s.objects.Clear()
+	s.evict(&s.idle, func(*resident) bool { return true })
 }
 
 // Leading reports whether this server is the repository's primary.
@@ -145,61 +192,116 @@ func (s *Set) Open(repo wal.Repo) *Replica {
 	r := s.byRepo[repo]
 	switch {
 	case r == nil:
-		r = newReplica(s, repo)
+		r = &resident{Replica: newReplica(s, repo)}
 		s.byRepo[repo] = r
 	case r.users == 0:
 		s.idle.Remove(r.idleElement)
 		s.idleCostly.Remove(r.idleElement)
 	}
 	r.users++
-	return r
+	return r.Replica
 }
 
 // Close ends a use of the replica.
 func (r *Replica) Close() {
 	s := r.set
 	s.mu.Lock()
-	r.users--
-	if r.users == 0 {
+	used := s.byRepo[r.repo]
+	used.users--
+	if used.users == 0 {
 		idle := &s.idle
 		if r.costly.Load() {
 			idle = &s.idleCostly
 		}
-		r.idleSince, r.idleElement = time.Now(), idle.PushBack(r)
+		used.idleSince = time.Now()
+		used.idleElement = idle.PushBack(used)
 	}
 	s.mu.Unlock()
-	s.evict(&s.idle, func(oldest *Replica) bool {
-		overHeap := oldest != r && s.heapBytes.Load() > maxHeapBytes
+	s.evict(&s.idle, func(oldest *resident) bool {
+		overHeap := oldest != used && s.heapBytes.Load() > s.maxHeapBytes()
 		return len(s.byRepo) > maxReplicas || overHeap
 	})
+	for limitBytes := s.config.MemoryBytes / 8; s.stateBytes.Load() > limitBytes; {
+		heaviest := s.takeHeaviest(used, limitBytes)
+		if heaviest == nil {
+			break
+		}
+		heaviest.drop()
+	}
+}
+
+func (s *Set) maxHeapBytes() int64 { return min(maxHeapBytes, s.config.MemoryBytes/16) }
+
+// HasRoomForKey reports whether this server should take a new idempotency key for the repository.
+// The receipts of one owner's replicas may have an eighth of its memory.
+func (s *Snapshot) HasRoomForKey() bool {
+	set := s.replica.set
+	freeBytes := set.config.MemoryBytes / 8
+	// Only a log that grows forgets, so refusing every key would keep an overdue receipt for ever.
+	// The margin is for the clocks, and for a busy log, whose oldest receipt is always just due.
+	overdue := set.config.Now().Add(-wal.KeyLifetime - wal.KeyLifetime/6)
+	if set.receiptBytes.Load() <= freeBytes || s.HasReceiptBefore(overdue) {
+		return true
+	}
+	owner, _, _ := strings.Cut(string(s.replica.repo), "/")
+	prefix := owner + "/"
+	for _, r := range set.all() {
+		if strings.HasPrefix(string(r.repo), prefix) {
+			freeBytes -= r.receiptBytes.Load()
+		}
+	}
+	return freeBytes >= 0
+}
+
+// takeHeaviest removes the idle replica whose state remembers most, if all but the spared one have over a
+// limit together. Forks are free, and each can be made to remember megabytes of deleted or recent names.
+func (s *Set) takeHeaviest(spared *resident, limitBytes int64) (heaviest *resident) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var total, most int64
+	for _, r := range s.byRepo {
+		if bytes := r.stateBytes.Load(); r.users == 0 && r != spared {
+			total += bytes
+			if bytes > most {
+				heaviest = r
+				most = bytes
+			}
+		}
+	}
+	if total <= limitBytes {
+		return nil
+	}
+	s.idle.Remove(heaviest.idleElement)
+	s.idleCostly.Remove(heaviest.idleElement)
+	delete(s.byRepo, heaviest.repo)
+	return heaviest
 }
 
 // evict drops idle replicas, oldest first, for as long as should says so. Should
 // runs with the lock held.
-func (s *Set) evict(idle *list.List, should func(oldest *Replica) bool) {
+func (s *Set) evict(idle *list.List, should func(oldest *resident) bool) {
 	for {
 		s.mu.Lock()
 		front := idle.Front()
-		if front == nil || !should(front.Value.(*Replica)) {
+		if front == nil || !should(front.Value.(*resident)) {
 			s.mu.Unlock()
 			return
 		}
-		r := idle.Remove(front).(*Replica)
+		r := idle.Remove(front).(*resident)
 		delete(s.byRepo, r.repo)
 		if len(s.byRepo) == 0 {
-			s.byRepo = map[wal.Repo]*Replica{} // A map never shrinks by itself.
+			s.byRepo = map[wal.Repo]*resident{} // A map never shrinks by itself.
 		}
 		s.mu.Unlock()
 		r.drop()
 	}
 }
 
-// evictOldest makes room on the disk, and reports whether there was an idle
-// replica other than keep to take it from.
-func (s *Set) evictOldest(keep *Replica) (evicted bool) {
-	first := func(oldest *Replica) bool {
-		should := !evicted && oldest != keep
-		evicted = evicted || should
+// evictOldest makes room on the disk, and reports whether there was an idle replica to take it from.
+func (s *Set) evictOldest() (evicted bool) {
+	first := func(*resident) bool {
+		should := !evicted
+		evicted = true
 		return should
 	}
 	s.evict(&s.idle, first)
@@ -211,7 +313,10 @@ func (s *Set) evictOldest(keep *Replica) (evicted bool) {
 func (s *Set) peek(repo wal.Repo) *Replica {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.byRepo[repo]
+	if r := s.byRepo[repo]; r != nil {
+		return r.Replica
+	}
+	return nil
 }
 
 func (s *Set) all() []*Replica {
@@ -219,9 +324,19 @@ func (s *Set) all() []*Replica {
 	defer s.mu.Unlock()
 	set := make([]*Replica, 0, len(s.byRepo))
 	for _, r := range s.byRepo {
-		set = append(set, r)
+		set = append(set, r.Replica)
 	}
 	return set
+}
+
+// unusedFor returns the costly replicas that nobody has had open for so long.
+func (s *Set) unusedFor(d time.Duration) (unused []*Replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e := s.idleCostly.Front(); e != nil && time.Since(e.Value.(*resident).idleSince) >= d; e = e.Next() {
+		unused = append(unused, e.Value.(*resident).Replica)
+	}
+	return unused
 }
 
 // tick does the periodic work of all replicas, which have no goroutine or timer of their
@@ -236,19 +351,24 @@ func (s *Set) tick() {
 			return
 		case <-ticker.C:
 		}
-		expired := func(oldest *Replica) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
+		expired := func(oldest *resident) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
 		s.evict(&s.idle, expired)
 		s.evict(&s.idleCostly, expired)
-		s.recent.expire()
-		s.rangeReads.recent.expire()
+		s.blocks.Tick()
 		set := s.all()
 		for _, r := range set {
 			r.tick()
 		}
+		for _, r := range s.unusedFor(restAfter) {
+			if !s.Leading(r.repo) {
+				r.rest()
+			}
+		}
 		if len(set) == 0 {
 			s.objects.Clear()
 		}
-		if time.Since(lastPrune) >= s.config.IdleAfter {
+		// While a file is in question, one that is unused here may be its only copy.
+		if time.Since(lastPrune) >= s.config.IdleAfter && s.losses.Empty() {
 			lastPrune = time.Now()
 			s.config.Cache.Prune()
 		}
@@ -256,10 +376,13 @@ func (s *Set) tick() {
 }
 
 // committed tells replicas and peers of a swap that this server has won.
-func (s *Set) committed(repo wal.Repo, head commit.Head, recordBytes int64) {
+func (s *Set) committed(repo wal.Repo, head commit.Head, added commit.Added) {
 	s.spreadOwnHead(repo, head)
 	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
 	if s.config.OnCommit != nil {
-		s.config.OnCommit(repo, head, recordBytes)
+		s.config.OnCommit(repo, head, added)
 	}
 }
+
+// Peers returns the cluster, which may be of this server alone, and the watchdog of those who call it.
+func (s *Set) Peers() (Peers, *cluster.Watchdog) { return s.config.Peers, s.watchdog }

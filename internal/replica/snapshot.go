@@ -6,59 +6,55 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/cache"
-	"kedge.dev/kedge/internal/git/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A readState is a state, the head that it was computed from, and the objects that
-// have arrived. The three are published together, and never change.
+// A readState is a state, the head that it was computed from, and its files.
+// They are published together, and never change.
 type readState struct {
-	head  commit.Head
-	state *wal.State
-	objects
-	pin *pin
-}
-
-// A pin keeps files mapped. Read states that use the same files share one.
-type pin struct {
-	refs  atomic.Int64
-	files []*cache.File
-}
-
-func (p *pin) retain() *pin {
-	p.refs.Add(1)
-	return p
-}
-
-func (p *pin) release() {
-	if p.refs.Add(-1) == 0 {
-		for _, f := range p.files {
-			f.Release()
-		}
-	}
+	head   commit.Head
+	state  *wal.State
+	packs  packList
+	tables []*localTable
+	// pin keeps its files open. Read states that use the same files share one.
+	pin *holding
 }
 
 // publishLocked makes a step the replica's read state.
 func (r *Replica) publishLocked(next step) {
-	if next.tables != nil {
-		r.setTablesLocked(next.tables)
+	defer releaseTables(next.tables)
+	r.packs = r.packs.next(r.Files, next.state, next.inline)
+	v := &readState{head: next.head, state: next.state, packs: r.packs, tables: next.tables}
+	keepsTables := r.current != nil && next.tables == nil
+	if keepsTables {
+		v.tables = r.current.tables
 	}
-	r.listPacksLocked(next.state, next.inline)
-	r.setCurrentLocked(&readState{head: next.head, state: next.state, objects: r.objects, pin: r.pinFilesLocked()})
+	if keepsTables && slices.Equal(r.current.packs.stored, r.packs.stored) {
+		v.pin = r.current.pin.retain()
+	} else {
+		v.pin = pin(r.packs.stored, v.tables)
+	}
+	r.setCurrentLocked(v)
 }
 
-// republishLocked publishes a change in the local files alone.
-func (r *Replica) republishLocked() {
-	if r.current != nil {
-		r.publishLocked(step{head: r.current.head, state: r.current.state})
+func pin(packs []*localPack, tables []*localTable) *holding {
+	var held []*holding
+	for _, p := range packs {
+		held = append(held, p.retain())
 	}
+	for _, t := range tables {
+		held = append(held, t.retain())
+	}
+	return newHolding(func() {
+		for _, h := range held {
+			h.release()
+		}
+	})
 }
 
 func (r *Replica) setCurrentLocked(v *readState) {
@@ -66,28 +62,37 @@ func (r *Replica) setCurrentLocked(v *readState) {
 		r.current.pin.release()
 	}
 	r.current = v
+	var named []wal.Derived
+	var stateBytes, receiptBytes int64
+	if v != nil {
+		named = v.state.Derived
+		stateBytes, receiptBytes = v.state.MemoryBytes(), v.state.ReceiptBytes()
+	}
+	r.set.stateBytes.Add(stateBytes - r.stateBytes.Swap(stateBytes))
+	r.set.receiptBytes.Add(receiptBytes - r.receiptBytes.Swap(receiptBytes))
+	r.derived.keepOnly(named)
 	r.notifyLocked()
 }
 
 // A Snapshot is a repository at one position. Nothing that happens to the replica
-// or the log changes it, or takes its files away, until it is released.
+// or the log changes it. Its blocks may be evicted and its packs swept, but then its objects are found again.
 type Snapshot struct {
 	*wal.State
 	Head commit.Head
 
 	replica *Replica
 	current *readState
-	// confirmation, unless nil, is the read that is to confirm the snapshot.
-	confirmation *indexRead
 
 	mu   sync.Mutex
-	pins []*pin
+	pins []*holding
+	// later is the result of successor.
+	later *Snapshot
 }
 
 // snapshotLocked returns the present read state.
 func (r *Replica) snapshotLocked() *Snapshot {
 	v := r.current
-	return &Snapshot{State: v.state, Head: v.head, replica: r, current: v, pins: []*pin{v.pin.retain()}}
+	return &Snapshot{State: v.state, Head: v.head, replica: r, current: v, pins: []*holding{v.pin.retain()}}
 }
 
 // present returns the read state as it is, if there is one.
@@ -103,8 +108,8 @@ func (r *Replica) present() (*Snapshot, bool) {
 // Clone returns the same snapshot, to be released separately. S must not have been released.
 func (s *Snapshot) Clone() *Snapshot {
 	return &Snapshot{
-		State: s.State, Head: s.Head, replica: s.replica, current: s.current, confirmation: s.confirmation,
-		pins: []*pin{s.current.pin.retain()},
+		State: s.State, Head: s.Head, replica: s.replica, current: s.current,
+		pins: []*holding{s.current.pin.retain()},
 	}
 }
 
@@ -116,14 +121,8 @@ func (s *Snapshot) Release() {
 		p.release()
 	}
 	s.pins = nil
-}
-
-// keep makes a later read state's files part of the snapshot.
-func (s *Snapshot) keep(v *readState) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !slices.Contains(s.pins, v.pin) {
-		s.pins = append(s.pins, v.pin.retain())
+	if s.later != nil {
+		s.later.Release()
 	}
 }
 
@@ -135,112 +134,122 @@ func (s *Snapshot) ReadFile(ctx context.Context, link bucket.Link) ([]byte, erro
 // UploadCache returns what the fetches of this repository remember of each other's work.
 func (s *Snapshot) UploadCache() *upload.Cache { return &s.replica.served }
 
-// Complete reports whether all of the snapshot's packs are here.
-func (s *Snapshot) Complete() bool { return len(s.current.pending) == 0 }
-
 // Bytes returns the size of the snapshot's packs and ref tables.
 func (s *Snapshot) Bytes() int64 { return sizeOf(s.State, math.MaxInt64) }
 
-// Exceeds reports whether Bytes is over a limit, without visiting every pack.
-func (s *Snapshot) Exceeds(limit int64) bool { return sizeOf(s.State, limit+1) > limit }
-
-// Objects returns every object that may be served. A lookup that needs a pack
-// which has not arrived waits for it, for as long as ctx allows.
+// Objects returns every object that may be served. Reads wait for blocks for as long as ctx allows.
 func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
-	return s.awaiting(ctx, func(v *readState) *pack.Set {
-		if v.covers(s.Position) {
-			return v.prefix
-		}
-		return v.all
-	})
+	return s.objects(ctx, s.current.packs.all, func(later *Snapshot) (*pack.Set, error) { return later.Objects(ctx), nil })
 }
 
 // Live returns the objects on which a push may depend.
 func (s *Snapshot) Live(ctx context.Context) *pack.Set {
-	return s.awaiting(ctx, func(v *readState) *pack.Set { return v.live })
+	return s.objects(ctx, s.current.packs.live, func(later *Snapshot) (*pack.Set, error) {
+		switch {
+		case !later.Continues(s.State): // Any log's packs supply the right bytes, but only this one's say what exists.
+			return nil, fmt.Errorf("%s was rebuilt: %w", s.Repo, pack.ErrGone)
+		case later.Generation != s.Generation:
+			return later.Objects(ctx), nil // The push will be stale, and be checked again.
+		}
+		return later.Live(ctx), nil
+	})
 }
 
 // Copyable returns objects that a push may copy, if it needs them and they are not
-// live. It is nil unless a collection is under way, or may
-// begin while the push waits for a pack.
+// live. It is nil unless a collection is under way.
 func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
-	if s.current.allLive && s.Complete() {
+	if s.current.packs.live == s.current.packs.all {
 		return nil
 	}
 	return s.Objects(ctx)
 }
 
-func (s *Snapshot) awaiting(ctx context.Context, set func(*readState) *pack.Set) *pack.Set {
+func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
 	if s.Life != wal.Alive {
 		return pack.NewSet(s.replica.set.objects)
 	}
-	meter := cost.Of(ctx)
-	if s.Complete() {
-		return set(s.current).Metered(meter)
-	}
-	r, seen := s.replica, s.current
-	r.mu.Lock()
-	r.startDownloadsLocked()
-	r.mu.Unlock()
-	return set(seen).Metered(meter).Awaiting(func() (*pack.Set, error) {
-		if seen.covers(s.Position) {
-			return nil, nil
+	s.replica.startOpening(s.current.packs)
+	return set.For(ctx, func() (*pack.Set, error) {
+		later, err := s.successor(ctx)
+		if err != nil {
+			return nil, err
 		}
-		if s.confirmation != nil {
-			if _, err := r.awaitRead(ctx, s.confirmation); err != nil {
-				return nil, err
-			}
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		progressed := func() bool { return r.current.arrivals != seen.arrivals || r.current.covers(s.Position) }
-		for r.current == nil || !progressed() {
-			if err := r.waitForPacksLocked(ctx); err != nil {
-				return nil, err
-			}
-		}
-		seen = r.current
-		if seen.state.Born != s.Born {
-			return nil, fmt.Errorf("%s was deleted", r.repo)
-		}
-		if !seen.state.Continues(s.State) {
-			// The packs of a rebuilt replica may be another log's, and prove no absence.
-			return nil, fmt.Errorf("%s was rebuilt: %w", r.repo, ErrSuperseded)
-		}
-		s.keep(seen)
-		return set(seen).Metered(meter), nil
+		return again(later)
 	})
 }
 
-// Files returns the given packs of the snapshot, open, in order. If one has been
-// replaced before it ever arrived, Files fails with [ErrSuperseded].
-func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
-	r := s.replica
-	files := make([]*pack.File, len(packs))
-	local := make(map[string]*localPack, len(s.current.listed))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range s.current.listed {
-		local[p.name] = p
+// successor returns a snapshot that was taken after one of s's packs was replaced. It lasts as long as s.
+func (s *Snapshot) successor(ctx context.Context) (*Snapshot, error) {
+	s.mu.Lock()
+	later := s.later
+	s.mu.Unlock()
+	if later != nil {
+		return later, nil
 	}
-	r.startDownloadsLocked()
+	if !s.current.packs.hasLostPacks() {
+		return nil, pack.ErrGone
+	}
+	later, err := s.replica.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case later.Born != s.Born || later.Life != wal.Alive:
+		err = fmt.Errorf("%s was deleted: %w", s.Repo, pack.ErrGone)
+	case s.later == nil && s.pins != nil:
+		s.later = later
+		s.replica.set.metrics.outlasted.Inc()
+		return later, nil
+	case s.later == nil:
+		err = pack.ErrGone
+	}
+	later.Release()
+	return s.later, err
+}
+
+// Files returns the given packs of the snapshot, open, in order. Reading one that has since
+// been replaced may fail with [pack.ErrGone].
+func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
+	byName := make(map[string]*localPack, len(s.Packs))
+	for _, p := range s.current.packs.listed {
+		byName[p.name] = p
+	}
+	local, files := make([]*localPack, len(packs)), make([]*pack.File, len(packs))
 	for i, wanted := range packs {
-		p := local[wanted.Link.Name()]
-		if p != nil && !slices.Contains(s.current.pending, p) {
-			files[i] = p.file
+		if local[i] = byName[wanted.Link.Name()]; local[i] == nil {
+			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), pack.ErrGone)
+		}
+		files[i] = local[i].file
+	}
+	return files, openAll(ctx, local)
+}
+
+// maxPrefetchNames covers the forms in which Git asks for a few refs.
+const maxPrefetchNames = 32
+
+// Prefetch is told of refs that a client is about to fetch. If they came in large pushes it
+// sends for those now, two reads of the index before the fetch would. Names that are not refs are ignored.
+func (r *Replica) Prefetch(names []string) {
+	if len(names) == 0 || len(names) > maxPrefetchNames {
+		return
+	}
+	s, ok := r.present()
+	if !ok {
+		return
+	}
+	defer s.Release()
+	here := s.current.packs.all.For(ended, nil)
+	for _, name := range names {
+		ref, exists, _ := s.Refs.Get(name) // The request itself will report any damage.
+		if !exists {
 			continue
 		}
-		downloading := func() bool { return p != nil && p.file == nil && !p.dropped }
-		for r.current == nil || downloading() {
-			if err := r.waitForPacksLocked(ctx); err != nil {
-				return nil, err
+		if tip, found, _ := here.Find(ref.ID); found {
+			if p, ok := tip.File.Source().(*storedPack); ok && !p.Repacked {
+				p.prefetch()
 			}
 		}
-		if p == nil || p.dropped {
-			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), ErrSuperseded)
-		}
-		files[i] = p.file
-		s.keep(r.current)
 	}
-	return files, nil
 }

@@ -14,7 +14,6 @@ type Role string
 const (
 	Primary  Role = "primary"  // commits, and does the maintenance
 	Follower Role = "follower" // is fed records as they are written
-	Relay    Role = "relay"    // is cold, and passes requests to a warm server
 	Resting  Role = "resting"  // catches up when it is next asked
 )
 
@@ -31,7 +30,7 @@ type Status struct {
 	active time.Time
 }
 
-// Statuses describes up to limit replicas, those that changed or relayed last.
+// Statuses describes up to limit replicas, those that changed last.
 func (s *Set) Statuses(limit int) []Status {
 	var all []Status
 	for _, r := range s.all() {
@@ -47,15 +46,13 @@ func (r *Replica) status() Status {
 	leading := r.set.Leading(r.repo)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := Status{Repo: r.repo, Role: Resting, Parent: r.parent.Name, active: r.lastActivity}
+	s := Status{Repo: r.repo, Role: Resting, Parent: r.fedBy.Name, active: r.lastActivity}
 	if r.current != nil {
 		s.Position, s.Known = r.current.state.Position, r.head.Index.Position
 	}
 	switch {
 	case leading:
 		s.Role = Primary
-	case !r.warm && time.Since(r.lastRelay) < demandGap:
-		s.Role, s.active = Relay, r.lastRelay
 	case s.Parent != "":
 		s.Role = Follower
 	}

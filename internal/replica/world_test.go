@@ -66,12 +66,12 @@ type server struct {
 	metrics *prometheus.Registry
 }
 
-func start(t *testing.T, store *buckettest.Memory) *server { return startAmong(t, store, nil) }
+func start(t *testing.T, store *buckettest.Memory) *server { return startWithDisk(t, store, 0) }
 
-func startAmong(t *testing.T, store *buckettest.Memory, peers replica.Peers) *server {
+func startWithDisk(t *testing.T, store *buckettest.Memory, limitBytes int64) *server {
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
-	disk := must(cache.Open(s.dir, 0))
-	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
+	disk := must(cache.Open(s.dir, limitBytes))
+	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, IdleAfter: idleAfter, Metrics: s.metrics})
 	s.Replica, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {
 		set.Close()
@@ -214,7 +214,7 @@ func (s *server) push(b blob) blob {
 	if len(e.Inline) > wal.MaxInlinePackBytes {
 		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
-		e.AttachPartial(e.Push.Pack, must(must(pack.Open(e.Inline)).Partial(wal.MaxInlinePackBytes)))
+		must(0, e.AttachTail(e.Push.Pack, must(pack.Open(e.Inline)), bytes.NewReader(e.Inline)))
 		must(0, s.Store(s.t.Context(), e.Push.Pack.Link, scratch.SpoolOf(e.Inline)))
 		e.Inline = nil
 	}

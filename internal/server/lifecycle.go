@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -56,14 +57,18 @@ func (s *startup) await(ctx context.Context) error {
 	}
 }
 
-// untilStorageAnswers repeats a step of starting up while the bucket is unreachable.
+// untilStorageAnswers repeats a step of starting up while the bucket is unreachable. A mistake in a setting ends it at once.
 func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {
 	for deadline := time.Now().Add(maxStartWait); ; {
 		err := step()
-		if err == nil || errors.Is(err, bucket.ErrUnsafe) || errors.Is(err, wal.ErrOldVersion) {
+		switch {
+		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, errWrongSecret):
 			return err
-		}
-		if time.Now().After(deadline) {
+		case errors.Is(err, cluster.ErrGossipAddress):
+			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)
+		case bucket.Mistake(err) != "":
+			return fmt.Errorf("cannot use the bucket: %s (%w)", bucket.Mistake(err), err)
+		case time.Now().After(deadline):
 			return fmt.Errorf("cannot start: %w", err)
 		}
 		s.Log.Warn("cannot start yet", "error", err)
@@ -97,6 +102,8 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case s.draining.Load():
 		http.Error(w, "draining", http.StatusServiceUnavailable)
+	case s.flow.Exhausted():
+		http.Error(w, "out of memory", http.StatusServiceUnavailable)
 	case s.bucket.Ready(r.Context()) != nil:
 		http.Error(w, "storage is unreachable", http.StatusServiceUnavailable)
 	default:

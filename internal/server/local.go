@@ -37,6 +37,7 @@ type Local struct {
 // StartLocal starts a Local server, whose changes are logged as the actor's.
 func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (l *Local, err error) {
 	s := &server{Config: Config{Now: time.Now, Log: log}, metrics: prometheus.NewRegistry()}
+	s.dataKey = auth.Sealer{newDataKey()} // No command makes a webhook.
 	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
 	if err := commit.CheckFormat(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
@@ -59,15 +60,16 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 		return nil, errors.Join(err, listener.Close())
 	}
 	s.assemble(nil)
-	web := s.newHTTPServer(s.clientRoutes(http.NotFoundHandler()))
-	go func() { _ = web.Serve(listener) }() // If it fails, so do the tool's requests.
+	web, _ := s.serve(listener, s.clientRoutes(http.NotFoundHandler())) // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
 }
 
 // Close abandons any work in progress, which is always safe.
 func (l *Local) Close() error {
 	err := l.web.Close()
+	l.server.gate.Lander.Close()
 	l.server.revoked.Close()
+	l.server.gate.Limits.Close()
 	l.server.maintenance.Close()
 	err = errors.Join(err, l.server.cache.Close())
 	l.server.replicas.Close()

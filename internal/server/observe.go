@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 const requestIDHeader = "X-Request-Id"
@@ -34,7 +33,7 @@ func newObserver(r prometheus.Registerer, storage *bucket.Monitor, log *slog.Log
 	return &observer{
 		log: log, storage: storage,
 		open: promauto.With(r).NewGauge(prometheus.GaugeOpts{
-			Name: "kedge_lane_requests", Help: admit.LoadHelp, ConstLabels: prometheus.Labels{"lane": "open", "state": "running"},
+			Name: "kedge_open_requests", Help: "Requests of clients that are being answered.",
 		}),
 		requests: promauto.With(r).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_requests_total", Help: `Requests, by kind and HTTP status, or "aborted".`,
@@ -58,18 +57,14 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 
 	begun, recorder, status := time.Now(), &statusRecorder{ResponseWriter: w}, "aborted"
 	defer func() {
-		o.open.Dec()
 		took := time.Since(begun)
 		o.requests.WithLabelValues(kind, status).Inc()
 		o.seconds.WithLabelValues(kind).Observe(took.Seconds())
+		o.open.Dec()
 		o.log.DebugContext(ctx, "request", "kind", kind, "path", r.URL.Path, "status", status, "took", took)
 	}()
 	o.open.Inc()
-	if !admit.SeatOf(ctx).Admitted() {
-		http.Error(recorder, admit.ErrBusy.Error(), http.StatusServiceUnavailable)
-	} else {
-		handler(recorder, r.WithContext(ctx))
-	}
+	handler(recorder, r.WithContext(ctx))
 	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
 }
 

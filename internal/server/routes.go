@@ -1,17 +1,21 @@
 package server
 
 import (
+	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
+	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/lfs"
 	"kedge.dev/kedge/internal/server/smarthttp"
 )
@@ -31,9 +35,16 @@ func (s *server) routes() http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
-	mux.Handle(cluster.PathPrefix, asPeers(s.cluster.Handler()))
+	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
 	return s.clientRoutes(mux)
+}
+
+// Routes returns the method and pattern of every route that clients can reach. Tests that must
+// cover all routes are made from it.
+func Routes() []string {
+	own := []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /{$}"}
+	return slices.Concat(smarthttp.Routes(), lfs.Routes(), api.Routes(), console.Routes(), own)
 }
 
 // clientRoutes serves the first four rows of the routing table, and passes other
@@ -65,30 +76,49 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	})
 }
 
-// peersAccount is the account of calls from other servers. No token has this subject.
-const peersAccount = "\x00peers"
-
-// asPeers charges the calls of peers to their own account, so that anonymous requests
-// cannot displace them. The handler refuses an impostor without waiting for its body.
-func asPeers(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		seat := admit.SeatOf(r.Context())
-		seat.Identify(peersAccount)
-		defer seat.Identify("")
-		handler.ServeHTTP(w, r)
-	})
+// serve answers on a listener, with flow control for every request, until the server is closed.
+func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.Server, failed <-chan error) {
+	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
+	s.flow = flow.New(flow.Config{MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, Wait: s.bucket.Wait, Metrics: s.metrics})
+	s.flow.Guard(web, s.identify)
+	if s.AccessLog != nil {
+		web.Handler = s.logAccess(web.Handler)
+	}
+	listener = s.flow.Listener(listener)
+	if s.TLS != nil {
+		listener = tls.NewListener(listener, s.TLS)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- web.Serve(flow.LimitHeaders(listener)) }()
+	return web, ended
 }
 
-// newHTTPServer returns a server that applies admission control to every request.
-func (s *server) newHTTPServer(handler http.Handler) *http.Server {
-	web := &http.Server{
-		Handler:        handler,
-		ConnContext:    smarthttp.WithSocket,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+// identify is the [flow.Identifier]. A token is charged to one owner, whichever repository
+// it is used on, so that reading others' public repositories gains no share of theirs.
+func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) {
+	path, token := r.URL.Path, auth.FromRequest(r)
+	switch {
+	case path == "/healthz" || path == "/readyz" || strings.HasPrefix(path, cluster.PathPrefix):
+		stage = flow.Urgent
+	case strings.HasPrefix(path, console.Prefix):
+		token = console.TokenOf(r)
+	case strings.HasPrefix(path, api.Prefix): // A file's path in it may end as Git's paths do.
+	case r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-"):
+		stage = flow.Continues
+	case token == "" && smarthttp.IsKnock(r):
+		stage = flow.Knocks
+	case r.URL.RawQuery == "service=git-receive-pack":
+		stage = flow.StartsPush
 	}
-	room := admit.NewRoom(admit.DefaultCapacity)
-	room.Register(s.metrics)
-	room.Guard(web)
-	return web
+	grant, err := s.Keys.Verify(token)
+	if err != nil {
+		return nil, stage
+	}
+	account = append([]string{"owner " + grant.Payer(), grant.Subject}, grant.Lineage()...)
+	if path == api.Prefix+"tokens/revoke" {
+		// Beside the token's account and not in it, where its thief could keep the request waiting.
+		account[len(account)-1] += " revokes"
+		stage = flow.Continues
+	}
+	return account, stage
 }

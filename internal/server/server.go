@@ -3,7 +3,7 @@
 //
 // The routing table is in routes.go. A request passes through:
 //
-//  1. admission control (package admit), which bounds open requests and drops slow clients;
+//  1. flow control (package flow), which shares the server among its clients;
 //  2. the routing table, and observe.go, which counts and logs it;
 //  3. a handler in package smarthttp, api, console or lfs, which has
 //     [access.Gate] check the token and open the repository's replica.
@@ -20,7 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -30,21 +29,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/version"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/maintain"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/lfs"
 	"kedge.dev/kedge/internal/server/revocation"
 	"kedge.dev/kedge/internal/server/smarthttp"
@@ -53,9 +55,7 @@ import (
 
 const (
 	maxHeaderBytes = 32 << 10
-	// maxMemoBytes bounds the disk that fetches use to cache their work.
-	maxMemoBytes = 2 << 30
-	leaveTimeout = 3 * time.Second
+	leaveTimeout   = 3 * time.Second
 	// sweepRankKey is ranked like a repository's name, to choose the server that sweeps.
 	sweepRankKey = "sweep"
 )
@@ -64,19 +64,29 @@ const (
 type Config struct {
 	Listener net.Listener
 	Self     cluster.Member
+	Zone     string
 	Gossip   cluster.GossipConfig
 	Keys     *auth.Keys
+	// PreviousKeys, unless nil, are secrets that the bucket may still expect, and that are trusted for nothing.
+	PreviousKeys *auth.Keys
+	// AnySecret is for benchmarks that keep a bucket between runs, or keep a server from its peers.
+	AnySecret bool
 	// TLS, unless nil, is used both to listen and to dial peers.
 	TLS    *tls.Config
 	Bucket bucket.Bucket
+	// BucketAddress and DirectReads are those of [replica.Config].
+	BucketAddress string
+	DirectReads   int
+
+	// MemoryBytes is the budget of the process. The default is [DefaultMemory].
+	MemoryBytes int64
 
 	CacheDir string
-	// CacheBytes limits the cache, unless it is zero.
-	CacheBytes   int64
-	IdleAfter    time.Duration
-	FullReplicas int
-	Retain       time.Duration
-	Limits       ingest.Limits
+	// CacheBytes limits all the files in CacheDir, unless it is zero.
+	CacheBytes int64
+	IdleAfter  time.Duration
+	Retain     time.Duration
+	Limits     ingest.Limits
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
 	// SweepRate of them a second.
 	SweepEvery time.Duration
@@ -89,6 +99,8 @@ type Config struct {
 
 	Now func() time.Time
 	Log *slog.Logger
+	// AccessLog may be nil.
+	AccessLog *slog.Logger
 }
 
 // A server is the running parts.
@@ -96,6 +108,7 @@ type server struct {
 	Config
 	metrics     *prometheus.Registry
 	bucket      *bucket.Monitor
+	dataKey     auth.Sealer
 	cache       *cache.Cache
 	cluster     *cluster.Cluster
 	replicas    *replica.Set
@@ -104,29 +117,28 @@ type server struct {
 	revoked     *revocation.List
 	uploadPack  *upload.Server
 	gate        *access.Gate
-	lanes       *admit.Lanes
+	flow        *flow.Controller
 	git         *smarthttp.Handler
 	api         *api.Handler
 	lfs         *lfs.Handler
 	// console is nil in a [Local] server.
 	console *console.Handler
 
-	draining atomic.Bool
+	// assembled says that the parts exist. The port is open before then.
+	assembled, draining atomic.Bool
 }
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "kedge_build_info", Help: "Always 1. Its labels say which build this is.",
+		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
+	}).Set(1)
 	s.bucket = bucket.Monitored(bucket.NewMetered(config.Bucket, s.metrics))
 	startup := &startup{storage: s.bucket, done: make(chan struct{})}
-	web := s.newHTTPServer(startup)
-	listener := s.Listener
-	if s.TLS != nil {
-		listener = tls.NewListener(listener, s.TLS)
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- web.Serve(listener) }()
+	web, failed := s.serve(s.Listener, startup)
 	stop, err := s.start(ctx)
 	if err != nil {
 		return errors.Join(err, web.Close())
@@ -134,7 +146,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	defer web.Close()
 	startup.finish(s.routes())
-	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL)
+	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err
 	}
@@ -147,6 +159,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if s.cache, err = cache.Open(s.CacheDir, s.CacheBytes); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
+	s.shareCache()
 	var replicas atomic.Pointer[replica.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
@@ -155,11 +168,18 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
 			return err
 		}
+		s.dataKey, err = openDataKey(ctx, s.bucket, s.Keys, s.PreviousKeys)
+		if s.AnySecret && errors.Is(err, errWrongSecret) {
+			s.dataKey = auth.Sealer{newDataKey()}
+		} else if err != nil {
+			return err
+		}
 		if err := maintain.PublishRetention(ctx, s.bucket, s.Retain); err != nil {
 			return err
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
-			Self: s.Self, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
+			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
+			OnCall: func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
 			OnHint: func(repo string, position uint64) {
 				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)
@@ -171,13 +191,17 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.cache.Close())
 	}
+	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
+		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
+	}
 	s.assemble(s.cluster)
 	s.hooks = webhook.New(webhook.Config{
-		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		DataKey: s.dataKey,
+		Bucket:  s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
-		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Log: s.Log,
+		Gate: s.gate, Bucket: s.bucket, Log: s.Log,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses}),
 	})
 	if s.SweepEvery > 0 {
@@ -191,63 +215,72 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 // peers is what the parts need of a cluster.
 type peers interface {
 	replica.Peers
-	smarthttp.Peers
 	api.Peers
 	revocation.Peers
 }
 
 // assemble builds what serves repositories. For a [Local] server, others is nil.
 func (s *server) assemble(others peers) {
+	var neighbours func() []cluster.Member
+	if s.cluster != nil {
+		neighbours = s.cluster.Neighbours
+	}
 	s.replicas = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, FullReplicas: s.FullReplicas,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Neighbours: neighbours,
+		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(),
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
-		// Nothing is committed before the routes are served.
-		OnCommit: func(repo wal.Repo, head commit.Head, recordBytes int64) {
-			s.maintenance.OnCommit(repo, head, recordBytes)
+		// Nothing is committed or read before the routes are served.
+		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
+		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
+			s.maintenance.OnCommit(repo, head, added)
 			if s.hooks != nil {
 				s.hooks.OnCommit(repo, head)
 			}
 		},
 	})
-	s.maintenance = maintain.New(maintain.Config{Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, Log: s.Log, Metrics: s.metrics})
+	s.maintenance = maintain.New(maintain.Config{
+		Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, MemoryBytes: s.memoryBytes(), Log: s.Log, Metrics: s.metrics,
+		// A [Local] server has no flow control until it serves.
+		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
+	})
 	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others})
 
-	memoBytes := int64(maxMemoBytes)
-	if s.CacheBytes > 0 {
-		memoBytes = min(memoBytes, s.CacheBytes/4)
-	}
-	s.uploadPack = upload.NewServer(s.cache.TempDir(), memoBytes)
-	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check, Disk: s.newDiskBudget()}
-	s.lanes = admit.NewLanes(s.metrics)
+	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
+	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
+	s.gate.Lander = land.New(land.Config{
+		Replicas: s.replicas, Revoked: s.revoked.Check, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		MissingLFS: func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error) {
+			return lfs.FirstMissing(ctx, s.bucket, lineage, oids)
+		},
+		TakeTurns: func(ctx context.Context, owner, part string) (context.Context, func()) {
+			return s.flow.Stacking(ctx, owner, part)
+		},
+	})
+	s.gate.Limits = limit.New(limit.Config{
+		Bucket: s.bucket, Peers: others, Log: s.Log,
+		Count: func(ctx context.Context, owner string) (limit.Usage, error) {
+			return browse.Usage(ctx, s.bucket, owner, s.maintenance.KeptForOthers)
+		},
+	})
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, Lanes: s.lanes, UploadPack: s.uploadPack, Peers: others, Limits: s.Limits, Log: s.Log,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log,
 	}
 	s.api = api.New(api.Config{
-		Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
+		Gate: s.gate, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
+		DataKey: s.dataKey, AsUpkeep: func(ctx context.Context) context.Context { return s.flow.Upkeep(ctx, false) },
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
-	s.lfs = &lfs.Handler{Gate: s.gate, Lanes: s.lanes, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
-}
-
-// newDiskBudget bounds the temporary files of requests. An operator who limits the cache
-// may not have the whole disk, so then a subject gets that much, or enough for one push.
-func (s *server) newDiskBudget() *scratch.Budget {
-	maxShareBytes := int64(math.MaxInt64)
-	if s.CacheBytes > 0 {
-		maxShareBytes = max(s.CacheBytes, s.Limits.DiskBytes())
-	}
-	budget := scratch.NewBudget(s.cache.TempDir(), maxShareBytes)
-	promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kedge_spooled_bytes", Help: "Disk that the temporary files of open requests take.",
-	}, func() float64 { return float64(budget.UsedBytes()) })
-	return budget
+	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
+	s.assembled.Store(true)
 }
 
 func (s *server) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
 	s.hooks.Close()
+	s.gate.Lander.Close()
 	s.revoked.Close()
+	s.gate.Limits.Close()
 	s.maintenance.Close()
 	// The cache closes before the replicas release their files, so those stay for the next start.
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {

@@ -21,12 +21,16 @@ const (
 // A schedule yields when requests fall due, counted from the start.
 type schedule = iter.Seq[time.Duration]
 
-// poisson is a Poisson process with bursts, of the given mean rate.
-func poisson(random *rand.Rand, perSecond float64) schedule {
+// poisson is a Poisson process of the given mean rate, with or without bursts.
+func poisson(random *rand.Rand, perSecond float64, bursts bool) schedule {
 	return func(yield func(time.Duration) bool) {
 		for steady := 0.0; perSecond > 0; {
 			steady += random.ExpFloat64() / perSecond
-			if !yield(time.Duration(withBursts(steady) * float64(time.Second))) {
+			at := steady
+			if bursts {
+				at = withBursts(steady)
+			}
+			if !yield(time.Duration(at * float64(time.Second))) {
 				return
 			}
 		}

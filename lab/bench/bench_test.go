@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -25,7 +27,7 @@ import (
 
 var testLoad = Load{
 	Duration: time.Second, Interval: time.Second, Timeout: time.Minute, FullCloneEvery: time.Minute,
-	Pushes: 40, Reads: 60, Branches: 200, LargeShare: 0.1, LargeBytes: 1 << 10, Shards: 1,
+	Pushes: 40, Reads: 60, Branches: 200, LargeShare: 0.1, LargeBytes: 1 << 10, Shards: 1, CompareShare: 1,
 }
 
 func must(t *testing.T, err error) {
@@ -84,6 +86,7 @@ func TestStockGitPassesRunAfterRun(t *testing.T) {
 
 var (
 	listedBranch = regexp.MustCompile(`[0-9a-f]{40}( refs/heads/agent/)`)
+	listedByName = regexp.MustCompile(`ref-prefix (refs/heads/agent/\S+)\n`)
 	pushedRef    = regexp.MustCompile(`(refs/heads/\S+)\x00`)
 )
 
@@ -138,6 +141,128 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 				t.Fatalf("got %v, want %q; failures: %v", err, test.want, result.Failures)
 			}
 		})
+	}
+}
+
+// without returns an answer without the packets that match.
+func without(answer string, hidden *regexp.Regexp) string {
+	var kept strings.Builder
+	for len(answer) >= 4 {
+		length := max(4, wire.PacketLength([]byte(answer[:4])))
+		if !hidden.MatchString(answer[:length]) {
+			kept.WriteString(answer[:length])
+		}
+		answer = answer[length:]
+	}
+	return kept.String()
+}
+
+// hiding leaves refs out of each listing, unless the client asked for them by name.
+func hiding(pattern string) lie {
+	return func(request string, honest func(string) string) string {
+		named := listedByName.FindStringSubmatch(request)
+		if !strings.Contains(request, "command=ls-refs") {
+			return honest(request)
+		}
+		answer, keep := honest(request), ""
+		if named != nil {
+			keep = regexp.MustCompile(`[0-9a-f]{44} ` + named[1] + `\n`).FindString(answer)
+		}
+		return keep + without(answer, regexp.MustCompile(pattern))
+	}
+}
+
+func ignoringIncludeTag(request string, honest func(string) string) string {
+	return honest(strings.Replace(request, "000finclude-tag", "", 1))
+}
+
+func TestHiddenRefsAndTagsAreCaught(t *testing.T) {
+	for name, test := range map[string]struct {
+		lie   lie
+		plain bool
+		want  string
+	}{
+		"tags":                        {hiding(" refs/tags/"), true, "refs/tags/build-0000000 is left out"},
+		"one old branch":              {hiding(" refs/heads/users/u000000/07-"), true, "is left out"},
+		"refs that only old Git sees": {hiding(" refs/pull/"), true, "refs/pull/00000000/head is left out"},
+		"other live branches":         {hiding(" refs/heads/agent/"), true, "is left out"},
+		"other branches of a view":    {hiding(" refs/heads/agent/"), false, "is left out"},
+		"include-tag":                 {ignoringIncludeTag, true, "is missing"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			load := testLoad
+			// So many reads that each kind comes, and no pushes, so that branches lie idle.
+			load.Pushes, load.Reads, load.Branches = 0, 300, 500
+			load.Plain = test.plain
+			load.Field.OldGitShare = 1
+			result, err := Run(t.Context(), serve(t, test.lie), load)
+			must(t, err)
+			if err := result.Err(); err == nil || !strings.Contains(err.Error(), test.want) {
+				t.Fatalf("got %v, want %q; failures: %v", err, test.want, result.Failures)
+			}
+		})
+	}
+}
+
+// Through views the load sees no tag.
+func TestTheFinalCheckCatchesMissingTags(t *testing.T) {
+	for want, tell := range map[string]lie{"is left out": hiding(" refs/tags/"), "is missing": ignoringIncludeTag} {
+		subject := serve(t, tell)
+		progress := subject.Progress
+		subject.Progress = func(text string) { progress(strings.Replace(text, "checking", "running", 1)) }
+		result, err := Run(t.Context(), subject, testLoad)
+		must(t, err)
+		if err := result.Err(); err == nil || !strings.Contains(err.Error(), "final check") || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q from the final check", err, want)
+		}
+	}
+}
+
+func TestRefusedClonesAreInTheHeadline(t *testing.T) {
+	subject := serve(t, func(request string, honest func(string) string) string {
+		if strings.Contains(request, "include-tag") {
+			return string(wire.AppendPacket(nil, "ERR too busy"))
+		}
+		return honest(request)
+	})
+	result, err := Run(t.Context(), subject, testLoad)
+	must(t, err)
+	lines := strings.Split(strings.TrimSpace(printed(result)), "\n")
+	if result.Latency[report.Loop].Failed > 0 || !regexp.MustCompile(`FAILED.*clone-full 1 of 1`).MatchString(lines[0]) ||
+		!regexp.MustCompile(`^target=stock failed=[1-9]`).MatchString(lines[len(lines)-1]) {
+		t.Errorf("want sound loops, and the clones' failure in the first line and the last:\n%s", printed(result))
+	}
+}
+
+func TestAQuietLoadHasOnlyLoopsAndSmallFetches(t *testing.T) {
+	load := fieldLoad()
+	load.Quiet, load.Field.LateShare = true, 0
+	subject := serve(t, func(request string, honest func(string) string) string {
+		if strings.Contains(request, "command=fetch") && !strings.Contains(request, "have ") {
+			t.Errorf("a clone was sent: %q", request)
+		}
+		return honest(request)
+	})
+	result, err := Run(t.Context(), subject, load)
+	must(t, err)
+	for _, kind := range []report.Kind{report.Behind, report.Deepen, report.Unshallow, report.Blobs, report.OldByID} {
+		if result.Latency[kind] != nil || result.Latency[report.Fetch] == nil {
+			t.Errorf("want fetches, and no %s:\n%s", kind, printed(result))
+		}
+	}
+}
+
+func TestAHugeCloneIsHeldInAFile(t *testing.T) {
+	subject := serve(t, nil)
+	subject.Model.SpillDir = t.TempDir()
+	result, err := Run(t.Context(), subject, testLoad)
+	must(t, err)
+	if clones := result.Latency[report.FullClone]; clones.Count() != 1 || result.Failed() > 0 {
+		t.Error(printed(result))
+	}
+	subject.Model.SpillDir = filepath.Join(subject.Model.SpillDir, "absent")
+	if _, err := Run(t.Context(), subject, testLoad); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("without the folder, got %v", err)
 	}
 }
 

@@ -95,10 +95,17 @@ func (bs *branches) addView(name string) string {
 	return strings.TrimPrefix(bs.prefix, "refs/heads/") + name
 }
 
-// addLane returns a branch for real git, which is never handed out.
-func (bs *branches) addLane(number int) *branch {
-	view := bs.addView(fmt.Sprintf("lane%03d", number))
-	return &branch{view: view, ref: "refs/heads/" + view + "/task"}
+// idleTips returns the value of each live branch that nobody is using.
+func (bs *branches) idleTips() map[string]wire.ID {
+	tips := make(map[string]wire.ID, len(bs.all))
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for _, b := range bs.all {
+		if b.idle {
+			tips[b.ref] = b.tip.ID
+		}
+	}
+	return tips
 }
 
 // allow says that a ref which is not handed out must end at one of two commits.

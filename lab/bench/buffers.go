@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"kedge.dev/kedge/lab/client"
 )
@@ -16,11 +15,10 @@ import (
 // Clients that read at a set rate hold theirs for much longer.
 const maxClones, maxSlowClones = 32, 256
 
-// buffers lends memory for packs. Each buffer is address space for the largest
-// answer, outside Go's heap: growing a slice of 100 MB cannot be interrupted,
-// and stalls the garbage collector and with it every timed request. The buffer
-// returned last is lent first, so that few pages are ever touched.
+// buffers lends room for packs. The buffer returned last is lent first, so that
+// few pages are ever touched.
 type buffers struct {
+	dir   string // for client.Reserve
 	slots chan struct{}
 	waits atomic.Int64 // how often all were taken
 
@@ -28,7 +26,9 @@ type buffers struct {
 	free [][]byte
 }
 
-func newBuffers(count int) *buffers { return &buffers{slots: make(chan struct{}, count)} }
+func newBuffers(count int, dir string) *buffers {
+	return &buffers{dir: dir, slots: make(chan struct{}, count)}
+}
 
 // with calls use with an empty buffer.
 func (b *buffers) with(ctx context.Context, use func([]byte) outcome) outcome {
@@ -43,7 +43,7 @@ func (b *buffers) with(ctx context.Context, use func([]byte) outcome) outcome {
 	}
 	buffer, err := b.take()
 	if err != nil {
-		return ended(fmt.Errorf("reserve memory for a clone: %w", err))
+		return ended(err)
 	}
 	defer b.put(buffer)
 	return use(buffer[:0])
@@ -56,10 +56,9 @@ func (b *buffers) take() (buffer []byte, err error) {
 		buffer, b.free = b.free[last], b.free[:last]
 		return buffer, nil
 	}
-	buffer, err = syscall.Mmap(-1, 0, client.MaxAnswerBytes,
-		syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
+	buffer, release, err := client.Reserve(b.dir)
 	if err == nil {
-		runtime.AddCleanup(b, func(buffer []byte) { _ = syscall.Munmap(buffer) }, buffer)
+		runtime.AddCleanup(b, func(release func()) { release() }, release)
 	}
 	return buffer, err
 }

@@ -25,40 +25,76 @@ type EventKind string
 // The kinds of event. Restart and Wipe are left to the operator unless the
 // servers were started by this process.
 const (
-	Restart  EventKind = "restart" // one server after another is drained and started again
-	Wipe     EventKind = "wipe"    // all are killed at once, and start with empty caches
-	Repack   EventKind = "repack"  // kedge repo gc
-	FullLink EventKind = "link"    // clients that read at once clone from the committer
+	Restart    EventKind = "restart"  // one server after another is drained and started again
+	Wipe       EventKind = "wipe"     // all are killed at once, and start with empty caches
+	Repack     EventKind = "repack"   // kedge repo gc
+	FullLink   EventKind = "link"     // clients that read at once clone from the committer
+	SlowClones EventKind = "slow"     // clients that read slowly clone from every server
+	Overload   EventKind = "overload" // the load is multiplied
 )
 
-// An Event comes with the first burst After some time of the measured run. A
-// FullLink lasts For a while; the others take as long as they take.
+// An Event comes with the first burst After some time of the measured run. Each
+// of its phases lasts For a while. One without phases takes as long as it takes.
 type Event struct {
 	Kind  EventKind     `json:"kind,omitempty"`
 	After time.Duration `json:"after_ns,omitempty"`
 	For   time.Duration `json:"for_ns,omitempty"`
+	// Each server gets so many slow Clones, which read ReadRate bytes a second.
+	Clones   int     `json:"clones,omitempty"`
+	ReadRate float64 `json:"read_rate,omitempty"`
+	// Times has the multiple of the load in each phase of an Overload.
+	Times []float64 `json:"times,omitempty"`
+}
+
+func (e Event) phases() (names []string) {
+	switch e.Kind {
+	case FullLink:
+		return []string{"full"}
+	case SlowClones:
+		return []string{"arriving", "reading"}
+	case Overload:
+		for _, times := range e.Times {
+			names = append(names, fmt.Sprint("x", times))
+		}
+	}
+	return names
 }
 
 // eventAt returns when the event comes, from the start of measuring.
 func (l Load) eventAt() time.Duration { return nextBurst(l.WarmUp+l.Event.After) - l.WarmUp }
 
+func (l Load) eventEnd() time.Duration {
+	return l.eventAt() + time.Duration(len(l.Event.phases()))*l.Event.For
+}
+
 // launchEvent starts what the event needs of this shard.
 func (r *run) launchEvent(ctx context.Context) {
-	kind := r.load.Event.Kind
+	e, at := r.load.Event, r.start.Add(r.load.eventAt())
+	kind := e.Kind
+	if kind == Overload {
+		for i, times := range e.Times {
+			from := at.Add(time.Duration(i) * e.For)
+			r.offer(ctx, window{from: from, to: from.Add(e.For)}, times-1)
+		}
+	}
 	if kind == Restart || kind == Wipe {
 		for server := range r.Cluster.Servers {
 			r.work.Go(func() { r.watchReady(ctx, server) })
 		}
 	}
-	if kind == "" || !r.leads() {
+	if shared := kind == FullLink || kind == SlowClones; kind == "" || (!shared && !r.leads()) {
 		return
 	}
-	at := r.start.Add(r.load.eventAt())
-	r.result.Event = &report.Event{Name: string(kind), AtSeconds: r.load.eventAt().Seconds()}
+	r.result.Event = &report.Event{
+		Name: string(kind), AtSeconds: r.load.eventAt().Seconds(), Phases: e.phases(), PhaseSeconds: e.For.Seconds(), Overload: kind == Overload,
+	}
 	r.Progress(fmt.Sprintf("the %s is at Unix time %d", kind, at.Unix()))
 	r.work.Go(func() {
 		happen := map[EventKind]func(context.Context, time.Time) (string, error){
-			Restart: r.restart, Wipe: r.restart, Repack: r.repack, FullLink: r.fillLink,
+			Restart: r.restart, Wipe: r.restart, Repack: r.repack, FullLink: r.fillLink, SlowClones: r.cloneSlowly,
+			Overload: func(context.Context, time.Time) (string, error) {
+				return fmt.Sprintf("each multiple of the load lasted %v", e.For), nil
+			},
 		}[kind]
 		outcome, err := happen(ctx, at)
 		r.result.Event.Outcome = outcome // nothing else touches it until the run has ended
@@ -121,6 +157,10 @@ func (r *run) repack(ctx context.Context, at time.Time) (string, error) {
 }
 
 func (r *run) fillLink(ctx context.Context, at time.Time) (string, error) {
+	count := len(r.load.eventClients(greedyClients))
+	if count == 0 {
+		return "", nil
+	}
 	committer, err := r.committerAt(ctx, at)
 	if err != nil {
 		return "", err
@@ -129,8 +169,8 @@ func (r *run) fillLink(ctx context.Context, at time.Time) (string, error) {
 		took    traffic
 		clients sync.WaitGroup
 	)
-	greedy, end := newGenerator(r.Model, r.load, &took), at.Add(r.load.Event.For)
-	for range greedyClients {
+	greedy, end := newGenerator(r.workspace, &took), at.Add(r.load.Event.For)
+	for range count {
 		clients.Go(func() {
 			for ctx.Err() == nil && time.Now().Before(end) {
 				due := time.Now()
@@ -145,7 +185,7 @@ func (r *run) fillLink(ctx context.Context, at time.Time) (string, error) {
 	}
 	seconds := time.Since(at).Seconds()
 	return fmt.Sprintf("%d clients took %.0f MB/s from server %d for %.0f s",
-		greedyClients, float64(took.received.Load())/1e6/seconds, committer, seconds), nil
+		count, float64(took.received.Load())/1e6/seconds, committer, seconds), nil
 }
 
 func (r *run) greedyClone(greedy *generator, server int) job {

@@ -1,12 +1,16 @@
 package bench
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/gen"
@@ -21,6 +25,7 @@ func fieldLoad() Load {
 	load.Field = Field{
 		Network: client.Network{ReadRate: 35e6}, Probe: true, Fan: 6, UnshallowEvery: time.Minute,
 		BehindShare: 0.2, DeepenShare: 0.2, BlobsShare: 0.08, LateShare: 0.4, LateMoves: 20,
+		OldGitShare: 0.5, CheckoutShare: 0.5,
 	}
 	return load
 }
@@ -56,7 +61,7 @@ func TestFieldRunGetsRightAnswers(t *testing.T) {
 			missing := map[report.Kind]bool{
 				report.SmallLoop: true, report.LargeLoop: true, report.LateLoop: true, report.ListGone: true, report.FetchByID: true,
 				report.Behind: true, report.Deepen: true, report.Unshallow: true, report.Blobs: true,
-				report.Shallow: true, report.Blobless: true, report.FullClone: true,
+				report.Shallow: true, report.Blobless: true, report.FullClone: true, report.OldByID: true, report.Checkout: true,
 			}
 			// Arrivals are random, so it may take several runs to meet every kind.
 			for runs := 0; len(missing) > 0; runs++ {
@@ -96,6 +101,64 @@ func TestEventsHappen(t *testing.T) {
 				t.Errorf("the server started at %v, then at %v\n%s", before, after, printed(result))
 			}
 		})
+	}
+}
+
+func TestSlowClonesAreHeldAndMetered(t *testing.T) {
+	subject, load := startField(t), testLoad
+	// A tree that outlasts what a slow client may read at once.
+	model := gen.New(gen.Spec{Seed: 3, Files: 2000, Commits: 5})
+	subject.Model, subject.Repository = model, "a/wide"
+	must(t, model.Load(t.Context(), subject.Cluster.Remote(0, subject.Repository), subject.Progress))
+	load.WarmUp, load.Duration, load.Reads = 2*time.Second, 6*time.Second, 0
+	load.Event = Event{Kind: SlowClones, For: 2 * time.Second, Clones: 3, ReadRate: 1000}
+	result, err := Run(t.Context(), subject, load)
+	must(t, err)
+	if result.Failed() > 0 || result.Latency[report.SlowClone].Count() != 6 || !strings.HasPrefix(result.Event.Outcome, "6 of 6") {
+		t.Errorf("want six clones that were read to the end of the event:\n%s", printed(result))
+	}
+	if runtime.GOOS == "linux" && !strings.Contains(printed(result), "for each of its 3 slow clones") {
+		t.Errorf("want the servers' memory:\n%s", printed(result))
+	}
+}
+
+func TestOverloadMultipliesTheLoad(t *testing.T) {
+	load := testLoad
+	load.WarmUp, load.Duration, load.Steady, load.Pushes, load.Reads = 4*time.Second, 2*time.Second, true, 0, 5
+	load.Event = Event{Kind: Overload, For: time.Second, Times: []float64{40}}
+	result, err := Run(t.Context(), serve(t, nil), load)
+	must(t, err)
+	if during, after := result.Timeline[0].Latency.Of(report.Lag).Count(), result.Timeline[1].Latency.Of(report.Lag).Count(); during < 120 || after > 30 {
+		t.Errorf("%d requests fell due in the overload and %d after it, want about 200 and 5", during, after)
+	}
+}
+
+func TestASlowStoreIsBlamed(t *testing.T) {
+	subject := startField(t)
+	subject.Beside = func(time.Time) {
+		slow := control.Fault{Kind: control.Slow, Ops: []control.Op{control.Swap}, Key: "index/", Count: 1, Delay: control.Duration(2 * time.Second)}
+		if _, err := control.New(subject.Cluster.Store.URL).AddFault(t.Context(), slow); err != nil {
+			t.Error(err)
+		}
+	}
+	load := testLoad
+	load.Duration = 3 * time.Second
+	result, err := Run(t.Context(), subject, load)
+	must(t, err)
+	if !regexp.MustCompile(`\d{4} ms at [\d.]+ s, \d+ ms of it the disk's: swap`).MatchString(printed(result)) {
+		t.Errorf("want the slow swap:\n%s", printed(result))
+	}
+}
+
+func TestRealGitClonesAloneAndBesideTheGenerator(t *testing.T) {
+	load := testLoad
+	load.Pushes, load.Reads, load.Branches = 0, 600, 1000
+	load.Field.GitClones = true
+	result, err := Run(t.Context(), serve(t, nil), load)
+	must(t, err)
+	// Only the generator sees a pack's first byte.
+	if result.Failed() > 0 || result.Latency[report.Shallow] == nil || result.Latency[report.FirstByte] != nil || result.Latency[report.AloneClone].Count() != aloneClones {
+		t.Error(printed(result))
 	}
 }
 
@@ -182,6 +245,22 @@ func TestFansKeepTheTotals(t *testing.T) {
 		loops := commits + load.latePushes() + 1
 		if total := loops + commits*jobs/draws + others*(1-inFans); math.Abs(total-load.Reads) > 3 || largest != load.Field.Fan {
 			t.Errorf("at %v pushes there are %.1f reads a second, in fans of up to %d", pushes, total, largest)
+		}
+	}
+}
+
+func TestShardsShareTheLoadAndAnEventsClients(t *testing.T) {
+	for eventShards, want := range map[int]string{
+		0: "0.25 [3], 0.25 [2], 0.25 [1 5], 0.25 [0 4]",
+		2: "0.5 [], 0.5 [], 0 [1 3 5], 0 [0 2 4]",
+	} {
+		var got []string
+		for shard := range 4 {
+			load := Load{Shard: shard, Shards: 4, EventShards: eventShards}
+			got = append(got, fmt.Sprint(load.part(), load.eventClients(6)))
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("with %d event shards, the parts are %q, want %q", eventShards, got, want)
 		}
 	}
 }

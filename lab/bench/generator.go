@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
@@ -24,24 +26,27 @@ type traffic struct{ sent, received, pushed atomic.Int64 }
 
 // A generator is clients that imitate git.
 type generator struct {
-	model   *gen.Repository
-	load    Load
-	traffic *traffic
+	model    *gen.Repository
+	load     Load
+	branches *branches
+	traffic  *traffic
 	// large has the buffers for each kind of answer that may be large.
 	large map[report.Kind]*buffers
 }
 
-func newGenerator(model *gen.Repository, load Load, t *traffic) *generator {
-	g := &generator{model: model, load: load, traffic: t, large: map[report.Kind]*buffers{}}
+func newGenerator(w *workspace, t *traffic) *generator {
+	g := &generator{model: w.Model, load: w.load, branches: w.branches, traffic: t, large: map[report.Kind]*buffers{}}
 	count := maxClones
-	if load.Field.Network.ReadRate > 0 {
+	if w.load.Field.Network.ReadRate > 0 {
 		count = maxSlowClones
 	}
 	for _, kind := range []report.Kind{
-		report.Shallow, report.Blobless, report.FullClone, report.GreedyClone, report.Behind, report.Deepen, report.Unshallow,
+		report.Shallow, report.Blobless, report.Checkout, report.GreedyClone, report.Behind, report.Deepen,
 	} {
-		g.large[kind] = newBuffers(count)
+		g.large[kind] = newBuffers(count, "")
 	}
+	g.large[report.FullClone] = newBuffers(count, w.Model.SpillDir)
+	g.large[report.Unshallow] = g.large[report.FullClone]
 	return g
 }
 
@@ -99,17 +104,38 @@ func (g *generator) push(ctx context.Context, remote client.Remote, b *branch, n
 }
 
 func (g *generator) read(ctx context.Context, remote client.Remote, q query) outcome {
+	_, view, _ := strings.Cut(remote.URL, ".git/only/")
+	q.Tags = q.isClone() && view == ""
+	o := g.fetch(ctx, remote, &q)
+	if o.err == nil {
+		if err := q.whole.check(g.model, view); err != nil {
+			o.err = wrong("the listing: %w", err)
+		}
+	}
+	return o
+}
+
+func (g *generator) fetch(ctx context.Context, remote client.Remote, q *query) outcome {
 	s := remote.Open(ctx)
 	defer g.close(s)
-	if err := g.list(s, &q); err != nil || q.Want == nil {
+	if err := g.list(s, q); err != nil || q.Want == nil {
 		return ended(err)
 	}
 	// Git ends its connection with the answer, and so must a client that is
 	// about to spend time checking it.
 	fetch := func(buffer []byte) (o outcome, pack []byte) {
-		answer, err := s.Ask(buffer, requestOf(q))
-		o = ended(err)
+		s.KeepPiece = func() bool {
+			if o.began.IsZero() {
+				o.began = time.Now()
+			}
+			return true
+		}
+		answer, err := s.Ask(buffer, requestOf(*q))
+		o.at, o.err = time.Now(), err
 		s.Close()
+		if err == nil && q.kind == report.Checkout {
+			o = g.checkOut(ctx, remote, q.Want, answer.Pack[len(answer.Pack):])
+		}
 		return o.checked(q.Want, func() error { return q.check(g.model, gen.Answer(answer)) }), answer.Pack
 	}
 	if large := g.large[q.kind]; large != nil {
@@ -126,6 +152,20 @@ func (g *generator) read(ctx context.Context, remote client.Remote, q query) out
 	return o
 }
 
+// checkOut is the second command of a blobless clone, which asks for every file by id.
+func (g *generator) checkOut(ctx context.Context, remote client.Remote, tip *gen.Commit, buffer []byte) outcome {
+	q := query{blobs: g.model.Blobs(newRandom(), tip, math.MaxInt), Fetch: gen.Fetch{Want: tip, Filter: "blob:none"}}
+	s := remote.Open(ctx)
+	defer g.close(s)
+	if err := s.Handshake(); err != nil {
+		return ended(err)
+	}
+	answer, err := s.Ask(buffer, requestOf(q))
+	o := ended(err)
+	s.Close()
+	return o.checked(tip, func() error { return q.check(g.model, gen.Answer(answer)) })
+}
+
 // list sends what comes before the fetch itself, and checks the ref's value.
 func (g *generator) list(s *client.Session, q *query) error {
 	if err := s.Handshake(); err != nil {
@@ -136,8 +176,9 @@ func (g *generator) list(s *client.Session, q *query) error {
 	switch {
 	case q.blobs != nil, q.ref == "" && !tags:
 		return nil
+	case q.kind == report.OldByID: // no prefixes, for all refs
 	case q.ref == "":
-		return s.ListRefs([]string{"refs/tags/"}, func(_, _ []byte) {})
+		prefixes = []string{"refs/tags/"}
 	case q.kind == report.FullClone:
 		prefixes = client.ClonePrefixes("", tags)
 	case q.isClone():
@@ -145,8 +186,16 @@ func (g *generator) list(s *client.Session, q *query) error {
 	default:
 		prefixes = client.FetchPrefixes(q.ref, tags)
 	}
-	var listed wire.ID
-	if err := s.ListRefs(prefixes, client.Find(q.ref, &listed)); err != nil {
+	var (
+		listed wire.ID
+		err    error
+	)
+	if q.compare {
+		err = q.whole.list(s, g.branches, prefixes, client.Find(q.ref, &listed))
+	} else {
+		err = s.ListRefs(prefixes, client.Find(q.ref, &listed))
+	}
+	if err != nil || q.ref == "" {
 		return err
 	}
 	if q.listed != nil && g.large[q.kind] != nil {

@@ -31,29 +31,28 @@ type gitClients struct {
 	inHistory       sync.Map // of the ids of its first-parent commits
 }
 
-func (w *workspace) newGitClients(ctx context.Context) (_ *gitClients, err error) {
-	g := &gitClients{model: w.Model, load: w.load}
-	if g.dir, err = os.MkdirTemp(w.Dir, "git"); err != nil {
-		return nil, err
-	}
-	remote := w.remote(w.load.Shard%len(w.Cluster.Servers), w.main.view)
+// fetchHistory must come before anything but clones.
+func (g *gitClients) fetchHistory(ctx context.Context, remote client.Remote) (err error) {
 	if g.history, err = newRepository(g.dir, remote, client.Git{}); err != nil {
-		return nil, err
+		return err
 	}
-	if _, err := g.history.Run(ctx, "fetch", "--quiet", "--no-tags", remote.WithPassword(), w.Model.Tip().ID.String()); err != nil {
-		return nil, err
+	if _, err := g.history.Run(ctx, "fetch", "--quiet", "--no-tags", remote.WithPassword(), g.model.Tip().ID.String()); err != nil {
+		return err
 	}
-	for c := w.Model.Tip(); c != nil; c = c.Parent {
+	for c := g.model.Tip(); c != nil; c = c.Parent {
 		g.inHistory.Store(c.ID, true)
 	}
-	if g.agents, err = newRepository(g.dir, remote, g.history); err != nil {
-		return nil, err
-	}
+	g.agents, err = newRepository(g.dir, remote, g.history)
+	return err
+}
+
+// adopt gives the agents the commits that the branches were created with.
+func (g *gitClients) adopt(ctx context.Context, all []*branch) error {
 	var tips []*gen.Commit
-	for _, b := range w.branches.all {
+	for _, b := range all {
 		tips = append(tips, b.tip)
 	}
-	return g, addCommits(ctx, g.agents, tips...)
+	return addCommits(ctx, g.agents, tips...)
 }
 
 // newRepository makes a bare repository under parent, without the cost of git
@@ -211,17 +210,23 @@ func (g *gitClients) withOptions(q query, args ...string) []string {
 
 // clone leaves checking the objects to git.
 func (g *gitClients) clone(ctx context.Context, job client.Git, remote client.Remote, q query) outcome {
-	args := []string{"clone", "--bare", "--template=", "--single-branch", remote.WithPassword(), "clone"}
+	args := []string{"clone", "--template=", "--single-branch", remote.WithPassword(), "clone"}
+	clone := client.Git{Dir: filepath.Join(job.Dir, "clone")}
+	if q.kind == report.Checkout {
+		clone.Dir = filepath.Join(clone.Dir, ".git")
+	} else {
+		args = append(args, "--bare")
+	}
 	if q.ref != gen.Main {
 		args = append(args, "--branch", strings.TrimPrefix(q.ref, "refs/heads/"))
 	}
 	if _, err := job.Run(ctx, g.withOptions(q, args...)...); err != nil {
 		return ended(explained(err))
 	}
-	o, clone := ended(nil), client.Git{Dir: filepath.Join(job.Dir, "clone")}
+	o := ended(nil)
 	head, err := clone.Run(ctx, "rev-parse", "HEAD")
 	if err != nil {
-		return outcome{o.at, err}
+		return outcome{at: o.at, err: err}
 	}
 	listed, _ := wire.ParseID([]byte(head)) // a malformed id stays wrong
 	if o.err = q.accept(listed); o.err == nil && slices.Contains(readIDs(clone, "shallow"), listed) != (q.Depth == 1) {
@@ -269,7 +274,7 @@ func (g *gitClients) fetch(ctx context.Context, job client.Git, remote client.Re
 	_, err := job.Run(ctx, g.withOptions(q, args...)...)
 	o, fetched := ended(nil), append(readIDs(job, "FETCH_HEAD"), wire.ID{})[0]
 	if err != nil && !says(err, "couldn't find remote ref") {
-		return outcome{o.at, explained(err)}
+		return outcome{at: o.at, err: explained(err)}
 	}
 	if o.err = q.accept(fetched); !kept {
 		return o

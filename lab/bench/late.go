@@ -50,6 +50,10 @@ func (w *workspace) newLateAgents(ctx context.Context) (*lateAgents, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An agent that shares both its URL and its token cannot be told from the others.
+	if err := w.mintActive(ctx, a.view); err != nil {
+		return nil, err
+	}
 	remote := w.remote(0, a.view)
 	a.clone = client.Git{Dir: dir, Trust: remote.Trust}
 	if err := w.setMain(ctx, c); err != nil {

@@ -9,6 +9,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,8 +38,10 @@ const (
 	mainInterval = time.Second
 	// branchesPerAgent share one view.
 	branchesPerAgent = 5
-	// slowTimeout bounds setting up, full clones and the final check.
-	slowTimeout = 10 * time.Minute
+	// slowTimeout bounds setting up, full clones and the final check. A full clone
+	// gets more for its bulk, which must come at slowBytesPerSecond.
+	slowTimeout        = 10 * time.Minute
+	slowBytesPerSecond = 10e6
 )
 
 // A Load says what to send. Rates are per second, and like Branches they are
@@ -58,9 +61,17 @@ type Load struct {
 	LargeBytes int     `json:"large_bytes"`
 	// FullCloneEvery is zero for no full clones.
 	FullCloneEvery time.Duration `json:"full_clone_every_ns"`
+	// Steady arrivals have no bursts.
+	Steady bool `json:"steady,omitempty"`
+	// Quiet leaves out the clones and the unusual reads, and adds nothing for them.
+	Quiet bool `json:"quiet,omitempty"`
+	// CompareShare of the generator's listings are compared whole.
+	CompareShare float64 `json:"compare_share"`
 
 	// Plain uses the repository's own URL instead of each agent's view.
-	Plain  bool `json:"plain"`
+	Plain bool `json:"plain"`
+	// Active, with Plain, gives the clients one token that carries the active view.
+	Active bool `json:"active,omitempty"`
 	NoTags bool `json:"no_tags"`
 	// EvenServers draws servers uniformly instead of by Zipf.
 	EvenServers bool `json:"even_servers"`
@@ -73,12 +84,17 @@ type Load struct {
 	Shard   int       `json:"shard"`
 	Shards  int       `json:"shards"`
 	StartAt time.Time `json:"-"`
+	// The last EventShards send an event's clones and nothing else, so that the loops do
+	// not wait for their own machine's link. With none, every shard sends its part of those.
+	EventShards int `json:"event_shards,omitempty"`
 	// Meet, if set, is a new name under which the shards agree on StartAt.
 	Meet string `json:"-"`
 
 	Fault Fault `json:"fault"`
 	Event Event `json:"event"`
 	Field Field `json:"field"`
+	// LeavesMain leaves the default branch to others: it is not moved, and full clones are of agents' branches.
+	LeavesMain bool `json:"leaves_main,omitempty"`
 }
 
 // Field says how clients differ from those that the zero Field has: alike, alone
@@ -88,6 +104,8 @@ type Field struct {
 	Network client.Network `json:"network"`
 	// RealGit runs the git program for every request.
 	RealGit bool `json:"real_git,omitempty"`
+	// GitClones runs it for the depth-1 clones, and first times some alone.
+	GitClones bool `json:"git_clones,omitempty"`
 	// Probe watches whether the generator's link is full.
 	Probe bool `json:"probe,omitempty"`
 	// Fan is the most CI jobs that one push starts. If it is over one, the reads
@@ -98,6 +116,10 @@ type Field struct {
 	BehindShare float64 `json:"behind_share,omitempty"`
 	DeepenShare float64 `json:"deepen_share,omitempty"`
 	BlobsShare  float64 `json:"blobs_share,omitempty"`
+	// OldGitShare of the fetches by id list all refs, and CheckoutShare of the blobless
+	// clones go on to fetch all their files.
+	OldGitShare   float64 `json:"old_git_share,omitempty"`
+	CheckoutShare float64 `json:"checkout_share,omitempty"`
 	// UnshallowEvery is zero for no such fetches.
 	UnshallowEvery time.Duration `json:"unshallow_every_ns,omitempty"`
 	// LateShare of the pushes come from a depth-1 clone that was made LateMoves
@@ -108,9 +130,13 @@ type Field struct {
 
 // Validate catches a load that cannot be run.
 func (l Load) Validate() error {
+	f := l.Field
+	shares := []float64{l.CompareShare, f.BehindShare, f.DeepenShare, f.BlobsShare, f.LateShare, f.OldGitShare, f.CheckoutShare}
 	switch {
 	case l.Shard < 0 || l.Shard >= l.Shards:
 		return errors.New("the shard must be from 0 to one less than the number of shards")
+	case l.EventShards < 0 || l.EventShards >= l.Shards:
+		return errors.New("at least one shard must be left for the load")
 	case l.Branches < l.Shards:
 		return errors.New("each shard needs at least one branch")
 	case l.Interval <= 0 || l.Duration < l.Interval:
@@ -119,11 +145,17 @@ func (l Load) Validate() error {
 		return errors.New("the fault must come before the run ends")
 	case l.Event.Kind != "" && l.eventAt() >= l.Duration:
 		return fmt.Errorf("the event comes with the burst at %v, so the run must be longer", l.eventAt())
-	case min(l.Field.BehindShare, l.Field.DeepenShare, l.Field.BlobsShare, l.Field.LateShare) < 0:
-		return errors.New("no share may be negative")
-	case l.Field.BlobsShare > byIDShare:
+	case l.eventEnd() > l.Duration && l.Event.Kind != "":
+		return fmt.Errorf("the event ends at %v, so the run must be longer", l.eventEnd())
+	case l.Event.Kind == Overload && (len(l.Event.Times) == 0 || slices.Min(l.Event.Times) < 1):
+		return errors.New("an overload needs multiples of the load, of 1 or more")
+	case l.Event.Kind == SlowClones && (l.Event.Clones < 1 || l.Event.ReadRate <= 0):
+		return errors.New("slow clones need a number and a rate")
+	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
+		return errors.New("each share must be from 0 to 1")
+	case f.BlobsShare > byIDShare:
 		return fmt.Errorf("blobs are fetched by id, as only %v of the reads are", byIDShare)
-	case l.Field.RealGit && l.Field.Network.RoundTrip > 0:
+	case (f.RealGit || f.GitClones) && f.Network.RoundTrip > 0:
 		return errors.New("only the generator can add a round trip; for real git, delay the network")
 	}
 	return nil
@@ -141,7 +173,26 @@ func (l Load) fits(cluster *target.Cluster) error {
 	case unknownPID && (f.Action == Kill || f.Action == Pause):
 		return errors.New("killing or pausing needs the servers' process ids, from a cluster.json on this machine")
 	}
-	return nil
+	return l.fitsFiles(count)
+}
+
+// part returns how much of the ordinary load this shard sends.
+func (l Load) part() float64 {
+	if l.Shard >= l.Shards-l.EventShards {
+		return 0
+	}
+	return 1 / float64(l.Shards-l.EventShards)
+}
+
+// eventClients returns the numbers of those of an event's clients that this shard runs.
+func (l Load) eventClients(count int) (mine []int) {
+	shards := cmp.Or(l.EventShards, l.Shards)
+	for i := range count {
+		if l.Shards-1-i%shards == l.Shard {
+			mine = append(mine, i)
+		}
+	}
+	return mine
 }
 
 // branchPushes returns the rate of pushes to other branches than the default.
@@ -159,14 +210,22 @@ type rate struct {
 // readRates returns the reads that are part of no loop, and their sum.
 func (l Load) readRates() (rates []rate, total float64) {
 	f, loops := l.Field, l.Pushes-(l.branchPushes()-l.latePushes())*createOrDeleteShare/2
+	byID := l.Reads * (byIDShare - f.BlobsShare)
+	clones := l.Reads * cloneShare
 	rates = []rate{
 		{report.Fetch, max(0, l.Reads*(1-byIDShare-cloneShare-f.BehindShare-f.DeepenShare)-loops)},
-		{report.Behind, l.Reads * f.BehindShare},
-		{report.Deepen, l.Reads * f.DeepenShare},
-		{report.FetchByID, l.Reads * (byIDShare - f.BlobsShare)},
-		{report.Blobs, l.Reads * f.BlobsShare},
-		{report.Shallow, l.Reads * cloneShare / 2},
-		{report.Blobless, l.Reads * cloneShare / 2},
+		{report.FetchByID, byID * (1 - f.OldGitShare)},
+	}
+	if !l.Quiet {
+		rates = append(rates, []rate{
+			{report.OldByID, byID * f.OldGitShare},
+			{report.Behind, l.Reads * f.BehindShare},
+			{report.Deepen, l.Reads * f.DeepenShare},
+			{report.Blobs, l.Reads * f.BlobsShare},
+			{report.Shallow, clones / 2},
+			{report.Blobless, clones / 2 * (1 - f.CheckoutShare)},
+			{report.Checkout, clones / 2 * f.CheckoutShare},
+		}...)
 	}
 	for _, r := range rates {
 		total += r.perSecond

@@ -69,9 +69,11 @@ func newRecorder(start time.Time, duration, interval time.Duration) *recorder {
 type outcome struct {
 	at  time.Time
 	err error
+	// began is when the first byte of its pack came, if that is known.
+	began time.Time
 }
 
-func ended(err error) outcome { return outcome{time.Now(), err} }
+func ended(err error) outcome { return outcome{at: time.Now(), err: err} }
 
 // record counts work as one of each kind.
 func (r *recorder) record(due time.Time, o outcome, kinds ...report.Kind) {
@@ -80,6 +82,9 @@ func (r *recorder) record(due time.Time, o outcome, kinds ...report.Kind) {
 	for _, kind := range kinds {
 		if o.err == nil && r.measures(o.at) {
 			r.result.AddFinished(kind, 1)
+			if kind == report.Loop {
+				r.result.Timeline[o.at.Sub(r.start)/r.interval].Loops++
+			}
 		}
 		if r.measures(due) {
 			r.result.Latency.Of(kind).Record(o.at.Sub(due), o.err)
@@ -142,6 +147,7 @@ func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
 		// Nothing else touches these fields until the run has ended.
 		interval := &r.result.Timeline[i]
 		interval.Usage = meter.Read(ctx)
+		interval.AnonBytes = cluster.AnonBytes()
 		r.result.Usage.Add(interval.Usage)
 		if i == last || i%max(1, int(storedEvery/r.interval)) == 0 {
 			wg.Go(func() { interval.Stored = cluster.Stored(ctx) })

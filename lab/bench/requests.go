@@ -46,6 +46,9 @@ type query struct {
 	moved func(listed wire.ID) (*gen.Commit, error)
 	// listed, unless nil, may be called once the ref is free to move.
 	listed func()
+	// compare asks the generator to keep the whole listing, and to check it.
+	compare bool
+	whole   listing
 }
 
 func (q *query) isClone() bool { return q.Have == nil && q.Want != nil && q.blobs == nil }
@@ -85,7 +88,7 @@ func stale(ref string, listed wire.ID, acknowledged *gen.Commit) error {
 
 // newQuery returns a read of b, as it is now, in the way that kind names.
 func (w *workspace) newQuery(random *rand.Rand, kind report.Kind, b *branch) query {
-	if kind == report.FullClone {
+	if kind == report.FullClone && !w.load.LeavesMain {
 		oldest := w.acknowledged.Load()
 		moved := func(listed wire.ID) (*gen.Commit, error) { return w.mainAt(listed, oldest) }
 		return query{kind: kind, view: w.main.view, ref: gen.Main, Fetch: gen.Fetch{Want: oldest}, moved: moved}
@@ -94,7 +97,7 @@ func (w *workspace) newQuery(random *rand.Rand, kind report.Kind, b *branch) que
 	switch kind {
 	case report.Fetch:
 		q.Have = b.base
-	case report.FetchByID:
+	case report.FetchByID, report.OldByID:
 		q.ref, q.Have = "", b.tip.Parent
 	case report.Behind:
 		q.Have = w.Model.Behind(int(minBehind * math.Pow(maxBehind/minBehind, random.Float64())))
@@ -106,7 +109,7 @@ func (w *workspace) newQuery(random *rand.Rand, kind report.Kind, b *branch) que
 		q.ref, q.blobs, q.Filter = "", w.Model.Blobs(random, b.tip, lazyBlobs), "blob:none"
 	case report.Shallow, report.GreedyClone:
 		q.Depth = 1
-	case report.Blobless:
+	case report.Blobless, report.Checkout:
 		q.Depth, q.Filter = 1, "blob:none"
 	}
 	return q
@@ -124,7 +127,13 @@ func (w *workspace) read(ctx context.Context, server int, b *branch, kind report
 }
 
 func (w *workspace) ask(ctx context.Context, server int, q query) outcome {
-	return w.clients.read(ctx, w.remote(server, q.view), q)
+	through := w.clients
+	if w.load.Field.GitClones && q.isClone() && q.Depth == 1 {
+		through = w.git
+	}
+	q.compare = rand.Float64() < w.load.CompareShare
+	q.whole.active = w.load.Active
+	return through.read(ctx, w.remote(server, q.view), q)
 }
 
 // mainAt returns the commit that the default branch was listed at, if it was

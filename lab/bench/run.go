@@ -35,10 +35,6 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	if err != nil {
 		return nil, err
 	}
-	lanes, err := w.newLanes(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("set up real git: %w", err)
-	}
 	if load.Meet != "" {
 		subject.Progress("waiting for the other shards")
 		if load.StartAt, err = w.meet(ctx); err != nil {
@@ -55,7 +51,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	r.recorder = newRecorder(r.begin.Add(load.WarmUp), load.Duration, load.Interval)
 	r.result.Generators = []report.Generator{{Shard: load.Shard, Cores: runtime.NumCPU()}}
 	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up", load.Duration, load.WarmUp))
-	r.launch(ctx, lanes)
+	r.launch(ctx)
 	r.work.Wait()
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -64,16 +60,11 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 }
 
 // launch starts every stream of work.
-func (r *run) launch(ctx context.Context, lanes []*lane) {
-	shards := float64(r.load.Shards)
-	r.stream(ctx, (r.load.branchPushes()-r.load.latePushes())/shards, r.agentPush)
-	rates, _ := r.load.readRates()
-	_, inFans := r.load.fans()
-	for _, rate := range rates {
-		r.stream(ctx, rate.perSecond*(1-inFans)/shards, r.withBranch(rate.kind, r.askAny))
-	}
+func (r *run) launch(ctx context.Context) {
+	whole := window{r.begin, r.end, !r.load.Steady}
+	r.offer(ctx, whole, 1)
 	r.work.Go(func() { r.meterSelf(ctx) })
-	if r.load.Field.Probe {
+	if r.load.Field.Probe && r.load.part() > 0 {
 		r.work.Go(func() { r.probeLink(ctx) })
 	}
 	r.launchEvent(ctx)
@@ -95,11 +86,28 @@ func (r *run) launch(ctx context.Context, lanes []*lane) {
 	}
 	r.work.Go(func() { r.meterServers(ctx, r.Cluster) })
 	r.work.Go(func() { r.moveMain(ctx) })
-	r.stream(ctx, r.load.latePushes(), r.pushLate)
-	r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
-	r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
-	for _, l := range lanes {
-		r.work.Go(func() { r.runLane(ctx, l, r.load.GitLoops/float64(len(lanes))) })
+	r.stream(ctx, whole, r.load.latePushes(), r.pushLate)
+	r.stream(ctx, whole, r.load.GitLoops, r.gitLoop)
+	if !r.load.Quiet {
+		r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
+		r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
+	}
+}
+
+// A window is when a stream's jobs fall due, and whether in bursts.
+type window struct {
+	from, to time.Time
+	bursts   bool
+}
+
+// offer starts this shard's part of a multiple of the agents' pushes and the reads.
+func (r *run) offer(ctx context.Context, in window, times float64) {
+	part := times * r.load.part()
+	r.stream(ctx, in, (r.load.branchPushes()-r.load.latePushes())*part, r.agentPush)
+	rates, _ := r.load.readRates()
+	_, inFans := r.load.fans()
+	for _, rate := range rates {
+		r.stream(ctx, in, rate.perSecond*(1-inFans)*part, r.withBranch(rate.kind, r.askAny))
 	}
 }
 
@@ -108,9 +116,9 @@ type job func(ctx context.Context, due time.Time, random *rand.Rand)
 
 // stream starts so many jobs a second, each on time whatever became of the ones
 // before.
-func (r *run) stream(ctx context.Context, perSecond float64, j job) {
+func (r *run) stream(ctx context.Context, in window, perSecond float64, j job) {
 	r.work.Go(func() {
-		for due := range follow(ctx, poisson(newRandom(), perSecond), r.begin, r.end) {
+		for due := range follow(ctx, poisson(newRandom(), perSecond, in.bursts), in.from, in.to) {
 			r.work.Go(func() {
 				r.record(due, ended(nil), report.Lag)
 				r.perform(ctx, due, j)
@@ -248,7 +256,7 @@ func (r *run) startFan(due time.Time, b *branch, kinds []report.Kind) *sync.Wait
 // moveMain pushes to the default branch once a second. A commit that was not
 // acknowledged is sent again.
 func (r *run) moveMain(ctx context.Context) {
-	if r.load.Pushes == 0 {
+	if r.load.Pushes == 0 || r.load.LeavesMain {
 		return
 	}
 	for due := range follow(ctx, periodic(mainInterval/2, mainInterval), r.begin, r.end) {
@@ -291,6 +299,9 @@ func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q 
 	q.listed()
 	r.record(due, o, q.kind)
 	r.blame(q.kind, o.err)
+	if q.kind == report.Shallow && (o.err != nil || !o.began.IsZero()) {
+		r.record(due, outcome{at: o.began, err: o.err}, report.FirstByte)
+	}
 }
 
 // longReads starts a read of the whole history once in each period. The first
@@ -300,9 +311,12 @@ func (r *run) longReads(ctx context.Context, kind report.Kind, period time.Durat
 	r.work.Go(func() {
 		for due := range follow(ctx, periodic(first, period), r.start, r.end) {
 			r.work.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, slowTimeout)
-				defer cancel()
-				r.withBranch(kind, r.askAny)(ctx, due, newRandom())
+				_ = gen.Interruptible(ctx, func() error { // Run reports the interruption.
+					ctx, cancel := context.WithTimeout(ctx, r.patience())
+					defer cancel()
+					r.withBranch(kind, r.askAny)(ctx, due, newRandom())
+					return nil
+				})
 			})
 		}
 	})
@@ -319,12 +333,19 @@ func (r *run) finish(ctx context.Context) *report.Result {
 		}
 		return nil
 	})
+	if r.leads() {
+		r.blame("final check", r.checkTags(ctx, r.servers.draw(newRandom())))
+		r.result.StoreWrites = r.Cluster.SlowWrites(ctx, r.start, r.end)
+	}
 	if r.result.Err() == nil { // else keep the evidence
 		if err := r.tearDown(ctx); err != nil {
 			r.note("could not delete %s*: %v", r.branches.prefix, err)
 		}
 	}
 	result := &r.result
+	if r.alone != nil {
+		result.Latency.Of(report.AloneClone).Merge(r.alone)
+	}
 	result.Label, result.Servers, result.Followers = r.Label, len(r.Cluster.Servers), r.load.Followers
 	for kind, p99 := range map[report.Kind]*float64{report.Lag: &result.Generators[0].LagMillis, report.Probe: &result.Generators[0].ProbeMillis} {
 		if h := result.Latency[kind]; h != nil {
@@ -332,7 +353,7 @@ func (r *run) finish(ctx context.Context) *report.Result {
 		}
 	}
 	result.Settings = map[string]any{"data": r.Model.Spec, "load": r.load}
-	result.OfferedPushes = r.load.Pushes / float64(r.load.Shards)
+	result.OfferedPushes = r.load.Pushes * r.load.part()
 	result.FloorMillis = r.Cluster.Floor(ctx).Seconds() * 1000
 	return result
 }

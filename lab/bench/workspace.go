@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +49,8 @@ type workspace struct {
 	Subject
 	load     Load
 	branches *branches
+	// tokens has those that replace the cluster's: for some views, and under "" for the rest.
+	tokens map[string]string
 	// main belongs to the goroutine that moves it. Others may read its last
 	// acknowledged commit, and the last that was sent.
 	main                    *branch
@@ -55,21 +59,28 @@ type workspace struct {
 	// clients is the generator, unless the load asks for real git.
 	clients   clients
 	generator *generator
-	late      *lateAgents // nil if there are none
+	git       *gitClients       // nil if the load needs none
+	sample    chan *branch      // the idle agents that run real git beside the generator
+	alone     *report.Histogram // of clones before the load, if they were timed
+	late      *lateAgents       // nil if there are none
 	traffic
 }
 
 // setUp puts the default branch back where it was loaded, creates the live
 // branches, and waits until every server can serve them.
 func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) {
-	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
-	defer cancel()
 	w := &workspace{Subject: subject, load: load, branches: newBranches(load.Branches / load.Shards)}
+	ctx, cancel := context.WithTimeout(ctx, slowTimeout+w.patience())
+	defer cancel()
 	w.main = &branch{view: w.branches.all[0].view, ref: gen.Main, tip: w.Model.Tip()}
 	w.acknowledged.Store(w.main.tip)
 	w.attempted.Store(w.main.tip)
-	w.generator = newGenerator(w.Model, load, &w.traffic)
+	w.generator = newGenerator(w, &w.traffic)
 	w.clients = w.generator
+	w.tokens = map[string]string{}
+	if err := w.mintActive(ctx, ""); err != nil {
+		return nil, err
+	}
 	if err := w.resetMain(ctx); err != nil {
 		return nil, fmt.Errorf("reset the default branch: %w", err)
 	}
@@ -78,25 +89,63 @@ func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) 
 		return nil, fmt.Errorf("create the live branches: %w", err)
 	}
 	w.Progress("warming the servers")
-	if err := w.warm(ctx); err != nil {
+	if err := gen.Interruptible(ctx, func() error { return w.warm(ctx) }); err != nil {
 		return nil, fmt.Errorf("warm up: %w", err)
 	}
-	if load.Field.RealGit {
-		w.Progress("fetching the history with real git")
-		git, err := w.newGitClients(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("set up real git: %w", err)
-		}
-		w.clients = git
+	if err := w.setUpGit(ctx); err != nil {
+		return nil, fmt.Errorf("set up real git: %w", err)
 	}
 	return w, nil
 }
 
+// patience is how long a read of the whole history may take.
+func (w *workspace) patience() time.Duration {
+	return slowTimeout + time.Duration(w.Model.BulkBytes/slowBytesPerSecond)*time.Second
+}
+
+func (w *workspace) setUpGit(ctx context.Context) (err error) {
+	f, samples := w.load.Field, w.load.GitLoops > 0 && w.leads()
+	if !f.RealGit && !f.GitClones && !samples {
+		return nil
+	}
+	w.git = &gitClients{model: w.Model, load: w.load}
+	if w.git.dir, err = os.MkdirTemp(w.Dir, "git"); err != nil {
+		return err
+	}
+	if f.RealGit || samples {
+		w.Progress("fetching the history with real git")
+		err = w.git.fetchHistory(ctx, w.remote(w.load.Shard%len(w.Cluster.Servers), w.main.view))
+	}
+	if err == nil && f.RealGit {
+		w.clients = w.git
+		err = w.git.adopt(ctx, w.branches.all)
+	}
+	if err == nil && samples {
+		w.sample, err = w.newSample(ctx)
+	}
+	if err == nil && f.GitClones && w.leads() {
+		w.Progress("timing clones alone")
+		w.alone, err = w.cloneAlone(ctx)
+	}
+	return err
+}
+
 func (w *workspace) leads() bool { return w.load.Shard == 0 }
+
+// mintActive makes a token with the active view, if the load uses those, for the agents of one view or of all.
+func (w *workspace) mintActive(ctx context.Context, view string) (err error) {
+	if w.load.Active {
+		w.tokens[view], err = w.Cluster.ActiveToken(ctx)
+	}
+	return err
+}
 
 func (w *workspace) remote(server int, view string) client.Remote {
 	remote := w.Cluster.Remote(server, w.Repository)
-	remote.ReadRate, remote.RoundTrip = w.load.Field.Network.ReadRate, w.load.Field.Network.RoundTrip
+	network := w.load.Field.Network
+	network.Trust = remote.Trust
+	remote.Network = network
+	remote.Token = cmp.Or(w.tokens[view], w.tokens[""], remote.Token)
 	if w.load.Plain {
 		return remote
 	}
@@ -151,19 +200,22 @@ func (w *workspace) createSlice(ctx context.Context, count int) error {
 }
 
 // warm fetches through every server, so that each has a copy, and makes one
-// clone of each size, so that the memo knows the tree and the history.
+// clone of each size, so that the memo knows the tree and the history. Comparing
+// their listings has the model work out its refs before the clock starts.
 func (w *workspace) warm(ctx context.Context) error {
 	b := w.branches.all[0]
 	read := func(server int, kind report.Kind) error {
-		remote := w.remote(server, b.view)
-		remote.ReadRate = 0
-		return w.generator.read(ctx, remote, w.newQuery(newRandom(), kind, b)).err
+		remote, q := w.remote(server, b.view), w.newQuery(newRandom(), kind, b)
+		remote.Network = client.Network{Trust: remote.Trust}
+		q.compare = server == 0 && w.load.CompareShare > 0
+		q.whole.active = w.load.Active
+		return w.generator.read(ctx, remote, q).err
 	}
 	err := w.onEveryServer(func(server int) error { return read(server, report.Fetch) })
 	if err == nil && w.load.Reads > 0 {
 		err = read(0, report.Shallow)
 	}
-	if err == nil && w.load.FullCloneEvery > 0 && w.leads() {
+	if err == nil && w.load.FullCloneEvery > 0 && !w.load.Quiet && w.leads() {
 		err = read(0, report.FullClone)
 	}
 	return err
@@ -190,7 +242,7 @@ func (w *workspace) checkRefs(ctx context.Context, server int) error {
 	if err != nil {
 		return err
 	}
-	if err := w.branches.check(listed); err != nil || !w.leads() {
+	if err := w.branches.check(listed); err != nil || !w.leads() || w.load.LeavesMain {
 		return err
 	}
 	if listed, err = remote.Refs(ctx, gen.Main); err == nil {

@@ -65,7 +65,7 @@ func ClonePrefixes(branch string, tags bool) []string {
 	return prefixes
 }
 
-// ListRefs lists the refs that start with any of the prefixes.
+// ListRefs lists the refs that start with any of the prefixes, or without any, all.
 func (s *Session) ListRefs(prefixes []string, visit Visitor) error {
 	arguments := []string{"peel\n", "symrefs\n", "unborn\n"}
 	for _, prefix := range prefixes {
@@ -74,7 +74,20 @@ func (s *Session) ListRefs(prefixes []string, visit Visitor) error {
 	if err := s.command("ls-refs\n", arguments); err != nil {
 		return err
 	}
-	return readListing(s.packets, visit)
+	return s.charged(visit, func(visit Visitor) error { return readListing(s.packets, visit) })
+}
+
+// charged reads a listing, and then waits for as long as git would work on it.
+func (s *Session) charged(visit Visitor, read func(Visitor) error) error {
+	var work time.Duration
+	err := read(func(name, hexID []byte) {
+		work += s.remote.PerRef
+		visit(name, hexID)
+	})
+	if err != nil {
+		return err
+	}
+	return s.wait(work)
 }
 
 // Refs returns the refs that start with prefix.
@@ -162,7 +175,7 @@ func (s *Session) Ask(dst []byte, request Request) (Answer, error) {
 			if s.BeforePack != nil {
 				s.BeforePack()
 			}
-			answer.Pack, err = readBands(s.packets, dst)
+			answer.Pack, err = readBands(s.packets, dst, s.KeepPiece)
 			return answer, err
 		}
 		if done || !errors.Is(err, wire.ErrFlush) {

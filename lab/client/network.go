@@ -30,6 +30,8 @@ type Network struct {
 	ReadRate float64 `json:"read_rate,omitempty"`
 	// RoundTrip is added to connecting, to the TLS handshake and to each request.
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// PerRef is added for each ref of a listing, for the work that git does on it.
+	PerRef time.Duration `json:"per_ref_ns,omitempty"`
 }
 
 // Trust says whose certificates to accept. The zero Trust is the system's.
@@ -51,14 +53,17 @@ func ReadTrust(file string) (Trust, error) {
 	return Trust{file, roots}, nil
 }
 
+// File returns what [ReadTrust] was given, or nothing for the system's.
+func (t Trust) File() string { return t.file }
+
 // HTTPClient returns a client for requests that are not Git's.
 func (t Trust) HTTPClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: t.roots}, IdleConnTimeout: time.Minute}}
 }
 
-// secure begins TLS as a new git process does: it has no session to resume, and
+// Secure begins TLS as a new git process does: it has no session to resume, and
 // offers no post-quantum key.
-func (t Trust) secure(conn net.Conn, host string) net.Conn {
+func (t Trust) Secure(conn net.Conn, host string) *tls.Conn {
 	return tls.Client(conn, &tls.Config{ServerName: host, RootCAs: t.roots, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}})
 }
 
@@ -77,7 +82,7 @@ func newLink(conn net.Conn, s *Session) *link {
 	if s.remote.ReadRate > 0 {
 		l.pace = rate.NewLimiter(rate.Limit(s.remote.ReadRate), pipeBytes)
 	}
-	l.wait(s.remote.RoundTrip)
+	_ = s.wait(s.remote.RoundTrip)
 	return l
 }
 
@@ -89,7 +94,7 @@ func (l *link) Read(p []byte) (int, error) {
 	l.sending = false
 	l.session.Received += int64(n)
 	if l.pace != nil {
-		l.wait(l.pace.ReserveN(time.Now(), n).Delay())
+		_ = l.session.wait(l.pace.ReserveN(time.Now(), n).Delay())
 	}
 	return n, cmp.Or(context.Cause(l.session.ctx), err)
 }
@@ -97,7 +102,7 @@ func (l *link) Read(p []byte) (int, error) {
 func (l *link) Write(p []byte) (int, error) {
 	if !l.sending {
 		l.sending = true
-		l.wait(l.session.remote.RoundTrip)
+		_ = l.session.wait(l.session.remote.RoundTrip)
 	}
 	n, err := l.Conn.Write(p)
 	l.session.Sent += int64(n)
@@ -105,12 +110,14 @@ func (l *link) Write(p []byte) (int, error) {
 }
 
 // wait ends early if the session does, which also closes the connection.
-func (l *link) wait(d time.Duration) {
+func (s *Session) wait(d time.Duration) error {
 	if d <= 0 {
-		return
+		return nil
 	}
 	select {
 	case <-time.After(d):
-	case <-l.session.ctx.Done():
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
 	}
 }

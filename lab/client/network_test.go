@@ -3,9 +3,12 @@ package client
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kedge.dev/kedge/lab/wire"
 )
 
 func TestLinkIsAsSlowAsItsNetwork(t *testing.T) {
@@ -39,5 +42,17 @@ func TestLinkIsAsSlowAsItsNetwork(t *testing.T) {
 		took("reading on", time.Second)
 		l.Write([]byte{3})
 		took("the next request", roundTrip)
+	})
+}
+
+func TestEachListedRefIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := Remote{Network: Network{PerRef: 4 * time.Microsecond}}.Open(t.Context()), time.Now()
+		defer s.Close()
+		listing := packets(slices.Repeat([]string{wire.ID{}.String() + " refs/tags/a\n"}, 1000)...)
+		err := s.charged(func(_, _ []byte) {}, func(visit Visitor) error { return readListing(reader(listing), visit) })
+		if took := time.Since(began); err != nil || took != 4*time.Millisecond {
+			t.Errorf("1,000 refs took %v, want 4 ms: %v", took, err)
+		}
 	})
 }

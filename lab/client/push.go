@@ -36,12 +36,14 @@ func (s *Session) ListForPush(visit Visitor) error {
 	if err := s.discover(receivePack, http.Header{}); err != nil {
 		return err
 	}
-	return readAdvertisement(s.packets, func(line []byte) error { return visitRef(line, 0, visit) })
+	return s.charged(visit, func(visit Visitor) error {
+		return readAdvertisement(s.packets, func(line []byte) error { return visitRef(line, 0, visit) })
+	})
 }
 
 // Push is the second half of git push. Pack is empty if all updates delete.
 func (s *Session) Push(updates []Update, pack []byte) error {
-	commands := appendUpdates(nil, updates)
+	commands := appendUpdates(nil, updates, s.PushOptions...)
 	if len(commands)+len(pack) <= postBufferBytes {
 		return s.send(updates, bytes.NewReader(append(commands, pack...)))
 	}
@@ -74,11 +76,20 @@ func stream(write func(io.Writer) error) *io.PipeReader {
 	return r
 }
 
-func appendUpdates(dst []byte, updates []Update) []byte {
+func appendUpdates(dst []byte, updates []Update, options ...string) []byte {
 	capabilities := pushCapabilities
+	if len(options) > 0 {
+		capabilities += " push-options"
+	}
 	for _, u := range updates {
 		dst = wire.AppendPacket(dst, u.Old.String()+" "+u.New.String()+" "+u.Ref+capabilities)
 		capabilities = ""
+	}
+	if len(options) > 0 {
+		dst = append(dst, wire.Flush...)
+	}
+	for _, option := range options {
+		dst = wire.AppendPacket(dst, option)
 	}
 	return append(dst, wire.Flush...)
 }
@@ -88,7 +99,7 @@ func (s *Session) send(updates []Update, body io.Reader) error {
 	if err := s.post(receivePack, http.Header{}, body); err != nil {
 		return err
 	}
-	report, err := readBands(s.packets, nil)
+	report, err := readBands(s.packets, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,6 @@ import (
 	"kedge.dev/kedge/lab/wire"
 )
 
-// MaxAnswerBytes bounds the data in one answer, which is held in memory.
-const MaxAnswerBytes = 8 << 30
-
 // The channels of a side-band stream.
 const (
 	bandData     = 1
@@ -55,8 +52,9 @@ func readAdvertisement(r *bufio.Reader, visit func(line []byte) error) error {
 	return readLines(r, visit)
 }
 
-// readBands appends the data of a side-band stream to dst.
-func readBands(r *bufio.Reader, dst []byte) ([]byte, error) {
+// readBands appends the data of a side-band stream to dst. Unless keep is nil, it
+// is asked about each piece.
+func readBands(r *bufio.Reader, dst []byte, keep func() bool) ([]byte, error) {
 	var said []byte // Git shows it, and it may explain a broken answer.
 	for {
 		packet, err := wire.ReadPacket(r)
@@ -74,7 +72,8 @@ func readBands(r *bufio.Reader, dst []byte) ([]byte, error) {
 			return dst, &RefusedError{Message: string(bytes.Trim(packet, "\x03\n"))}
 		case packet[0] != bandData:
 			return dst, fmt.Errorf("unknown side band %d", packet[0])
-		case len(dst)+len(packet) > MaxAnswerBytes:
+		case keep != nil && !keep():
+		case len(dst)+len(packet) > max(cap(dst), MaxAnswerBytes):
 			return dst, errors.New("the answer is too large to check")
 		default:
 			dst = append(dst, packet[1:]...)

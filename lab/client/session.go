@@ -20,8 +20,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-
 	"kedge.dev/kedge/lab/wire"
 )
 
@@ -66,7 +64,8 @@ type buffers struct {
 	socket  *bufio.Reader
 	packets *bufio.Reader // the body of the current response
 	out     *bufio.Writer
-	gunzip  gzip.Reader
+	// compressed is made when a response first needs it.
+	compressed *bufio.Reader
 }
 
 var bufferPool = sync.Pool{New: func() any {
@@ -81,8 +80,12 @@ var bufferPool = sync.Pool{New: func() any {
 type Session struct {
 	// Sent and Received count bytes on the connection.
 	Sent, Received int64
+	// PushOptions are those of git push -o.
+	PushOptions []string
 	// BeforePack, if set, is called when a fetch's pack is about to be read.
 	BeforePack func()
+	// KeepPiece, if set, is called as each piece of a pack arrives, and can drop it.
+	KeepPiece func() bool
 
 	ctx        context.Context
 	remote     Remote
@@ -133,7 +136,7 @@ func (s *Session) connect(u *url.URL) error {
 	s.unwatch = context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 	s.conn = newLink(conn, s)
 	if u.Scheme == "https" {
-		s.conn = s.remote.Trust.secure(s.conn, u.Hostname())
+		s.conn = s.remote.Trust.Secure(s.conn, u.Hostname())
 	}
 	s.socket.Reset(s.conn)
 	s.out.Reset(s.conn)
@@ -186,10 +189,14 @@ func (s *Session) request(method, path string, header http.Header, body io.Reade
 func (s *Session) openBody() error {
 	var body io.Reader = s.response.Body
 	if s.response.Header.Get("Content-Encoding") == "gzip" {
-		if err := s.gunzip.Reset(body); err != nil {
+		if s.compressed == nil {
+			s.compressed = bufio.NewReaderSize(nil, maxPieceBytes)
+		}
+		s.compressed.Reset(body)
+		var err error
+		if body, err = gunzip(s.compressed); err != nil {
 			return err
 		}
-		body = &s.gunzip
 	}
 	if s.response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(body, maxMessageBytes))

@@ -61,7 +61,7 @@ func (v vault) try(base, token string, route gitRoute) (int, string) {
 	if strings.Contains(route.path, "receive") {
 		body = pushBody(nil, v.id+" "+zero+" refs/heads/main")
 	}
-	// A server adds no authority to what it relays, so claiming to be a relay must gain nothing.
+	// A server adds no authority to what it passes on, so claiming to be a server must gain nothing.
 	return v.Servers[0].Do(route.method, base+route.path, token, bytes.NewReader(body),
 		"Content-Type", route.contentType, "Git-Protocol", "version=2", "Kedge-Relayed", "1")
 }
@@ -130,7 +130,7 @@ func TestPathsDoNotLeadOutOfScope(t *testing.T) {
 
 func TestNoTokenOpensPeerRoutes(t *testing.T) {
 	v := startVault(t)
-	for _, name := range []string{"", "ping", "commit", "commit-prewrite", "chunk", "feed", "absent"} {
+	for _, name := range []string{"", "ping", "commit", "read-index", "chunk", "feed", "absent"} {
 		for _, token := range []string{"", v.Token, v.Secret} {
 			status, answer := v.Servers[0].Do(http.MethodPost, "/peer/"+name, token, strings.NewReader(`{"Repo":"acme/secret"}`))
 			if status != http.StatusForbidden {

@@ -73,7 +73,7 @@ func TestBadBytesAreExplained(t *testing.T) {
 		{"not a version 2 pack", instead([]byte(noise(1 << 20)))},
 		{"is neither", instead(nil)},
 		{"names tree", instead(ann.Pipe([]byte(tip.String()+"\n"), "pack-objects", "--stdout"))},
-		{"--no-thin", instead(packOf(1, func(w *wire.PackWriter) { w.RefDelta(wire.ID{1}, []byte{1, 1, 1, 'x'}) }))},
+		{"send no deltas", instead(packOf(1, func(w *wire.PackWriter) { w.RefDelta(wire.ID{1}, []byte{1, 1, 1, 'x'}) }))},
 		{"over the limit of 1 MiB", instead(packOf(1, func(w *wire.PackWriter) { w.Whole(wire.Blob, make([]byte, 64<<20)) }))},
 		{"32 GiB is over the limit", instead(deltaBomb(0, 1<<19))},
 		{"malformed command", replace(tip.String(), strings.Repeat("z", 40))},

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -173,8 +176,12 @@ func TestFullCache(t *testing.T) {
 	for name, r := range repos {
 		checkSame(t, c, r, s.Remote(name))
 		var total int64
-		for _, size := range cachedFiles(s) {
-			total += size
+		for path := range cachedFiles(s) {
+			// An evicted block leaves a hole, which takes no room.
+			var stat syscall.Stat_t
+			if syscall.Stat(path, &stat) == nil {
+				total += stat.Blocks * 512
+			}
 		}
 		if total > limitBytes {
 			t.Errorf("the cache has %d bytes", total)
@@ -193,4 +200,78 @@ func TestIdleReplicaLeavesNothing(t *testing.T) {
 		})
 	}
 	checkSame(t, c, ann, c.Servers[0].Remote("acme/web"))
+}
+
+func TestTemporaryFilesCountTowardTheCacheLimit(t *testing.T) {
+	// Of this, memos have an eighth and replicas are sure of a quarter.
+	const limitBytes, roomBytes = 160 << 20, 100 << 20
+	c := start(t, config{Flags: []string{fmt.Sprint("--cache-limit=", limitBytes)}})
+	s := c.Servers[0]
+	checkSays(t, s.Log(), "--max-push-bytes allows pushes that --cache-limit may have no room for")
+	object := "/acme/web.git/info/lfs/objects/" + strings.Repeat("0", 64)
+	_, answer := s.Do(http.MethodPut, object, c.Token, strings.NewReader(strings.Repeat("x", roomBytes-1<<20)))
+	checkSays(t, answer, "the bytes that arrived have the SHA-256")
+	_, answer = s.Do(http.MethodPut, object, c.Token, strings.NewReader(strings.Repeat("x", roomBytes+1<<20)))
+	checkSays(t, answer, "raise --cache-limit")
+}
+
+// Only the primary makes the snapshot pack and the filters, and another server reads them.
+func TestDamagedSnapshotPackAndFilters(t *testing.T) {
+	c := start(t, config{})
+	ann := c.Init(t)
+	ann.Grow(1, 600, 300)
+	ann.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	for _, command := range []string{"gc", "verify"} {
+		_, lines := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/"+command, c.Token, nil)
+		checkSays(t, lines, `"report"`)
+	}
+	s := c.Add()
+	check := func(when string) {
+		clone := c.Clone(t, "--depth=1", s.Remote("acme/web"))
+		clone.Git("fsck", "--strict")
+		_, page := s.Do("GET", "/api/v1/repos/acme/web/commits?path=src/d1/e1", c.Token, nil)
+		if got, want := strconv.Itoa(strings.Count(page, `"message"`)), ann.Git("rev-list", "--count", "main", "--", "src/d1/e1"); got != want {
+			t.Errorf("%s: the history has %s commits, want %s", when, got, want)
+		}
+	}
+	check("at first")
+	for name, damage := range damages {
+		if name == "removed" {
+			continue // It leaves nothing to damage, so it comes last.
+		}
+		repairs := s.Metric("kedge_replica_repairs_total")
+		damageCache(s, damage)
+		check(name)
+		if name == "zeroed" && s.Metric("kedge_replica_repairs_total") == repairs {
+			t.Errorf("%s: no read met the damage", name)
+		}
+	}
+	damageCache(s, damages["removed"])
+	check("removed")
+}
+
+func TestDamagedCommitGraph(t *testing.T) {
+	c := start(t, config{})
+	ann := c.Init(t)
+	ann.Grow(1, 100, 10_000) // Enough for the graph to be kept on disk.
+	ann.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	_, lines := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/gc", c.Token, nil)
+	checkSays(t, lines, `"report"`)
+	s := c.Servers[0]
+	clone := func() { c.Clone(t, "--bare", s.Remote("acme/web")) } // Git checks that it is whole.
+	clone()
+	for _, name := range []string{"zeroed", "halved"} {
+		damaged := 0
+		damageCache(s, func(file *os.File, size int64) {
+			if strings.Contains(file.Name(), ".graph") {
+				damaged++
+				damages[name](file, size)
+			}
+		})
+		repairs := s.Metric("kedge_replica_repairs_total")
+		clone()
+		if damaged == 0 || s.Metric("kedge_replica_repairs_total") == repairs {
+			t.Errorf("%s: %d files were damaged, and no read met the damage", name, damaged)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -36,7 +37,7 @@ func nestedTrees(depth, folderBytes int) (commit wire.ID, pack []byte) {
 	return commit, pack
 }
 
-// An administrator can admit folders of any depth, so any must be served.
+// An administrator can admit folders that are deeper than Git allows, so those must be served.
 func TestNestedTreesAreServed(t *testing.T) {
 	t.Parallel()
 	for name, nest := range map[string]struct{ depth, folderBytes int }{"large": {36, 8 << 20}, "deep": {4200, 1}} {
@@ -68,8 +69,10 @@ func TestColdServerKeepsLittleOfAReadersRequest(t *testing.T) {
 	cold := startCold(t, c, c.Servers[0])
 	reader := c.Mint(auth.Grant{Access: auth.Read})
 	post := beginPost(t, cold, "/acme/web.git/git-upload-pack", reader, fetchType, 32<<30, make([]byte, 272<<20))
-	if status := post.headers().StatusCode; status != http.StatusRequestEntityTooLarge {
-		t.Errorf("status %d", status)
+	// The refusal comes though nearly all of the body never does.
+	answer := make([]byte, len("0000ERR "))
+	if _, err := io.ReadFull(post.headers().Body, answer); err != nil || !bytes.HasSuffix(answer, []byte("ERR ")) {
+		t.Errorf("got %q and %v, want a refusal", answer, err)
 	}
 }
 
@@ -86,26 +89,34 @@ func TestStalledBodiesAreCountedOrRefused(t *testing.T) {
 	beginPost(t, s, batch, c.Token, batchType, 100, nil)
 	beginPost(t, s, "/api/v1/tokens", c.Token, "application/json", 100, nil)
 	beginPost(t, s, "/-/sign-in", "", "application/x-www-form-urlencoded", 100, nil)
-	testcluster.Eventually(t, "all three have a place", func() bool { return inLane(s, "open", "running") == 3 })
+	testcluster.Eventually(t, "all three have a place", func() bool { return openRequests(s) == 3 })
 }
 
-func TestPushIDNamesOnlyTheSamePush(t *testing.T) {
+// Servers of earlier builds passed pushes to each other with these headers.
+func TestHeadersCannotNameAPushOrChangeItsAnswer(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
-	create := func(token string, branches ...string) string {
+	post := func(token string, body []byte) string {
+		return postPush(s, token, "acme/web", body,
+			"Kedge-Push-Id", "1 "+strings.Repeat("ab", 12), "Kedge-Push-Repeated", "true", "Kedge-Since", "0", "Kedge-Relayed", "1")
+	}
+	creating := func(branches ...string) []byte {
 		var commands []string
 		for _, branch := range branches {
 			commands = append(commands, fmt.Sprint(zero, " ", ann.ID("main"), " refs/heads/", branch))
 		}
-		return postPush(s, token, "acme/web", pushBody(nil, commands...), "Kedge-Push-Id", "1 "+strings.Repeat("ab", 12))
+		return pushBody(nil, commands...)
 	}
-	checkSays(t, create(c.Token, "x", "main"), "ng refs/heads/main")
-	checkSays(t, create(c.Token, "x"), "ok refs/heads/x")
-	checkSays(t, create(c.Token, "x"), "ok refs/heads/x")
-	checkSays(t, create(c.Mint(auth.Grant{}), "x"), "ng refs/heads/x")
-	checkSays(t, create(c.Token, "y"), "ok refs/heads/y")
+	checkSays(t, post(c.Token, creating("x", "main")), "ng refs/heads/main")
+	checkSays(t, post(c.Token, creating("x")), "ok refs/heads/x")
+	checkSays(t, post(c.Token, creating("x")), "ng refs/heads/x") // It does not get the first one's verdict.
+	checkSays(t, post(c.Mint(auth.Grant{}), creating("x")), "ng refs/heads/x")
+	checkSays(t, post(c.Token, creating("y")), "ok refs/heads/y")
 	checkRef(t, ann, s.Remote("acme/web"), "refs/heads/y", "main")
+
+	// A refusal that needs no verdict is still reported.
+	checkSays(t, post(c.Token, pushBody(nil, zero+" "+strings.Repeat("1", 40)+" refs/heads/z")), "ng refs/heads/z")
 }
 
 func TestChainOfTagsIsFollowedOnce(t *testing.T) {
@@ -170,7 +181,7 @@ func TestSmallRequestsForLargeObjectsTakeTurns(t *testing.T) {
 }
 
 func TestSmallPushesThatExpandFarTakeTurns(t *testing.T) {
-	c := start(t, config{})
+	c := start(t, config{Env: []string{"GOMAXPROCS=12"}}) // Fewer processors than pushes.
 	s := c.Servers[0]
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
 	// Each push expands to 3 GiB, and is abandoned when the test ends.
@@ -188,7 +199,7 @@ func TestSmallPushesThatExpandFarTakeTurns(t *testing.T) {
 		body := pushBody(pack, fmt.Sprint(zero, " ", ann.ID("main"), " refs/heads/topic/", n))
 		beginPost(t, s, "/acme/web.git/git-receive-pack", greedy, pushType, len(body), body)
 	}
-	testcluster.Eventually(t, "some wait for the others", func() bool { return inLane(s, "bulk", "waiting") > 0 })
+	testcluster.Eventually(t, "some wait for the others", func() bool { return waitingFor(s, "processor")+waitingFor(s, "memory") > 0 })
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")
 }
@@ -207,7 +218,7 @@ func TestLFSBatchesDoNotFloodTheBucket(t *testing.T) {
 	for range batches {
 		beginPost(t, s, "/acme/web.git/info/lfs/objects/batch", reader, "application/vnd.git-lfs+json", len(body), body)
 	}
-	testcluster.Eventually(t, "some wait for the others", func() bool { return inLane(s, "lookup", "waiting") > 0 })
+	testcluster.Eventually(t, "some wait for the others", func() bool { return waitingFor(s, "bucket") > 0 })
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")
 }

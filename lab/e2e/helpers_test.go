@@ -181,9 +181,16 @@ func beginClone(t *testing.T, s *server, token, name string, id fmt.Stringer) ra
 	return beginPost(t, s, "/"+name+".git/git-upload-pack", token, fetchType, len(body), body)
 }
 
-// inLane returns the requests that are "running" or "waiting" in a lane.
-func inLane(s *server, lane, state string) int {
-	return int(s.Metric("kedge_lane_requests", `lane="`+lane+`"`, `state="`+state+`"`))
+func openRequests(s *server) int { return int(s.Metric("kedge_open_requests")) }
+
+// waitingFor returns the requests that wait for a "processor", the "bucket" or "memory".
+func waitingFor(s *server, what string) int {
+	return int(s.Metric("kedge_waiting_requests", `for="`+what+`"`))
+}
+
+// placesInUse returns the requests that have a processor, or want one, besides the one that asks.
+func placesInUse(s *server) int {
+	return int(s.Metric("kedge_computing_requests")) - 1 + waitingFor(s, "processor")
 }
 
 // writeHook returns a value for core.hooksPath.

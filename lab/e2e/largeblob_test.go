@@ -9,7 +9,7 @@ import (
 )
 
 func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
-	c := start(t, config{Servers: 3, Flags: []string{"--full-copies", "1"}})
+	c := start(t, config{Servers: 3})
 	ann := makeBusy(t, c)
 	readsRanges := func(s *server) bool { return s.Metric("kedge_replica_range_read_bytes_total") > 0 }
 	round := 0

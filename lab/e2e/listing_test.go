@@ -107,9 +107,7 @@ func TestUploadsAfterMainMoved(t *testing.T) {
 			sent := uploadBytes(t, clone, "origin", "HEAD:refs/heads/agent/work")
 			clone.Git("push", "origin", "--delete", "agent/work")
 			t.Logf("main moved %3d times, %-24s %7d bytes", moves, kind+":", sent)
-			// Beyond 512 moves a shallow clone's exact base may have left the listing.
-			mustNegotiate := moves > 512 && (kind == "depth 1" || kind == "depth 1, view")
-			if sent > smallBytes && !mustNegotiate {
+			if sent > smallBytes {
 				t.Errorf("that is more than %d", smallBytes)
 			}
 		}
@@ -288,4 +286,34 @@ func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
 	if _, listing := c.Servers[0].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "refs/tags/v") {
 		t.Error("the listing of another subject has grown")
 	}
+}
+
+func TestLongListingsAreCompressedForAFarClient(t *testing.T) {
+	c, ann := startHuge(t, 1)
+	server, far := c.Servers[0], "X-Forwarded-For: 192.0.2.1"
+	plain := server.Remote("acme/mono")
+	ann.Git("tag", "-m", "annotated", "fresh")
+	ann.Git("push", plain, "fresh")
+	all := ann.Listed(plain)
+	size := func(headers ...string) int {
+		_, listing := server.Do(http.MethodGet, "/acme/mono.git/info/refs?service=git-upload-pack", c.Token, nil, headers...)
+		return len(listing)
+	}
+	whole := size("Accept-Encoding", "gzip")
+	_, lines := server.Do(http.MethodPost, "/api/v1/repos/acme/mono/gc", c.Token, nil)
+	checkSays(t, lines, `"report"`)
+	testcluster.Eventually(t, "the checkpoint lets the listing be compressed", func() bool {
+		return size("Accept-Encoding", "deflate, gzip", "X-Forwarded-For", "192.0.2.1") < whole/2
+	})
+	if got := size("Accept-Encoding", "identity", "X-Forwarded-For", "192.0.2.1"); got < whole {
+		t.Errorf("a client that takes no gzip got %d bytes, want %d", got, whole)
+	}
+	ann.Git("config", "http.extraHeader", far)
+	for _, version := range []string{"0", "0", "2", "2"} {
+		ann.Git("config", "protocol.version", version)
+		if got := ann.Listed(plain); !maps.Equal(got, all) {
+			t.Errorf("protocol v%s lists %d refs, want %d", version, len(got), len(all))
+		}
+	}
+	ann.Git("push", plain+"/only/refs", "--delete", "old/7")
 }

@@ -15,10 +15,11 @@ import (
 )
 
 // checkHeap fails if the server's heap has ever been larger than limitBytes. Go
-// never gives back address space, so this gauge is the high-water mark.
+// never gives back address space, so this gauge is the high-water mark. It includes the
+// server's ballast, a 32nd of its budget, which is never touched and takes no memory.
 func checkHeap(t *testing.T, s *server, limitBytes float64) {
 	t.Helper()
-	peak := s.Metric("go_memstats_heap_sys_bytes")
+	peak := s.Metric("go_memstats_heap_sys_bytes") - s.Metric("kedge_memory_budget_bytes")/32
 	t.Logf("the heap of %s peaked at %.0f MiB", s.Name, peak/(1<<20))
 	if peak > limitBytes {
 		t.Errorf("that is over %.0f MiB", limitBytes/(1<<20))
@@ -72,7 +73,7 @@ func TestLongRequestsTakeTurns(t *testing.T) {
 }
 
 // TestStalledClientsDelayNobodyElse has one token stall in every way, with more
-// requests than any lane has places. The server would drop them after a minute,
+// requests than there are processors. The server would drop them after a minute,
 // so the test ends by checking that it has not yet.
 func TestStalledClientsDelayNobodyElse(t *testing.T) {
 	c := start(t, config{})
@@ -92,12 +93,9 @@ func TestStalledClientsDelayNobodyElse(t *testing.T) {
 		beginClone(t, s, greedy, "acme/big", tip)
 	}
 	allStalled := func() bool {
-		places := 0
-		for _, lane := range []string{"light", "upload", "bulk"} {
-			places += inLane(s, lane, "running") + inLane(s, lane, "waiting")
-		}
+		places := placesInUse(s)
 		allBegun := s.Metric("kedge_reserved_bytes") >= (large+clones)<<20
-		return inLane(s, "open", "running") == small+large+clones && allBegun && places == 0
+		return openRequests(s) == small+large+clones && allBegun && places == 0
 	}
 	testcluster.Eventually(t, "all have stalled", allStalled)
 
@@ -112,18 +110,19 @@ func TestStalledClientsDelayNobodyElse(t *testing.T) {
 	checkHeap(t, s, 256<<20)
 }
 
-func TestFullQueueRefusesClearly(t *testing.T) {
-	c := start(t, config{})
+func TestStalledClonesKeepNoNewOneWaiting(t *testing.T) {
+	c := start(t, config{Flags: []string{"--memory=1GiB"}})
 	s := c.Servers[0]
 	big := seed(t, c, s.Remote("acme/big"), files{"a": noise(16 << 20)})
-	for tip, n := big.ID("main"), 0; n < 600; n++ {
+	const clones = 600
+	for tip, n := big.ID("main"), 0; n < clones; n++ {
 		beginClone(t, s, c.Token, "acme/big", tip)
 	}
-	testcluster.Eventually(t, "the excess is refused", func() bool {
-		refused, queued := int(s.Metric("kedge_requests_total", `kind="fetch"`)), inLane(s, "memory", "waiting")
-		return queued == 256 && refused+queued+int(s.Metric("kedge_reserved_bytes"))>>20 == 600
-	})
-	big.Fails("too busy", "clone", s.Remote("acme/big"), t.TempDir())
+	allStalled := func() bool { return openRequests(s) == clones && placesInUse(s)+waitingFor(s, "memory") == 0 }
+	testcluster.Eventually(t, "all have stalled", allStalled)
+	checkSame(t, c, big, s.Remote("acme/big"))
+	testcluster.Eventually(t, "none has had to give way", allStalled)
+	checkHeap(t, s, 512<<20)
 }
 
 func TestStalledClientsAreDropped(t *testing.T) {
@@ -151,7 +150,7 @@ func TestStalledClientsAreDropped(t *testing.T) {
 			t.Errorf("client %d: %v", i, err)
 		}
 	}
-	testcluster.Eventually(t, "no request is open", func() bool { return inLane(s, "open", "running") == 0 })
+	testcluster.Eventually(t, "no request is open", func() bool { return openRequests(s) == 0 })
 }
 
 func TestAbandonedPushChangesNothing(t *testing.T) {
@@ -163,9 +162,9 @@ func TestAbandonedPushChangesNothing(t *testing.T) {
 	// All of the push arrives, but its request promised a byte more.
 	post := beginPost(t, s, "/acme/web.git/git-receive-pack", c.Token, pushType, len(body)+1, nil)
 	io.Copy(post, bytes.NewReader(body))
-	testcluster.Eventually(t, "the upload has begun", func() bool { return s.Metric("kedge_reserved_bytes") > 0 })
+	testcluster.Eventually(t, "the upload has begun", func() bool { return s.Metric("kedge_spooled_bytes") > 0 })
 	post.Close()
-	testcluster.Eventually(t, "it has ended", func() bool { return inLane(s, "open", "running") == 0 })
+	testcluster.Eventually(t, "it has ended", func() bool { return openRequests(s) == 0 })
 	if status, _ := s.Do(http.MethodGet, "/readyz", "", nil); status != http.StatusOK || len(cachedFiles(s)) > 0 {
 		t.Errorf("it left %v", cachedFiles(s))
 	}

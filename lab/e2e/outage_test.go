@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // briefOutage is the longest that requests are promised to wait out.
@@ -121,24 +123,28 @@ func TestRequestsUnderWayEndInALongOutage(t *testing.T) {
 	c.Clone(t, s.Remote("acme/pack"))
 }
 
-func TestRelayedRequestEndsInALongOutage(t *testing.T) {
+func TestPushToAColdServerEndsInALongOutage(t *testing.T) {
 	c := start(t, config{})
 	ann := makeBusy(t, c)
 	cold := startCold(t, c, c.Servers[0])
-	ann.Commit(files{"a": noise(8 << 20)}) // The warm server is given time for these bytes.
+	check := unchanged(t, ann, c.Servers[0].Remote("acme/web"))
+	ann.Commit(files{"a": noise(8 << 20)})
 	var client sync.WaitGroup
 	upload := c.Fault("hang,ops=put,key=.pack")
 	client.Go(func() {
 		_, err := ann.Try(nil, "push", cold.Remote("acme/web"), "main")
-		checkSays(t, fmt.Sprint(err), "may or may not have been applied")
+		checkSays(t, fmt.Sprint(err), "storage is unreachable")
 	})
 	upload.Await(1)
-	c.Fault("hang")
-	begun := time.Now()
+	rest, begun := c.Fault("hang"), time.Now()
 	client.Wait()
 	if time.Since(begun) > refusalTime {
 		t.Errorf("the push ended after %v", time.Since(begun))
 	}
+	upload.End()
+	rest.End()
+	testcluster.Eventually(t, "all are ready", func() bool { return c.Servers[0].Ready() && cold.Ready() })
+	check()
 }
 
 func TestServerThatStartsInAnOutageSaysSo(t *testing.T) {

@@ -25,7 +25,7 @@ func sendRaw(t *testing.T, s *server, format string, args ...any) {
 }
 
 func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
-	c := start(t, config{})
+	c := start(t, config{Flags: []string{"--memory=1GiB"}}) // That is room for fewer than these connections.
 	s, reader := c.Servers[0], c.Mint(auth.Grant{Subject: "greedy", Access: auth.Read})
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
 	object := "/acme/web.git/info/lfs/objects/" + strings.Repeat("0", 64)
@@ -33,8 +33,8 @@ func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
 		"GET /healthz", "GET /metrics", "POST /absent", "GET /api/v1/openapi.json", "POST /api/v1/tokens", "POST /-/sign-in",
 		"GET " + object, "PUT " + object, "GET /acme/web" + pushListing, "POST /acme/web.git/git-upload-pack",
 	}
-	const room, excess = 4096, 200
-	for range room {
+	const sent, excess, room = 4096, 200, (192 << 20) / (64 << 10)
+	for range sent {
 		sendRaw(t, s, "%s /api/v1/openapi.json HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n", http.MethodGet)
 	}
 	for n := range excess {
@@ -42,7 +42,9 @@ func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
 		sendRaw(t, s, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: 9\r\n\r\n",
 			routes[n%len(routes)], token, fetchType)
 	}
-	testcluster.Eventually(t, "the excess has been dropped", func() bool { return s.Metric("kedge_displaced_requests_total") >= excess })
+	testcluster.Eventually(t, "the excess has been dropped", func() bool {
+		return s.Metric("kedge_shed_requests_total", `for="memory"`) >= sent+excess-room
+	})
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")
 	checkSame(t, c, ann, s.Remote("acme/web"))
@@ -62,8 +64,8 @@ func TestUnreadAnswersHoldNoPlace(t *testing.T) {
 		}
 	}
 	allWait := func() bool {
-		places := inLane(s, "bulk", "running") + inLane(s, "bulk", "waiting")
-		return inLane(s, "open", "running") == rounds*(1+len(paths)) && places == 0
+		places := placesInUse(s)
+		return openRequests(s) == rounds*(1+len(paths)) && places == 0
 	}
 	testcluster.Eventually(t, "all wait for their clients", allWait)
 	c.Clone(t, "--depth=1", s.Remote("acme/big"))
@@ -85,7 +87,7 @@ func TestStalledLongRequestsAreChargedWhatTheySent(t *testing.T) {
 	}
 	testcluster.Eventually(t, "they are charged", func() bool { return int(s.Metric("kedge_reserved_bytes")) >= each*len(haves) })
 	c.Clone(t, s.Remote("acme/big"))
-	if open, reserved := inLane(s, "open", "running"), s.Metric("kedge_reserved_bytes"); open < 2*each || reserved > 32<<20 {
+	if open, reserved := openRequests(s), s.Metric("kedge_reserved_bytes"); open < 2*each || reserved > 32<<20 {
 		t.Errorf("%d requests are open, and have reserved %v bytes", open, reserved)
 	}
 }
@@ -115,6 +117,10 @@ func TestOneSubjectsUploadsCannotFillTheDisk(t *testing.T) {
 		check()
 
 		ann.Git("push", s.Remote("acme/web"), "main")
-		testcluster.Eventually(t, "the rest has been given back", func() bool { return s.Metric("kedge_spooled_bytes") == shareBytes })
+		// The push took no more than its room from the stalled uploads, and has given it back.
+		testcluster.Eventually(t, "only stalled uploads are left", func() bool {
+			left := int(s.Metric("kedge_spooled_bytes"))
+			return left == openRequests(s)*stalledBytes && left >= shareBytes-4*maxPushBytes
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package gen
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +14,9 @@ import (
 
 // InfiniteDepth is the depth that git fetch --unshallow asks for.
 const InfiniteDepth = math.MaxInt32
+
+// Fetches of over manyBlobs are checkouts, which repeat each other.
+const manyBlobs = 1000
 
 // A Fetch is what a client has and what it asks for.
 type Fetch struct {
@@ -32,6 +36,8 @@ type Fetch struct {
 	// Filter is as for git --filter: blob:none, blob:limit=BYTES, tree:DEPTH or
 	// object:type=TYPE.
 	Filter string
+	// Tags also asks for each annotated tag of an object in the pack, as include-tag does.
+	Tags bool
 }
 
 // An Answer is what a server sent for a fetch.
@@ -78,12 +84,36 @@ func (r *Repository) Check(f Fetch, a Answer) error {
 			c.requireOldRefs(batch)
 		}
 	}
+	if f.Tags {
+		for _, a := range r.annotations() {
+			if c.received[a.peeled] {
+				c.require(a.tag, wire.Tag, nil)
+			}
+		}
+	}
 	return c.missing
+}
+
+// Interruptible calls do, but returns as soon as ctx ends, and leaves do running. It
+// is for work that ends in Check, which takes minutes over a huge pack.
+func Interruptible(ctx context.Context, do func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- do() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // CheckBlobs checks the pack that answers a fetch of these objects by id.
 func (r *Repository) CheckBlobs(ids []wire.ID, pack []byte) error {
-	received, err := indexPack(pack, nil, nil)
+	var memo *wire.Memo
+	if len(ids) > manyBlobs {
+		memo = &r.memo
+	}
+	received, err := indexPack(pack, nil, memo)
 	if err != nil {
 		return err
 	}
@@ -94,6 +124,9 @@ func (r *Repository) CheckBlobs(ids []wire.ID, pack []byte) error {
 }
 
 func indexPack(pack []byte, held wire.Held, memo *wire.Memo) (map[wire.ID]bool, error) {
+	if len(pack) > hugeBytes {
+		memo = nil
+	}
 	ids, err := wire.IndexPack(pack, held, memo)
 	received := make(map[wire.ID]bool, len(ids))
 	for i, id := range ids {

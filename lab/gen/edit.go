@@ -49,6 +49,7 @@ type editor struct {
 	// touched has the paths that were changed. None is changed twice, so that
 	// every object that is made ends up in the commit.
 	touched map[string]bool
+	puts    []written
 }
 
 func (r *Repository) newEditor(random *rand.Rand, parent *Commit) *editor {
@@ -81,6 +82,7 @@ func (e *editor) apply(c change) {
 
 func (e *editor) put(path, mode string, id wire.ID) {
 	e.touched[path] = true
+	e.puts = append(e.puts, written{path, mode, id})
 	e.draft.Put(path, mode, id)
 }
 

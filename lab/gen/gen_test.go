@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -130,6 +131,53 @@ func TestLoadingByPushesGivesTheSameRepository(t *testing.T) {
 	})
 }
 
+func TestAKeptHistoryIsTheSameAndIsNotGeneratedAgain(t *testing.T) {
+	dir := t.TempDir()
+	first, err := OpenKept(t.Context(), grown, t.TempDir(), dir)
+	must(t, err)
+	second, err := OpenKept(t.Context(), grown, t.TempDir(), dir)
+	must(t, err)
+	pushes := func(r *Repository) []byte {
+		var all bytes.Buffer
+		for p := range r.barePushes {
+			fmt.Fprintln(&all, p.refs, p.commits, r.Behind(100).ID)
+			must(t, p.writePack(&all))
+		}
+		return all.Bytes()
+	}
+	if !bytes.Equal(pushes(first), pushes(second)) {
+		t.Error("the kept history is loaded differently")
+	}
+	kept, _ := filepath.Glob(filepath.Join(dir, "*", "objects"))
+	must(t, os.Truncate(kept[0], 100))
+	if _, err := OpenKept(t.Context(), grown, t.TempDir(), dir); err == nil || !strings.Contains(err.Error(), "delete") {
+		t.Errorf("want to be told to delete a damaged history, got %v", err)
+	}
+}
+
+func TestIncludedTagsAndListingsAgreeWithStockGit(t *testing.T) {
+	forEachKind(t, func(t *testing.T, spec Spec) {
+		model := open(t, spec)
+		_, remote := serve(t)
+		must(t, model.Load(t.Context(), remote, func(string) {}))
+		f := Fetch{Want: model.Tagged()}
+		without, err := ask(t.Context(), remote, f)
+		must(t, err)
+		f.Tags = true
+		with, err := ask(t.Context(), remote, f)
+		must(t, errors.Join(err, model.Check(f, with)))
+		if model.Check(f, without) == nil {
+			t.Error("a pack without its tags passed")
+		}
+		listed, err := remote.Refs(t.Context(), "refs/")
+		must(t, errors.Join(err, model.CheckListing(nil, listed)))
+		listed["refs/pull/00000003/head"] = wire.ID{1}
+		if model.CheckListing(nil, listed) == nil || model.CheckListing([]string{"refs/tags/"}, listed) != nil {
+			t.Error("want a wrong value to fail the listings that cover it, and no other")
+		}
+	})
+}
+
 func TestAShallowHistoryIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	run(t, client.Git{Dir: dir}, "clone", "-q", "--depth=1", "file://"+handMade(t), ".")
@@ -153,7 +201,7 @@ func work(t *testing.T, model *Repository, remote client.Remote) (tip, amended *
 }
 
 func ask(ctx context.Context, remote client.Remote, f Fetch, also ...wire.ID) (Answer, error) {
-	request := client.Request{Wants: append(also, f.Want.ID), Depth: f.Depth, Since: f.Since, Filter: f.Filter, NoTags: true}
+	request := client.Request{Wants: append(also, f.Want.ID), Depth: f.Depth, Since: f.Since, Filter: f.Filter, NoTags: !f.Tags}
 	if f.Have != nil {
 		request.Haves = []wire.ID{f.Have.ID}
 	}

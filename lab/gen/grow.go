@@ -23,6 +23,7 @@ const (
 	maxRedraws                            = 20
 	// Bulk comes as versions of assetFiles files, of assetMeanBytes give or take half.
 	assetFiles, assetMeanBytes, maxAssetMeanBytes = 4, 2 << 20, 64 << 20
+	bulkPath                                      = "assets/%d.bin"
 )
 
 var (
@@ -84,6 +85,7 @@ func grow(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
 	for id := range objects.noise {
 		r.objects[r.numbers[id]].base = -1 // That spares the search for a delta.
 	}
+	r.spillIfHuge(scratch, spec.BulkBytes)
 	return r, nil
 }
 
@@ -195,7 +197,7 @@ func (g *grower) change(parent version) (version, []edit) {
 	}
 	// The last commit is never a merge, and takes whatever bulk is still due.
 	for due := g.allAssets * (g.commits + 1) / g.Commits; g.allAssets-len(g.assets) < due; {
-		e := edit{path: fmt.Sprintf("assets/%d.bin", len(g.assets)%assetFiles), now: g.assets[0].id}
+		e := edit{path: fmt.Sprintf(bulkPath, len(g.assets)%assetFiles), now: g.assets[0].id}
 		put(draft, e.path, e.now)
 		edits, g.assets = append(edits, e), g.assets[1:]
 	}

@@ -40,10 +40,7 @@ func newIndex(from source, tip wire.ID, refs []Ref) (*index, error) {
 	if err := x.addHistory(tip); err != nil {
 		return nil, err
 	}
-	for c := x.commits[tip]; c != nil; c = c.Parent {
-		x.mainline = append(x.mainline, c)
-	}
-	slices.Reverse(x.mainline)
+	x.setMainline(tip)
 	for _, ref := range refs {
 		if err := x.addTarget(ref.ID); err != nil {
 			return nil, fmt.Errorf("%s: %w", ref.Name, err)
@@ -51,6 +48,13 @@ func newIndex(from source, tip wire.ID, refs []Ref) (*index, error) {
 		x.refs = append(x.refs, ownRef{ref, len(x.objects)})
 	}
 	return x, nil
+}
+
+func (x *index) setMainline(tip wire.ID) {
+	for c := x.commits[tip]; c != nil; c = c.Parent {
+		x.mainline = append(x.mainline, c)
+	}
+	slices.Reverse(x.mainline)
 }
 
 // add reports whether the object was new.
@@ -119,6 +123,15 @@ func (x *index) addHistory(tip wire.ID) error {
 }
 
 func (x *index) addCommit(id wire.ID, header *wire.Header) error {
+	c := x.link(id, header)
+	x.add(id, wire.Commit, wire.ID{})
+	err := x.addTree(c.tree, c.parentTree())
+	c.objects = len(x.objects)
+	return err
+}
+
+// link adds a commit to the graph, which must have its parents.
+func (x *index) link(id wire.ID, header *wire.Header) *Commit {
 	c := &Commit{ID: id, Time: header.Time, tree: header.Target}
 	for i, parent := range header.Parents {
 		if i == 0 {
@@ -127,11 +140,9 @@ func (x *index) addCommit(id wire.ID, header *wire.Header) error {
 			c.merged = append(c.merged, x.commits[parent])
 		}
 	}
-	x.add(id, wire.Commit, wire.ID{})
-	err := x.addTree(c.tree, c.parentTree())
 	x.commits[id] = c
-	c.commits, c.objects = len(x.commits), len(x.objects)
-	return err
+	c.commits = len(x.commits)
+	return c
 }
 
 // addTree needs all that the replaced tree reaches to be in the index.

@@ -2,6 +2,7 @@ package gen
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"kedge.dev/kedge/lab/wire"
@@ -91,6 +92,8 @@ func (x *index) patternOf(c *Commit) (p pattern, ok bool) {
 			next.action = rename
 		case isNew:
 			next.action, next.text = create, x.body(f.now)
+		case isBulk(f.path) && len(x.body(f.now)) > maxPatternBytes:
+			return p, false // A search for its delta would take a fifth of a second to say the same.
 		default:
 			next.describe(x.body(f.was), x.body(f.now))
 		}
@@ -103,6 +106,11 @@ func (x *index) patternOf(c *Commit) (p pattern, ok bool) {
 	header, _ := wire.ParseHeader(x.body(c.ID)) // It was parsed for the index.
 	p.message = bytes.ToValidUTF8(bytes.ReplaceAll(header.Message, []byte{0}, nil), nil)
 	return p, true
+}
+
+func isBulk(path string) bool {
+	_, err := fmt.Sscanf(path, bulkPath, new(int))
+	return err == nil
 }
 
 func (c *change) describe(before, after []byte) {

@@ -24,7 +24,7 @@ func openReal(ctx context.Context, spec Spec, scratch string) (*Repository, erro
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", spec.History, err)
 	}
-	objects, err := packOwnRefs(ctx, git, scratch, append([]Ref{{ID: tip}}, refs...))
+	objects, size, err := packOwnRefs(ctx, git, scratch, append([]Ref{{ID: tip}}, refs...))
 	if err != nil {
 		return nil, fmt.Errorf("read %s, which must hold every object of its branches and tags: %w", spec.History, err)
 	}
@@ -32,6 +32,7 @@ func openReal(ctx context.Context, spec Spec, scratch string) (*Repository, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s must be a full clone: %w", spec.History, err)
 	}
+	r.spillIfHuge(scratch, size)
 	return r, nil
 }
 
@@ -55,23 +56,23 @@ func listOwnRefs(ctx context.Context, git client.Git) (tip wire.ID, refs []Ref, 
 	return tip, refs, err
 }
 
-func packOwnRefs(ctx context.Context, git client.Git, scratch string, refs []Ref) (*wire.PackReader, error) {
+func packOwnRefs(ctx context.Context, git client.Git, scratch string, refs []Ref) (objects *wire.PackReader, size int64, err error) {
 	dir, err := os.MkdirTemp(scratch, "history")
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer os.RemoveAll(dir)
 	// Git writes a pack inside its own repository first, and the history may be
 	// read-only. So the work is done in a new one that borrows the objects.
 	borrowed, err := git.Run(ctx, "rev-parse", "--path-format=absolute", "--git-path", "objects")
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if git, err = client.InitBare(ctx, dir); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := os.WriteFile(filepath.Join(dir, "objects/info/alternates"), []byte(borrowed+"\n"), 0o644); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	wants := func(w io.Writer) error {
 		for _, ref := range refs {
@@ -82,13 +83,18 @@ func packOwnRefs(ctx context.Context, git client.Git, scratch string, refs []Ref
 		return nil
 	}
 	if err := git.Feed(ctx, wants, "pack-objects", "--revs", "--delta-base-offset", "--window=1", "--quiet", "all"); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	names, _ := filepath.Glob(filepath.Join(dir, "all-*.pack"))
 	if len(names) != 1 {
-		return nil, fmt.Errorf("git wrote %d packs", len(names))
+		return nil, 0, fmt.Errorf("git wrote %d packs", len(names))
 	}
-	return mapPack(names[0])
+	info, err := os.Stat(names[0])
+	if err != nil {
+		return nil, 0, err
+	}
+	objects, err = mapPack(names[0])
+	return objects, info.Size(), err
 }
 
 func mapPack(name string) (*wire.PackReader, error) {

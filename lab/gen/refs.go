@@ -11,8 +11,12 @@ import (
 	"kedge.dev/kedge/lab/wire"
 )
 
-// pushRefs is how many refs one push creates while loading.
-const pushRefs = 10_000
+const (
+	// pushRefs is how many refs one push creates while loading.
+	pushRefs = 10_000
+	// Of the old tags, one in tagsPerAnnotated is annotated.
+	tagsPerAnnotated = 10
+)
 
 // A Ref is one of the refs that a repository is loaded with.
 type Ref struct {
@@ -21,37 +25,41 @@ type Ref struct {
 }
 
 // oldRef returns one of the Spec.Refs old refs, and the objects that only it
-// has. A quarter are branches, 70% lie under refs/pull, and 5% are tags, of
-// which one in ten is annotated. Each kind is spread over all of the history.
+// has. A quarter are branches, 70% lie under refs/pull, and the last 5% are tags.
+// Each kind is spread over all of the history.
 func (r *Repository) oldRef(i int) (Ref, []*object) {
-	branches, tags := r.Refs/4, r.Refs/20
-	pulls := r.Refs - branches - tags
-	random := rand.New(rand.NewPCG(r.Seed, 1<<32+uint64(i)))
-	var (
-		name  string
-		place float64 // in the history, from 0 to 1
-	)
-	pull, tag := i-branches, i-branches-pulls
-	switch {
-	case pull < 0:
-		name, place = fmt.Sprintf("refs/heads/users/u%06d/%02d-%s", i/50, i%50, word(random)), float64(i)/float64(branches)
-	case tag < 0:
-		name, place = fmt.Sprintf("refs/pull/%08d/%s", pull/2, [2]string{"head", "merge"}[pull%2]), float64(pull)/float64(pulls)
-	default:
-		name, place = fmt.Sprintf("refs/tags/build-%07d", tag), float64(tag)/float64(tags)
-	}
-	var c *Commit
-	if r.linear != nil {
-		c = r.mainline[random.IntN(len(r.mainline))]
-	} else {
-		c = r.changeOneFile(random, r.mainline[int(place*float64(len(r.mainline)))])
-	}
-	if tag < 0 || tag%10 != 0 {
+	name, random, place := r.oldRefName(i)
+	c := r.oldCommit(random, place)
+	if tag := i - (r.Refs - r.oldTags()); tag < 0 || tag%tagsPerAnnotated != 0 {
 		return Ref{name, c.ID}, c.made
 	}
-	annotation := &object{kind: wire.Tag, whole: tagBody(c.ID, name, c.Time.Unix())}
-	annotation.id = wire.Hash(wire.Tag, annotation.whole)
-	return Ref{name, annotation.id}, append(c.made, annotation)
+	tag := &object{kind: wire.Tag, whole: tagBody(c.ID, name, c.Time.Unix())}
+	tag.id = wire.Hash(wire.Tag, tag.whole)
+	return Ref{name, tag.id}, append(c.made, tag)
+}
+
+func (r *Repository) oldTags() int { return r.Refs / 20 }
+
+// oldRefName also returns what oldCommit needs. The place in the history is from 0 to 1.
+func (r *Repository) oldRefName(i int) (name string, random *rand.Rand, place float64) {
+	branches, tags := r.Refs/4, r.oldTags()
+	pulls := r.Refs - branches - tags
+	random = rand.New(rand.NewPCG(r.Seed, 1<<32+uint64(i)))
+	switch pull, tag := i-branches, i-branches-pulls; {
+	case pull < 0:
+		return fmt.Sprintf("refs/heads/users/u%06d/%02d-%s", i/50, i%50, word(random)), random, float64(i) / float64(branches)
+	case tag < 0:
+		return fmt.Sprintf("refs/pull/%08d/%s", pull/2, [2]string{"head", "merge"}[pull%2]), random, float64(pull) / float64(pulls)
+	default:
+		return fmt.Sprintf("refs/tags/build-%07d", tag), random, float64(tag) / float64(tags)
+	}
+}
+
+func (r *Repository) oldCommit(random *rand.Rand, place float64) *Commit {
+	if r.linear != nil {
+		return r.mainline[random.IntN(len(r.mainline))]
+	}
+	return r.changeOneFile(random, r.mainline[int(place*float64(len(r.mainline)))])
 }
 
 // changeOneFile is a smaller Edit, which always gives the same commit.

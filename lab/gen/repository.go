@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/wire"
 )
 
@@ -23,6 +24,10 @@ const Main = "refs/heads/main"
 
 // firstCommitUnix is when generated histories start.
 const firstCommitUnix = 1_500_000_000
+
+// A pack of over hugeBytes is held in a file, and checked without the memo, which
+// it would keep from every other clone for a minute.
+const hugeBytes = client.MaxAnswerBytes / 2
 
 // A Shape is a kind of generated history.
 type Shape string
@@ -60,10 +65,14 @@ type source interface {
 // concurrently.
 type Repository struct {
 	Spec
+	// SpillDir is for client.Reserve: empty, unless a full clone is too large for memory.
+	SpillDir string
 	*index
-	linear   *linear // nil unless that is its shape
-	patterns func() []pattern
-	memo     wire.Memo
+	linear      *linear // nil unless that is its shape
+	patterns    func() []pattern
+	loadedRefs  func() []Ref
+	annotations func() []annotation
+	memo        wire.Memo
 }
 
 // A Commit is one that was loaded, or one that Edit made.
@@ -105,7 +114,9 @@ func Open(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
 	case spec.Shape == Real:
 		return grow(ctx, spec, scratch)
 	}
-	return New(spec), nil
+	r := New(spec)
+	r.spillIfHuge(scratch, spec.BulkBytes)
+	return r, nil
 }
 
 func newRepository(spec Spec, from source, tip wire.ID, refs []Ref) (*Repository, error) {
@@ -113,7 +124,21 @@ func newRepository(spec Spec, from source, tip wire.ID, refs []Ref) (*Repository
 	if err != nil {
 		return nil, fmt.Errorf("read the history: %w", err)
 	}
-	return &Repository{Spec: spec, index: x, patterns: sync.OnceValue(x.samplePatterns)}, nil
+	return withIndex(spec, x), nil
+}
+
+func withIndex(spec Spec, x *index) *Repository {
+	r := &Repository{Spec: spec, index: x, patterns: sync.OnceValue(x.samplePatterns)}
+	r.loadedRefs = sync.OnceValue(r.listLoadedRefs)
+	r.annotations = sync.OnceValue(r.listAnnotations)
+	return r
+}
+
+// spillIfHuge takes the size of most of a full clone.
+func (r *Repository) spillIfHuge(scratch string, bytes int64) {
+	if bytes > hugeBytes {
+		r.SpillDir = scratch
+	}
 }
 
 // Tip returns the last commit of the default branch as it is loaded.

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// How often a kind is repeated after its first time. Small reads need many,
-	// since a server counts its CPU in hundredths of a second.
+	// How often a kind is repeated after its first time. Small reads need many.
 	largeRepeats, mediumRepeats, smallRepeats = 2, 5, 40
 	deepenBy                                  = 50
 	// sinceCommits lie after the time that shallow-since gives.
@@ -37,6 +36,7 @@ func kindsOf(model *gen.Repository) []kind {
 	tip := model.Tip()
 	same := func(f gen.Fetch) func(int) read {
 		f.Want = tip
+		f.Tags = f.Have == nil
 		return func(int) read { return read{Fetch: f} }
 	}
 	behind := func(commits int) func(int) read {
@@ -76,12 +76,12 @@ func back(c *gen.Commit, steps int) *gen.Commit {
 }
 
 // send makes the requests that git makes for the read.
-func (r read) send(s *client.Session, tip *gen.Commit) (client.Answer, error) {
+func (r read) send(s *client.Session, tip *gen.Commit, buffer []byte) (client.Answer, error) {
 	if err := s.Handshake(); err != nil {
 		return client.Answer{}, err
 	}
 	if r.blobs != nil {
-		return s.Ask(nil, client.Request{Wants: r.blobs, Filter: "blob:none", NoTags: true})
+		return s.Ask(buffer, client.Request{Wants: r.blobs, Filter: "blob:none", NoTags: true})
 	}
 	request := client.Request{Wants: []wire.ID{r.Want.ID}, Depth: r.Depth, Since: r.Since, Filter: r.Filter}
 	prefixes := client.ClonePrefixes("", true)
@@ -113,7 +113,7 @@ func (r read) send(s *client.Session, tip *gen.Commit) (client.Answer, error) {
 	if main != tip.ID {
 		return client.Answer{}, fmt.Errorf("%w: %s is listed as %s, not %s", ErrWrong, gen.Main, main, tip.ID)
 	}
-	return s.Ask(nil, request)
+	return s.Ask(buffer, request)
 }
 
 func (r read) check(model *gen.Repository, answer client.Answer) error {

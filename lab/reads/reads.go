@@ -5,11 +5,14 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
@@ -32,6 +35,8 @@ type Server struct {
 	Repository string // OWNER/NAME
 	// Restart is nil for a server that keeps nothing between requests.
 	Restart func(context.Context) error
+	// Firsts is how many times each kind is read for the first time. The median counts.
+	Firsts int
 	// Quiet is how long it must be idle before a read counts as paid for.
 	Quiet    time.Duration
 	Progress func(string)
@@ -48,6 +53,8 @@ type Cost struct {
 type Result struct {
 	First Cost `json:"first"`
 	Later Cost `json:"later"`
+	// FirstCPUSeconds has every sample of which First is the median.
+	FirstCPUSeconds []float64 `json:"first_server_cpu_s"`
 	// Failure, if set, is why there are no costs.
 	Failure string `json:"failure,omitempty"`
 }
@@ -73,14 +80,19 @@ func Compare(ctx context.Context, model *gen.Repository, kedge, stock Server, na
 			continue
 		}
 		measure := func(s Server) Result {
-			result, err := s.measure(ctx, model, k)
-			if err != nil {
-				result = Result{Failure: err.Error()}
-			}
-			s.Progress(k.name + ": " + result.String())
+			var result Result
+			err := gen.Interruptible(ctx, func() (err error) {
+				result, err = s.measure(ctx, model, k)
+				return err
+			})
 			if errors.Is(err, ErrWrong) {
 				wrong = errors.Join(wrong, fmt.Errorf("%s: %w", k.name, err))
 			}
+			if err != nil {
+				s.Progress(k.name + ": " + err.Error())
+				return Result{Failure: err.Error()}
+			}
+			s.Progress(k.name + ": " + result.String())
 			return result
 		}
 		row := Row{k.name, measure(kedge), measure(stock)}
@@ -93,18 +105,25 @@ func Compare(ctx context.Context, model *gen.Repository, kedge, stock Server, na
 }
 
 func (s Server) measure(ctx context.Context, model *gen.Repository, k kind) (result Result, err error) {
-	if s.Restart != nil {
-		if err := s.Restart(ctx); err != nil {
-			return result, fmt.Errorf("restart: %w", err)
-		}
-	}
 	reads := make([]read, 1+k.repeats)
 	for turn := range reads {
 		reads[turn] = k.read(turn)
 	}
-	if result.First, err = s.cost(ctx, model, reads[:1]); err == nil {
-		result.Later, err = s.cost(ctx, model, reads[1:])
+	firsts := make([]Cost, max(s.Firsts, 1))
+	for i := range firsts {
+		if s.Restart != nil {
+			if err := s.Restart(ctx); err != nil {
+				return result, fmt.Errorf("restart: %w", err)
+			}
+		}
+		if firsts[i], err = s.cost(ctx, model, reads[:1]); err != nil {
+			return result, err
+		}
+		result.FirstCPUSeconds = append(result.FirstCPUSeconds, firsts[i].CPUSeconds)
 	}
+	slices.SortFunc(firsts, func(a, b Cost) int { return cmp.Compare(a.CPUSeconds, b.CPUSeconds) })
+	result.First = firsts[len(firsts)/2]
+	result.Later, err = s.cost(ctx, model, reads[1:])
 	return result, err
 }
 
@@ -117,8 +136,13 @@ func (s Server) cost(ctx context.Context, model *gen.Repository, reads []read) (
 	}
 	answers, start := make([]client.Answer, len(reads)), time.Now()
 	for i, r := range reads {
+		buffer, release, err := client.Reserve(model.SpillDir)
+		if err != nil {
+			return cost, err
+		}
+		defer release()
 		session := s.Cluster.Remote(0, s.Repository).Open(ctx)
-		answers[i], err = r.send(session, model.Tip())
+		answers[i], err = r.send(session, model.Tip(), buffer)
 		session.Close()
 		if err != nil {
 			return cost, err
@@ -145,11 +169,10 @@ func (s Server) AwaitQuiet(ctx context.Context, quiet time.Duration) (float64, e
 	ctx, cancel := context.WithTimeoutCause(ctx, quietPatience, errors.New("the server was never idle"))
 	defer cancel()
 	for before := -1.0; ; {
-		samples, err := s.Cluster.Scrape(ctx, 0)
+		now, err := s.cpuSeconds(ctx)
 		if err != nil {
 			return 0, err
 		}
-		now := samples["process_cpu_seconds_total"]
 		if before >= 0 && now-before <= quietCores*quiet.Seconds() {
 			return now, nil
 		}
@@ -160,4 +183,15 @@ func (s Server) AwaitQuiet(ctx context.Context, quiet time.Duration) (float64, e
 			return 0, context.Cause(ctx)
 		}
 	}
+}
+
+// cpuSeconds reads the process's own clock where Linux offers it. The metric counts in hundredths
+// of a second, and asking for it takes the server's time too.
+func (s Server) cpuSeconds(ctx context.Context) (float64, error) {
+	var used unix.Timespec
+	if pid := s.Cluster.Servers[0].PID; pid > 0 && unix.ClockGettime(int32(^pid<<3|2), &used) == nil {
+		return time.Duration(used.Nano()).Seconds(), nil
+	}
+	samples, err := s.Cluster.Scrape(ctx, 0)
+	return samples["process_cpu_seconds_total"], err
 }

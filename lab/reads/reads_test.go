@@ -2,6 +2,7 @@ package reads_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -79,5 +80,17 @@ func TestARefusalIsAResultAndAWrongAnswerAnError(t *testing.T) {
 	}
 	if _, err := reads.Compare(t.Context(), model, kedge, serve(), []string{"tree:1"}); !errors.Is(err, reads.ErrWrong) {
 		t.Errorf("trees were left out, and it said %v", err)
+	}
+}
+
+func TestStoppingDoesNotWaitForTheRead(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	deaf := reads.Server{Progress: quiet, Restart: func(context.Context) error {
+		cancel()
+		<-t.Context().Done() // as a long check would
+		return t.Context().Err()
+	}}
+	if _, err := reads.Compare(ctx, open(t, 30), deaf, deaf, nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, want it to be cancelled", err)
 	}
 }

@@ -1,17 +1,18 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
@@ -53,8 +54,11 @@ type Run struct {
 	Tier string
 	// Kedge must have been idle for Settle after loading, and for Quiet around reads.
 	Settle, Quiet time.Duration
-	Kinds         []string // none for all
-	Progress      func(label string) func(string)
+	// LoadFor, unless 0, cuts short a load that goes a commit at a time.
+	LoadFor  time.Duration
+	Kinds    []string // none for all
+	Firsts   int      // as for a Server
+	Progress func(label string) func(string)
 }
 
 // Do loads the history into both servers, and returns what Compare does.
@@ -65,8 +69,10 @@ func (r Run) Do(ctx context.Context) ([]Row, error) {
 		return nil, err
 	}
 	defer stop()
-	kedge := Server{Cluster: cluster, Repository: fmt.Sprint(r.Name, "-", r.Arrival), Quiet: r.Quiet, Progress: r.Progress("kedge")}
-	kedge.Restart = func(ctx context.Context) error { return restart(ctx, filepath.Join(dev, "cluster.json")) }
+	kedge := Server{Cluster: cluster, Repository: fmt.Sprint(r.Name, "-", r.Arrival), Firsts: r.Firsts, Quiet: r.Quiet, Progress: r.Progress("kedge")}
+	kedge.Restart = func(ctx context.Context) error {
+		return restart(ctx, &cluster.Servers[0], filepath.Join(dev, "cluster.json"))
+	}
 	if err := cluster.SetTier(ctx, "none"); err != nil {
 		return nil, err
 	}
@@ -79,7 +85,7 @@ func (r Run) Do(ctx context.Context) ([]Row, error) {
 		return nil, err
 	}
 	kedge.Progress(fmt.Sprintf("loading and upkeep took %.0f s of CPU", cpu))
-	stock := Server{Repository: r.Name, Quiet: r.Quiet, Progress: r.Progress("stock-git")}
+	stock := Server{Repository: r.Name, Firsts: r.Firsts, Quiet: r.Quiet, Progress: r.Progress("stock-git")}
 	if stock.Cluster, stop, err = target.StartStock(filepath.Join(r.Dir, "stock")); err != nil {
 		return nil, err
 	}
@@ -93,20 +99,37 @@ func (r *Run) writeStock(ctx context.Context) error {
 	return r.Model.KeepBare(ctx, r.stockDir(), r.Progress("stock-git"))
 }
 
-// load fills both servers. It may replace the model and its name.
+// load fills both servers, unless an earlier run has. It may replace the model and its name.
 func (r *Run) load(ctx context.Context, s Server) error {
 	remote := s.Cluster.Remote(0, s.Repository)
+	loaded := filepath.Join(r.Dir, "loaded-"+path.Base(s.Repository))
+	if _, err := os.Stat(loaded); err != nil {
+		if err := errors.Join(r.fill(ctx, s, remote), ctx.Err()); err != nil {
+			return err
+		}
+		if err := os.WriteFile(loaded, nil, 0o644); err != nil {
+			return err
+		}
+	}
+	tips, err := remote.Refs(ctx, gen.Main)
+	if err != nil {
+		return err
+	}
+	if tips[gen.Main] != r.Model.Tip().ID {
+		return r.adopt(ctx, remote)
+	}
+	return r.writeStock(ctx)
+}
+
+// fill gets the history into Kedge.
+func (r *Run) fill(ctx context.Context, s Server, remote client.Remote) error {
 	switch r.Arrival {
-	case Pushed, PushedSingly:
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return r.writeStock(ctx) })
-		group.Go(func() error {
-			if r.Arrival == PushedSingly {
-				return r.Model.LoadBy(ctx, remote, 1, s.Progress)
-			}
-			return r.Model.Load(ctx, remote, s.Progress)
-		})
-		return group.Wait()
+	case Pushed:
+		return r.Model.Load(ctx, remote, s.Progress)
+	case PushedSingly:
+		return r.untilCut(ctx, func(ctx context.Context) error { return r.Model.LoadBy(ctx, remote, 1, s.Progress) })
+	case Committed:
+		return r.untilCut(ctx, func(ctx context.Context) error { return s.commitThroughAPI(ctx, r.Model) })
 	case Imported:
 		if err := r.writeStock(ctx); err != nil {
 			return err
@@ -124,13 +147,20 @@ func (r *Run) load(ctx context.Context, s Server) error {
 		}
 		s.Progress("pushing with git")
 		return r.pushWithGit(ctx, remote)
-	case Committed:
-		if err := s.commitThroughAPI(ctx, r.Model); err != nil {
-			return err
-		}
-		return r.adopt(ctx, remote)
 	}
 	return fmt.Errorf("no history can arrive as %q", r.Arrival)
+}
+
+// untilCut gives load the time of LoadFor. Running out of that is no error.
+func (r *Run) untilCut(ctx context.Context, load func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.LoadFor, math.MaxInt64))
+	defer cancel()
+	if err := load(ctx); ctx.Err() == nil {
+		return err
+	}
+	r.Progress("kedge")("loading was cut short")
+	time.Sleep(r.Settle) // The last commit may still land.
+	return nil
 }
 
 func (r *Run) pushWithGit(ctx context.Context, remote client.Remote) error {
@@ -148,8 +178,8 @@ func (r *Run) pushWithGit(ctx context.Context, remote client.Remote) error {
 	return nil
 }
 
-// adopt takes the history that the API made for the model. Git checks that it
-// is whole.
+// adopt takes Kedge's history for the model: one that the API made, or that was cut short.
+// Git checks that it is whole.
 func (r *Run) adopt(ctx context.Context, remote client.Remote) (err error) {
 	clone := filepath.Join(r.Scratch, "committed")
 	defer os.RemoveAll(clone)
@@ -165,22 +195,23 @@ func (r *Run) adopt(ctx context.Context, remote client.Remote) (err error) {
 
 // restart stops the server of a kedge dev, and waits until that has started
 // another. Its cache on disk stays.
-func restart(ctx context.Context, description string) error {
+func restart(ctx context.Context, server *target.Process, description string) error {
 	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
 	defer cancel()
-	old, err := target.ReadCluster(description)
-	if err != nil {
-		return err
-	}
-	if old.Servers[0].PID <= 0 {
+	if server.PID <= 0 {
 		return fmt.Errorf("%s has no process id", description)
 	}
-	if err := syscall.Kill(old.Servers[0].PID, syscall.SIGTERM); err != nil {
+	if err := syscall.Kill(server.PID, syscall.SIGTERM); err != nil {
 		return err
 	}
 	for {
-		if now, err := target.ReadCluster(description); err != nil || now.Servers[0].PID != old.Servers[0].PID {
+		now, err := target.ReadCluster(description)
+		if err != nil {
 			return err
+		}
+		if now.Servers[0].PID != server.PID {
+			*server = now.Servers[0]
+			return nil
 		}
 		select {
 		case <-time.After(pollInterval):

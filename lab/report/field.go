@@ -79,45 +79,17 @@ func (r *Result) printGenerators(w io.Writer) {
 	}
 }
 
-// An Event is something that happened to the cluster during the run.
-type Event struct {
-	Name      string  `json:"name"`
-	AtSeconds float64 `json:"at_seconds"`
-	Outcome   string  `json:"outcome"`
-}
-
-// printEvent compares the small loops that fell due before the event with those
-// after, which include the interval before it, as some of those were under way.
-// Large loops are too few for a p99 of each interval.
-func (r *Result) printEvent(w io.Writer) {
-	if r.Event == nil {
-		return
-	}
-	var before, after Histogram
-	lastBad := r.Event.AtSeconds
-	for i, interval := range r.Timeline {
-		loops, end := interval.Latency.Of(SmallLoop), float64(i+1)*r.IntervalSeconds
-		if end+r.IntervalSeconds <= r.Event.AtSeconds {
-			before.Merge(loops)
-			continue
-		}
-		after.Merge(loops)
-		if loops.Failed > 0 || loops.Millis(0.99) > 2*before.Millis(0.99) {
-			lastBad = end
-		}
-	}
-	fmt.Fprintf(w, "event      %s at %.0f s; %s\n", r.Event.Name, r.Event.AtSeconds, r.Event.Outcome)
-	fmt.Fprintf(w, "           the small loops' p99 was %s ms before it and %s ms after; ", number(before.Millis(0.99)), number(after.Millis(0.99)))
-	if lastBad >= r.Seconds {
-		fmt.Fprintln(w, "it was not normal again when the run ended")
-	} else {
-		fmt.Fprintf(w, "from %.0f s after it, none failed and each interval's p99 was within twice the earlier\n", lastBad-r.Event.AtSeconds)
-	}
-}
-
 func (r *Result) printLateUploads(w io.Writer) {
 	if sizes := slices.Sorted(slices.Values(r.LateUploads)); len(sizes) > 0 {
 		fmt.Fprintf(w, "late       %d pushes from an old depth-1 clone uploaded %d KiB at the median, and %d KiB at most\n",
 			len(sizes), sizes[len(sizes)/2]>>10, sizes[len(sizes)-1]>>10)
+	}
+}
+
+func (r *Result) printClones(w io.Writer) {
+	if alone := r.Latency[AloneClone]; alone != nil {
+		p99 := r.Latency.Millis(Shallow, 0.99)
+		fmt.Fprintf(w, "clones     the p99 at depth 1 was %s ms: %.2f times the slowest of %d alone, and %.2f times their median\n",
+			number(p99), p99/alone.Millis(1), alone.Count(), p99/alone.Millis(0.5))
 	}
 }

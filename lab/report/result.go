@@ -4,7 +4,6 @@
 package report
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +26,7 @@ const (
 	OthersPush  Kind = "push-others"
 	Fetch       Kind = "fetch"
 	FetchByID   Kind = "fetch-by-id"
+	OldByID     Kind = "fetch-by-id-2.39" // it lists all refs first
 	Behind      Kind = "fetch-behind"
 	Deepen      Kind = "fetch-deepen"
 	Unshallow   Kind = "fetch-unshallow"
@@ -34,6 +34,10 @@ const (
 	ListGone    Kind = "list-deleted"
 	Shallow     Kind = "clone-depth-1"
 	Blobless    Kind = "clone-blobless"
+	Checkout    Kind = "clone-checkout"   // a blobless clone, and then the fetch of all its files
+	AloneClone  Kind = "clone-alone"      // depth-1 clones before the load began
+	SlowClone   Kind = "clone-slow"       // the clones that are read slowly, to their first byte
+	FirstByte   Kind = "clone-first-byte" // the depth-1 clones, to their first byte
 	FullClone   Kind = "clone-full"
 	GreedyClone Kind = "clone-greedy" // the clones that fill a link
 	GitLoop     Kind = "real-git-loop"
@@ -48,8 +52,9 @@ const (
 )
 
 var kindOrder = []Kind{
-	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, Behind, Deepen, Unshallow, Blobs,
-	ListGone, Shallow, Blobless, FullClone, GreedyClone, GitLoop, GitPush, GitFetch, Create, ColdClone, Lag, Probe,
+	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
+	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, FullClone, GreedyClone, SlowClone,
+	GitLoop, GitPush, GitFetch, Create, ColdClone, Lag, Probe,
 }
 
 // A Result is one run against one target.
@@ -84,8 +89,9 @@ type Result struct {
 	// LateUploads has the size of the pack of each push in a LateLoop.
 	LateUploads []int64 `json:"late_upload_bytes,omitempty"`
 	// SlowDowns counts the storage requests that were over a prefix's limit.
-	SlowDowns int64  `json:"slow_downs"`
-	Event     *Event `json:"event,omitempty"`
+	SlowDowns   int64        `json:"slow_downs"`
+	StoreWrites []StoreWrite `json:"store_writes,omitempty"`
+	Event       *Event       `json:"event,omitempty"`
 
 	Generators      []Generator `json:"generators"`
 	GeneratorCores  float64     `json:"generator_cores"`
@@ -107,11 +113,22 @@ type Interval struct {
 	Latency Histograms[Kind] `json:"latency"`
 	Usage   Usage            `json:"usage"`
 	Stored  *Stored          `json:"stored,omitempty"`
+	// Loops counts those that succeeded in it, whenever they fell due.
+	Loops int64 `json:"loops_finished"`
+	// AnonBytes is each server's real memory without mapped files, if they are on this machine.
+	AnonBytes []int64 `json:"rss_anon_bytes,omitempty"`
 }
 
 func (i *Interval) merge(other Interval) {
 	i.Latency.merge(other.Latency)
 	i.Usage.Add(other.Usage)
+	i.Loops += other.Loops
+	for server, bytes := range other.AnonBytes {
+		if server == len(i.AnonBytes) {
+			i.AnonBytes = append(i.AnonBytes, 0)
+		}
+		i.AnonBytes[server] = max(i.AnonBytes[server], bytes)
+	}
 	if other.Stored != nil {
 		i.Stored = other.Stored
 	}
@@ -190,7 +207,8 @@ func (r *Result) Merge(shard *Result) error {
 	r.SlowDowns += shard.SlowDowns
 	r.Generators = append(r.Generators, shard.Generators...)
 	r.LateUploads = append(r.LateUploads, shard.LateUploads...)
-	r.Event = cmp.Or(r.Event, shard.Event)
+	r.StoreWrites = append(r.StoreWrites, shard.StoreWrites...)
+	r.Event = r.Event.merged(shard.Event)
 	if shard.CoresByServer != nil {
 		r.CoresByServer = shard.CoresByServer
 	}

@@ -14,7 +14,7 @@ const mebibyte = 1 << 20
 
 // Print writes the result for people, and then one line for scripts.
 func (r *Result) Print(w io.Writer) {
-	fmt.Fprintf(w, "\n%s: %d servers, %.0f s\n", r.Label, r.Servers, r.Seconds)
+	fmt.Fprintf(w, "\n%s: %d servers, %.0f s; %s\n", r.Label, r.Servers, r.Seconds, r.verdict())
 	r.printLatencies(w)
 	if r.FloorMillis > 0 && r.Latency[Loop] != nil {
 		fmt.Fprintf(w, "floor      %.0f ms; the loop's p50 is %s times that, its p99 %s times\n",
@@ -22,7 +22,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	r.printFairness(w)
 	r.printUsage(w)
+	r.printStalls(w)
 	r.printLateUploads(w)
+	r.printClones(w)
 	r.printEvent(w)
 	r.printGenerators(w)
 	for _, note := range r.Notes {
@@ -89,6 +91,9 @@ func (r *Result) printUsage(w io.Writer) {
 		fmt.Fprintf(w, "storage    %.0f requests/s, %.1f MiB/s, $%.2f an hour for requests at S3's prices\n",
 			u.StorageRequests/r.Seconds, u.StorageBytes/mebibyte/r.Seconds, u.StorageDollars/r.Seconds*3600)
 	}
+	if peak := r.between("", 0, r.Seconds).peakMiB(); peak > 0 {
+		fmt.Fprintf(w, "memory     %.0f MiB of RssAnon at most in any server\n", peak)
+	}
 	if r.SlowDowns > 0 {
 		fmt.Fprintf(w, "           %d requests got 503 SlowDown\n", r.SlowDowns)
 	}
@@ -104,7 +109,7 @@ func (r *Result) printUsage(w io.Writer) {
 }
 
 func (r *Result) printSummary(w io.Writer) {
-	fmt.Fprintf(w, "target=%s", r.Label)
+	fmt.Fprintf(w, "target=%s failed=%d wrong=%d", r.Label, r.Failed(), r.Failures[WrongAnswer].Count)
 	for _, field := range []struct {
 		name string
 		kind Kind
@@ -117,12 +122,8 @@ func (r *Result) printSummary(w io.Writer) {
 				field.name, number(h.Millis(0.5)), number(h.Millis(0.99)), r.rate(field.kind))
 		}
 	}
-	var failed int64
-	for _, f := range r.Failures {
-		failed += f.Count
-	}
-	fmt.Fprintf(w, " server_cores=%.2f heap_mib=%.0f storage_per_s=%.0f limit=%s failed=%d wrong=%d\n", r.Usage.CPUSeconds/r.Seconds,
-		r.Usage.HeapBytes/mebibyte, r.Usage.StorageRequests/r.Seconds, r.limits(), failed, r.Failures[WrongAnswer].Count)
+	fmt.Fprintf(w, " server_cores=%.2f heap_mib=%.0f storage_per_s=%.0f limit=%s\n", r.Usage.CPUSeconds/r.Seconds,
+		r.Usage.HeapBytes/mebibyte, r.Usage.StorageRequests/r.Seconds, r.limits())
 }
 
 func (r *Result) rate(kind Kind) float64 { return float64(r.Finished[kind]) / r.Seconds }
@@ -130,6 +131,9 @@ func (r *Result) rate(kind Kind) float64 { return float64(r.Finished[kind]) / r.
 func number(x float64) string {
 	if math.IsInf(x, 1) {
 		return "inf"
+	}
+	if math.IsNaN(x) {
+		return "-"
 	}
 	return strconv.FormatFloat(x, 'f', 1, 64)
 }

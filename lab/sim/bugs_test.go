@@ -13,6 +13,24 @@ type bug struct {
 // An edit replaces the one occurrence of old in a file under internal/.
 type edit struct{ file, old, new string }
 
+// answeredRead lets a bug pass a head off as the answer to a read.
+var answeredRead = edit{"log/confirm/confirm.go", "// Done reports", `
+	func (r *Reader) Answered(head commit.Head) *Read {
+		read := &Read{reader: r, done: make(chan struct{}), head: head}
+		close(read.done)
+		return read
+	}
+	// Done reports`}
+
+func joinInFlightIf(condition string) edit {
+	return edit{"log/confirm/confirm.go", "\tif r.next != nil {\n", `
+		if len(r.sent) > 0 && ` + condition + ` {
+			return r.sent[len(r.sent)-1]
+		}
+		if r.next != nil {
+	`}
+}
+
 var bugs = []bug{
 	{
 		// The committer answers as it sends the swap.
@@ -30,22 +48,19 @@ var bugs = []bug{
 	{
 		// A replica that has just had news from its peers does not ask the bucket.
 		"trust-gossip", regexp.MustCompile(`stale position`),
-		[]edit{{"replica/confirm.go", "\tread := r.nextReadLocked()\n", `
-			if head := r.head; head.Known() && time.Since(r.lastActivity) < time.Second {
-				r.mu.Unlock()
-				return head, nil
-			}
-			read := r.nextReadLocked()
-		`}},
+		[]edit{
+			answeredRead,
+			{"replica/confirm.go", "\tc := &Confirmation{replica: r, read: r.index.Next(), begun: time.Now()}\n", `
+				c := &Confirmation{replica: r, read: r.index.Answered(r.head), begun: time.Now()}
+				if !r.head.Known() || time.Since(r.lastActivity) >= time.Second {
+					c.read = r.index.Next()
+				}
+			`},
+		},
 	},
 	{
 		"join-read-in-flight", regexp.MustCompile(`stale position`),
-		[]edit{{"replica/confirm.go", "\tif r.next != nil {\n", `
-			if len(r.sent) > 0 {
-				return r.sent[len(r.sent)-1]
-			}
-			if r.next != nil {
-		`}},
+		[]edit{joinInFlightIf("true")},
 	},
 	{
 		// A push passes if its old value was right when its batch began.
@@ -60,6 +75,8 @@ var bugs = []bug{
 				}
 				if current.ID != u.Old && opening.ID != u.Old {
 			`},
+			// Otherwise such a push is stale, since its ref has changed, and the mistake has no effect.
+			{"log/wal/push.go", "if s.latestChange(", "if current.ID == u.Old && s.latestChange("},
 		},
 	},
 	{
@@ -89,9 +106,29 @@ var bugs = []bug{
 		},
 	},
 	{
-		// A record is linked whole, with pushes that were only prewritten.
-		"link-prewritten-push", regexp.MustCompile(`client was told|the bucket lacks`),
-		[]edit{{"log/commit/prewrite.go", "b.record.Skip(n)", "_ = n"}},
+		// A receiver gives a verdict that it has read from a carried record.
+		"acknowledge-carried", regexp.MustCompile(`before its record was written`),
+		[]edit{{"replica/propose.go", "Index.Stored()", "Index.Position"}},
+	},
+	{
+		// The committer takes the swap's success for that of both writes.
+		"ignore-carried-write", regexp.MustCompile(`before its record was written|the bucket lacks`),
+		[]edit{{"log/commit/swap.go", "errRecord = c.putRecord(", "_ = c.putRecord("}},
+	},
+	{
+		// A committer drops the bytes of a record that nobody has written.
+		"swap-past-carried", regexp.MustCompile(`the bucket lacks`),
+		[]edit{{"log/commit/committer.go", "case c.head.carries() && !c.swapping:", "case false:"}},
+	},
+	{
+		// A committer that takes over writes other bytes under the carried record's key.
+		"store-other-bytes", regexp.MustCompile(`the bucket lacks`),
+		[]edit{{"log/commit/carry.go", "c.putRecord(ctx, record, record.Carried)", "c.putRecord(ctx, record, make([]byte, record.Size))"}},
+	},
+	{
+		// A hedged swap takes any newer index for its twin's.
+		"conflict-is-twins", regexp.MustCompile(`was acknowledged at|no index has had|does not extend`),
+		[]edit{{"bucket/hedge.go", "bytes.Equal(data, body)", "!bytes.Equal(data, nil)"}},
 	},
 	{
 		// A push is refused for an object that only a stale replica lacks.
@@ -118,7 +155,7 @@ var bugs = []bug{
 	{
 		// The drop keeps only what was staged before the run was condemned.
 		"collect-without-rescue", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"repo/maintain/collect.go", "r.keep(ctx, space, before, source, marker.Marked())", "r.keep(ctx, space, before, source, marker.Marked().Without(marker.Marked()))"}},
+		[]edit{{"repo/maintain/collect.go", "w.collect(marker.Marked())", "w.collect(marker.Marked().Without(marker.Marked()))"}},
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),
@@ -137,7 +174,7 @@ var bugs = []bug{
 	},
 	{
 		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-`),
-		[]edit{{"repo/maintain/sweep.go", "range snap.Holds {", "range snap.Holds[:0] {"}},
+		[]edit{{"repo/maintain/sweep.go", "range shares {", "range shares[:0] {"}},
 	},
 	{
 		"never-adopt", regexp.MustCompile(`peerless push`),
@@ -145,7 +182,7 @@ var bugs = []bug{
 	},
 	{
 		"leak-replaced-pack", regexp.MustCompile(`idle s\d has`),
-		[]edit{{"replica/packs.go", "\t\tp.release()\n", ""}},
+		[]edit{{"replica/packs.go", "\t\t}\n\t\tp.release()\n", "}\n"}},
 	},
 }
 
@@ -157,7 +194,7 @@ var operatorBugs = []bug{
 	},
 	{
 		"late-push-after-its-repeat", regexp.MustCompile(`had changed at`),
-		[]edit{{"log/wal/push.go", "if s.mayHaveChangedSince(", "if false && s.mayHaveChangedSince("}},
+		[]edit{{"log/wal/push.go", "if s.latestChange(", "if false && s.latestChange("}},
 	},
 	{
 		// A position passes for an identity.
@@ -169,10 +206,107 @@ var operatorBugs = []bug{
 	},
 	{
 		"expire-by-receivers-clock", regexp.MustCompile(`after it was written`),
-		[]edit{{"repo/maintain/branches.go", "snap.ChangedAt(ref) > horizon", "(horizon > 1<<60 || now.Unix()-ref.Written <= rule.Seconds)"}},
+		[]edit{{"repo/maintain/expire.go", "snap.ChangedAt(ref) > horizon", "(horizon > 1<<60 || c.now.Unix()-ref.Written <= rule.Seconds)"}},
 	},
 	{
 		"any-push-chooses-default-branch", regexp.MustCompile(`the default branch went`),
-		[]edit{{"log/wal/defaultbranch.go", `s.DefaultBranch == "" && p.Rights >= MayChooseDefault`, `s.DefaultBranch == ""`}},
+		[]edit{{"log/wal/defaultbranch.go", "mayWriteMain := p.Rights >= MayChooseDefault && ", "mayWriteMain := "}},
+	},
+	{
+		"served-main-is-not-the-default", regexp.MustCompile(`another can still become`),
+		[]edit{{"log/wal/defaultbranch.go", "name == git.DefaultBranch || ", ""}},
+	},
+}
+
+// recoveryBugs show only in the schedules with restores and undeletes.
+var recoveryBugs = []bug{
+	{
+		// A restore is not checked again when a collection has begun.
+		"restore-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),
+		[]edit{{"repo/push/restore.go", "if s.Generation != r.checked.Generation || ", "if "}},
+	},
+	{
+		"restore-is-no-fence", regexp.MustCompile(`was applied after the restore`),
+		[]edit{{"log/wal/restore.go", "\ts.Restored = s.Position\n", ""}, {"log/wal/entry.go", " || e.Restore != nil\n", "\n"}},
+	},
+	{
+		"restore-forgets-what-it-replaced", regexp.MustCompile(`cannot be fetched|only what is retained|has a gap|history ends at`),
+		[]edit{{"log/wal/restore.go", "Kind: EventRestore, Updates: updates,", "Kind: EventRestore,"}},
+	},
+	{
+		"sweep-takes-tables-of-restore", regexp.MustCompile(`\.refs was deleted while the log names it`),
+		[]edit{{"repo/maintain/job.go", "snap.TablesToReplay(snap.Head.Index.Checkpoint.Position)", "nil"}},
+	},
+	{
+		"sweep-takes-deleted-repository", regexp.MustCompile(`while the log names it`),
+		[]edit{{"log/wal/links.go", "packs = append(packs, d.Fork.Packs...)", "_ = d"}},
+	},
+	{
+		// A deleted repository expires with the events before its successor.
+		"deletion-is-forgotten-early", regexp.MustCompile(`is forgotten after only`),
+		[]edit{{"repo/maintain/expire.go", "s.Timeline.Reached(c.now.Add(-c.config.Retain))", "c.horizon(s)"}},
+	},
+	{
+		"undelete-lacks-last-pushes", regexp.MustCompile(`are served as|has the refs|had its old value`),
+		[]edit{{"log/wal/deleted.go", "Changes: s.Refs.Rebase(nil, 0)", "Changes: refs.NewMap()"}},
+	},
+}
+
+// sharingBugs show only in the schedules in which servers read the index for each other.
+var sharingBugs = []bug{
+	{
+		// A request joins a call to a peer that is in flight.
+		"join-call-in-flight", regexp.MustCompile(`stale position`),
+		[]edit{
+			joinInFlightIf("hops == maxHops && r.sent[len(r.sent)-1].shared"),
+			{"log/confirm/confirm.go", "type Read struct {\n", "type Read struct {\nshared bool\n"},
+			{"log/confirm/confirm.go", "r.router.choose(read.hops)\n", "r.router.choose(read.hops)\nread.shared = shared\n"},
+		},
+	},
+	{
+		"root-joins-read-in-flight", regexp.MustCompile(`stale position`),
+		[]edit{joinInFlightIf("hops == 0")},
+	},
+	{
+		"leader-joins-call-in-flight", regexp.MustCompile(`stale position`),
+		[]edit{joinInFlightIf("hops == 1")},
+	},
+	{
+		// A peer answers with its head if that was confirmed a moment ago.
+		"peer-answers-from-cache", regexp.MustCompile(`stale position`),
+		[]edit{answeredRead, {"log/confirm/peer.go", "\thead, err := reader.nextWithin(max(call.Hops, 0)).Head(ctx)\n", `
+			read := reader.Answered(reader.follower.Latest())
+			if !read.head.Known() || reader.SinceAnswered() > readGap {
+				read = reader.nextWithin(call.Hops)
+			}
+			head, err := read.Head(ctx)
+		`}},
+	},
+	{
+		// An answer also serves the calls that were sent after its own.
+		"late-answer-serves-later-call", regexp.MustCompile(`stale position`),
+		[]edit{
+			{"log/confirm/confirm.go", "\t\tfirst = 0\n", "first = 0\nif read.shared {\nlast = len(r.sent) - 1\n}\n"},
+			{"log/confirm/confirm.go", "type Read struct {\n", "type Read struct {\nshared bool\n"},
+			{"log/confirm/confirm.go", "r.router.choose(read.hops)\n", "r.router.choose(read.hops)\nread.shared = shared\n"},
+		},
+	},
+}
+
+// sweptBugs show only in the schedules in which packs are swept under slow clones.
+var sweptBugs = []bug{
+	{
+		"swept-block-ends-the-clone", regexp.MustCompile(`cannot be fetched.*has been replaced`),
+		[]edit{{"git/pack/read.go", "\tif !s.movesOn(err) {\n\t\treturn e, err\n", "if true {\nreturn e, err\n"}},
+	},
+	{
+		// An object that was found again is sent as its new pack stores it.
+		"found-again-as-a-delta", regexp.MustCompile(`Git would reject`),
+		[]edit{{"git/pack/read.go", "if form.Depth > 0 {", "if false {"}},
+	},
+	{
+		// The part of a peer's answer that never came is taken for zeros.
+		"half-an-answer-will-do", regexp.MustCompile(`was served as|Git would reject|is stuck|with no fault about|does not verify`),
+		[]edit{{"blocks/peers.go", "return err == nil && c.Piece.Check(dst) == nil", "return (err != nil && !c.File.IsZero() && dst[0] != 0) || c.Piece.Check(dst) == nil"}},
 	},
 }

@@ -48,6 +48,8 @@ type attempt struct {
 	leansOn git.ID
 
 	acceptedAt, refusedAt wal.Position
+	// record is the key of the one in which it was accepted.
+	record string
 	// denied says that the client was told that the push will never apply.
 	denied bool
 	// ended says that the client has had its answer, or none, when the log was at endedAt.
@@ -147,6 +149,9 @@ func (c *client) invent() *attempt {
 	size := 64 + d.IntN(400)
 	if d.percent(c.largePercent) {
 		size = pick(d, 140<<10, 270<<10)
+		if c.sweeps() && d.percent(15) {
+			size = streamedBytes
+		}
 	}
 	var target git.ID
 	switch kind := d.IntN(10); {
@@ -209,6 +214,9 @@ func (c *client) push(s *server, a *attempt) error {
 		c.count("acknowledged push", 1)
 		if position != a.acceptedAt {
 			c.violation("push %s was acknowledged at %d, but the log has it at %d", a.name, position, a.acceptedAt)
+		}
+		if !r.written[a.record] {
+			c.violation("push %s was acknowledged before its record was written", a.name)
 		}
 		if !wasRetained {
 			c.count("revival", 1)

@@ -2,11 +2,14 @@
 //
 // A schedule is a few servers, made of the real commit, replica, push and
 // maintain packages, on a fake clock (testing/synctest), store (store_test.go)
-// and network (network_test.go). Clients push and read (client_test.go) and an
-// operator collects during a storm: a time of faults (faults_test.go). Then the faults
+// and network (network_test.go). Clients push and read (client_test.go), and an operator collects
+// during a storm: a time of faults (faults_test.go). Then the faults
 // stop, and everything must work again and leave nothing behind
 // (schedule_test.go). Some schedules add an administrator who uses the name again
-// (late_test.go), and a restore of the bucket (restore_test.go).
+// (late_test.go), one who restores exports and undeletes (recover_test.go), a client
+// that publishes derived files (derive_test.go), clones whose packs are swept under them (swept_test.go),
+// agents who land changes (land_test.go), repacks that run out of budget (starved_test.go), or an older
+// bucket that is put back by hand (restore_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it
 // lands. So it knows the one true order, and can check each answer against it
@@ -23,6 +26,12 @@
 // Go leaves a few orders to chance, such as that of two timers that are due in
 // the same instant. So most runs of a seed are the same to the nanosecond, but
 // not all; TestSeedsRepeat measures it. A failure always leaves its whole story.
+//
+// A fleet (fleet_test.go) is up to 400 of the same servers in good health, in three zones,
+// on a network and a store that take time for their bytes. It measures what they use and
+// how long clients wait, through repacks, a collection and cold restarts.
+//
+//	go test ./lab/sim -run Fleet -v
 //
 // To show that the checks can fail, planted_test.go compiles known bugs into
 // the servers and requires each to be caught.

@@ -156,6 +156,9 @@ func flood(s *server, roll dice, _ time.Duration) {
 		return s.referee.watch(call, apply)
 	})
 	head := must(commit.ReadHead(ctx, store, repo, commit.Head{}))
+	if carried, ok := head.Index.Carried(); ok { // As any committer must, before it swaps.
+		must(bucket.Write(ctx, store, carried.Link(repo).Key, carried.Carried))
+	}
 	noop := must(wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: head.Index.Position}, Revoke: &wal.Revoke{}}))
 	record, data := wal.NewRecord(head.Index.Generation, slices.Repeat([]wal.Proposal{noop}, pick(roll, 1, 1, 2)*int(wal.Window)-roll.IntN(4)))
 	must(bucket.Write(ctx, store, record.Link(repo).Key, data))

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -52,14 +53,18 @@ func (c *client) forkAround(ctx context.Context) (forks []*fork) {
 // fork makes f from parent, or if that is nil from the busy repository.
 func (c *client) fork(s *server, parent, f *fork) {
 	r, before := c.referee, c.referee.present().state
-	request := maintain.ForkRequest{Parent: repo, Born: before.Born, Child: f.repo}
+	from, born := repo, before.Born
 	if parent != nil {
-		request.Parent, request.Born = parent.repo, parent.born
+		from, born = parent.repo, parent.born
 	}
-	c.logf("%s forks %s as %s on %s", c.name, request.Parent, f.repo, s.Name)
+	c.logf("%s forks %s as %s on %s", c.name, from, f.repo, s.Name)
 	var result maintain.Forked
 	err := c.request(s, func(ctx context.Context, _ *replica.Replica) (err error) {
-		result, err = s.upkeep.Fork(ctx, request)
+		original, copied := access.Own(s.replicas, from, ""), access.Own(s.replicas, f.repo, "")
+		defer original.Close()
+		defer copied.Close()
+		original.Bind(born)
+		result, err = s.upkeep.Fork(ctx, original, copied)
 		return err
 	})
 	if err != nil || result.Verdict.Code != wal.Accepted {

@@ -131,7 +131,16 @@ func (r *referee) checkDefaultBranchLocked(before wal.Facts, e *wal.Entry) {
 	if now.Born != before.Born {
 		before.DefaultBranch = ""
 	}
+	if e.Fork != nil && now.Born == now.Position {
+		before.DefaultBranch = r.deletedRepos[e.Fork.Ancestors[0].Through].defaultBranch
+	}
 	mayChoose := before.DefaultBranch == "" && e.Push != nil && e.Push.Rights >= wal.MayChooseDefault
+	// Until there is a default branch clones are given main, so to write that is to choose it.
+	_, hasMain, _ := now.Refs.Get(git.DefaultBranch)
+	if hasMain && now.DefaultBranch == "" {
+		r.w.violation("clones are given main at %d, but another can still become the default branch", now.Position)
+	}
+	mayChoose = mayChoose || (before.DefaultBranch == "" && hasMain && now.DefaultBranch == git.DefaultBranch)
 	if now.DefaultBranch != before.DefaultBranch && !mayChoose && !renames(e.Push, before.DefaultBranch, now.DefaultBranch) {
 		r.w.violation("the default branch went from %q to %q at %d", before.DefaultBranch, now.DefaultBranch, now.Position)
 	}

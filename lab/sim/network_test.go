@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 )
 
@@ -17,6 +18,10 @@ const (
 	maxMessages = 100_000
 	// suspicionTime stands for the probes that bring a suspected peer back.
 	suspicionTime = 2 * time.Second
+	// A server gives up on all its peers once isolationFailures have been silent, with no answer
+	// in between. Clusters of up to fewServers get by without that rule of the real roster.
+	isolationFailures = 3
+	fewServers        = 5
 )
 
 type handler = func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error
@@ -26,13 +31,15 @@ type peers struct {
 	s        *server
 	handlers map[string]handler
 	warm     atomic.Bool
+	// silent has the peers that were suspected since the last answer. It belongs to the world's lock.
+	silent map[cluster.Member]bool
 }
 
 // pingCall seeds the dice of each ping, so another name would change every schedule.
 const pingCall = "commit-ping"
 
 func newPeers(s *server) *peers {
-	p := &peers{s: s, handlers: map[string]handler{}}
+	p := &peers{s: s, handlers: map[string]handler{}, silent: map[cluster.Member]bool{}}
 	p.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
 	return p
 }
@@ -77,6 +84,15 @@ func (p *peers) SetWarm(name string, warm bool) {
 
 func (p *peers) Suspect(m cluster.Member) {
 	p.s.inject(lastingFault{suspects, p.s.Name, m.Name}, suspicionTime)
+	p.s.mu.Lock()
+	p.silent[m] = true
+	isolated := p.s.servers > fewServers && len(p.silent) >= isolationFailures
+	p.s.mu.Unlock()
+	for _, other := range p.s.machines {
+		if isolated && other != p.s.machine {
+			p.s.inject(lastingFault{suspects, p.s.Name, other.Name}, suspicionTime)
+		}
+	}
 }
 
 // Hint is gossip, which in a storm is lost, late or false.
@@ -176,6 +192,12 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 	if w.name == "chunk" && w.from.stormy.Load() && w.d.percent(5) {
 		data = bytes.Clone(data)
 		data[w.d.IntN(len(data))]++
+	}
+	w.to.mu.Lock()
+	clear(w.to.peers.silent)
+	w.to.mu.Unlock()
+	if w.name == "chunk" && w.from.sweeps() && w.from.stormy.Load() && len(data) >= bucket.BlockBytes && w.d.percent(20) {
+		return w.writeHalf(data)
 	}
 	return w.pipe.Write(data)
 }

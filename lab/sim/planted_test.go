@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/gotool"
 )
 
 var overlays = flag.String("overlays", "", "keep each planted bug in this folder, for go build -overlay BUG.json")
@@ -17,32 +16,31 @@ var overlays = flag.String("overlays", "", "keep each planted bug in this folder
 // maxSeedsToCatch is how many schedules a planted bug may survive.
 const maxSeedsToCatch = 1500
 
-// plant writes the files that a bug changes into dir, and returns the overlay
-// that puts them in the place of the real ones. The tree is not touched.
-func (b bug) plant(t *testing.T, dir string) (overlay string) {
-	replace := map[string]string{}
-	for _, e := range b.edits {
-		original := must(filepath.Abs(filepath.Join("../../internal", e.file)))
-		source, edited := replace[original]
-		if !edited {
-			source = original
+// allBugs yields each bug, and the first seed of the schedules in which it shows.
+func allBugs(yield func(bug, int) bool) {
+	for firstSeed, list := range map[int][]bug{
+		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
+		firstLandingSeed: landingBugs,
+	} {
+		for _, b := range list {
+			if !yield(b, firstSeed) {
+				return
+			}
 		}
-		text := string(must(os.ReadFile(source)))
-		if n := strings.Count(text, e.old); n != 1 {
-			t.Fatalf("%s has changed, so the bug must be planted anew: it has %d of\n%s", e.file, n, e.old)
-		}
-		replace[original] = filepath.Join(dir, b.name+"-"+strings.ReplaceAll(e.file, "/", "-"))
-		write(t, replace[original], []byte(strings.Replace(text, e.old, e.new, 1)))
 	}
-	overlay = filepath.Join(dir, b.name+".json")
-	write(t, overlay, must(json.Marshal(map[string]any{"Replace": replace})))
-	return overlay
 }
 
-func write(t *testing.T, path string, data []byte) {
-	if err := os.WriteFile(path, data, 0o644); err != nil {
+// plant writes the edited files into dir, and returns the overlay with which Go builds them.
+func (b bug) plant(t *testing.T, dir string) string {
+	var edits []gotool.Edit
+	for _, e := range b.edits {
+		edits = append(edits, gotool.Edit{File: "internal/" + e.file, Old: e.old, New: e.new})
+	}
+	overlay, err := gotool.Overlay(dir, b.name, edits...)
+	if err != nil {
 		t.Fatal(err)
 	}
+	return overlay
 }
 
 // TestBugsCanBePlanted is quick, and fails when the code under a bug changes.
@@ -51,7 +49,7 @@ func TestBugsCanBePlanted(t *testing.T) {
 	if *overlays != "" {
 		dir = must(filepath.Abs(*overlays))
 	}
-	for _, b := range slices.Concat(bugs, operatorBugs) {
+	for b := range allBugs {
 		t.Run(b.name, func(t *testing.T) { b.plant(t, dir) })
 	}
 }
@@ -60,11 +58,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*thorough {
 		t.Skip("it builds the servers once for each bug; ask for it with -thorough")
 	}
-	for i, b := range slices.Concat(bugs, operatorBugs) {
-		firstSeed := *first
-		if i >= len(bugs) {
-			firstSeed += firstOperatorSeed
-		}
+	for b, firstSeed := range allBugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -73,7 +67,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			b.hunt(t, binary, firstSeed)
+			b.hunt(t, binary, firstSeed+*first)
 		})
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -119,10 +118,7 @@ func plain(facts []byte) string { return strings.ReplaceAll(string(facts), "[]",
 // fetch reads all that a listing reaches, and looks for a refused commit.
 func (c *client) fetch(ctx context.Context, snap *replica.Snapshot, listed *moment) error {
 	r, objects := c.referee, snap.Objects(ctx)
-	if snap.Complete() {
-		// The server's cache of bodies must not hide a base that has gone.
-		objects = pack.NewSet(nil, objects.Files()...)
-	}
+	objects = objects.Through(nil) // The server's cache of bodies must not hide a base that has gone.
 	r.mu.Lock()
 	rejected := r.rejected[max(0, len(r.rejected)-4):]
 	r.mu.Unlock()
@@ -132,12 +128,7 @@ func (c *client) fetch(ctx context.Context, snap *replica.Snapshot, listed *mome
 		}
 	}
 	c.dawdle() // A slow clone holds its snapshot through repacks.
-	err := c.newClone(objects).readAll(listed.refs)
-	if now := r.present().state; errors.Is(err, pack.ErrMissing) && now.Life == wal.Alive &&
-		now.Born == listed.state.Born && listed.state.Position >= now.Expired {
-		c.violation("position %d cannot be fetched at %d: %v", listed.state.Position, snap.Position, err)
-	}
-	return err
+	return c.checkWhole(c.newClone(objects).readAll(listed.refs), snap, listed)
 }
 
 func refsOf(snap *replica.Snapshot) (map[string]git.ID, error) {

@@ -27,8 +27,11 @@ type referee struct {
 	moments map[wal.Position]*moment
 	// stored is the keys in the bucket, and named those that a cold start needs.
 	stored, named map[string]bool
-	manifest      *wal.Manifest
-	logged        map[wal.EntryID]bool
+	// written is the keys that have ever been stored, and judging that of the record whose entries are being applied.
+	written  map[string]bool
+	judging  string
+	manifest *wal.Manifest
+	logged   map[wal.EntryID]bool
 	// attempts holds every push, by the name that it carries as its option.
 	attempts map[string]*attempt
 	// accepted and rejected hold the commits that pushes have brought.
@@ -37,6 +40,7 @@ type referee struct {
 	// drafted is the position from which each of an administrator's entries was made.
 	drafted map[string]wal.Position
 	undeleter
+	recoveries
 }
 
 // heldUntil is the last position at which a ref pointed at a commit.
@@ -63,8 +67,11 @@ func newReferee(w *world) *referee {
 	empty := &moment{state: wal.NewState(repo), refs: map[string]git.ID{}, changes: map[string]refChange{}}
 	return &referee{
 		w: w, index: new(wal.Index), now: empty, moments: map[wal.Position]*moment{0: empty},
-		stored: map[string]bool{}, manifest: new(wal.Manifest), logged: map[wal.EntryID]bool{},
+		stored: map[string]bool{}, written: map[string]bool{}, manifest: new(wal.Manifest), logged: map[wal.EntryID]bool{},
 		attempts: map[string]*attempt{}, heldUntil: heldUntil{}, drafted: map[string]wal.Position{},
+		recoveries: recoveries{
+			restores: map[string]*restoreAttempt{}, deletedRepos: map[wal.Position]*deletedRepo{}, restoreTables: map[wal.Position][]bucket.Link{},
+		},
 		undeleter: undeleter{deleted: map[string][]byte{}},
 	}
 }
@@ -94,6 +101,7 @@ func (r *referee) watch(call buckettest.Call, apply func() error) error {
 	switch call.Op {
 	case buckettest.Put:
 		r.stored[call.Key] = true
+		r.written[call.Key] = true
 	case buckettest.Delete:
 		if r.named[call.Key] {
 			r.w.violation("%s was deleted while the log names it", call.Key)
@@ -120,8 +128,15 @@ func (r *referee) swappedLocked() {
 	ctx := context.Background()
 	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
 	index := must(wal.DecodeIndex(data))
-	if len(data) >= wal.MaxIndexBytes || index.Swaps != r.index.Swaps+1 {
+	carried, _ := index.Carried()
+	if len(data)-len(carried.Carried) >= wal.MaxIndexBytes || len(data) >= 64<<10 || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
+	}
+	if index.Checkpoint.Position > index.Stored() {
+		r.w.violation("the checkpoint at %d passes a carried record", index.Checkpoint.Position)
+	}
+	if last, ok := r.index.Carried(); ok {
+		must(r.fetch(ctx, last.Link(repo))) // The index has let go of its bytes, so the bucket must have the same.
 	}
 	records, _, err := index.RecordsAfter(ctx, r.index.Fingerprint(), r.fetch)
 	if err != nil {
@@ -135,8 +150,11 @@ func (r *referee) swappedLocked() {
 		r.moments[index.Position] = r.now
 	}
 	for _, record := range records {
-		r.w.count("skipped push", len(record.Skipped))
-		for _, e := range must(record.Decode(repo, must(r.fetch(ctx, record.Link(repo))))) {
+		if record.Carried != nil && !r.stored[record.Link(repo).Key] {
+			r.w.count("swap before its record", 1)
+		}
+		r.judging = record.Link(repo).Key
+		for _, e := range must(record.Read(ctx, repo, r.fetch)) {
 			r.judgeLocked(e)
 		}
 		r.now.state.EndRecord(record)
@@ -171,10 +189,12 @@ func (r *referee) checkNamesLocked(ctx context.Context) {
 	for _, p := range r.now.state.Packs {
 		links = append(links, p.Link)
 	}
+	links = append(links, r.recoveryLinksLocked()...)
+	links = append(links, r.derivedLinksLocked()...)
 	r.named = make(map[string]bool, len(links))
 	for _, link := range links {
 		r.named[link.Key] = true
-		if !link.IsZero() && !r.stored[link.Key] {
+		if !link.IsZero() && !r.stored[link.Key] && !r.index.Carries(repo, link.Key) {
 			r.w.violation("the log names what the bucket lacks: %s", link.Key)
 		}
 	}
@@ -185,6 +205,9 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 	s := r.now.state
 	wasCondemned, to := s.Condemned()
 	before := s.Facts
+	if e.Restore != nil {
+		r.lendTablesLocked(e.Restore)
+	}
 	verdict := must(s.Apply(e))
 	if verdict.Position != s.Position {
 		if e.Revoke == nil {
@@ -204,6 +227,9 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 		r.judgePushLocked(e, verdict)
 	case verdict.Code == wal.Accepted:
 		r.judgeExpiryLocked(e)
+	}
+	if verdict.Code == wal.Accepted {
+		r.judgeRecoveryLocked(e)
 	}
 	switch from, end := s.Condemned(); {
 	case verdict.Code != wal.Accepted:
@@ -247,6 +273,7 @@ func (r *referee) judgePushLocked(e *wal.Entry, verdict wal.Verdict) {
 		}
 		r.checkNotLateLocked(a)
 		a.acceptedAt = verdict.Position
+		a.record = r.judging
 		r.updateLocked(a)
 	}
 }
@@ -306,6 +333,12 @@ func describe(e *wal.Entry) string {
 		return "close"
 	case e.Delete != nil:
 		return "delete"
+	case e.Restore != nil:
+		return "restore"
+	case e.Fork != nil:
+		return "undelete"
+	case e.Derive != nil:
+		return "derive"
 	case e.Purge != nil:
 		return "purge"
 	}

@@ -13,11 +13,12 @@ import (
 
 // A backup is the bucket at one instant, and what the referee knew then.
 type backup struct {
-	objects   map[string][]byte
-	index     *wal.Index
-	manifest  *wal.Manifest
-	now       *moment
-	heldUntil heldUntil
+	objects    map[string][]byte
+	index      *wal.Index
+	manifest   *wal.Manifest
+	now        *moment
+	heldUntil  heldUntil
+	recoveries recoveries
 }
 
 func (r *referee) backUp() *backup {
@@ -25,6 +26,7 @@ func (r *referee) backUp() *backup {
 	defer r.mu.Unlock()
 	ctx := context.Background()
 	b := &backup{objects: map[string][]byte{}, index: r.index, manifest: r.manifest, now: r.now, heldUntil: maps.Clone(r.heldUntil)}
+	b.recoveries = r.clone()
 	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
 			b.objects[o.Key], _, _ = r.w.bucket.Get(ctx, o.Key, bucket.Absent)
@@ -58,6 +60,7 @@ func (r *referee) restore(b *backup) {
 		// Its entry may be in a marker, and may have another verdict in this log.
 		a.acceptedAt, a.refusedAt, a.denied, a.beforeRestore = 0, 0, false, true
 	}
+	r.recoveries = b.recoveries
 	clear(r.drafted)
 	r.checkNamesLocked(ctx)
 }
@@ -65,7 +68,7 @@ func (r *referee) restore(b *backup) {
 // An undeleter plays the operator's part in a restore that overlaps a collection. No
 // server can call back a deletion that is on its way, or tell that a file which it
 // has just written was swept by a log that is now abandoned. So the operator puts
-// back what the abandoned log deletes, as docs/operations.md says to.
+// back what the abandoned log deletes. docs/backup.md lists that limit.
 type undeleter struct {
 	deleted map[string][]byte
 	// undeletable is what was garbage at the restore. Its deletion is undone for a while.

@@ -25,6 +25,9 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
+	if w.lands() {
+		w.landings = w.newClient("founder").beginLandings()
+	}
 	if w.restores {
 		backup := w.backUpDuringStorm()
 		w.weatherStorm()
@@ -38,6 +41,9 @@ func (w *world) run() {
 	if w.expiry > 0 {
 		// Else the last collections would make new garbage.
 		c.promptly(calmTime, "an end to expiry", func() error { return c.change(c.anyServer(c.d), configure(0)) })
+	}
+	if w.lands() {
+		c.checkLandings(w.landings)
 	}
 	if w.peerless {
 		c.raceBusyCommitter()
@@ -63,12 +69,24 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := range 2 {
 		actors.Go(func() { w.newClient(fmt.Sprint("operator", i)).collect(ctx) })
 	}
+	for i := 0; w.sweeps() && i < 4; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneSlowly(ctx) })
+	}
+	for i := 0; w.lands() && i < landers; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
+	}
+	if w.derives() {
+		actors.Go(func() { w.newClient("deriver").deriveAround(ctx) })
+	}
 	if w.expiry > 0 {
 		actors.Go(func() { w.newClient("administrator").administer(ctx) })
 		actors.Go(func() { w.newClient("waverer").waver(ctx) })
 	}
 	if w.forks {
 		actors.Go(func() { forks = w.newClient("forker").forkAround(ctx) })
+	}
+	if w.recovers {
+		actors.Go(func() { forks = w.newClient("recoverer").recoverAround(ctx) })
 	}
 	<-ctx.Done()
 	w.stormy.Store(false)

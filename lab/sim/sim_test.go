@@ -52,8 +52,8 @@ const (
 )
 
 var mustHappen = []string{
-	"adoption", "checkpoint", "deleted repository", "drop", "entry logged twice or void", "failover", "fork",
-	"409", "late landing", "lost reply", "peerless race", "repair", "rescue", "restore", "revival", "skipped push",
+	"adoption", "hedge", "checkpoint", "deleted repository", "drop", "entry logged twice or void", "failover", "fork",
+	"409", "late landing", "lost reply", "peerless race", "repair", "rescue", "restore", "revival", "swap before its record",
 	"spill", "unknown outcome",
 	"verdict: " + wal.Stale.String(), "verdict: " + wal.Void.String(),
 }
@@ -162,11 +162,62 @@ func TestSchedulesWithLargeBlobs(t *testing.T) {
 	}
 }
 
+func TestSchedulesWithSweptPacks(t *testing.T) {
+	const leastSeeds = 8
+	tally := runSchedules(t, firstSweptSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
+	for _, event := range []string{"slow clone", "outlasted sweep", "half an answer with blocks"} {
+		if !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
 func TestSchedulesWithOperators(t *testing.T) {
 	count := seedCount() / operatorEvery
 	tally := runSchedules(t, firstOperatorSeed+*first, count)
 	for _, event := range []string{"restored bucket", "expired branch", "entry for an earlier repository", "undone repeat"} {
 		if count >= thoroughSeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
+func TestSchedulesWithRecoveries(t *testing.T) {
+	count := seedCount() / operatorEvery
+	tally := runSchedules(t, firstRecoverySeed+*first, count)
+	for _, event := range []string{"restored export", "undeleted repository", "forgotten deletion"} {
+		if count >= thoroughSeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
+func TestSchedulesWithSharedReads(t *testing.T) {
+	tally := runSchedules(t, firstSharingSeed+*first, max(minLargeBlobSeeds, seedCount()/operatorEvery))
+	for _, event := range []string{"read of the index: peer", "read of the index: unanswered"} {
+		if !t.Failed() && tally[event] == 0 {
+			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
+		}
+	}
+}
+
+func TestSchedulesWithDerivedFiles(t *testing.T) {
+	tally := runSchedules(t, firstDerivedSeed+*first, max(minLargeBlobSeeds, seedCount()/operatorEvery))
+	if !t.Failed() && tally["derived file: "+wal.Accepted.String()] == 0 {
+		t.Error("no schedule has published a derived file, so the simulation no longer tests that")
+	}
+}
+
+func TestSchedulesWithDerivedFilesAmongOtherThings(t *testing.T) {
+	const leastSeeds = 12 // One of each kind and size.
+	count := max(leastSeeds, seedCount()/operatorEvery)
+	tally := runSchedules(t, firstMixedSeed+*first, count)
+	events := []string{"derived file: " + wal.Accepted.String(), "restored bucket", "read of the index: peer"}
+	if count >= thoroughSeeds/operatorEvery {
+		events = append(events, "restored export", "undeleted repository")
+	}
+	for _, event := range events {
+		if !t.Failed() && tally[event] == 0 {
 			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
 		}
 	}

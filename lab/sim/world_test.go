@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -38,13 +39,15 @@ type plan struct {
 	// peerless ends the schedule with a race against a busy committer.
 	peerless bool
 	forks    bool
-	// fullReplicas is zero for the default.
-	fullReplicas int
 	// expiry, unless zero, brings an administrator who sets it, and clients who repeat
 	// what has no known outcome.
 	expiry time.Duration
 	// restores has a second storm follow a restore of the bucket.
 	restores bool
+	// recovers brings an administrator who restores exports, and undeletes.
+	recovers bool
+	// directReads is zero for the default.
+	directReads int
 }
 
 // From firstLargeBlobSeed on, many pushes are large, and one replica downloads them.
@@ -53,6 +56,22 @@ const firstLargeBlobSeed = 1 << 30
 // From firstOperatorSeed on, names are used again, branches expire, and every other
 // bucket is restored.
 const firstOperatorSeed = 1 << 29
+
+// From firstRecoverySeed on, exports are restored and repositories undeleted.
+const firstRecoverySeed = 1 << 28
+
+// From firstSharingSeed on, servers have little or no share of the reads of the index, and
+// ask their peers. One cluster in four is so large that a call passes through two.
+const firstSharingSeed = 1 << 27
+
+// From firstDerivedSeed on, a client publishes derived files.
+const firstDerivedSeed = 1 << 26
+
+// From firstMixedSeed on, it does so among operators, recoveries and shared reads, by turns.
+const firstMixedSeed = 1 << 25
+
+// derives is not part of the plan, whose text is in the story of every seed.
+func (w *world) derives() bool { return w.seed >= firstMixedSeed && w.seed < firstSharingSeed }
 
 func newPlan(d dice) plan {
 	writeTime := time.Duration(pick(d, 5, 30, 30, 65)) * time.Millisecond
@@ -81,6 +100,8 @@ type world struct {
 	referee *referee
 	// machines is in order of rank.
 	machines []*machine
+	// landings is nil unless the schedule has them.
+	landings *landings
 	// era is part of each client's name, since a second storm has new ones.
 	era string
 	// stormy says that faults may be about, so that requests may fail.
@@ -103,12 +124,31 @@ func newWorld(t *testing.T, seed uint64) *world {
 		faultsUntil: map[lastingFault]time.Duration{}, tally: map[string]int{},
 	}
 	w.plan = newPlan(w.dice("plan"))
+	kind := seed
+	if seed >= firstMixedSeed && seed < firstDerivedSeed {
+		kind = [...]uint64{firstOperatorSeed, firstRecoverySeed, firstSharingSeed}[seed%3]
+	}
 	switch {
-	case seed >= firstLargeBlobSeed:
-		w.largePercent, w.fullReplicas = 15, 1
-	case seed >= firstOperatorSeed:
+	case w.sweeps():
+		w.servers = max(w.servers, 4) // With fewer, no block has an owner.
+		w.clients = 3
+		w.largePercent = 50
+		w.storm = 20 * time.Second
+		w.gcGap = 2 * time.Second
+	case w.starves():
+		w.gcGap = min(w.gcGap, 4*time.Second)
+	case kind >= firstLargeBlobSeed:
+		w.largePercent = 15
+	case kind >= firstOperatorSeed:
 		w.expiry = time.Duration(pick(w.dice("expiry"), 3, 10)) * time.Second
 		w.restores, w.forks = seed%2 == 1, false
+	case kind >= firstRecoverySeed:
+		w.recovers, w.forks = true, false
+	case kind >= firstSharingSeed:
+		w.directReads = pick(w.dice("direct reads"), 1, 1, 20)
+		if seed%4 == 0 {
+			w.servers, w.clients, w.storm, w.floods = 30, 12, 20*time.Second, false
+		}
 	}
 	w.referee = newReferee(w)
 	w.logf("%+v", w.plan)
@@ -165,10 +205,12 @@ type server struct {
 	alive context.Context
 	kill  context.CancelFunc
 
+	store    *buckettest.Memory
 	peers    *peers
 	cache    *cache.Cache
 	replicas *replica.Set
 	upkeep   *maintain.Service
+	lander   *land.Lander
 	metrics  *prometheus.Registry
 
 	staggered  atomic.Int64
@@ -179,18 +221,19 @@ func (w *world) boot(m *machine) {
 	s := &server{world: w, machine: m, metrics: prometheus.NewRegistry()}
 	s.alive, s.kill = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
-	store := w.bucket.Client()
-	store.Intercept(s.callStore)
+	s.store = w.bucket.Client()
+	s.store.Intercept(s.callStore)
 	log := slog.New(slog.NewTextHandler(s, nil))
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.replicas = replica.New(replica.Config{
-		Bucket: store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter, FullReplicas: w.fullReplicas,
-		Log: log, Metrics: s.metrics,
+		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
+		DirectReads: w.directReads, Log: log, Metrics: s.metrics,
 		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
-		OnCommit: func(r wal.Repo, head commit.Head, n int64) { s.upkeep.OnCommit(r, head, n) },
+		OnCommit: func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})
-	s.upkeep = maintain.New(maintain.Config{Bucket: store, Replicas: s.replicas, Retain: w.retain, Log: log})
+	s.upkeep = maintain.New(maintain.Config{Bucket: s.store, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, Log: log})
+	s.lander = s.newLander(log)
 	m.server.Store(s)
 }
 
@@ -203,14 +246,22 @@ func (s *server) stagger() { time.Sleep(time.Duration(1 + s.staggered.Add(1)%100
 func (s *server) crash() {
 	s.kill()
 	s.cache.Close()
+	s.lander.Close()
 	s.upkeep.Close()
 	s.replicas.Close()
 	for event, metric := range map[string]string{
-		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total",
+		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total", "hedge": "kedge_storage_hedges_total",
 		"restore": "kedge_replica_restores_total", "repair": "kedge_replica_repairs_total",
-		"byte of a range read": "kedge_replica_range_read_bytes_total",
+		"byte of a range read": "kedge_replica_range_read_bytes_total", "outlasted sweep": "kedge_replica_outlasted_sweeps_total",
 	} {
 		s.count(event, s.metric(metric))
+	}
+	for _, family := range must(s.metrics.Gather()) {
+		for _, m := range family.GetMetric() {
+			if family.GetName() == "kedge_index_reads_total" {
+				s.count("read of the index: "+m.GetLabel()[0].GetValue(), int(m.GetCounter().GetValue()))
+			}
+		}
 	}
 }
 
@@ -219,6 +270,9 @@ func (s *server) Write(line []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, text, _ := strings.Cut(string(line), " ")
+	if _, task, found := strings.Cut(text, " task="); found && strings.Contains(text, "too costly") {
+		s.tally["copy in a "+strings.Fields(task)[0]]++
+	}
 	return fmt.Fprintf(&s.story, "%13.9f %s %s", s.now().Seconds(), s.Name, text)
 }
 

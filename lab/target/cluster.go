@@ -12,6 +12,7 @@ import (
 	"os"
 	"time"
 
+	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/lab/client"
 )
@@ -19,19 +20,22 @@ import (
 // A Cluster is the content of a cluster.json. Only the servers' URLs are needed.
 type Cluster struct {
 	Token   string    `json:"token"`
+	Secret  string    `json:"secret,omitempty"`
 	Bucket  string    `json:"bucket"`
 	Store   Process   `json:"store"`
 	Servers []Process `json:"servers"`
 
 	trust    client.Trust
-	web      *http.Client // nil for the default
-	children []*child     // the servers, if Field.Start started them
+	web      *http.Client        // nil for the default
+	children []*child.Supervisor // the servers, if Field.Start started them
 }
 
 // A Process is a server or the store. PID is zero if it is not known.
 type Process struct {
 	URL string `json:"url"`
 	PID int    `json:"pid"`
+	// Cache is a server's folder, if it is known.
+	Cache string `json:"cache,omitempty"`
 }
 
 // ReadCluster reads a cluster.json.
@@ -91,8 +95,8 @@ func (c *Cluster) WithoutLatency(ctx context.Context, do func() error) error {
 	return errors.Join(do(), store.SetLatency(context.WithoutCancel(ctx), latency))
 }
 
-// Floor returns the least time that a loop can take on the cluster's store: a
-// read for the listing, two writes, and two reads for the fetch. It is zero if
+// Floor returns the time by which loops are judged on the cluster's store: a
+// read for the listing, two writes in a row, and two reads for the fetch. It is zero if
 // the store is not a stand-in.
 func (c *Cluster) Floor(ctx context.Context) time.Duration {
 	latency, err := control.New(c.Store.URL).Latency(ctx)

@@ -107,7 +107,7 @@ func (m *Meter) readEach(ctx context.Context) []report.Usage {
 
 // Scrape returns a server's samples, by name and labels.
 func (c *Cluster) Scrape(ctx context.Context, server int) (map[string]float64, error) {
-	resp, err := c.request(ctx, http.MethodGet, c.Servers[server].URL+"/metrics")
+	resp, err := c.request(ctx, http.MethodGet, c.Servers[server].URL+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,23 @@ var drills = []drill{
 		needs: []string{"read-edit", "unknown-query", "default-branch", "keyed-refusal-again", "deepen", "later-lfs", "ask-for-garbage", "revoke-own"},
 	},
 	{name: "floods", script: (*record.Recorder).Floods, needs: []string{"key-after-flood", "revoke-own"}},
+	{
+		name: "derived-files", script: (*record.Recorder).DerivedFiles, faults: &rig.Schedule{Gap: 2 * time.Second, Pause: 10 * time.Second},
+		needs: append(record.DerivedReads(), "damage-derived"),
+	},
+	{
+		name: "swept-blocks", script: (*record.Recorder).SweptBlocks,
+		needs: []string{
+			"swept-full", "swept-depth-1", "swept-far-fetch", "swept-deepen", "swept-from-detour",
+			"outlasted-sweep", "slow-blocks", "wrong-blocks", "cut-blocks",
+		},
+	},
+	{
+		name: "landings", script: (*record.Recorder).Landings, alone: true, faults: &rig.Schedule{Gap: time.Second, Pause: 10 * time.Second},
+		needs: []string{
+			"land-by-merge", "land-by-rebase", "land-by-squash", "land-by-keyed-rebase", "land-by-commit", "land-by-keyed-commit", "judge-landings",
+		},
+	},
 }
 
 // Drills returns the names that Trial.Drill takes: of the drills that Kedge should pass, and of those that it is known to fail.

@@ -42,10 +42,18 @@ func (t Trial) Mixed(ctx context.Context, schedule rig.Schedule, duration time.D
 		var load sync.WaitGroup
 		load.Go(func() { recorder.Run(ctx) })
 		load.Go(func() { fmt.Fprintln(t.Out, rig.WatchRangeReads(ctx, cluster.URLs())) })
+		var (
+			sharing string
+			shared  bool
+		)
+		load.Go(func() { sharing, shared = rig.WatchSharedReads(ctx, cluster.URLs()) })
 		collections, err := cluster.Torment(ctx, schedule, t.Load.Repos)
 		cancel()
 		load.Wait()
-		fmt.Fprintf(t.Out, "%d requested collections finished\n", collections)
+		fmt.Fprintf(t.Out, "%s\n%d requested collections finished\n", sharing, collections)
+		if t.Cluster.DirectReads != 0 && !shared {
+			return errors.Join(err, errors.New("no server has read an index for another, so the run shows nothing of that"))
+		}
 		return err
 	})
 }

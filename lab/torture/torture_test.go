@@ -22,7 +22,7 @@ func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 // TestDrills runs the drills that are short, and need neither the rules about speed nor many cores.
 func TestDrills(t *testing.T) {
 	kedge := build(t)
-	for _, name := range []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers"} {
+	for _, name := range []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers", "landings"} {
 		t.Run(name, func(t *testing.T) {
 			if name == "damaged-spools" && runtime.GOOS != "linux" {
 				t.Skip("needs /proc")

@@ -1,7 +1,5 @@
-// Package upkeep measures what a repository costs to keep: how long a server with
-// an empty disk takes to rebuild it from the bucket, and how much the bucket holds
-// once its garbage is collected. Each is set against the plainest way of doing the
-// same: a parallel download, and git gc.
+// Package upkeep measures what a repository costs to keep: what a server with an empty
+// disk needs to serve it, and how much the bucket holds once its garbage is collected.
 package upkeep
 
 import (

@@ -27,7 +27,11 @@ func start(t *testing.T) Subject {
 	}
 	t.Cleanup(stop)
 	s := Subject{Subject: bench.Subject{Cluster: cluster, Repository: "lab/upkeep", Dir: t.TempDir()}, Binary: binary}
-	model := gen.New(gen.Spec{Seed: 1, Files: 50, Commits: 20, Refs: 100, BulkBytes: bulkBytes})
+	model, err := gen.Open(t.Context(), gen.Spec{Shape: gen.Real, Seed: 1, Files: 50, Commits: 20, Refs: 100, BulkBytes: bulkBytes}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Model = model
 	if err := model.Load(t.Context(), cluster.Remote(0, s.Repository), func(string) {}); err != nil {
 		t.Fatal(err)
 	}
@@ -45,12 +49,18 @@ func TestEveryMeasureFindsTheSameBytes(t *testing.T) {
 			t.Errorf("%s: %d bytes, not about %d: %v", what, bytes, want, err)
 		}
 	}
-	download, err := s.Download(ctx, t.TempDir())
-	check("download", download.Bytes, bulkBytes, err)
-	rebuild, err := s.Rebuild(ctx, dir)
-	check("rebuild", rebuild.Bytes, bulkBytes, err)
-	rebuild, err = s.Rebuild(ctx, dir)
-	check("rebuild after a kill", rebuild.Bytes, 0, err)
+	for _, want := range []int64{bulkBytes, 0} { // The second server finds the disk as the first left it.
+		loner, err := s.StartLoner(ctx, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		loop, err := loner.Loop(ctx)
+		check("a loop", loop.ReadBytes, 0, err)
+		clone, err := loner.Clone(ctx, 0, 0, true)
+		check("a clone", clone.SentBytes, bulkBytes, err)
+		check("what a loop and a clone read", loop.ReadBytes+clone.ReadBytes, want, err)
+		loner.Stop()
+	}
 	stored, err := s.BucketBytes(ctx)
 	check("bucket", stored, bulkBytes, err)
 	stored, _, err = s.StockBytes(ctx)

@@ -4,10 +4,13 @@ package clock
 import (
 	"context"
 	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 // Sleep reports whether the time passed before ctx ended.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	cost.Of(ctx).Pause()
 	select {
 	case <-time.After(d):
 		return true

@@ -4,7 +4,10 @@ package gotool
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -28,4 +31,34 @@ func run(args ...string) (string, error) {
 		return "", fmt.Errorf("%s: %w\n%s", cmd, err, &stderr)
 	}
 	return strings.TrimSpace(string(out)), nil
+}
+
+// An Edit replaces the only occurrence of a text in a file, whose path is from the [Root].
+type Edit struct{ File, Old, New string }
+
+// Overlay writes edited copies of files into dir, and returns the value for the flag -overlay
+// with which Go builds those instead. Tests plant bugs in this way, to show that they are found.
+func Overlay(dir, name string, edits ...Edit) (string, error) {
+	root, err := Root()
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for _, e := range edits {
+		original := filepath.Join(root, e.File)
+		text, err := os.ReadFile(cmp.Or(replace[original], original))
+		if err != nil {
+			return "", err
+		}
+		if n := bytes.Count(text, []byte(e.Old)); n != 1 {
+			return "", fmt.Errorf("%s has changed, so the bug must be planted anew: it has %d of\n%s", e.File, n, e.Old)
+		}
+		replace[original] = filepath.Join(dir, name+"-"+strings.ReplaceAll(e.File, "/", "-"))
+		if err := os.WriteFile(replace[original], bytes.Replace(text, []byte(e.Old), []byte(e.New), 1), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay := filepath.Join(dir, name+".json")
+	list, _ := json.Marshal(map[string]any{"Replace": replace}) // It is made of strings.
+	return overlay, os.WriteFile(overlay, list, 0o600)
 }

@@ -132,7 +132,7 @@ func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 			return err
 		}
 		if offset < 0 || offset+int64(len(dst)) > o.Size {
-			return fmt.Errorf("%s has %d bytes, not %d at %d", key, o.Size, len(dst), offset)
+			return fmt.Errorf("%w: %s has %d bytes, not %d at %d", bucket.ErrMismatch, key, o.Size, len(dst), offset)
 		}
 		copy(dst, o.data[offset:])
 		return nil

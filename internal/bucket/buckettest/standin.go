@@ -1,7 +1,10 @@
 package buckettest
 
 import (
+	"context"
+	"crypto/rand"
 	"net"
+	"os"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -16,7 +19,35 @@ const Name = "kedge"
 // returns the URL of an empty bucket there, and the store's controls.
 func StartStandin(t testing.TB) (string, *control.Client) {
 	t.Helper()
-	store, err := standin.Open(standin.Config{Dir: t.TempDir()})
+	return StartStandinBefore(t, "")
+}
+
+// Given returns the URL of an empty part of the bucket in KEDGE_TEST_BUCKET, which is
+// emptied again when the test ends. It returns "" if that is not set.
+func Given(t testing.TB) string {
+	t.Helper()
+	url := os.Getenv("KEDGE_TEST_BUCKET")
+	if url == "" {
+		return ""
+	}
+	url += "/" + rand.Text()
+	b := Open(t, url, Name)
+	t.Cleanup(func() {
+		objects, err := bucket.ListAll(context.Background(), b, "")
+		must(t, err)
+		var keys []string
+		for _, o := range objects {
+			keys = append(keys, o.Key)
+		}
+		must(t, b.Delete(context.Background(), keys...))
+	})
+	return url
+}
+
+// StartStandinBefore is StartStandin for one that passes requests on to a real bucket, unless upstream is empty.
+func StartStandinBefore(t testing.TB, upstream string) (string, *control.Client) {
+	t.Helper()
+	store, err := standin.Open(standin.Config{Dir: t.TempDir(), Upstream: upstream})
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

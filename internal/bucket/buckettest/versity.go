@@ -1,20 +1,19 @@
 package buckettest
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
-	"time"
 
+	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/bucket"
 )
-
-const dialInterval = 10 * time.Millisecond
 
 // VersityEnv is the environment that lets a process, whatever its name, into
 // a store started by StartVersity.
@@ -30,6 +29,9 @@ func StartVersity(t testing.TB, clients ...string) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("builds versitygw")
+	}
+	if os.Getenv("KEDGE_TEST_BUCKET") != "" {
+		t.Skip("the environment has another store's credentials")
 	}
 	program, err := buildVersity()
 	must(t, err)
@@ -47,32 +49,22 @@ var buildVersity = sync.OnceValues(func() (string, error) {
 // StartVersityProgram is StartVersity for a given build of versitygw.
 func StartVersityProgram(t testing.TB, program string, clients ...string) string {
 	t.Helper()
-	data, address := t.TempDir(), freeAddress(t)
+	data, address := t.TempDir(), child.FreeAddress()
 	must(t, os.Mkdir(filepath.Join(data, Name), 0o755))
-	cmd := exec.Command(program, "--port", address, "--quiet", "--keep-alive",
-		"--access", Name, "--secret", bucket.PlaceholderSecret, "--iam-dir", writeAccounts(t, clients), "posix", data)
-	cmd.Stderr = t.Output()
-	must(t, cmd.Start())
-	exited := make(chan struct{})
-	go func() {
-		_ = cmd.Wait() // it ends by being killed, or has said why on stderr
-		close(exited)
-	}()
-	t.Cleanup(func() {
-		_ = cmd.Process.Kill() // fails only if it has ended
-		<-exited
-	})
-	for {
-		if conn, err := net.Dial("tcp", address); err == nil {
-			must(t, conn.Close())
-			return "http://" + address + "/" + Name
-		}
-		select {
-		case <-exited:
-			t.Fatal("versitygw ended before it listened")
-		case <-time.After(dialInterval):
-		}
-	}
+	p, err := child.Command{
+		Argv: []string{
+			program, "--port", address, "--quiet", "--keep-alive",
+			"--access", Name, "--secret", bucket.PlaceholderSecret, "--iam-dir", writeAccounts(t, clients), "posix", data,
+		},
+		Log: filepath.Join(t.TempDir(), "versitygw.log"),
+		Ready: func(context.Context) bool {
+			conn, err := net.Dial("tcp", address)
+			return err == nil && conn.Close() == nil
+		},
+	}.Start(t.Context())
+	must(t, err)
+	t.Cleanup(func() { p.Stop(syscall.SIGKILL, 0) })
+	return "http://" + address + "/" + Name
 }
 
 // writeAccounts returns a folder that holds versitygw's list of users.
@@ -87,12 +79,4 @@ func writeAccounts(t testing.TB, clients []string) string {
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "users.json"), data, 0o600))
 	return dir
-}
-
-func freeAddress(t testing.TB) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, listener.Close())
-	return listener.Addr().String()
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
@@ -46,6 +47,7 @@ func (s *Store) controlAPI() http.Handler {
 	route("GET", "faults/{id}", s.getFault)
 	route("DELETE", "faults/{id}", s.deleteFault)
 	route("GET", "stats", func(*http.Request) (any, error) { return s.stats.snapshot(), nil })
+	route("GET", "slow-writes", s.getSlowWrites)
 	route("PUT", "watch", func(r *http.Request) (any, error) { return done{}, s.stats.watch(r.FormValue("prefix")) })
 	route("GET", "usage", func(r *http.Request) (any, error) { return s.disk.usage(r.FormValue("prefix")) })
 	return mux
@@ -74,6 +76,11 @@ func (s *Store) putLimits(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return limits, s.limits.set(limits)
+}
+
+func (s *Store) getSlowWrites(r *http.Request) (any, error) {
+	since, err := strconv.ParseInt(cmp.Or(r.FormValue("since"), "0"), 10, 64)
+	return s.slowWrites.since(time.Unix(since, 0)), err
 }
 
 func (s *Store) postFault(r *http.Request) (any, error) {

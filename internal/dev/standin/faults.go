@@ -44,9 +44,23 @@ func (f *fault) matchesLocked(req *request) bool {
 	return (f.Count == 0 || f.chosen < f.Count) &&
 		(f.Client == "" || f.Client == req.client) &&
 		(len(f.Ops) == 0 || slices.Contains(f.Ops, req.op)) &&
-		(f.Kind != control.Conflict || req.op == control.Swap) &&
+		canStrike(f.Kind, req) &&
 		slices.ContainsFunc(req.paths, func(path string) bool { return strings.Contains(path, f.Key) }) &&
 		(f.Probability == 0 || rand.Float64() < f.Probability)
+}
+
+func canStrike(kind control.Kind, req *request) bool {
+	switch kind {
+	case control.Conflict, control.LoserError:
+		return req.op == control.Swap
+	case control.BareTags:
+		return req.op == control.Swap && strings.HasPrefix(req.header.Get("If-Match"), `"`)
+	case control.Quota:
+		return req.op == control.Swap || req.op == control.Put || req.op == control.Part
+	case control.KeepUpload:
+		return req.op == control.Complete
+	}
+	return true
 }
 
 func (f *fault) statusLocked() control.FaultStatus {

@@ -74,8 +74,12 @@ func (d *disk) completeUpload(req *request) (reply, error) {
 		if m[from] == nil {
 			return errNoSuchUpload
 		}
-		whole, err = assemble(m[from], req.parts)
+		upload := m[from]
+		whole, err = assemble(upload, req.parts)
 		m[from], m[to] = nil, whole
+		if err == nil && req.keepUpload {
+			m[from] = &object{header: whole.header} // Its ETag says which object it became.
+		}
 		return err
 	})
 	if err != nil {
@@ -115,10 +119,13 @@ func assemble(upload *object, chosen []completedPart) (*object, error) {
 }
 
 func (d *disk) abortUpload(req *request) (reply, error) {
-	key := req.uploadKey()
-	return reply{status: http.StatusNoContent}, d.update([]string{key}, func(m objects) error {
+	key, whole := req.uploadKey(), objectSpace+req.path()
+	return reply{status: http.StatusNoContent}, d.update([]string{key, whole}, func(m objects) error {
 		if m[key] == nil {
 			return errNoSuchUpload
+		}
+		if m[whole] != nil && m[whole].ETag == m[key].ETag {
+			m[whole] = nil
 		}
 		m[key] = nil
 		return nil

@@ -30,6 +30,7 @@ var (
 	errTooLarge        = newError(400, "EntityTooLarge", "One request may carry 5 GiB at most.")
 	errPartTooSmall    = newError(400, "EntityTooSmall", "Every part but the last needs 5 MiB.")
 	errInvalidPart     = newError(400, "InvalidPart", "A part is unknown or out of order.")
+	errQuota           = newError(403, "QuotaExceeded", "The bucket is full.")
 	errNoSuchKey       = newError(404, "NoSuchKey", "The key names no object.")
 	errNoSuchUpload    = newError(404, "NoSuchUpload", "The upload is finished or never began.")
 	errConflict        = newError(409, "ConditionalRequestConflict", "Another write was in progress.")

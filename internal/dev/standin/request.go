@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"kedge.dev/kedge/internal/dev/standin/control"
@@ -25,6 +26,7 @@ const (
 // on its connection, so it can take effect after its client has left.
 type request struct {
 	op     control.Op
+	method string
 	client string
 	bucket string
 	// paths holds each "BUCKET/KEY" named, or the prefix of a listing. Only a
@@ -35,6 +37,11 @@ type request struct {
 
 	content *draft          // of a put, swap or part
 	parts   []completedPart // of a complete
+	body    []byte          // in place of those two, for an upstream
+	// keepUpload is set by that fault.
+	keepUpload bool
+	// onDisk is how long the disk has taken over it so far.
+	onDisk time.Duration
 }
 
 func (r *request) path() string { return r.paths[0] }
@@ -44,7 +51,7 @@ func (r *request) keyOf(stored string) string { return stored[len(objectSpace)+l
 
 func parseRequest(r *http.Request) (*request, error) {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	req := &request{client: clientOf(r.Header), bucket: bucket, query: r.URL.Query(), header: r.Header}
+	req := &request{method: r.Method, client: clientOf(r.Header), bucket: bucket, query: r.URL.Query(), header: r.Header}
 	if key == "" {
 		req.op, key = bucketOp(r.Method, req.query), req.query.Get("prefix")
 	} else {

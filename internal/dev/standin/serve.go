@@ -12,9 +12,13 @@ import (
 // serveS3 receives one request, applies limits and faults, executes it and replies.
 func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	pace := s.limits.newPace(r.Context())
+	began, body := time.Now(), &timedReader{Reader: pace(r.Body)}
 	req, err := parseRequest(r)
-	if err == nil {
-		err = s.disk.receive(req, pace(r.Body), r.ContentLength)
+	if err == nil && s.upstream != nil {
+		err = req.receive(body)
+	} else if err == nil {
+		err = s.disk.receive(req, body, r.ContentLength)
+		req.onDisk = time.Since(began) - body.took
 	}
 	if err != nil {
 		errorReply(err).send(w, pace)
@@ -31,7 +35,13 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	}
 	answer, ok := s.performWithFault(s.faults.choose(req), req, w, r)
 	defer answer.spans.close()
-	if !ok {
+	if slices.Contains(control.Writes, req.op) {
+		s.slowWrites.add(control.Write{
+			Began: began, Op: req.op, Key: req.path(), Bytes: max(r.ContentLength, 0),
+			Took: control.Duration(time.Since(began) - body.took), Disk: control.Duration(req.onDisk),
+		})
+	}
+	if !ok || answer.status == errNoAnswer.status {
 		hangUp(w)
 		return
 	}
@@ -46,6 +56,8 @@ var refusals = map[control.Kind]error{
 	control.Error:    errInternal,
 	control.Throttle: errSlowDown,
 	control.Conflict: errConflict,
+	control.Quota:    errQuota,
+	control.BareTags: errPrecondition,
 }
 
 // performWithFault runs req under the fault f, and reports whether to send the reply.
@@ -67,9 +79,19 @@ func (s *Store) performWithFault(f *fault, req *request, w http.ResponseWriter, 
 	}
 
 	s.faults.strike(f, req)
+	if refusal := refusals[f.Kind]; refusal != nil {
+		return errorReply(refusal), sleep(r.Context(), latency)
+	}
 	switch f.Kind {
-	case control.Error, control.Throttle, control.Conflict:
-		return errorReply(refusals[f.Kind]), sleep(r.Context(), latency)
+	case control.LoserError:
+		answer := s.perform(req, latency)
+		if answer.status == http.StatusPreconditionFailed {
+			answer = errorReply(errInternal)
+		}
+		return answer, true
+	case control.KeepUpload:
+		req.keepUpload = true
+		return s.perform(req, latency), true
 	case control.Hang:
 		f.awaitRemoval(r.Context())
 	case control.Slow:
@@ -106,12 +128,21 @@ func (s *Store) drawLatency(op control.Op) time.Duration {
 func (s *Store) perform(req *request, latency time.Duration) reply {
 	due := time.Now().Add(latency)
 	sleep(s.running, rand.N(latency/2+1))
-	answer, err := s.disk.execute(req)
+	began := time.Now()
+	answer, err := s.execute(req)
+	req.onDisk += time.Since(began)
 	if err != nil {
 		answer = errorReply(err)
 	}
 	sleepUntil(s.running, due)
 	return answer
+}
+
+func (s *Store) execute(req *request) (reply, error) {
+	if s.upstream != nil {
+		return s.upstream.execute(s.running, req)
+	}
+	return s.disk.execute(req)
 }
 
 func (d *disk) execute(req *request) (reply, error) {

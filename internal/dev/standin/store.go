@@ -8,7 +8,8 @@
 // limits.go, faults.go), executed (read.go, write.go, list.go, multipart.go) and
 // answered (reply.go). Small objects live in a Pebble database (disk.go,
 // update.go), so that millions cost no inodes and concurrent writes share an
-// fsync. Large ones are files that the database names (files.go).
+// fsync. Large ones are files that the database names (files.go). Or they are all in a
+// real bucket, to which requests are passed on (upstream.go).
 package standin
 
 import (
@@ -33,23 +34,27 @@ const (
 	idleTimeout = 20 * time.Second
 )
 
-// Config is what a store starts with. The control API can change all but Dir.
+// Config is what a store starts with. The control API can change all but Dir and Upstream.
 type Config struct {
-	Dir     string
-	Latency control.Latency
-	Limits  control.Limits
-	Faults  []control.Fault
+	Dir string
+	// Upstream, unless empty, is the URL of a real bucket that keeps the objects.
+	Upstream string
+	Latency  control.Latency
+	Limits   control.Limits
+	Faults   []control.Fault
 }
 
 // A Store serves one folder.
 type Store struct {
-	disk    *disk
-	latency atomic.Pointer[control.Latency]
-	limits  limits
-	faults  faults
-	stats   *stats
-	api     http.Handler
-	server  http.Server
+	disk       *disk
+	upstream   *upstream // nil unless there is one
+	latency    atomic.Pointer[control.Latency]
+	limits     limits
+	faults     faults
+	stats      *stats
+	slowWrites slowWrites
+	api        http.Handler
+	server     http.Server
 
 	running context.Context
 	stop    context.CancelFunc
@@ -67,6 +72,9 @@ func open(fs vfs.FS, c Config) (*Store, error) {
 	for _, f := range c.Faults {
 		_, addErr := s.faults.add(f)
 		err = errors.Join(err, addErr)
+	}
+	if err == nil && c.Upstream != "" {
+		s.upstream, err = openUpstream(c.Upstream)
 	}
 	if err != nil {
 		return nil, err

@@ -36,22 +36,28 @@ type Pack struct {
 // Add puts an object in the pack, once.
 func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
 	id := git.Hash(t, body)
+	return id, p.AddEntry(id, pack.Header{Kind: pack.Kind(t)}, body)
+}
+
+// AddEntry is Add for an object whose id is known, and whose content may be a delta. It sets the header's size.
+func (p *Pack) AddEntry(id git.ID, header pack.Header, content []byte) error {
 	if p.added[id] {
-		return id, nil
+		return nil
 	}
-	if err := p.charge(body); err != nil {
-		return id, err
+	if err := p.charge(len(content)); err != nil {
+		return err
 	}
 	if p.added == nil {
 		p.added = make(map[git.ID]bool)
 	}
 	p.added[id] = true
-	p.entries.Write(pack.Header{Kind: pack.Kind(t), Size: int64(len(body))}.Append(nil))
-	return id, pack.Deflate(&p.entries, body)
+	header.Size = int64(len(content))
+	p.entries.Write(header.Append(nil))
+	return pack.Deflate(&p.entries, content)
 }
 
-func (p *Pack) charge(body []byte) error {
-	p.size += len(body)
+func (p *Pack) charge(bytes int) error {
+	p.size += bytes
 	if p.size > maxPackBytes {
 		return fmt.Errorf("%w: it touches over %d bytes of files and folders", ErrEdit, maxPackBytes)
 	}
@@ -74,10 +80,34 @@ type Edit struct {
 	Mode git.Mode
 }
 
+// A Reader has objects.
+type Reader interface {
+	Read(id git.ID) (git.Type, []byte, error)
+}
+
+// Objects is where edits find their trees, and put what they make.
+type Objects interface {
+	Reader
+	Add(t git.Type, body []byte) (git.ID, error)
+}
+
+// Tree is the function [Tree], with the new objects in the pack.
+func (p *Pack) Tree(objects Reader, base git.ID, edits []Edit) (git.ID, error) {
+	return p.tree(struct {
+		Reader
+		*Pack
+	}{objects, p}, base, edits)
+}
+
 // Tree applies edits to the tree base, or to an empty one if base is zero, and
 // returns the result. The order of the edits does not matter: deletions come first,
 // so a file can replace a folder. Folders that are left empty are removed.
-func (p *Pack) Tree(objects *pack.Set, base git.ID, edits []Edit) (git.ID, error) {
+func Tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) {
+	return new(Pack).tree(objects, base, edits)
+}
+
+// tree and the methods under it use p only to bound the trees that are read.
+func (p *Pack) tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) {
 	for _, e := range edits {
 		names := strings.Split(e.Path, "/")
 		if len(names) > maxPathDepth || slices.Contains(names, "") || strings.Contains(e.Path, "\x00") {
@@ -86,14 +116,14 @@ func (p *Pack) Tree(objects *pack.Set, base git.ID, edits []Edit) (git.ID, error
 	}
 	id, err := p.edit(objects, base, 0, edits)
 	if err == nil && id.IsZero() {
-		return p.Add(git.TypeTree, nil)
+		return objects.Add(git.TypeTree, nil)
 	}
 	return id, err
 }
 
 // edit makes edits whose paths agree in their first skip bytes. It returns zero
 // for an empty tree.
-func (p *Pack) edit(objects *pack.Set, tree git.ID, skip int, edits []Edit) (git.ID, error) {
+func (p *Pack) edit(objects Objects, tree git.ID, skip int, edits []Edit) (git.ID, error) {
 	entries, err := p.readTree(objects, tree)
 	if err != nil {
 		return git.ID{}, err
@@ -121,11 +151,11 @@ func (p *Pack) edit(objects *pack.Set, tree git.ID, skip int, edits []Edit) (git
 	for _, entry := range slices.SortedFunc(maps.Values(entries), git.TreeEntry.Compare) {
 		body = entry.Append(body)
 	}
-	return p.Add(git.TypeTree, body)
+	return objects.Add(git.TypeTree, body)
 }
 
 // editEntry makes the edits at and under one path, which is length bytes long.
-func (p *Pack) editEntry(objects *pack.Set, entry git.TreeEntry, length int, edits []Edit) (_ git.TreeEntry, err error) {
+func (p *Pack) editEntry(objects Objects, entry git.TreeEntry, length int, edits []Edit) (_ git.TreeEntry, err error) {
 	refuse := func(why string) (git.TreeEntry, error) {
 		return entry, fmt.Errorf("%w: %.200q %s", ErrEdit, edits[0].Path[:length], why)
 	}
@@ -163,18 +193,18 @@ func (p *Pack) editEntry(objects *pack.Set, entry git.TreeEntry, length int, edi
 	case entry.ID.IsZero():
 		entry.Mode = git.ModeFile
 	}
-	entry.ID, err = p.Add(git.TypeBlob, writes[0].Content)
+	entry.ID, err = objects.Add(git.TypeBlob, writes[0].Content)
 	return entry, err
 }
 
-func (p *Pack) readTree(objects *pack.Set, tree git.ID) (map[string]git.TreeEntry, error) {
+func (p *Pack) readTree(objects Reader, tree git.ID) (map[string]git.TreeEntry, error) {
 	entries := make(map[string]git.TreeEntry)
 	if tree.IsZero() {
 		return entries, nil
 	}
 	_, body, err := objects.Read(tree)
 	if err == nil {
-		err = p.charge(body)
+		err = p.charge(len(body))
 	}
 	if err != nil {
 		return nil, err
@@ -194,12 +224,15 @@ func Ident(name, email string, when time.Time) (git.Ident, error) {
 	return fmt.Appendf(nil, "%s <%s> %d %s", name, email, when.Unix(), when.Format("-0700")), nil
 }
 
-// Commit adds a commit, and ends its message with a newline if it has none.
-func (p *Pack) Commit(c git.Commit) (git.ID, error) {
+// Commit adds a commit.
+func (p *Pack) Commit(c git.Commit) (git.ID, error) { return p.Add(git.TypeCommit, CommitBody(c, nil)) }
+
+// CommitBody returns a commit, with any more lines of headers. It ends the message with a newline if it has none.
+func CommitBody(c git.Commit, headers []byte) []byte {
 	body := fmt.Appendf(nil, "tree %s\n", c.Tree)
 	for _, parent := range c.Parents {
 		body = fmt.Appendf(body, "parent %s\n", parent)
 	}
 	message := bytes.TrimSuffix(c.Message, []byte("\n"))
-	return p.Add(git.TypeCommit, fmt.Appendf(body, "author %s\ncommitter %s\n\n%s\n", c.Author, c.Committer, message))
+	return fmt.Appendf(body, "author %s\ncommitter %s\n%s\n%s\n", c.Author, c.Committer, headers, message)
 }

@@ -5,12 +5,11 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 )
 
 // Conflicts returns, in order, the paths of the edits that touch something which
 // differs between two trees: the path itself, or a file in place of a folder above it.
-func Conflicts(objects *pack.Set, base, tip git.ID, edits []Edit) ([]string, error) {
+func Conflicts(objects Reader, base, tip git.ID, edits []Edit) ([]string, error) {
 	c := comparison{objects: objects}
 	err := c.folders(base, tip, 0, edits)
 	slices.Sort(c.paths)
@@ -18,7 +17,7 @@ func Conflicts(objects *pack.Set, base, tip git.ID, edits []Edit) ([]string, err
 }
 
 type comparison struct {
-	objects *pack.Set
+	objects Reader
 	// reader only bounds the bytes of trees that are read.
 	reader Pack
 	paths  []string

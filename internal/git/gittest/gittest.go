@@ -3,16 +3,20 @@ package gittest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/rewrite"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // A Repo is a repository with a work tree, on the branch main, that ignores the
@@ -119,4 +123,50 @@ func Push(t testing.TB, set *pack.Set, data []byte) *pack.Set {
 		return set
 	}
 	return set.With(result.File)
+}
+
+// Rewrite returns the pack that a job writes, once it has been verified. It supplies the budget.
+func Rewrite(t testing.TB, job rewrite.Job) *pack.File {
+	t.Helper()
+	var stored int64
+	for o, err := range job.Forms {
+		if err != nil {
+			t.Fatal(err)
+		}
+		stored += o.Length
+	}
+	job.Budget = rewrite.NewBudget(stored, rewrite.AmpleWorkBytes)
+	space := scratch.NewSpace(t.TempDir(), 1<<40)
+	defer space.Close()
+	var out bytes.Buffer
+	if err := job.Write(t.Context(), &out, space); err != nil {
+		t.Fatal(err)
+	}
+	file, err := pack.Open(out.Bytes())
+	if err == nil {
+		err = errors.Join(job.Verify(t.Context(), file), job.Compare(t.Context(), file))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+// Merge returns set with its packs from start up to end rewritten as one, as upkeep would. If they
+// are the first, the versions in the tree of tip become whole.
+func Merge(t testing.TB, set *pack.Set, start, end int, tip git.ID) *pack.Set {
+	t.Helper()
+	files := set.Files()
+	job := rewrite.Job{Source: set, Before: pack.NewSet(nil, files[:start]...), Tip: tip, Reverse: start == 0}
+	job.Forms, job.Count = rewrite.All(files[start:end])
+	return pack.NewSet(set.Cache(), slices.Replace(files, start, end, Rewrite(t, job))...)
+}
+
+// NewMerger returns an empty repository, if the installed Git can merge without a work tree.
+func NewMerger(t testing.TB) *Repo {
+	repo := New(t)
+	if _, err := repo.Try(nil, "merge-tree", "--write-tree", "a", "b"); !strings.Contains(err.Error(), "not something we can merge") {
+		t.Skip("needs Git 2.38 or later")
+	}
+	return repo
 }

@@ -95,6 +95,27 @@ func TestEachCheckIsNamedAndCanBeAdmitted(t *testing.T) {
 	}
 }
 
+func TestNobodyAdmitsWhatHurtsTheServer(t *testing.T) {
+	live := setOf(t, one, root, first)
+	for want, objects := range map[string][]object{
+		"nested more than 5120 deep": nest(root, "a", 5120),
+		"longer than 40960 bytes":    nest(root, strings.Repeat("x", 255), 160),
+		"over 2560 parents":          {commit(root, slices.Repeat([]object{first}, 2561)...)},
+	} {
+		all := append(strings.Split(git.AllRules.String(), ", "), last(objects).id().String())
+		checkRefused(t, craft(objects...), admitting(t, live, all...), want, "limit of the server, and cannot be admitted")
+	}
+	if err := new(git.Admission).Add("largeExpansion"); err == nil {
+		t.Error("a limit of the server has a name by which to admit it")
+	}
+
+	// This tree's bound is unknown, so it is read, and must still count as admitted.
+	deep := nest(root, "a", git.MaxTreeDepth-1)
+	inner := tree(last(deep).as("40000", "a"))
+	outer := tree(inner.body + inner.as("40000", "b"))
+	receive(t, craft(append(deep, outer, inner.on(outer))...), admitting(t, live, inner.id().String(), outer.id().String()))
+}
+
 func TestOneAdmittedCheckHidesNoOther(t *testing.T) {
 	live := setOf(t, one, root)
 	both := blob("[submodule \"../a\"]\nurl = -x\n")
@@ -161,15 +182,16 @@ func TestLimitsCountWhatIsStored(t *testing.T) {
 		return seal(2, base.entry(), deltaEntry(base, append(sizes, bytes.Repeat([]byte{0x80}, n)...)))
 	}
 	data := repeated(copies)
-	checkRefused(t, data, admitting(t, nil), "largeExpansion", "to store")
+	o := admitting(t, nil, strings.Split(git.AllRules.String(), ", ")...)
+	checkRefused(t, data, o, "to store")
 
-	o := admitting(t, nil, "largeExpansion")
-	if file := receive(t, data, o).File; file.Size() < int64(copies)<<16 {
+	roomy := o
+	roomy.Limits.RewriteBytes = 1 << 30
+	if file := receive(t, data, roomy).File; file.Size() < int64(copies)<<16 {
 		t.Errorf("stored only %d bytes", file.Size())
 	}
 	o.Limits.PackBytes = 100_000
 	checkRefused(t, data, o, "as it would be stored, the pack is over the limit")
-	o.Admitted = git.Admission{}
 	checkRefused(t, repeated(4*copies), o, "expands to")
 }
 
@@ -179,7 +201,7 @@ func TestSmallEditOfALargeFileIsStored(t *testing.T) {
 	o.Limits.RewriteBytes = 1 << 20
 	edit := func(n int) object { return blob(fmt.Sprint(large.body, n)).on(large) }
 	receive(t, craft(edit(1)), o)
-	checkRefused(t, craft(edit(1), edit(2)), o, "--no-thin")
+	checkRefused(t, craft(edit(1), edit(2)), o, "to store")
 }
 
 func TestWhatIsNoPackIsNotSpooled(t *testing.T) {

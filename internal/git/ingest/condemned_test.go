@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -51,10 +52,10 @@ func TestCondemnedObjectsAreRescued(t *testing.T) {
 	}
 }
 
-func TestCheckNoticesADeeperOrDroppedBase(t *testing.T) {
+func TestCheckAcceptsADeeperBaseAndNoticesADroppedOne(t *testing.T) {
 	result := receive(t, craft(three.on(two)), ingest.Options{Live: setOf(t, two)})
 	deeper := setOf(t, one, two.on(one))
-	if changed, err := result.Check(t.Context(), deeper, nil); !changed || err != nil {
+	if changed, err := result.Check(t.Context(), deeper, nil); changed || err != nil {
 		t.Fatalf("Check = %v, %v", changed, err)
 	}
 	checkHolds(t, deeper, result.File, three)
@@ -64,14 +65,16 @@ func TestCheckNoticesADeeperOrDroppedBase(t *testing.T) {
 }
 
 func TestWaitsOnlyForWhatItNeeds(t *testing.T) {
-	waits := 0
-	arriving := pack.NewSet(nil).Awaiting(func() (*pack.Set, error) {
-		waits++
-		return setOf(t, one), nil
+	var waits atomic.Int64
+	arriving := gittest.Cold(setOf(t, one), func(_ int, index bool) error {
+		if !index {
+			waits.Add(1)
+		}
+		return nil
 	})
 	receive(t, craft(three.on(two), two), ingest.Options{Live: arriving})
-	if waits != 0 {
-		t.Error("a self-contained push waited")
+	if waits.Load() != 0 {
+		t.Error("a self-contained push waited for more than an index")
 	}
 	checkHolds(t, arriving, receive(t, craft(root, two.on(one)), ingest.Options{Live: arriving}).File, root, two)
 }

@@ -90,7 +90,7 @@ func (j *job) follow(to, from link) error {
 	case to.special == 0:
 		return nil
 	case len(j.specials) == maxSpecials:
-		return refuse("the pack has too many versions of %v; push it in parts", to.special)
+		return refuse("the pack has too many versions of %v; "+InParts, to.special)
 	case j.specials == nil:
 		j.specials = map[link]struct{}{}
 	}
@@ -109,12 +109,12 @@ func (j *job) require(id git.ID) (git.Type, error) {
 		return 0, err
 	}
 	if !condemned {
-		j.needs.add(id, pack.MaxDepth)
+		j.needs.add(id)
 		return o.Type, nil
 	}
 	if _, known := j.rescuing[id]; !known {
 		if len(j.entries)+len(j.rescued) >= j.Limits.Objects {
-			return 0, refuse("the push revives over %d objects; push it in parts", j.Limits.Objects)
+			return 0, refuse("the push revives over %d objects; "+InParts, j.Limits.Objects)
 		}
 		if j.rescuing == nil {
 			j.rescuing = map[git.ID]struct{}{}

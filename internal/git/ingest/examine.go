@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -13,7 +14,9 @@ import (
 // checked.
 func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 	w.startHash(e)
-	w.hash.Write(body.data)
+	if _, err := cost.Writer(w.ctx, w.hash).Write(body.data); err != nil {
+		return err
+	}
 	if err := w.identify(e); err != nil || e.live || e.typ == git.TypeBlob {
 		return err
 	}
@@ -43,7 +46,7 @@ func (w *worker) recordLink(l link) error {
 // examineStream is examine for a blob that is still compressed.
 func (w *worker) examineStream(e *entry, stream []byte) error {
 	w.startHash(e)
-	if _, err := pack.InflateTo(w.hash, int64(e.size), stream); err != nil {
+	if _, err := pack.InflateTo(cost.Writer(w.ctx, w.hash), int64(e.size), stream); err != nil {
 		return err
 	}
 	return w.identify(e)
@@ -62,13 +65,13 @@ func (w *worker) identify(e *entry) error {
 		return refuse("the object at byte %d of the pack is part of a SHA-1 collision attack", e.start)
 	}
 	e.id, e.worker = git.ID(sum), w.number
-	o, live, err := w.Live.Find(e.id)
+	o, live, err := w.Live.First(e.id)
 	if err != nil {
 		return err
 	}
 	if live {
 		e.live, e.depth = true, uint8(o.Depth)
-		w.needs.add(e.id, o.Depth)
+		w.needs.add(e.id)
 	}
 	return w.step("Resolving objects", int(w.resolved.Add(1)), len(w.entries))
 }

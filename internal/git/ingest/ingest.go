@@ -28,6 +28,7 @@ import (
 	"fmt"
 	"io"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -41,11 +42,11 @@ type Options struct {
 	Live, Copyable *pack.Set
 	// Tips are the new values of the refs. Zero ids are ignored.
 	Tips []git.ID
-	// TempDir is where a large push is spooled, and Disk is charged for that.
+	// TempDir is where a large push is spooled.
 	TempDir string
-	Disk    scratch.Account
 	Limits  Limits
-	// Admitted waives checks. It covers the objects of this push alone.
+	// Admitted waives checks that protect clients, for the objects of this push alone.
+	// It has no effect on Limits.
 	Admitted git.Admission
 	// Progress, if set, is called about once a second with a line for the
 	// client, ending in a carriage return. Calls do not overlap, and are made
@@ -64,18 +65,23 @@ func (e *Error) Unwrap() error { return e.err }
 
 func refuse(format string, args ...any) error { return &Error{fmt.Errorf(format, args...)} }
 
+// InParts ends a refusal of a pack whose objects may pass if fewer are sent at a time.
+const InParts = "push it in parts"
+
+// withoutDeltas advises a push of whole objects. Git ignores --no-thin over HTTP, copies
+// the deltas that it has stored despite pack.window=0, and despite pack.depth=0 if it has bitmaps.
+const withoutDeltas = "send no deltas, with: git -c pack.depth=0 -c pack.useBitmaps=false push"
+
 // refuseObject names an object that git.Check or the like has turned down.
 func refuseObject(t git.Type, id git.ID, err error) error {
-	fault, ok := errors.AsType[*git.Fault](err)
-	if !ok {
-		return refuse("%v %v is malformed, and cannot be admitted: %w", t, id, err)
+	if fault, ok := errors.AsType[*git.Fault](err); ok {
+		return refuse("%v %v fails the check %v: %w. An administrator can admit it with git push -o admit=%[2]v or "+
+			"kedge import --admit %[2]v; or give %[3]v in place of the id, to admit all that fail this check", t, id, fault.Rule, fault)
 	}
-	return refuse("%v %v fails the check %v: %w. %s; or give %[3]v in place of the id, to admit all that fail this check",
-		t, id, fault.Rule, fault, howToAdmit(id))
-}
-
-func howToAdmit(name fmt.Stringer) string {
-	return fmt.Sprintf("An administrator can admit it with git push -o admit=%v or kedge import --admit %[1]v", name)
+	if _, ok := errors.AsType[git.LimitError](err); ok {
+		return refuse("%v %v is over a limit of the server, and cannot be admitted: %w", t, id, err)
+	}
+	return refuse("%v %v is malformed, and cannot be admitted: %w", t, id, err)
 }
 
 // A Result is an accepted push. It refers to neither Set that it was checked
@@ -99,7 +105,7 @@ type Result struct {
 // nil or empty r it checks only the tips. The caller must close the Result.
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
-	result := &Result{options: o, inputSpace: o.Disk.NewSpace(o.TempDir, o.Limits.PackBytes)}
+	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes)}
 	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
 	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
@@ -149,10 +155,26 @@ func (r *Result) Close() {
 	}
 }
 
-// build makes the stored pack. If it fails, r is as it was.
+// build makes the stored pack. If it fails, r is as it was. A stored object that it has
+// used may be collected meanwhile. It then begins again, to take that from the push or to refuse it.
 func (r *Result) build(ctx context.Context, o Options) (changed bool, err error) {
+	changed, err = r.buildOnce(ctx, o)
+	if !errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrGone) {
+		return changed, err
+	}
+	var errLater error
+	if o.Live, errLater = o.Live.Later(); errLater == nil && o.Copyable != nil {
+		o.Copyable, errLater = o.Copyable.Later()
+	}
+	if errLater != nil {
+		return false, err
+	}
+	return r.build(ctx, o)
+}
+
+func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err error) {
 	var j *job
-	output := o.Disk.NewSpace(o.TempDir, o.Limits.scratchBytes())
+	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) error {
 		j = newJob(ctx, r.input.Bytes(), o, work)
 		return j.run(out)
@@ -170,9 +192,9 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 	if err != nil {
 		output.Close()
 		if errors.Is(err, scratch.ErrLimit) {
-			err = refuse("the pack needs over %s of working space; push it in parts", inUnits(o.Limits.scratchBytes()))
-		} else if errors.Is(err, scratch.ErrFull) {
-			err = scratch.ErrFull // It is no fault of the pack, whatever wrapped it.
+			err = refuse("the pack needs over %s of working space; "+InParts, inUnits(o.Limits.scratchBytes()))
+		} else if errors.Is(err, cost.ErrDiskFull) {
+			err = cost.ErrDiskFull // It is no fault of the pack, whatever wrapped it.
 		}
 		return false, err
 	}

@@ -91,20 +91,6 @@ func TestThinPushesStayThin(t *testing.T) {
 	if again := gittest.Push(t, set, repo.Pack("main")); again != set {
 		t.Error("objects that were live were stored again")
 	}
-
-	var merged bytes.Buffer
-	merger, err := pack.NewMerger(t.Context(), set.Files(), nil)
-	if err == nil {
-		err = merger.Write(t.Context(), &merged, nil)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	file, err := pack.Open(merged.Bytes())
-	if err != nil {
-		t.Fatal(err)
-	}
-	checkAgainstGit(t, pack.NewSet(nil, file), repo, "main")
 }
 
 func TestCorruptScratchFileIsDetected(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -22,9 +22,6 @@ const (
 	// progressStride is the number of steps between looks at the clock.
 	progressStride   = 64
 	progressInterval = time.Second
-	// meterDiscount divides the bytes that are reported to the meter. The heap of
-	// pushes has a bound of its own, so they are charged only for their time.
-	meterDiscount = 8
 )
 
 // A job is one attempt to make a stored pack from a client's pack.
@@ -168,11 +165,16 @@ func (j *job) spend(t git.Type, size int64) error {
 		return refuse("an object of %s is over the limit of %s", inUnits(size), inUnits(j.Limits.ObjectBytes))
 	case size > j.Limits.MetadataBytes && t != git.TypeBlob:
 		return refuse("a %v of %s is over the limit of %s", t, inUnits(size), inUnits(j.Limits.MetadataBytes))
-	case j.expansion.Add(-size) < 0 && j.Admitted.Rules&git.RuleExpansion == 0:
-		return refuse("the pack fails the check %v: it expands to over %s; push it in parts. %s",
-			git.RuleExpansion, inUnits(j.maxExpansionBytes()), howToAdmit(git.RuleExpansion))
+	case j.expansion.Add(-size) < 0:
+		return refuse("the pack expands to over %s; %s, or %s", inUnits(j.maxExpansionBytes()), InParts, withoutDeltas)
 	}
-	return cmp.Or(j.meter.Spend(size/meterDiscount), j.ctx.Err())
+	if size > maxKeptBytes {
+		// A worker's own heap, and as much again of output. More is borrowed, or mapped.
+		if err := j.meter.Reserve("ingest", 2*min(size, ownHeapBytes)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(j.meter.Work(size), j.ctx.Err())
 }
 
 // A rewriter is where the result of a delta is compressed to be stored whole. It
@@ -184,10 +186,12 @@ func (w rewriter) Write(p []byte) (int, error) {
 	allowed := w.Limits.RewriteBytes + rewriteRatio*sent + w.baseBytes.Load()
 	switch {
 	case sent+made > w.Limits.PackBytes:
-		return 0, refuse("as it would be stored, the pack is over the limit of %s; push it in parts", inUnits(w.Limits.PackBytes))
-	case made > allowed && w.Admitted.Rules&git.RuleExpansion == 0:
-		return 0, refuse("the pack fails the check %v: its %s would take over %s to store; push it in parts, or with --no-thin. %s",
-			git.RuleExpansion, inUnits(sent), inUnits(allowed), howToAdmit(git.RuleExpansion))
+		return 0, refuse("as it would be stored, the pack is over the limit of %s; "+InParts, inUnits(w.Limits.PackBytes))
+	case made > allowed:
+		return 0, refuse("the pack's %s would take over %s to store; %s, or %s", inUnits(sent), inUnits(allowed), InParts, withoutDeltas)
+	}
+	if err := cost.Check(w.ctx); err != nil {
+		return 0, err
 	}
 	return w.spool.Write(p)
 }
@@ -205,5 +209,5 @@ func (j *job) step(title string, done, total int) error {
 			j.reported = time.Now()
 		}
 	}
-	return j.ctx.Err()
+	return cost.Check(j.ctx)
 }

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"strings"
 	"testing"
+	"testing/iotest"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/ingest"
@@ -123,5 +126,39 @@ func TestDeeplyBranchingDeltasAreRefused(t *testing.T) {
 	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(objects...)), ingest.Options{})
 	if err == nil || !strings.Contains(err.Error(), "branch more than") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A widthMeter notes the most processors that a push has asked for.
+type widthMeter struct {
+	cost.Free
+	most *int
+}
+
+func (m widthMeter) Widen(goroutines int) { *m.most = max(*m.most, goroutines) }
+
+func TestOneLargeBlobTakesOneProcessor(t *testing.T) {
+	noise, most := make([]byte, 2<<20), 0
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	data := craft(blob("small"), blob(string(noise)))
+	result, err := ingest.Receive(cost.With(t.Context(), widthMeter{most: &most}), bytes.NewReader(data), ingest.Options{TempDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer result.Close()
+	if most != 1 {
+		t.Errorf("the push asked for %d processors, want 1", most)
+	}
+}
+
+func TestTrailerIsFoundHoweverThePackArrives(t *testing.T) {
+	data := craft(blob("one"), blob("two"))
+	for cut := range len(data) {
+		pieces := io.MultiReader(bytes.NewReader(data[:cut]), iotest.OneByteReader(bytes.NewReader(data[cut:])))
+		result, err := ingest.Receive(t.Context(), pieces, ingest.Options{})
+		if err != nil {
+			t.Fatalf("with %d bytes in the first piece: %v", cut, err)
+		}
+		result.Close()
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// Limits bound what one push may cost. A zero field means the default.
+// Limits bound what one push may cost the server, so no request can waive them.
+// A zero field means the default.
 type Limits struct {
 	// PackBytes bounds the pack, both as it is sent and as it is stored. The default is 64 GiB.
 	PackBytes int64
@@ -47,13 +48,6 @@ func (l Limits) withDefaults() Limits {
 
 // scratchBytes bounds the temporary files for working, and again for output.
 func (l Limits) scratchBytes() int64 { return 2*l.PackBytes + 3*l.ObjectBytes }
-
-// DiskBytes is enough temporary files for the largest push: the request if it was kept to be
-// relayed, the pack as it was sent, the working space and the output.
-func (l Limits) DiskBytes() int64 {
-	l = l.withDefaults()
-	return 2*l.PackBytes + 2*l.scratchBytes()
-}
 
 func inUnits(bytes int64) string {
 	for i, unit := range []string{"GiB", "MiB", "KiB"} {

@@ -54,7 +54,7 @@ func (j *job) measure() error {
 		if e := j.entry(ref); e.extent.Check(j.Admitted.For(e.id)) != nil {
 			j.suspects = append(j.suspects, e.id)
 			if len(j.suspects) > maxRemembered {
-				return refuse("the pack has too many trees that may be too deep; push it in parts")
+				return refuse("the pack has too many trees that may be too deep; " + InParts)
 			}
 		}
 	}
@@ -123,10 +123,12 @@ func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
 // unknownExtent is that of a tree that came as a delta on one that contains it.
 var unknownExtent = git.Extent{Depth: math.MaxUint16, PathBytes: math.MaxUint16}
 
-// A subtree is a tree, and the extent of the path that leads to it.
+// A subtree is a tree, the extent of the path that leads to it, and the checks that
+// are waived for the tree at which that path starts.
 type subtree struct {
-	tree git.ID
-	path git.Extent
+	tree   git.ID
+	path   git.Extent
+	waived git.Rules
 }
 
 // checkExtents refuses a new tree with paths that no client can use. Nearly all
@@ -135,8 +137,9 @@ type subtree struct {
 func (j *job) checkExtents(set *pack.Set) error {
 	cleared := map[subtree]bool{}
 	for _, id := range j.suspects {
-		err := j.checkSubtree(set, subtree{tree: id}, cleared)
-		if _, failed := errors.AsType[*git.Fault](err); failed {
+		err := j.checkSubtree(set, subtree{tree: id, waived: j.Admitted.For(id)}, cleared)
+		_, isFault := errors.AsType[*git.Fault](err)
+		if _, isLimit := errors.AsType[git.LimitError](err); isFault || isLimit {
 			return refuseObject(git.TypeTree, id, err)
 		} else if err != nil {
 			return err
@@ -148,7 +151,7 @@ func (j *job) checkExtents(set *pack.Set) error {
 // checkSubtree recurses no deeper than the limits that it enforces.
 func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) error {
 	o, err := set.Get(at.tree)
-	if err != nil || cleared[at] || at.path.Plus(o.Extent).Check(j.Admitted.Rules) == nil {
+	if err != nil || cleared[at] || at.path.Plus(o.Extent).Check(at.waived) == nil {
 		return err
 	}
 	if err := j.spend(git.TypeTree, max(o.Size, minReadBytes)); err != nil {
@@ -161,16 +164,16 @@ func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) 
 	var subtrees []subtree
 	for it := git.IterTree(body); it.Next(); {
 		path := at.path.Under(len(it.Entry.Name))
-		if err := path.Check(j.Admitted.Rules); err != nil {
+		if err := path.Check(at.waived); err != nil {
 			return err
 		}
 		if it.Entry.Mode.Type() == git.TypeTree {
-			subtrees = append(subtrees, subtree{it.Entry.ID, path})
+			subtrees = append(subtrees, subtree{it.Entry.ID, path, at.waived})
 		}
 	}
 	j.unchecked += len(subtrees)
 	if j.unchecked > maxRemembered {
-		return refuse("tree %v has too many folders to check; push again with --no-thin", at.tree)
+		return refuse("tree %v has too many folders to check; "+withoutDeltas, at.tree)
 	}
 	for _, next := range subtrees {
 		if err := j.checkSubtree(set, next, cleared); err != nil {

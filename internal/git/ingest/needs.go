@@ -16,23 +16,19 @@ const maxNeeds = 1 << 17
 // delta bases, and its own objects that were left out. Their closures are not
 // listed, because any live set that holds an object holds its closure.
 type needs struct {
-	mu sync.Mutex
-	// depths has the greatest depth that will do for each object.
-	depths   map[git.ID]uint8
+	mu       sync.Mutex
+	ids      map[git.ID]struct{}
 	overflow bool
 }
 
-func newNeeds() *needs { return &needs{depths: map[git.ID]uint8{}} }
+func newNeeds() *needs { return &needs{ids: map[git.ID]struct{}{}} }
 
-func (n *needs) add(id git.ID, depth int) {
+func (n *needs) add(id git.ID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.overflow = len(n.depths) == maxNeeds
-	if n.overflow {
-		return
-	}
-	if old, ok := n.depths[id]; !ok || int(old) > depth {
-		n.depths[id] = uint8(depth)
+	n.overflow = len(n.ids) == maxNeeds
+	if !n.overflow {
+		n.ids[id] = struct{}{}
 	}
 }
 
@@ -40,8 +36,8 @@ func (n *needs) metBy(live *pack.Set) (bool, error) {
 	if n.overflow {
 		return false, nil
 	}
-	for id, depth := range n.depths {
-		if _, ok, err := optional(live.GetBelow(id, int(depth)+1)); !ok {
+	for id := range n.ids {
+		if _, ok, err := optional(live.Get(id)); !ok {
 			return false, err
 		}
 	}

@@ -27,15 +27,27 @@ func (j *job) resolve() error {
 	if len(j.entries) == 0 {
 		return nil
 	}
-	j.startWorkers(min(1+len(j.input)/bytesPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	// One worker has all of an entry. Others would be idle, and yet keep processors from other requests.
+	share := bytesPerWorker
+	for i := range j.entries {
+		share = max(share, int(j.entries[i].end-j.entries[i].start))
+	}
+	j.startWorkers(min(max(1, len(j.input)/share), runtime.GOMAXPROCS(0), maxWorkers))
 	defer j.releaseWorkers()
+	bases := make([]git.ID, min(j.refBases.Len(), pack.MaxGathered))
+	for n := range bases {
+		bases[n] = j.refBases.At(n)
+	}
+	if err := j.Live.Gather(bases); err != nil {
+		return err
+	}
 	if err := j.each(len(j.entries), (*worker).fromEntry); err != nil {
 		return err
 	}
-	// An unresolved base may be a delta of this very pack, so wait for packs
-	// that are still arriving only when all else has been tried.
-	for _, wait := range []bool{false, true} {
-		err := j.each(j.refBases.Len(), func(w *worker, n int) error { return w.fromStored(n, wait) })
+	// An unresolved base may be a delta of this very pack, so copy from
+	// condemned packs only when all else has been tried.
+	for _, mayCopy := range []bool{false, true} {
+		err := j.each(j.refBases.Len(), func(w *worker, n int) error { return w.fromStored(n, mayCopy) })
 		if err != nil {
 			return err
 		}
@@ -43,7 +55,7 @@ func (j *job) resolve() error {
 	for n := range j.refBases.Len() {
 		if j.refDeltas[n].Load() != 0 {
 			return refuse("the pack has a delta against %v, which neither it nor the repository holds; "+
-				"push again with --no-thin", j.refBases.At(n))
+				withoutDeltas, j.refBases.At(n))
 		}
 	}
 	for _, w := range j.workers {
@@ -141,13 +153,13 @@ func (w *worker) fromEntry(i int) error {
 }
 
 // fromStored resolves the deltas on ref base n, if the repository holds it.
-func (w *worker) fromStored(n int, wait bool) error {
+func (w *worker) fromStored(n int, mayCopy bool) error {
 	if w.refDeltas[n].Load() == 0 {
 		return nil
 	}
 	id, condemned := w.refBases.At(n), false
-	o, ok, err := w.Live.Find(id)
-	if wait {
+	o, ok, err := w.Live.First(id)
+	if mayCopy {
 		o, ok, condemned, err = w.findStored(id)
 	}
 	if !ok {
@@ -155,7 +167,7 @@ func (w *worker) fromStored(n int, wait bool) error {
 	}
 	root := base{typ: o.Type, depth: o.Depth, condemned: condemned, byID: entryRef(w.refDeltas[n].Swap(0))}
 	if !condemned {
-		w.needs.add(id, o.Depth)
+		w.needs.add(id)
 	}
 	if err := w.spend(git.TypeBlob, min(o.Size, w.Limits.ObjectBytes)); err != nil {
 		return err
@@ -167,7 +179,7 @@ func (w *worker) fromStored(n int, wait bool) error {
 	return w.descend(root)
 }
 
-// findStored waits for packs that are still arriving, and prefers a live form.
+// findStored prefers a live form.
 func (j *job) findStored(id git.ID) (o pack.Object, ok, condemned bool, err error) {
 	if o, ok, err = optional(j.Live.Get(id)); ok || err != nil {
 		return o, ok, false, err
@@ -198,7 +210,7 @@ func (w *worker) descend(root base) error {
 		}
 		pending = append(pending, w.asBase(ref, body))
 		if len(pending) > maxPendingBases {
-			return refuse("the pack's deltas branch more than %d deep; run git repack -adf and push again", maxPendingBases)
+			return refuse("the pack's deltas branch more than %d deep; "+withoutDeltas, maxPendingBases)
 		}
 	}
 	return nil
@@ -212,7 +224,8 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 		return buffer{}, err
 	}
 	e.typ, e.size, e.base = b.typ, uint32(len(body.data)), b.ref
-	whole := b.condemned || b.depth >= pack.MaxDepth || max(len(b.body.data), len(body.data)) > pack.MaxDeltaBytes
+	whole := b.condemned || b.depth >= pack.MaxDepth || max(len(b.body.data), len(body.data)) > pack.MaxDeltaBytes ||
+		len(body.data) < len(b.body.data)/pack.MaxShrinkage
 	if !whole {
 		e.depth = uint8(b.depth + 1)
 	}

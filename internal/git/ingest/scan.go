@@ -1,17 +1,20 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha1"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"io"
 	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -34,6 +37,7 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	buffer := readBuffers.Get().(*[readBytes]byte)
 	defer readBuffers.Put(buffer)
 	s, start := space.Spool(), make([]byte, 0, len(pack.Signature))
+	sum := trailerCheck{hash: sha1.New()}
 	for done := r == nil; !done; {
 		n, err := r.Read(buffer[:])
 		done = errors.Is(err, io.EOF)
@@ -43,11 +47,12 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 		case err != nil && !done:
 			return nil, refuse("reading the pack: %w", err)
 		case s.Len()+int64(n) > limits.PackBytes:
-			return nil, refuse("the pack is over the limit of %s; push it in parts", inUnits(limits.PackBytes))
+			return nil, refuse("the pack is over the limit of %s; "+InParts, inUnits(limits.PackBytes))
 		}
 		if _, err := s.Write(buffer[:n]); err != nil {
 			return nil, err
 		}
+		sum.add(buffer[:n])
 		start = append(start, buffer[:min(n, len(pack.Signature)-len(start))]...)
 		if !strings.HasPrefix(pack.Signature, string(start)) {
 			return nil, errNotAPack
@@ -60,15 +65,24 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	if len(data) < pack.HeaderBytes+pack.TrailerBytes {
 		return nil, errNotAPack
 	}
-	if !matchesTrailer(data) {
-		return nil, cmp.Or(s.Check(), refuse("the pack is truncated or corrupt: its checksum does not match"))
+	if !bytes.Equal(sum.hash.Sum(nil), sum.last) {
+		return nil, refuse("the pack is truncated or corrupt: its checksum does not match")
 	}
 	return s, nil
 }
 
-func matchesTrailer(data []byte) bool {
-	end := len(data) - pack.TrailerBytes
-	return sha1.Sum(data[:end]) == [pack.TrailerBytes]byte(data[end:])
+// A trailerCheck hashes a pack while it arrives, but for the last bytes so far, which may be its trailer.
+type trailerCheck struct {
+	hash hash.Hash
+	last []byte
+}
+
+func (c *trailerCheck) add(data []byte) {
+	passed := max(0, len(c.last)+len(data)-pack.TrailerBytes)
+	old := min(passed, len(c.last))
+	c.hash.Write(c.last[:old])
+	c.hash.Write(data[:passed-old])
+	c.last = append(append(c.last[:0], c.last[old:]...), data[passed-old:]...)
 }
 
 // scan finds the entries, which takes inflating each of them in turn, and puts
@@ -100,7 +114,7 @@ func (j *job) scan() error {
 func (j *job) allocate(count int) (err error) {
 	switch {
 	case count > j.Limits.Objects:
-		return refuse("the pack has %d objects, over the limit of %d; push it in parts", count, j.Limits.Objects)
+		return refuse("the pack has %d objects, over the limit of %d; "+InParts, count, j.Limits.Objects)
 	case count > len(j.input)/minEntryBytes:
 		return refuse("the pack is too short for the %d objects that it declares", count)
 	case count <= smallPushObjects:
@@ -134,10 +148,10 @@ func (j *job) scanEntry(i int, offset int64) error {
 		j.inflated[i] = make([]byte, h.Size)
 		streamBytes, err = pack.Inflate(j.inflated[i], rest[headerBytes:])
 	} else {
-		streamBytes, err = pack.InflateTo(io.Discard, h.Size, rest[headerBytes:])
+		streamBytes, err = pack.InflateTo(cost.Writer(j.ctx, io.Discard), h.Size, rest[headerBytes:])
 	}
 	if err != nil {
-		return corruptAt(offset, err)
+		return cmp.Or(cost.Check(j.ctx), corruptAt(offset, err))
 	}
 	j.entries[i] = entry{start: offset, end: offset + int64(headerBytes+streamBytes), isDelta: h.IsDelta()}
 	return j.listUnderBase(i, h)

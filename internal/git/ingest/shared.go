@@ -18,16 +18,21 @@ var (
 	sharedWorkers = semaphore.NewWeighted(maxWorkers - 1)
 )
 
+// LimitMemory lowers the heap that pushes may borrow. A program calls it once, before any push.
+func LimitMemory(bytes int64) { sharedHeap = semaphore.NewWeighted(min(bytes, sharedHeapBytes)) }
+
 // startWorkers gives the job up to n workers, and one in any case.
 func (j *job) startWorkers(n int) {
 	j.workers = append(j.workers, newWorker(j, 0))
 	for len(j.workers) < n && sharedWorkers.TryAcquire(1) {
 		j.workers = append(j.workers, newWorker(j, len(j.workers)))
 	}
+	j.meter.Widen(len(j.workers))
 }
 
 // releaseWorkers returns what the workers have borrowed. Their spools stay readable.
 func (j *job) releaseWorkers() {
+	j.meter.Widen(1)
 	sharedWorkers.Release(int64(len(j.workers) - 1))
 	for _, w := range j.workers {
 		sharedHeap.Release(int64(w.borrowedBytes))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pjbgf/sha1cd"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -104,7 +105,7 @@ func (w *worker) readStored(o pack.Object) (buffer, error) {
 	}
 	b, err := w.alloc(int(o.Size))
 	if err == nil {
-		err = w.stored.Stream(bytes.NewBuffer(b.data[:0]), o)
+		err = w.stored.Stream(cost.Writer(w.ctx, bytes.NewBuffer(b.data[:0])), o)
 	}
 	return b, err
 }

@@ -19,7 +19,9 @@ const (
 // an object that the Set holds, so it shows no one another repository's data.
 // A nil Cache keeps nothing.
 type Cache struct {
-	shards [cacheShards]cacheShard
+	shards *[cacheShards]cacheShard
+	// maxItemBytes bounds the cost of what is put in through this Cache.
+	maxItemBytes int64
 }
 
 type cacheShard struct {
@@ -39,13 +41,18 @@ type cacheItem struct {
 
 // NewCache returns a Cache that uses about limitBytes of heap when full.
 func NewCache(limitBytes int64) *Cache {
-	c := new(Cache)
+	c := &Cache{shards: new([cacheShards]cacheShard), maxItemBytes: limitBytes / cacheShards / minItemsPerShard}
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.items, s.limitBytes = map[git.ID]*cacheItem{}, limitBytes/cacheShards
 		s.ring.prev, s.ring.next = &s.ring, &s.ring
 	}
 	return c
+}
+
+// UpTo returns a view of the same Cache, which adds no body of more than about maxBytes.
+func (c *Cache) UpTo(maxBytes int64) *Cache {
+	return &Cache{shards: c.shards, maxItemBytes: min(c.maxItemBytes, maxBytes)}
 }
 
 // Put offers the body of the object id. The body must be on the heap, and must
@@ -57,7 +64,7 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	s, item := &c.shards[id[0]%cacheShards], &cacheItem{id: id, body: body}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if item.cost() > s.limitBytes/minItemsPerShard || s.items[id] != nil {
+	if item.cost() > c.maxItemBytes || s.items[id] != nil {
 		return
 	}
 	s.items[id] = item

@@ -3,12 +3,17 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
 )
 
 // MaxDeltaBytes bounds the base and the result of a stored delta. Anything
 // larger is stored whole, so that it can be streamed.
 const MaxDeltaBytes = 32 << 20
+
+// MaxShrinkage bounds how many times larger than its result a stored delta's base may be, as in
+// Git's own packs. Otherwise thousands of tiny objects could each cost a huge one to read.
+const MaxShrinkage = 32
 
 // A delta is two sizes, then instructions that each copy a range of the base
 // or insert the bytes that follow.
@@ -91,47 +96,76 @@ func nextPiece(base, ops []byte) (piece, rest []byte) {
 	return base[offset : offset+length], ops
 }
 
-// blockBytes is the unit in which Delta indexes a base.
+// blockBytes is the unit in which an Encoder indexes a base.
 const blockBytes = 16
 
 // Delta returns a delta that turns base into target, in time linear in both.
 // It is the caller's to judge whether the delta is worth using. Git applies no
 // delta whose target is empty.
-func Delta(base, target []byte) []byte {
-	delta := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(base)))
-	delta = binary.AppendUvarint(delta, uint64(len(target)))
+func Delta(base, target []byte) []byte { return new(Encoder).Delta(base, target, math.MaxInt) }
+
+// An Encoder makes many deltas with the same memory.
+type Encoder struct {
+	delta  []byte
+	blocks []uint32
+}
+
+// Delta is the function Delta, but returns nil unless the delta is shorter than limit.
+// The result is valid until the next call.
+func (e *Encoder) Delta(base, target []byte, limit int) []byte {
+	e.delta = binary.AppendUvarint(e.delta[:0], uint64(len(base)))
+	e.delta = binary.AppendUvarint(e.delta, uint64(len(target)))
 	// Most edits touch one region, and then only that region is indexed.
 	head := commonPrefix(base, target)
 	tail := commonSuffix(base[head:], target[head:])
-	delta = appendCopy(delta, 0, head)
-	delta = appendMatches(delta, base[head:len(base)-tail], head, target[head:len(target)-tail])
-	return appendCopy(delta, len(base)-tail, tail)
+	e.delta = appendCopy(e.delta, 0, head)
+	rest := target[head : len(target)-tail]
+	if len(base)-head-tail >= blockBytes {
+		rest = e.appendMatches(base, head, len(base)-tail, rest, limit)
+	}
+	if len(e.delta)+len(rest) >= limit {
+		return nil
+	}
+	e.delta = appendCopy(appendInsert(e.delta, rest), len(base)-tail, tail)
+	if len(e.delta) >= limit {
+		return nil
+	}
+	return e.delta
 }
 
-// appendMatches encodes target by the blocks that it shares with region, which
-// starts at offset in the base.
-func appendMatches(delta, region []byte, offset int, target []byte) []byte {
-	if len(region) < blockBytes {
-		return appendInsert(delta, target)
-	}
-	width := bits.Len(uint(len(region)/blockBytes)) + 1
+// appendMatches encodes target by the blocks that it shares with base[start:end], and
+// returns what follows the last match. It gives up once the delta would reach limit.
+func (e *Encoder) appendMatches(base []byte, start, end int, target []byte, limit int) []byte {
+	width := bits.Len(uint((end-start)/blockBytes)) + 1
 	hash := func(b []byte) uint64 {
 		return (le.Uint64(b)*0x9e3779b97f4a7c15 ^ le.Uint64(b[8:])) * 0xff51afd7ed558ccd >> (64 - width)
 	}
-	blocks := make([]uint32, 1<<width)
-	for at := len(region)&^(blockBytes-1) - blockBytes; at >= 0; at -= blockBytes {
-		blocks[hash(region[at:])] = uint32(at)
+	e.blocks = append(e.blocks[:0], make([]uint32, 1<<width)...)
+	for at := start + (end-start)&^(blockBytes-1) - blockBytes; at >= start; at -= blockBytes {
+		e.blocks[hash(base[at:])] = uint32(at)
 	}
-	for i := 0; i+blockBytes <= len(target); i++ {
-		at := int(blocks[hash(target[i:])])
-		if n := commonPrefix(region[at:], target[i:]); n >= blockBytes {
-			back := commonSuffix(region[:at], target[:i])
-			delta = appendInsert(delta, target[:i-back])
-			delta = appendCopy(delta, offset+at-back, back+n)
+	// next is where the last match ended. After a change that kept its length, as of an id
+	// in a tree, the base goes on in step from there.
+	next := start
+	for i := 0; i+blockBytes <= len(target) && i-2*blockBytes < limit-len(e.delta); i++ {
+		at, word := int(e.blocks[hash(target[i:])]), le.Uint64(target[i:])
+		n := 0
+		if le.Uint64(base[at:]) == word {
+			n = commonPrefix(base[at:], target[i:])
+		}
+		if next+i+8 <= len(base) && le.Uint64(base[next+i:]) == word {
+			if inStep := commonPrefix(base[next+i:], target[i:]); inStep > n {
+				at, n = next+i, inStep
+			}
+		}
+		if n >= blockBytes {
+			back := commonSuffix(base[:at], target[:i])
+			e.delta = appendCopy(appendInsert(e.delta, target[:i-back]), at-back, back+n)
+			next = at + n
 			target, i = target[i+n:], -1
 		}
 	}
-	return appendInsert(delta, target)
+	return target
 }
 
 func appendInsert(delta, data []byte) []byte {

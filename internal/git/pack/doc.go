@@ -7,22 +7,28 @@
 //	pack     header, entries, SHA-1 trailer
 //	rows     42 bytes for each object, in pack order, then the trailer's offset
 //	buckets  a hash table from id to row, 64-byte aligned; absent in tiny packs
+//	filter   a Bloom filter of the ids, so that a miss reads no bucket; absent with them
+//	sums     the SHA-256 of each 256 KiB of all the above; absent in a pack of no more than that
 //	footer   the pack's length, the object count, the table's salt, a version
 //
-// The disk may corrupt any byte, so each entry, row and bucket has a CRC-32C
+// The disk may corrupt any byte, so each entry, row and block has a CRC-32C
 // that is checked whenever it is used. Damage yields ErrCorrupt, never a wrong
 // object and never a false "absent".
 //
-// Large blobs that are not deltas are written first. What follows them is the
-// partial pack, which can be opened alone and fetches a large blob when it is read.
+// A large pack is read on demand, from a [Source]. Its "tail" is at least its filter, its sums and its
+// footer. The log pins the tail by a hash, and the tail pins each block, so any block can be
+// read and checked alone. A push's large blobs are written first, so that its tail can be all the rest.
 //
-// # The depth rule
+// # The order rule
 //
 // An object may be stored several times, whole or as a delta. Each of these is a
 // "form" of the object. A delta may have its base in another pack, so two packs
-// could each define an object by the other. To rule that out, every form has a
-// Depth. A whole object has depth 0, and a delta of depth d guarantees that some
-// form of its base has a depth below d. Readers follow only such forms, so every
-// chain ends within MaxDepth steps. Code that replaces packs keeps the guarantee
-// by never making an object deeper than the shallowest form that it removes.
+// could each define an object by the other. The order rule prevents that: in a
+// repository's list of packs, some form of a delta's base lies strictly before the
+// delta. So the base's first form does, and a chain of first forms always ends.
+//
+// The rule says nothing of how the base is stored. A repack may therefore turn deltas
+// round, without regard to the pushes that are in flight. A Set that is no such list,
+// as when it has packs from before and after a repack, is read by trying other forms
+// where the first lead nowhere.
 package pack

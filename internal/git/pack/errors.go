@@ -10,25 +10,18 @@ import (
 var (
 	// ErrMissing means that no pack of a Set holds an object.
 	ErrMissing = errors.New("missing object")
-	// ErrCollected matches every *CollectedError.
+	// ErrGone means that a pack has been replaced and swept, and that the bytes were not here.
+	ErrGone = errors.New("the pack has been replaced")
+	// ErrCollected means that an object of such a pack is in no later one.
 	ErrCollected = fmt.Errorf("%w that has been collected", ErrMissing)
 	// ErrCorrupt matches every *CorruptError.
 	ErrCorrupt = errors.New("corrupt pack")
+	// ErrUnsound means that a pack has good checksums, but an object in it does not match its
+	// id or breaks the order rule.
+	ErrUnsound = errors.New("unsound pack")
 	// ErrVersion means that a stored pack is intact but has a later format.
 	ErrVersion = errors.New("unknown stored pack version")
 )
-
-// A CollectedError means that a large blob which a partial pack lacks has been
-// removed by garbage collection.
-type CollectedError struct {
-	ID git.ID
-	// Reread returns the body of an object as it is stored now. An object that was a
-	// delta on the collected blob may still be stored in another form.
-	Reread func(git.ID) ([]byte, error)
-}
-
-func (e *CollectedError) Error() string { return fmt.Sprintf("%v: %v", ErrCollected, e.ID) }
-func (e *CollectedError) Unwrap() error { return ErrCollected }
 
 // A CorruptError means that the local bytes of a stored pack are damaged, and
 // should be fetched again.
@@ -47,3 +40,5 @@ func (f *File) corrupt(part string, n int) error {
 }
 
 func missing(id git.ID) error { return fmt.Errorf("%w %v", ErrMissing, id) }
+
+func collected(id git.ID) error { return fmt.Errorf("%w: %v", ErrCollected, id) }

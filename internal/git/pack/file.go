@@ -1,74 +1,165 @@
 package pack
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"runtime/debug"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
 )
 
-// A File is an open stored pack. It is immutable and safe for concurrent use.
+// A File is a stored pack. It is immutable and safe for concurrent use.
+//
+// Its methods that have no context wait for its [Source] for as long as that takes.
+// A request reads through a [Set], which has the request's.
 type File struct {
-	// Repair, if set before the File is used, is called when damage is found. It
-	// reports whether it has repaired the bytes in place, and if so the read is
-	// retried.
-	Repair func() bool
+	// Settled says that no repack makes deltas of its large blobs. It is set before the File is used.
+	Settled bool
 
-	data  []byte
-	pack  []byte
-	rows  []byte
+	size int64
+	// source is nil if the tail is the whole pack.
+	source Source
+	// hasIndex says that no lookup can wait any more, unless it meets damage.
+	hasIndex atomic.Bool
+
+	// The rest is set once, before opened is.
+	opening sync.Mutex
+	opened  atomic.Bool
+	tail    []byte
+	count   int
+	layout
 	table table
-	count int
-
-	// In a partial pack, data and pack lack their first absentBytes, and readAbsent
-	// fetches the entries that lay there.
-	absentBytes int64
-	readAbsent  func(Object) (Entry, error)
 }
 
 // Open reads only the footer of a stored pack. The File aliases data.
-func Open(data []byte) (*File, error) { return open(data, 0) }
-
-func open(data []byte, absentBytes int64) (*File, error) {
-	if len(data) < footerBytes {
-		return nil, &CorruptError{Part: "length"}
+func Open(data []byte) (*File, error) {
+	f := &File{size: int64(len(data))}
+	if err := f.parse(data); err != nil {
+		return nil, err
 	}
-	footer := data[len(data)-footerBytes:]
-	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
-		return nil, &CorruptError{Part: "footer"}
-	}
-	if v := footer[footerVersion:footerCRC]; string(v) != version {
-		return nil, fmt.Errorf("%w %q", ErrVersion, v)
-	}
-	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
-	l := layoutOf(int64(packBytes), count)
-	if packBytes > MaxPackBytes || absentBytes < 0 || int64(packBytes) < max(HeaderBytes, absentBytes)+TrailerBytes ||
-		l.footerStart+footerBytes != absentBytes+int64(len(data)) {
-		return nil, &CorruptError{Part: "length"}
-	}
-	part := func(start, end int64) []byte { return data[start-absentBytes : end-absentBytes] }
-	return &File{
-		data:  data,
-		pack:  part(absentBytes, int64(packBytes)),
-		rows:  part(int64(packBytes), l.rowsEnd),
-		table: newTable(part(l.bucketsStart, l.footerStart), le.Uint64(footer[footerSalt:]), count),
-		count: count, absentBytes: absentBytes,
-	}, nil
+	return f, nil
 }
 
-// Len returns the number of objects, all distinct.
-func (f *File) Len() int { return f.count }
+// OnDemand returns a stored pack of which nothing is read until it is needed. Tail may be nil.
+func OnDemand(size int64, tail []byte, source Source) *File {
+	f := &File{size: size, source: source}
+	if tail != nil {
+		_ = f.parse(tail) // Then it is read again, by someone who can be told.
+	}
+	return f
+}
+
+// Source returns what was given to OnDemand.
+func (f *File) Source() Source { return f.source }
+
+// Open reads the tail, if that has not been done.
+func (f *File) Open(ctx context.Context) error {
+	if f.opened.Load() {
+		return nil
+	}
+	tail, err := f.source.Tail(ctx)
+	if err != nil {
+		return err
+	}
+	f.opening.Lock()
+	defer f.opening.Unlock()
+	if f.opened.Load() {
+		return nil
+	}
+	return f.parse(tail)
+}
+
+// IsOpen reports whether the tail has been read.
+func (f *File) IsOpen() bool { return f.opened.Load() }
+
+func (f *File) parse(tail []byte) error {
+	if len(tail) < footerBytes {
+		return &CorruptError{Part: "length"}
+	}
+	footer := tail[len(tail)-footerBytes:]
+	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
+		return &CorruptError{Part: "footer"}
+	}
+	if v := footer[footerVersion:footerCRC]; string(v) != version {
+		return fmt.Errorf("%w %q", ErrVersion, v)
+	}
+	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
+	l, tailStart := layoutOf(int64(packBytes), count), f.size-int64(len(tail))
+	sized := packBytes <= MaxPackBytes && packBytes >= HeaderBytes+TrailerBytes && l.footerStart+footerBytes == f.size
+	if !sized || tailStart < 0 || tailStart > l.filterStart {
+		return &CorruptError{Part: "length"}
+	}
+	f.tail = tail
+	f.count = count
+	f.layout = l
+	f.table = newTable(f.inTail(l.filterStart, l.sumsStart), l, le.Uint64(footer[footerSalt:]), count)
+	f.hasIndex.Store(tailStart <= l.rowsStart)
+	f.opened.Store(true)
+	return nil
+}
+
+// loadIndex brings all of the index here.
+func (f *File) loadIndex(ctx context.Context) error {
+	if err := f.Open(ctx); err != nil || f.hasIndex.Load() {
+		return err
+	}
+	err := f.source.Keep(ctx, f.rowsStart, f.filterStart)
+	if err == nil {
+		f.hasIndex.Store(true)
+	}
+	return err
+}
+
+func (f *File) tailStart() int64 { return f.size - int64(len(f.tail)) }
+
+func (f *File) hasIndexInTail() bool { return f.opened.Load() && f.tailStart() <= f.rowsStart }
+
+func (f *File) inTail(start, end int64) []byte {
+	return f.tail[start-f.tailStart() : end-f.tailStart()]
+}
+
+// view returns part of the index, unchecked.
+func (f *File) view(ctx context.Context, start, end int64) ([]byte, error) {
+	if start >= f.tailStart() {
+		return f.inTail(start, end), nil
+	}
+	return f.source.View(ctx, start, end)
+}
+
+// readAt copies entries, unchecked.
+func (f *File) readAt(ctx context.Context, dst []byte, offset int64) (err error) {
+	if offset < f.tailStart() {
+		return f.source.ReadAt(ctx, dst, offset)
+	}
+	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
+	copy(dst, f.inTail(offset, f.size))
+	return nil
+}
+
+// Len returns the number of objects, all distinct. It is zero until the pack is open.
+func (f *File) Len() int {
+	if !f.opened.Load() {
+		return 0
+	}
+	return f.count
+}
 
 // Size returns the length of the whole stored pack.
-func (f *File) Size() int64 { return f.absentBytes + int64(len(f.data)) }
+func (f *File) Size() int64 { return f.size }
 
-// Bytes returns the stored pack, or the partial pack, unchecked.
-func (f *File) Bytes() []byte { return f.data }
+// IndexBytes returns how much of an open pack is not the Git pack.
+func (f *File) IndexBytes() int64 { return f.size - f.rowsStart }
+
+// Bytes returns a stored pack that is from [Open], unchecked.
+func (f *File) Bytes() []byte { return f.tail }
 
 // GitPack returns Bytes without the index.
-func (f *File) GitPack() []byte { return f.pack }
+func (f *File) GitPack() []byte { return f.tail[:f.rowsStart] }
 
 // An Object is one stored form of an object. It is valid while its File is.
 type Object struct {
@@ -82,7 +173,8 @@ type Object struct {
 	// Extent is, for a tree, no less than that of the paths under it.
 	Extent git.Extent
 	Type   git.Type
-	// Depth is 0 if this form is whole. See the depth rule.
+	// Depth is 0 if this form is whole, and otherwise the length that its chain of
+	// deltas had when it was written.
 	Depth int
 	// Size is the length of the body. It is 0 for a commit, whose row holds
 	// the level instead.
@@ -93,31 +185,37 @@ type Object struct {
 	crc uint32
 }
 
-// At returns the object in row n, which must be below Len.
+// At returns the object in row n of an open pack, which must be below Len.
 func (f *File) At(n int) (o Object, err error) {
-	err = f.load(n, &o)
+	err = f.load(context.Background(), n, &o)
 	return o, err
 }
 
 // tryRepair reports whether a read failed with err and is worth retrying after a repair.
-func (f *File) tryRepair(err error) bool { return err != nil && f.Repair != nil && f.Repair() }
+func (f *File) tryRepair(ctx context.Context, err error) bool {
+	return err != nil && f.source != nil && errors.Is(err, ErrCorrupt) && f.source.Repair(ctx)
+}
 
-func (f *File) load(n int, o *Object) error {
-	err := f.loadOnce(n, o)
-	if f.tryRepair(err) {
-		return f.loadOnce(n, o)
+func (f *File) load(ctx context.Context, n int, o *Object) error {
+	err := f.loadOnce(ctx, n, o)
+	if f.tryRepair(ctx, err) {
+		return f.loadOnce(ctx, n, o)
 	}
 	return err
 }
 
-func (f *File) loadOnce(n int, o *Object) (err error) {
+func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
 	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
 	}
-	row := f.rows[n*rowBytes:][:rowBytes+offsetBytes]
+	at := f.rowsStart + int64(n)*rowBytes
+	row, err := f.view(ctx, at, at+rowBytes+offsetBytes)
+	if err != nil {
+		return err
+	}
 	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
-	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.absentBytes+int64(len(f.pack)) {
+	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
 		return f.corrupt("row", n)
 	}
 	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
@@ -135,6 +233,10 @@ func (f *File) loadOnce(n int, o *Object) (err error) {
 // All yields every object in pack order, and stops after an error.
 func (f *File) All() iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
+		if err := f.loadIndex(context.Background()); err != nil {
+			yield(Object{}, err)
+			return
+		}
 		for n := range f.count {
 			if o, err := f.At(n); !yield(o, err) || err != nil {
 				return
@@ -146,36 +248,49 @@ func (f *File) All() iter.Seq2[Object, error] {
 // Find looks id up in this pack alone.
 func (f *File) Find(id git.ID) (Object, bool, error) {
 	var o Object
-	if ok, err := f.find(&id, &o); !ok {
+	if ok, err := f.find(context.Background(), &id, &o); !ok {
 		return Object{}, false, err
 	}
 	return o, true, nil
 }
 
 // find may overwrite o even if it fails.
-func (f *File) find(id *git.ID, o *Object) (bool, error) {
-	found, err := f.findOnce(id, o)
-	if f.tryRepair(err) {
-		return f.findOnce(id, o)
+func (f *File) find(ctx context.Context, id *git.ID, o *Object) (bool, error) {
+	if err := f.Open(ctx); err != nil {
+		return false, err
+	}
+	found, err := f.findOnce(ctx, id, o)
+	if f.tryRepair(ctx, err) {
+		found, err = f.findOnce(ctx, id, o)
+	}
+	if found && o.Offset < f.tailStart() && !o.IsLargeBlob() {
+		f.source.Found()
 	}
 	return found, err
 }
 
-func (f *File) findOnce(id *git.ID, o *Object) (found bool, err error) {
+func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool, err error) {
 	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	t := &f.table
-	if t.len() == 0 {
-		return f.scan(id, o)
+	if t.buckets == 0 {
+		return f.scan(ctx, id, o)
+	}
+	if t.filter.rulesOut(id) {
+		return false, nil
 	}
 	n, tag := t.home(id)
-	for range t.len() {
-		b := t.bucket(n)
-		if checksum(uint32(n), b[:bucketCRC]) != le.Uint32(b[bucketCRC:]) {
+	for range t.buckets {
+		at := f.bucketsStart + int64(n)*bucketBytes
+		b, err := f.view(ctx, at, at+bucketBytes)
+		if err != nil {
+			return false, err
+		}
+		if !isSealed(n, (*[bucketBytes]byte)(b)) {
 			break
 		}
 		for i := 0; i < bucketCRC; i += 4 {
 			if slot := le.Uint32(b[i:]); slot&^t.rowMask == tag && slot != 0 {
-				if err := f.loadOnce(int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
+				if err := f.loadOnce(ctx, int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
 					return err == nil, err
 				}
 			}
@@ -183,14 +298,14 @@ func (f *File) findOnce(id *git.ID, o *Object) (found bool, err error) {
 		if le.Uint32(b[bucketCRC-4:]) == 0 {
 			return false, nil
 		}
-		n = (n + 1) % t.len()
+		n = (n + 1) % t.buckets
 	}
 	return false, f.corrupt("bucket", n)
 }
 
-func (f *File) scan(id *git.ID, o *Object) (bool, error) {
+func (f *File) scan(ctx context.Context, id *git.ID, o *Object) (bool, error) {
 	for n := range f.count {
-		if err := f.loadOnce(n, o); err != nil || o.ID == *id {
+		if err := f.loadOnce(ctx, n, o); err != nil || o.ID == *id {
 			return err == nil, err
 		}
 	}
@@ -200,57 +315,132 @@ func (f *File) scan(id *git.ID, o *Object) (bool, error) {
 // before returns the object whose entry starts at offset, in a row below n.
 // The search reads unchecked rows, but damage can only make it miss, and the
 // offset is known to be there.
-func (f *File) before(n int, offset int64) (Object, error) {
-	offsetOf := func(row int) int64 { return getOffset(f.rows[row*rowBytes:]) }
+func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err error) {
+	offsetOf := func(row int) int64 {
+		at := f.rowsStart + int64(row)*rowBytes
+		b, errView := f.view(ctx, at, at+offsetBytes)
+		if errView != nil {
+			err = errView
+			return 0
+		}
+		return getOffset(b)
+	}
 	span := 1 // Bases are usually near.
 	for span < n && offsetOf(n-span) > offset {
 		span *= 2
 	}
 	low := max(n-span, 0)
-	row := low + sort.Search(n-low, func(i int) bool { return offsetOf(low+i) >= offset })
-	o, err := f.At(row)
+	row := low + sort.Search(n-low, func(i int) bool { return err != nil || offsetOf(low+i) >= offset })
+	if err == nil {
+		err = f.loadOnce(ctx, row, &o)
+	}
 	if err == nil && o.Offset != offset {
 		err = f.corrupt("rows before", n)
 	}
 	return o, err
 }
 
-// An Entry is an object as its pack holds it. Its slices alias the File.
+// An Entry is an object as its pack holds it.
 type Entry struct {
 	// Header.BaseID is set for both kinds of delta.
 	Header
 	// BaseRow is the row of the base of an offset delta.
 	BaseRow uint32
-	// Raw is the whole entry, and Data is the zlib stream that ends it.
+	// Raw is the whole entry, and Data is the zlib stream that ends it. They may alias the File.
+	// For a large blob they are nil: see [Set.WriteEntry] and [Set.Load].
 	Raw, Data []byte
+
+	crc   uint32
+	large Object
 }
 
 // Entry checks the object's bytes and returns them, inflating nothing.
-func (o Object) Entry() (Entry, error) {
-	if o.IsAbsent() {
-		return o.File.readAbsent(o)
+func (o Object) Entry() (Entry, error) { return o.entry(context.Background()) }
+
+func (o Object) entry(ctx context.Context) (Entry, error) {
+	if o.IsLargeBlob() {
+		return Entry{Header: Header{Kind: Kind(git.TypeBlob), Size: o.Size}, large: o}, o.prepare(ctx, o.Offset)
 	}
-	e, err := o.entryOnce()
-	if o.File.tryRepair(err) {
-		return o.entryOnce()
+	e, err := o.entryOnce(ctx)
+	if o.File.tryRepair(ctx, err) {
+		return o.entryOnce(ctx)
 	}
 	return e, err
 }
 
-func (o Object) entryOnce() (e Entry, err error) {
-	defer o.File.recoverFault(debug.SetPanicOnFault(true), &err)
-	return o.Parse(o.File.pack[o.Offset-o.File.absentBytes:][:o.Length])
+func (o Object) prepare(ctx context.Context, from int64) error {
+	if from >= o.File.tailStart() {
+		return nil
+	}
+	return o.File.source.Prepare(ctx, from, o.Offset+o.Length)
 }
 
-// Parse is Entry for bytes that came from elsewhere. The Entry aliases them.
-func (o Object) Parse(raw []byte) (Entry, error) {
+func (o Object) entryOnce(ctx context.Context) (e Entry, err error) {
+	defer o.File.recoverFault(debug.SetPanicOnFault(true), &err)
+	raw, err := o.raw(ctx)
+	if err != nil {
+		return e, err
+	}
+	return o.parse(ctx, raw)
+}
+
+// raw returns the entry, unchecked. Unless it is in the tail it is copied, since a block may be evicted at any time.
+func (o Object) raw(ctx context.Context) ([]byte, error) {
+	if o.Offset >= o.File.tailStart() {
+		return o.File.inTail(o.Offset, o.Offset+o.Length), nil
+	}
+	raw := make([]byte, o.Length)
+	return raw, o.File.source.ReadAt(ctx, raw, o.Offset)
+}
+
+// A Scanner reads small entries that mostly lie side by side, a page at a time. It is for one goroutine.
+type Scanner struct {
+	set *Set
+	// read is the part of file from start on.
+	file  *File
+	start int64
+	read  []byte
+}
+
+// ScannerBytes is the memory of a Scanner.
+const ScannerBytes = 16 << 10
+
+// Scan returns a Scanner for objects of s.
+func (s *Set) Scan() *Scanner { return &Scanner{set: s, read: make([]byte, 0, ScannerBytes)} }
+
+// Raw returns the checked bytes of an entry, which are valid until the next call. It is quicker than Entry, since
+// it does not look for the base. But it neither repairs nor reads large entries: if it returns nil, call Entry.
+func (s *Scanner) Raw(o Object) []byte {
+	const pageBytes = 4 << 10
+	end := o.Offset + o.Length
+	if o.File != s.file || o.Offset < s.start || end > s.start+int64(len(s.read)) {
+		limit := o.File.tailStart()
+		if o.Offset >= limit {
+			limit = o.File.size
+		}
+		size := max(min((end+pageBytes-1)&^(pageBytes-1), limit), end) - o.Offset
+		s.file = nil
+		if size > ScannerBytes || o.File.readAt(s.set.context(), s.read[:size], o.Offset) != nil {
+			return nil
+		}
+		s.file = o.File
+		s.start = o.Offset
+		s.read = s.read[:size]
+	}
+	if raw := s.read[o.Offset-s.start : end-s.start]; checksum(0, raw) == o.crc {
+		return raw
+	}
+	return nil
+}
+
+func (o Object) parse(ctx context.Context, raw []byte) (Entry, error) {
 	h, n, err := ParseHeader(raw)
 	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {
 		return Entry{}, o.corrupt()
 	}
-	e := Entry{Header: h, Raw: raw, Data: raw[n:]}
+	e := Entry{Header: h, Raw: raw, Data: raw[n:], crc: o.crc}
 	if h.Kind == KindOffsetDelta {
-		base, err := o.File.before(int(o.Row), o.Offset-h.BaseDistance)
+		base, err := o.File.before(ctx, int(o.Row), o.Offset-h.BaseDistance)
 		if err != nil {
 			return Entry{}, err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/adler32"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -75,7 +76,7 @@ func TestFindInFilesOfManySizes(t *testing.T) {
 				t.Fatalf("among %d: Find(blob %d) = %+v, %v, %v", count, n, o, ok, err)
 			}
 		}
-		if index := len(f.Bytes()) - len(f.GitPack()); index > 48*count+160 {
+		if index := len(f.Bytes()) - len(f.GitPack()); index > 50*count+230 {
 			t.Errorf("the index of %d objects takes %d bytes", count, index)
 		}
 	}
@@ -155,13 +156,13 @@ func TestUnknownVersion(t *testing.T) {
 // reseal recomputes the checksums, so that fuzzing reaches what lies behind them.
 func reseal(f *File) {
 	for n := range f.count {
-		row := f.rows[n*rowBytes:]
-		if start, end := getOffset(row), getOffset(row[rowBytes:]); start < end && end <= int64(len(f.pack)) {
-			le.PutUint32(row[rowEntryCRC:], checksum(0, f.pack[start:end]))
+		row := f.tail[f.rowsStart:][n*rowBytes:]
+		if start, end := getOffset(row), getOffset(row[rowBytes:]); start < end && end <= f.rowsStart {
+			le.PutUint32(row[rowEntryCRC:], checksum(0, f.tail[start:end]))
 		}
 		le.PutUint32(row[rowCRC:], rowChecksum(n, row))
 	}
-	f.table.seal()
+	f.table.seal(f.tail[f.bucketsStart:f.filterStart])
 }
 
 func FuzzStoredPack(f *testing.F) {
@@ -183,9 +184,7 @@ func FuzzStoredPack(f *testing.F) {
 				_ = s.Stream(io.Discard, o)
 			}
 		}
-		if m, err := NewMerger(t.Context(), s.Files(), nil); err == nil {
-			_ = m.Write(t.Context(), io.Discard, nil)
-		}
+		_ = s.Verify(t.Context(), nil, file, nil)
 	})
 }
 
@@ -199,4 +198,25 @@ func FuzzHeader(f *testing.F) {
 			}
 		}
 	})
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestDamageDuringACopyGetsNoNewChecksum(t *testing.T) {
+	var stored bytes.Buffer
+	body := make([]byte, 16*chunkBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	w := must(NewWriter(&stored, 1, nil))
+	must(0, w.Add(Object{ID: git.Hash(git.TypeBlob, body), Type: git.TypeBlob}, body))
+	must(0, w.Close())
+	input := must(Open(stored.Bytes()))
+	damaging := writerFunc(func(p []byte) (int, error) {
+		clear(input.Bytes()[len(body)-100 : len(body)])
+		return len(p), nil
+	})
+	if err := must(NewWriter(damaging, 1, nil)).Copy(must(input.At(0)), NewSet(nil, input), nil); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the copy gave %v", err)
+	}
 }

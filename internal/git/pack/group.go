@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -33,15 +34,18 @@ var groupSalt = rand.Uint64() | 1
 
 func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id[:]) * groupSalt >> 32) }
 
-// appendKeys appends the keys of f, to be the file numbered n. It fails for a
-// damaged file.
-func appendKeys(keys []groupKey, f *File, n int) ([]groupKey, bool) {
+// appendKeys appends the keys of those objects of f that suit. It is to be the file numbered n. That fails
+// for a damaged file. The index must be in the tail, so that neither this nor a lookup waits.
+func appendKeys(keys []groupKey, f *File, n int, suits criterion) ([]groupKey, bool) {
 	var o Object
+	had := len(keys)
 	for row := range f.count {
-		if f.loadOnce(row, &o) != nil { // Making a Set must not wait for a repair.
-			return keys[:len(keys)-row], false
+		if f.loadOnce(context.Background(), row, &o) != nil {
+			return keys[:had], false
 		}
-		keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(n<<keyRowBits|(row+1)))
+		if suits.passes(&o) {
+			keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(n<<keyRowBits|(row+1)))
+		}
 	}
 	return keys, true
 }
@@ -86,16 +90,16 @@ func (g *group) after(i int) int {
 	return i + 1
 }
 
-// find looks for a form of id with a depth below the given one.
-func (g *group) find(id *git.ID, below int, o *Object) (bool, error) {
+// find looks for a form of id that suits.
+func (g *group) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 	hash := groupHash(id)
 	for i := g.home(hash); g.slots[i] != 0; i = g.after(i) {
 		key := g.slots[i]
 		if uint32(key>>32) != hash {
 			continue
 		}
-		err := g.files[uint32(key)>>keyRowBits].load(int(key&maxGroupedRows)-1, o)
-		if err != nil || (o.ID == *id && o.Depth < below) {
+		err := g.files[uint32(key)>>keyRowBits].load(context.Background(), int(key&maxGroupedRows)-1, o)
+		if err != nil || (o.ID == *id && suits.passes(o)) {
 			return err == nil, err
 		}
 	}
@@ -112,7 +116,7 @@ func (g *group) oldest(id *git.ID, o *Object) (first member, err error) {
 			continue
 		}
 		m := g.files[uint32(key)>>keyRowBits]
-		if err := m.load(int(key&maxGroupedRows)-1, &form); err != nil {
+		if err := m.load(context.Background(), int(key&maxGroupedRows)-1, &form); err != nil {
 			return member{}, err
 		}
 		if form.ID == *id && (first.File == nil || m.place < first.place) {

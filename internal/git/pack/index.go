@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// MaxDepth bounds the length of a chain of deltas.
+	// MaxDepth bounds the length of a chain of deltas when it is written. A chain can
+	// grow by as much again for each earlier pack in it that is rewritten afterwards.
 	MaxDepth = 50
 	// MaxObjects bounds the objects in one stored pack.
 	MaxObjects = 1 << 28
@@ -54,7 +55,7 @@ const (
 	footerCRC       = 24
 	footerBytes     = 28
 
-	version = "KIX2"
+	version = "KIX4"
 )
 
 var (
@@ -80,46 +81,51 @@ func putOffset(b []byte, offset int64) {
 
 // A layout places the parts of an index.
 type layout struct {
-	rowsEnd, bucketsStart, footerStart int64
+	rowsStart, rowsEnd, bucketsStart, filterStart, sumsStart, footerStart int64
 }
 
 func layoutOf(packBytes int64, count int) layout {
 	end := packBytes + int64(count)*rowBytes + offsetBytes
-	if count <= maxScannedRows {
-		return layout{end, end, end}
+	l := layout{packBytes, end, end, end, end, end}
+	if count > maxScannedRows {
+		l.bucketsStart = (end + bucketBytes - 1) &^ (bucketBytes - 1)
+		l.filterStart = l.bucketsStart + int64(count/rowsPerBucket+1)*bucketBytes
+		l.sumsStart = l.filterStart + int64(count/rowsPerFilterBlock+1)*bucketBytes
 	}
-	start := (end + bucketBytes - 1) &^ (bucketBytes - 1)
-	return layout{end, start, start + int64(count/rowsPerBucket+1)*bucketBytes}
+	l.footerStart = l.sumsStart
+	if l.sumsStart+footerBytes > BlockBytes {
+		l.footerStart += (l.sumsStart + BlockBytes - 1) / BlockBytes * sumBytes
+	}
+	return l
 }
 
-// A table is the buckets of one index.
+// A table says where in the buckets of one index an id is.
 type table struct {
-	buckets []byte
+	buckets int
 	// salt comes from the pack's trailer, so that no one can choose objects
 	// that all fall in one bucket.
 	salt    uint64
 	rowMask uint32
+	filter  filter
 }
 
-func newTable(buckets []byte, salt uint64, count int) table {
-	return table{buckets: buckets, salt: salt | 1, rowMask: 1<<bits.Len(uint(count)) - 1}
-}
-
-func (t *table) len() int { return len(t.buckets) / bucketBytes }
-
-func (t *table) bucket(n int) *[bucketBytes]byte {
-	return (*[bucketBytes]byte)(t.buckets[n*bucketBytes:])
+func newTable(filterBlocks []byte, l layout, salt uint64, count int) table {
+	return table{
+		buckets: int((l.filterStart - l.bucketsStart) / bucketBytes),
+		salt:    salt | 1, rowMask: 1<<bits.Len(uint(count)) - 1, filter: filter{filterBlocks, salt | 1},
+	}
 }
 
 // home returns the first bucket in which id may be, and its tag.
 func (t *table) home(id *git.ID) (n int, tag uint32) {
-	high, _ := bits.Mul64(le.Uint64(id[:])*t.salt, uint64(t.len()))
+	high, _ := bits.Mul64(le.Uint64(id[:])*t.salt, uint64(t.buckets))
 	return int(high), le.Uint32(id[8:]) &^ t.rowMask
 }
 
-func (t *table) insert(id git.ID, row int) {
-	for n, tag := t.home(&id); ; n = (n + 1) % t.len() {
-		b := t.bucket(n)
+func (t *table) insert(buckets []byte, id git.ID, row int) {
+	t.filter.insert(id)
+	for n, tag := t.home(&id); ; n = (n + 1) % t.buckets {
+		b := buckets[n*bucketBytes:]
 		for i := 0; i < bucketCRC; i += 4 {
 			if le.Uint32(b[i:]) == 0 {
 				le.PutUint32(b[i:], tag|uint32(row+1))
@@ -129,9 +135,16 @@ func (t *table) insert(id git.ID, row int) {
 	}
 }
 
-func (t *table) seal() {
-	for n := range t.len() {
-		b := t.bucket(n)
-		le.PutUint32(b[bucketCRC:], checksum(uint32(n), b[:bucketCRC]))
+func (t *table) seal(buckets []byte) {
+	for _, blocks := range [][]byte{buckets, t.filter.blocks} {
+		for n := range len(blocks) / bucketBytes {
+			b := blocks[n*bucketBytes:]
+			le.PutUint32(b[bucketCRC:], checksum(uint32(n), b[:bucketCRC]))
+		}
 	}
+}
+
+// isSealed checks the CRC of the n'th bucket, or block of the filter.
+func isSealed(n int, b *[bucketBytes]byte) bool {
+	return checksum(uint32(n), b[:bucketCRC]) == le.Uint32(b[bucketCRC:])
 }

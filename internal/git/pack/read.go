@@ -1,8 +1,10 @@
 package pack
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -19,49 +21,181 @@ func (s *Set) Read(id git.ID) (git.Type, []byte, error) {
 }
 
 // Body is Read for an object that was found in s.
-func (s *Set) Body(o Object) ([]byte, error) {
+func (s *Set) Body(o Object) (body []byte, err error) {
 	if body, ok := s.cache.get(o.ID); ok {
-		return body, nil
+		return s.tally(body), nil
 	}
-	if s.meter != nil {
-		if err := s.meter.Spend(o.Size); err != nil {
-			return nil, err
+	r := reader{Set: s}
+	body, ok, err := r.read(o)
+	if !ok && err == nil {
+		err = missing(r.lacks)
+	}
+	// A base is missing if it was looked up in the present packs and has been collected, or if o came from those.
+	if s.movesOn(err) || (s.present != nil && errors.Is(err, ErrMissing)) {
+		later, form, errLater := s.successor(o)
+		if errLater == nil {
+			return later.Body(form)
 		}
-	}
-	e, err := o.Entry()
-	if err != nil {
-		return nil, err
-	}
-	var body []byte
-	if e.IsDelta() {
-		body, err = s.resolve(o, e)
-	} else {
-		body, err = inflateEntry(o, e)
-	}
-	if errors.Is(err, ErrMissing) {
-		body, err = s.reread(o.ID, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.cache.Put(o.ID, body)
-	return body, nil
-}
-
-// reread handles a delta whose base is missing. The base may have been collected
-// meanwhile, in which case newer packs hold the object in a form that does not
-// need it.
-func (s *Set) reread(id git.ID, failure error) (body []byte, err error) {
-	if collected, ok := errors.AsType[*CollectedError](failure); ok {
-		return collected.Reread(id)
-	}
-	err = failure
-	for part := s; part != nil && errors.Is(err, ErrMissing); part = part.fallback {
-		if part.pending != nil && part.pending.fuller.Load() != nil {
-			_, body, err = part.pending.fuller.Load().Read(id)
+		if !errors.Is(errLater, ErrGone) {
+			err = errLater
 		}
 	}
 	return body, err
+}
+
+// successor finds an object again, in the present Set.
+func (s *Set) successor(o Object) (*Set, Object, error) {
+	later, err := s.Later()
+	if err != nil {
+		return nil, o, err
+	}
+	form, found, err := later.Find(o.ID)
+	if !found && err == nil {
+		err = collected(o.ID)
+	}
+	return later, form, err
+}
+
+// A reader rebuilds one object. In a repository's list of packs it follows first forms
+// and meets no dead end. In any other Set it searches, and tries no form twice.
+type reader struct {
+	*Set
+	// tried has the deltas that have been followed, from the first ref delta on. Until
+	// then the chain cannot lead in a circle, or to a missing base.
+	tried map[place]bool
+	// lacks is the first base that could not be had.
+	lacks git.ID
+}
+
+type place struct {
+	file *File
+	row  uint32
+}
+
+// read rebuilds an object from the form o, or failing that from another.
+func (r *reader) read(o Object) (body []byte, ok bool, err error) {
+	if body, ok := r.cache.get(o.ID); ok {
+		return body, true, nil
+	}
+	var failed []*File
+	for more := true; more; {
+		if !r.tried[place{o.File, o.Row}] {
+			body, ok, err = r.rebuild(o)
+		}
+		if ok {
+			r.cache.Put(o.ID, body)
+		}
+		if ok || err != nil {
+			return r.tally(body), ok, err
+		}
+		failed = append(failed, o.File)
+		o, more, err = r.FindIf(o.ID, func(other Object) bool { return !slices.Contains(failed, other.File) })
+	}
+	return nil, false, err
+}
+
+// rebuild holds one base and one result at a time, however long the chain.
+func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
+	if err := r.charge(o); err != nil {
+		return nil, false, err
+	}
+	e, err := o.entry(r.context())
+	if err != nil {
+		return nil, false, err
+	}
+	if !e.IsDelta() {
+		body, err = r.inflate(o, e)
+		return body, err == nil, err
+	}
+	if e.Kind == KindRefDelta && r.tried == nil {
+		r.tried = map[place]bool{}
+	}
+	if r.tried != nil {
+		r.tried[place{o.File, o.Row}] = true
+	}
+	base, ok, err := r.base(o, e)
+	if ok {
+		body, ok, err = r.read(base)
+	}
+	if !ok {
+		r.lacks = cmp.Or(r.lacks, e.BaseID)
+		return nil, false, err
+	}
+	// The bases were charged on the way down the chain, but the work is done on the way up.
+	if err = r.charge(o); err == nil {
+		body, err = patch(o, e, body)
+	}
+	return body, err == nil, err
+}
+
+// HeldBodies is the purpose under which a metered Set reserves memory: for the largest
+// body so far, its base and its delta. A caller that has let go of them may release it.
+const HeldBodies = "bodies"
+
+// charge comes before the body of o is made.
+func (s *Set) charge(o Object) error {
+	if s.meter == nil {
+		return nil
+	}
+	size, err := s.sizeOf(o)
+	if err != nil {
+		return err
+	}
+	if size > chunkBytes {
+		if err := s.meter.Reserve(HeldBodies, 3*size); err != nil {
+			return err
+		}
+	}
+	return s.meter.Work(size)
+}
+
+// sizeOf returns the length of a body. That of a commit is not in its row, but in its entry.
+func (s *Set) sizeOf(o Object) (int64, error) {
+	if o.Type != git.TypeCommit {
+		return o.Size, nil
+	}
+	e, err := s.Entry(o)
+	if err != nil || !e.IsDelta() {
+		return e.Size, err
+	}
+	z := inflaters.Get().(*inflater)
+	defer z.release()
+	sizes := z.chunk[:min(e.Size, 2*maxSizeBytes)]
+	if z.start(e.Data) != nil || z.fill(sizes) != nil {
+		return 0, o.corrupt()
+	}
+	_, size, err := DeltaSizes(sizes)
+	return size, err
+}
+
+// Entry is [Object.Entry], for an object of s. If it had to be found again it is whole,
+// whatever o says, since a repack may have turned a delta round.
+func (s *Set) Entry(o Object) (Entry, error) {
+	e, err := o.entry(s.context())
+	if !s.movesOn(err) {
+		return e, err
+	}
+	return s.entryAgain(o)
+}
+
+func (s *Set) entryAgain(o Object) (Entry, error) {
+	later, form, err := s.successor(o)
+	if err != nil {
+		return Entry{}, err
+	}
+	if form.Depth > 0 {
+		return later.deflated(form)
+	}
+	return later.Entry(form)
+}
+
+// inflate returns the body of a whole entry.
+func (s *Set) inflate(o Object, e Entry) ([]byte, error) {
+	e, err := s.Load(e)
+	if err != nil {
+		return nil, err
+	}
+	return inflateEntry(o, e)
 }
 
 func inflateEntry(o Object, e Entry) ([]byte, error) {
@@ -75,16 +209,8 @@ func inflateEntry(o Object, e Entry) ([]byte, error) {
 	return data, nil
 }
 
-// resolve holds one base and one result at a time, however long the chain.
-func (s *Set) resolve(o Object, e Entry) ([]byte, error) {
-	base, err := s.Base(o, e)
-	if err != nil {
-		return nil, err
-	}
-	baseBody, err := s.Body(base)
-	if err != nil {
-		return nil, err
-	}
+// patch applies e, the entry of o, to the body of its base.
+func patch(o Object, e Entry, base []byte) ([]byte, error) {
 	delta, err := inflateEntry(o, e)
 	if err != nil {
 		return nil, err
@@ -94,22 +220,20 @@ func (s *Set) resolve(o Object, e Entry) ([]byte, error) {
 		return nil, o.corrupt()
 	}
 	body := make([]byte, size)
-	if ApplyDelta(body, baseBody, delta) != nil {
+	if ApplyDelta(body, base, delta) != nil {
 		return nil, o.corrupt()
 	}
 	return body, nil
 }
 
-// Base returns a shallower form of the base of o, a delta whose entry is e.
-func (s *Set) Base(o Object, e Entry) (Object, error) {
+// base returns the form on which o, a delta whose entry is e, rests by the order rule.
+func (s *Set) base(o Object, e Entry) (Object, bool, error) {
 	if e.Kind == KindRefDelta {
-		return s.GetBelow(e.BaseID, o.Depth)
+		return s.First(e.BaseID)
 	}
-	base, err := o.File.At(int(e.BaseRow))
-	if err == nil && base.Depth >= o.Depth {
-		err = o.corrupt()
-	}
-	return base, err
+	var base Object
+	err := o.File.load(s.context(), int(e.BaseRow), &base)
+	return base, err == nil, err
 }
 
 // Stream writes the body of o, which was found in s, to w. Unlike Body it needs
@@ -122,13 +246,42 @@ func (s *Set) Stream(w io.Writer, o Object) error {
 		}
 		return err
 	}
-	e, err := o.Entry()
+	e, err := s.Entry(o)
 	if err != nil {
 		return err
 	}
 	out := sink{w: w}
+	if e.Raw == nil {
+		if err := s.inflateLarge(&out, e); !s.movesOn(err) {
+			return err
+		}
+		later, form, err := s.successor(o)
+		if err != nil {
+			return err
+		}
+		return later.Stream(&skipper{w, out.size}, form)
+	}
 	if _, err := InflateTo(&out, e.Size, e.Data); err != nil && out.err == nil {
 		return o.corrupt()
 	}
 	return out.err
+}
+
+// CheckChain fails unless a form and the first forms of all its bases are there and undamaged.
+func (s *Set) CheckChain(o Object) error {
+	for seen := map[place]bool{}; !seen[place{o.File, o.Row}]; {
+		seen[place{o.File, o.Row}] = true
+		e, err := o.Entry()
+		if err != nil {
+			return err
+		}
+		if !e.IsDelta() {
+			return s.WriteEntry(io.Discard, e)
+		}
+		var ok bool
+		if o, ok, err = s.base(o, e); !ok {
+			return cmp.Or(err, missing(e.BaseID))
+		}
+	}
+	return missing(o.ID)
 }

@@ -1,17 +1,16 @@
 package pack
 
 import (
-	"math"
+	"cmp"
+	"context"
+	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/cost"
 )
-
-// anyDepth is a bound that every form's depth is below.
-const anyDepth = math.MaxInt
 
 // A Set is an immutable list of packs that is searched as one. It is safe for
 // concurrent use. A nil Set is empty, for lookups.
@@ -19,14 +18,18 @@ type Set struct {
 	cache *Cache
 	last  *fileList
 	count int // of files
-	forms int // in all files
 	// Each file is either in one of the groups or searched by itself.
 	groups []*group
 	single []member
+	// preferred is that of [Set.Preferring].
+	preferred []*group
 
-	pending  *pending
+	// ctx and present are those of [Set.For], or nil.
+	ctx      context.Context
+	present  func() (*Set, error)
 	fallback *Set
 	meter    cost.Meter // may be nil
+	counted  *int64     // may be nil
 }
 
 // A member is a file and its place in the Set's list.
@@ -54,10 +57,9 @@ func (s *Set) With(files ...*File) *Set {
 	var small []member
 	keys := make([]groupKey, 0, 64)
 	for i, f := range files {
-		next.forms += f.count
 		grouped := false
-		if f.count <= maxGroupedRows {
-			keys, grouped = appendKeys(keys, f, len(small))
+		if f.hasIndexInTail() && f.count <= maxGroupedRows {
+			keys, grouped = appendKeys(keys, f, len(small), nil)
 		}
 		if grouped {
 			small = append(small, member{f, s.count + i})
@@ -83,8 +85,15 @@ func (s *Set) Files() []*File {
 	return files
 }
 
-// Len returns the number of stored forms in Files.
-func (s *Set) Len() int { return s.forms }
+// Len returns the number of stored forms in those of Files that are open.
+func (s *Set) Len() (forms int) {
+	for l := s.last; l != nil; l = l.prev {
+		for _, f := range l.files {
+			forms += f.Len()
+		}
+	}
+	return forms
+}
 
 // Cache returns the Cache that the Set reads through.
 func (s *Set) Cache() *Cache { return s.cache }
@@ -99,6 +108,25 @@ func (s *Set) Or(other *Set) *Set {
 	if s.fallback != nil {
 		next.fallback = s.fallback.Or(other)
 	}
+	if other.present == nil && s.present == nil {
+		return &next
+	}
+	next.ctx = cmp.Or(s.ctx, other.ctx)
+	next.present = func() (*Set, error) {
+		first, errFirst := s.laterIfAny()
+		second, errSecond := other.laterIfAny()
+		if err := cmp.Or(errFirst, errSecond); err != nil {
+			return nil, err
+		}
+		return first.Or(second), nil
+	}
+	return &next
+}
+
+// Through returns a Set that reads through another Cache, so that a scan does not flush the server's.
+func (s *Set) Through(cache *Cache) *Set {
+	next := *s
+	next.cache = cache
 	return &next
 }
 
@@ -109,97 +137,132 @@ func (s *Set) Metered(m cost.Meter) *Set {
 	return &next
 }
 
-// Awaiting returns a Set for one request to a replica that is still downloading
-// its packs. When an object that must exist is missing, the Set calls more, which
-// blocks and returns a fuller Set, or returns nil once nothing is pending.
-// Calls to more do not overlap.
-func (s *Set) Awaiting(more func() (*Set, error)) *Set {
+// Counting returns a Set for one goroutine, which adds to total the length of each body that
+// it makes, bases included, or finds in its cache.
+func (s *Set) Counting(total *int64) *Set {
 	next := *s
-	next.pending = &pending{more: more}
+	next.counted = total
 	return &next
 }
 
-// Complete waits until every pack has been downloaded, and returns a Set of them all.
+// tally returns body.
+func (s *Set) tally(body []byte) []byte {
+	if s.counted != nil {
+		*s.counted += int64(len(body))
+	}
+	return body
+}
+
+// For returns a Set for one request, which waits for blocks only as long as ctx lasts.
+//
+// A Set does not keep its packs in the bucket. If one turns out to have been replaced and swept, its objects
+// are looked up again in the Set that present returns. Without present, the read fails with [ErrGone].
+func (s *Set) For(ctx context.Context, present func() (*Set, error)) *Set {
+	next := *s
+	next.ctx = ctx
+	next.present = present
+	next.meter = cost.Of(ctx)
+	return &next
+}
+
+func (s *Set) context() context.Context {
+	if s == nil || s.ctx == nil {
+		return context.Background()
+	}
+	return s.ctx
+}
+
+// Later returns the present Set, to be read as s is. It fails with [ErrGone] unless s has lost a pack.
+func (s *Set) Later() (*Set, error) {
+	if s == nil || s.present == nil {
+		return nil, ErrGone
+	}
+	present, err := s.present()
+	if err != nil {
+		return nil, err
+	}
+	next := *present
+	next.cache = s.cache
+	next.meter = s.meter
+	next.counted = s.counted
+	return &next, nil
+}
+
+// laterIfAny is Later, or s itself if that is not a repository's.
+func (s *Set) laterIfAny() (*Set, error) {
+	if s.present == nil {
+		return s, nil
+	}
+	return s.Later()
+}
+
+// movesOn reports whether a read that failed with err should be made in the present Set.
+func (s *Set) movesOn(err error) bool {
+	return err != nil && s.present != nil && errors.Is(err, ErrGone)
+}
+
+// maxIndexLoads bounds the indexes that are read at once.
+const maxIndexLoads = 8
+
+// Complete returns a Set all of whose indexes are here to stay, so that every lookup
+// is answered from its own Files. That is s, or the present Set if one of s's is gone.
 func (s *Set) Complete() (*Set, error) {
-	for s.pending != nil {
-		seen := s.pending.fuller.Load()
-		switch grew, err := s.pending.wait(seen); {
-		case err != nil:
-			return nil, err
-		case !grew && seen == nil:
-			return s, nil
-		case !grew:
-			return seen, nil
+	group, ctx := errgroup.WithContext(s.context())
+	group.SetLimit(maxIndexLoads)
+	for _, f := range s.single {
+		if !f.hasIndex.Load() {
+			group.Go(func() error { return f.loadIndex(ctx) })
 		}
 	}
-	return s, nil
-}
-
-type pending struct {
-	mu     sync.Mutex // held while more runs
-	more   func() (*Set, error)
-	fuller atomic.Pointer[Set]
-}
-
-// wait blocks until there is a fuller Set than seen, or reports that none will come.
-func (p *pending) wait(seen *Set) (bool, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.fuller.Load() != seen {
-		return true, nil
+	if err := group.Wait(); !s.movesOn(err) {
+		return s.Preferring(Tails{}), err
 	}
-	fuller, err := p.more()
-	if fuller == nil || err != nil {
-		return false, err
+	later, err := s.Later()
+	if err != nil {
+		return nil, err
 	}
-	p.fuller.Store(fuller)
-	return true, nil
+	return later.Complete()
 }
 
-// Find returns some form of id, and never waits.
-func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindBelow(id, anyDepth) }
+// A criterion chooses among the forms of an object. Nil passes them all.
+type criterion func(Object) bool
 
-// FindBelow returns a form of id whose depth is less than the given one, and
-// never waits.
-func (s *Set) FindBelow(id git.ID, depth int) (o Object, ok bool, err error) {
-	if ok, err = s.find(&id, depth, &o); !ok {
+func (c criterion) passes(o *Object) bool { return c == nil || c(*o) }
+
+// Find returns some form of id.
+func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindIf(id, nil) }
+
+// FindIf returns a form of id that suits.
+func (s *Set) FindIf(id git.ID, suits func(Object) bool) (o Object, ok bool, err error) {
+	if ok, err = s.find(&id, suits, &o); !ok {
 		o = Object{}
 	}
 	return o, ok, err
 }
 
-// Shallowest returns the form of id with the least depth, and never waits.
-func (s *Set) Shallowest(id git.ID) (Object, bool, error) {
-	best, ok, err := s.Find(id)
-	for ok && best.Depth > 0 {
-		o, better, err := s.FindBelow(id, best.Depth)
-		if !better {
-			return best, err == nil, err
-		}
-		best = o
-	}
-	return best, ok, err
-}
-
-// Oldest is Get for the form in the first pack that holds id.
-func (s *Set) Oldest(id git.ID) (Object, error) {
-	if s.pending != nil {
-		if fuller := s.pending.fuller.Load(); fuller != nil {
-			if o, ok, err := fuller.oldest(&id); ok || err != nil {
-				return o, err
+// First is Find for the form in the first pack that holds id.
+func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
+	for part := s; part != nil && !ok && err == nil; part = part.fallback {
+		if o, ok, err = part.oldest(&id); part.movesOn(err) {
+			var later *Set
+			if later, err = part.Later(); err == nil {
+				o, ok, err = later.First(id)
 			}
 		}
 	}
-	if o, ok, err := s.oldest(&id); ok || err != nil {
-		return o, err
+	if !ok {
+		o = Object{}
 	}
-	return s.Get(id)
+	return o, ok, err
 }
 
 func (s *Set) oldest(id *git.ID) (o Object, ok bool, err error) {
+	if s.findPreferred(id, nil, &o) {
+		return o, true, nil
+	}
 	place := s.count
 	for _, m := range s.single {
-		if ok, err = m.find(id, &o); ok || err != nil {
+		if ok, err = m.find(s.context(), id, &o); ok || err != nil {
 			place = m.place
 			break
 		}
@@ -217,56 +280,51 @@ func (s *Set) oldest(id *git.ID) (o Object, ok bool, err error) {
 	return o, ok && err == nil, err
 }
 
-// Get returns some form of id, waiting for packs if need be, or ErrMissing.
-func (s *Set) Get(id git.ID) (Object, error) { return s.GetBelow(id, anyDepth) }
+// Get returns some form of id, or ErrMissing.
+func (s *Set) Get(id git.ID) (Object, error) { return s.require(id, (*Set).Find) }
 
-// GetBelow is Get for a form whose depth is less than the given one. It is how
-// the base of a delta of that depth is found.
-func (s *Set) GetBelow(id git.ID, depth int) (Object, error) {
-	o, ok, err := s.FindBelow(id, depth)
-	for part := s; !ok && err == nil; part = part.fallback {
-		if part == nil {
-			return Object{}, missing(id)
-		}
-		if part.pending != nil {
-			o, ok, err = s.await(part.pending, id, depth)
-		}
+// Oldest is Get for the form in the first pack that holds id.
+func (s *Set) Oldest(id git.ID) (Object, error) { return s.require(id, (*Set).First) }
+
+func (s *Set) require(id git.ID, find func(*Set, git.ID) (Object, bool, error)) (Object, error) {
+	o, ok, err := find(s, id)
+	if !ok && err == nil {
+		err = missing(id)
 	}
 	return o, err
 }
 
-func (s *Set) await(p *pending, id git.ID, depth int) (Object, bool, error) {
-	for {
-		seen := p.fuller.Load()
-		if o, ok, err := s.FindBelow(id, depth); ok || err != nil {
-			return o, ok, err
-		}
-		if grew, err := p.wait(seen); !grew {
-			return Object{}, false, err
-		}
-	}
-}
-
 // find tries the groups first, which hold what was just pushed, and then the
 // oldest packs, which hold nearly everything else.
-func (s *Set) find(id *git.ID, below int, o *Object) (bool, error) {
+func (s *Set) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 	if s == nil {
 		return false, nil
 	}
 	for _, g := range s.groups {
-		if ok, err := g.find(id, below, o); ok || err != nil {
+		if ok, err := g.find(id, suits, o); ok || err != nil {
 			return ok, err
 		}
 	}
+	if s.findPreferred(id, suits, o) {
+		return true, nil
+	}
+	// A pack that cannot be read keeps only its own objects from being found.
+	var failure error
 	for _, f := range s.single {
-		if ok, err := f.find(id, o); (ok && o.Depth < below) || err != nil {
-			return ok, err
+		ok, err := f.find(s.context(), id, o)
+		if ok && suits.passes(o) {
+			return true, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if s.movesOn(failure) {
+		var later *Set
+		if later, failure = s.Later(); failure == nil {
+			return later.find(id, suits, o)
 		}
 	}
-	if s.pending != nil {
-		if ok, err := s.pending.fuller.Load().find(id, below, o); ok || err != nil {
-			return ok, err
-		}
+	if failure != nil {
+		return false, failure
 	}
-	return s.fallback.find(id, below, o)
+	return s.fallback.find(id, suits, o)
 }

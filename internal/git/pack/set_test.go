@@ -47,16 +47,71 @@ func checkLookups(t *testing.T, s *Set, id git.ID) {
 		}
 	}
 	oldest, err := s.Oldest(id)
-	shallowest, ok, _ := s.Shallowest(id)
+	some, ok, _ := s.Find(id)
 	if len(forms) == 0 {
 		if ok || !errors.Is(err, ErrMissing) {
 			t.Fatalf("found %v, which is absent: %v", id, err)
 		}
 		return
 	}
-	if oldest != forms[0] || !slices.Contains(forms, shallowest) ||
-		slices.ContainsFunc(forms, func(o Object) bool { return o.Depth < shallowest.Depth }) {
-		t.Fatalf("oldest %+v, shallowest %+v, of %+v", oldest, shallowest, forms)
+	last, _, _ := s.FindIf(id, func(o Object) bool { return o == forms[len(forms)-1] })
+	if oldest != forms[0] || !slices.Contains(forms, some) || last != forms[len(forms)-1] {
+		t.Fatalf("oldest %+v, some %+v, last %+v, of %+v", oldest, some, last, forms)
+	}
+}
+
+// A replica may hold packs from before and after any number of repacks, in any order, and lack others.
+func TestWhateverCanBeRebuiltFromAnyMixOfPacksIs(t *testing.T) {
+	const blobs = 12
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		var files []*File
+		var all []form
+		for range 1 + r.IntN(5) {
+			var forms []form
+			for _, n := range r.Perm(blobs)[:1+r.IntN(blobs/2)] {
+				forms = append(forms, form{n, r.IntN(blobs), min(r.IntN(8), 1) * (MaxDepth - blobs + len(forms))})
+			}
+			files, all = append(files, store(t, forms...)), append(all, forms...)
+		}
+		// An offset delta rests on its base's form in its own pack, but may fall back on another.
+		var sound [blobs]bool
+		for range blobs {
+			for _, f := range all {
+				sound[f.n] = sound[f.n] || f.depth == 0 || sound[f.base]
+			}
+		}
+		s := NewSet(nil, files[:len(files)/2]...).Or(NewSet(nil, files[len(files)/2:]...))
+		for n, want := range sound {
+			if want {
+				checkRead(t, s, n)
+			} else if _, _, err := s.Read(blobID(n)); !errors.Is(err, ErrMissing) {
+				t.Fatalf("blob %d has no whole form to rest on, but reading it gave %v", n, err)
+			}
+		}
+	}
+}
+
+func TestVerifyRefusesWhatBreaksTheOrderRuleOrAnID(t *testing.T) {
+	whole := NewSet(NewCache(1<<20), store(t, form{n: 0}, form{n: 1}))
+	checkRead(t, whole, 1) // Neither the cache nor another form may vouch for an entry.
+	var out bytes.Buffer
+	w, delta := must(NewWriter(&out, 1, nil)), Delta(content(0), content(2))
+	wrong := Object{ID: blobID(1), Type: git.TypeBlob, Size: int64(len(content(1)))}
+	must(0, errors.Join(w.AddDelta(wrong, Object{ID: blobID(0)}, int64(len(delta)), uncompressed(delta)), w.Close()))
+	for name, c := range map[string]struct {
+		before *Set
+		file   *File
+		want   error
+	}{
+		"a thin delta":             {whole, store(t, form{2, 1, 1}, form{3, 2, 2}), nil},
+		"a base that is dropped":   {nil, store(t, form{2, 1, 1}), ErrUnsound},
+		"a base that comes later":  {nil, store(t, form{2, 1, 1}, form{n: 1}), ErrUnsound},
+		"a delta for another blob": {whole, must(Open(out.Bytes())), ErrUnsound},
+	} {
+		if err := whole.Verify(t.Context(), c.before, c.file, nil); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
 	}
 }
 
@@ -72,19 +127,20 @@ func TestPacksThatDefineObjectsByEachOther(t *testing.T) {
 	}
 }
 
-func TestAwaiting(t *testing.T) {
-	delta, base, other := store(t, form{1, 0, 1}), store(t, form{n: 0}), store(t, form{n: 2})
-	start := NewSet(nil, delta)
-	arriving := []*Set{start.With(other), start.With(other, base)}
-	s := start.Awaiting(func() (next *Set, _ error) {
-		if len(arriving) > 0 {
-			next, arriving = arriving[0], arriving[1:]
-		}
-		return next, nil
-	})
-	if _, ok, _ := s.Find(blobID(0)); ok || len(arriving) != 2 {
-		t.Fatal("Find waited")
+func TestReadersWaitForThePackThatTheyNeedAndHearOfItsFailure(t *testing.T) {
+	base, source := onDemand(store(t, form{n: 0}), 0)
+	s := NewSet(nil, store(t, form{1, 0, 1}), base, store(t, form{n: 2}))
+	checkRead(t, s, 2)
+	if base.IsOpen() {
+		t.Fatal("a pack was read for another's object")
 	}
+	source.err = errors.New("download failed")
+	for _, n := range []int{0, 1, 3} { // Nor may it be said that an object is missing.
+		if _, _, err := NewSet(nil).Or(s).Read(blobID(n)); !errors.Is(err, source.err) {
+			t.Errorf("blob %d, with a failed download: %v", n, err)
+		}
+	}
+	source.err = nil
 	var readers sync.WaitGroup
 	for range 8 {
 		readers.Go(func() {
@@ -94,16 +150,8 @@ func TestAwaiting(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	if _, ok, _ := s.Find(blobID(2)); !ok {
-		t.Error("Find ignores what has arrived")
-	}
 	if _, err := s.Get(blobID(3)); !errors.Is(err, ErrMissing) {
-		t.Errorf("with nothing pending: %v", err)
-	}
-	failure := errors.New("download failed")
-	failing := NewSet(nil).Or(start.Awaiting(func() (*Set, error) { return nil, failure }))
-	if _, _, err := failing.Read(blobID(1)); !errors.Is(err, failure) {
-		t.Errorf("with a failed download: %v", err)
+		t.Errorf("with every pack open: %v", err)
 	}
 }
 
@@ -129,6 +177,20 @@ func TestCacheEvictsTheLeastRecentlyUsed(t *testing.T) {
 	for n, want := range []bool{true, false, true, true, false} {
 		if _, ok := cache.get(git.ID{0, byte(n)}); ok != want {
 			t.Errorf("item %d kept: %v", n, ok)
+		}
+	}
+}
+
+func TestViewOfACacheAddsOnlySmallBodies(t *testing.T) {
+	cache := NewCache(1 << 20)
+	view := cache.UpTo(1000)
+	view.Put(git.ID{0}, make([]byte, 100))
+	view.Put(git.ID{1}, make([]byte, 2000))
+	cache.Put(git.ID{2}, make([]byte, 2000))
+	for n, want := range []bool{true, false, true} {
+		_, inCache := cache.get(git.ID{byte(n)})
+		if _, inView := view.get(git.ID{byte(n)}); inCache != want || inView != want {
+			t.Errorf("item %d is in the cache: %v, and in the view: %v; want %v", n, inCache, inView, want)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/sha1"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
@@ -23,6 +24,7 @@ type Writer struct {
 	space  *scratch.Space
 	count  int
 	buffer *bufio.Writer
+	blocks blockHasher
 	out    sink
 	ids    *scratch.IDs
 	rows   []byte
@@ -72,7 +74,8 @@ func NewWriter(out io.Writer, count int, space *scratch.Space) (*Writer, error) 
 		return nil, err
 	}
 	w.buffer = buffers.Get().(*bufio.Writer)
-	w.buffer.Reset(out)
+	w.blocks = blockHasher{to: out, hash: sha256.New()}
+	w.buffer.Reset(&w.blocks)
 	w.out = sink{w: w.buffer, sha: sha1.New()}
 	w.out.put(AppendPackHeader(w.header[:0], count))
 	return w, nil
@@ -102,7 +105,7 @@ func (w *Writer) AddCompressed(o Object, size int64, stream []byte) error {
 // AddDelta stores o as a delta, from a zlib stream that inflates to size bytes.
 // The base is the object base.ID of this pack if that has been added, and is no
 // deeper than base.Depth. Otherwise the caller guarantees that a pack before this
-// one holds it at base.Depth or less. Neither may exceed MaxDeltaBytes.
+// one holds it. Neither may exceed MaxDeltaBytes.
 func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
 	h := Header{Kind: KindRefDelta, Size: size, BaseID: base.ID}
 	if n, ok := w.ids.Find(base.ID); ok {
@@ -117,26 +120,34 @@ func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
 	return w.addStream(o, base.Depth+1, h, stream)
 }
 
-// Copy stores o, a form found in source, at no greater depth. A delta's bytes
-// are copied if its base has been added or is in before, the packs that will
-// precede this one. Otherwise the object is stored whole.
+// Copy stores o, a form found in source. A delta's bytes are copied if its base has been
+// added or is in before, the packs that will precede this one. Otherwise the object is stored whole.
 func (w *Writer) Copy(o Object, source, before *Set) error {
-	e, err := o.Entry()
+	e, err := source.Entry(o)
 	if err != nil {
 		return err
+	}
+	if e.Raw == nil {
+		return w.add(o, 0, e.Header, func() error {
+			data, err := source.data(e)
+			if err == nil {
+				_, err = data.WriteTo(&w.out)
+			}
+			return err
+		})
 	}
 	if !e.IsDelta() {
-		return w.copyWhole(o, e)
+		return cmp.Or(w.AddCompressed(o, e.Size, e.Data), o.recheck(e))
 	}
-	if depth, ok := w.Depth(e.BaseID); ok && depth < o.Depth {
-		return w.CopyDelta(o, Object{ID: e.BaseID, Depth: depth}, e)
+	depth, ok := w.Depth(e.BaseID)
+	base := Object{ID: e.BaseID, Depth: depth}
+	if !ok {
+		if base, ok, err = before.First(base.ID); err != nil {
+			return err
+		}
 	}
-	base, ok, err := before.FindBelow(e.BaseID, o.Depth)
-	if err != nil {
-		return err
-	}
-	if ok {
-		return w.CopyDelta(o, base, e)
+	if ok && base.Depth < MaxDepth {
+		return cmp.Or(w.AddDelta(o, base, e.Size, e.Data), o.recheck(e))
 	}
 	body, err := source.Body(o)
 	if err != nil {
@@ -145,19 +156,33 @@ func (w *Writer) Copy(o Object, source, before *Set) error {
 	return w.Add(o, body)
 }
 
-// CopyDelta is AddDelta for e, the entry of the stored form o.
-func (w *Writer) CopyDelta(o, base Object, e Entry) error {
-	return cmp.Or(w.AddDelta(o, base, e.Size, e.Data), o.recheck(e))
-}
-
-func (w *Writer) copyWhole(o Object, e Entry) error {
-	return cmp.Or(w.AddCompressed(o, e.Size, e.Data), o.recheck(e))
+// Keep is Copy for a caller who guarantees that a delta's base has been added, or is in a pack
+// before this one. It rebuilds nothing, so a chain may get longer than its depths say.
+func (w *Writer) Keep(o Object, source *Set) error {
+	if o.Depth == 0 {
+		return w.Copy(o, source, nil)
+	}
+	e, err := source.Entry(o)
+	if err != nil {
+		return err
+	}
+	if !e.IsDelta() { // It had to be found again.
+		return w.Copy(o, source, nil)
+	}
+	h, depth := Header{Kind: KindRefDelta, Size: e.Size, BaseID: e.BaseID}, o.Depth
+	if n, ok := w.ids.Find(e.BaseID); ok {
+		row := w.rows[n*rowBytes:]
+		h.Kind = KindOffsetDelta
+		h.BaseDistance = w.out.size - getOffset(row)
+		depth = min(int(row[rowForm]>>2)+1, MaxDepth)
+	}
+	return cmp.Or(w.addStream(o, depth, h, e.Data), o.recheck(e))
 }
 
 // recheck follows each copy of an entry. The copy gets a new checksum, which would
 // hide damage that came after the entry was first checked.
 func (o Object) recheck(e Entry) error {
-	if checksum(0, e.Raw) != o.crc {
+	if checksum(0, e.Raw) != e.crc {
 		return o.corrupt()
 	}
 	return nil
@@ -223,19 +248,20 @@ func (w *Writer) Close() error {
 func (w *Writer) writeIndex(salt uint64) error {
 	packBytes := w.out.size
 	l := layoutOf(packBytes, w.count)
-	padded, err := scratch.Make[byte](w.space, int(l.footerStart-l.rowsEnd))
+	padded, err := scratch.Make[byte](w.space, int(l.sumsStart-l.rowsEnd))
 	if err != nil {
 		return err
 	}
-	t := newTable(padded[l.bucketsStart-l.rowsEnd:], salt, w.count)
+	buckets := padded[l.bucketsStart-l.rowsEnd : l.filterStart-l.rowsEnd]
+	t := newTable(padded[l.filterStart-l.rowsEnd:], l, salt, w.count)
 	for n := range w.count {
 		row := w.rows[n*rowBytes:]
 		le.PutUint32(row[rowCRC:], rowChecksum(n, row))
-		if t.len() > 0 {
-			t.insert(w.ids.At(n), n)
+		if t.buckets > 0 {
+			t.insert(buckets, w.ids.At(n), n)
 		}
 	}
-	t.seal()
+	t.seal(buckets)
 
 	footer := w.header[:footerBytes]
 	le.PutUint64(footer[footerPackBytes:], uint64(packBytes))
@@ -245,6 +271,12 @@ func (w *Writer) writeIndex(salt uint64) error {
 	le.PutUint32(footer[footerCRC:], checksum(0, footer[:footerCRC]))
 	w.out.put(w.rows)
 	w.out.put(padded)
+	if l.footerStart > l.sumsStart && w.out.err == nil {
+		w.out.err = w.buffer.Flush()
+		w.blocks.endBlock()
+		w.buffer.Reset(w.blocks.to)
+		w.out.put(w.blocks.sums)
+	}
 	w.out.put(footer)
 	return w.out.err
 }

@@ -3,9 +3,13 @@ package pack
 import (
 	"bytes"
 	"errors"
+	"hash"
+	"hash/adler32"
 	"io"
+	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zlib"
 
 	"kedge.dev/kedge/internal/git/bufpool"
@@ -122,4 +126,35 @@ func Deflate(w io.Writer, data []byte) error {
 		return err
 	}
 	return z.Close()
+}
+
+// A streamDeflater writes one zlib stream. It compresses less well than Deflate, but keeps
+// only a chunk in memory while it waits for a slow reader.
+type streamDeflater struct {
+	to      io.Writer
+	pending *bytes.Buffer
+	sum     hash.Hash32
+}
+
+// newStreamDeflater returns one whose stream follows a prefix.
+func newStreamDeflater(to io.Writer, prefix []byte) *streamDeflater {
+	const zlibHeader = "\x78\x01"
+	return &streamDeflater{to: to, pending: bytes.NewBuffer(append(prefix, zlibHeader...)), sum: adler32.New()}
+}
+
+func (z *streamDeflater) Write(p []byte) (int, error) {
+	z.sum.Write(p)
+	for chunk := range slices.Chunk(p, chunkBytes) {
+		_ = flate.StatelessDeflate(z.pending, chunk, false, nil) // A Buffer takes everything.
+		if _, err := z.pending.WriteTo(z.to); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func (z *streamDeflater) Close() error {
+	_ = flate.StatelessDeflate(z.pending, nil, true, nil)
+	_, err := z.to.Write(z.sum.Sum(z.pending.Bytes()))
+	return err
 }

@@ -1,30 +1,25 @@
-// Package prune finds which objects of a run of packs are still needed, and
-// writes those into new packs.
+// Package prune finds which objects of a run of packs are still needed.
 //
 // A run is some consecutive packs of a repository's list. Every prefix of that list
 // is closed: it holds whatever its objects name. So no object before the run names
 // one that is only in the run, a walk can stop there, and its cost depends on the
 // size of the run and not of the repository.
 //
-// Start with Marker, which produces a Selection, and then Selection.Write. A
-// Selection has one bit for each object, at its row in the oldest pack of the run
-// that holds it.
+// Start with Marker, which produces a Selection. That has one bit for each object,
+// at its row in the oldest pack of the run that holds it.
 package prune
 
 import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
-
-// anyDepth is a bound that every form's depth is below.
-const anyDepth = math.MaxInt
 
 // A Marker marks the objects of a run that are needed and that the packs before
 // it cannot supply. Between calls, those packs and the marked objects are
@@ -34,6 +29,8 @@ type Marker struct {
 	marked         Selection
 	// unvisited is the marked objects whose links have yet to be followed.
 	unvisited []place
+	// keepsBases makes a delta need its base.
+	keepsBases bool
 }
 
 type place struct{ file, row uint32 }
@@ -41,7 +38,7 @@ type place struct{ file, row uint32 }
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{before: before, source: source, marked: Selection{files: run, forms: pack.NewSet(nil, run...)}}
+	m := &Marker{before: before, source: source, marked: Selection{files: run}}
 	for range run {
 		m.marked.rows = append(m.marked.rows, roaring.New())
 	}
@@ -58,7 +55,7 @@ func (m *Marker) Marked() Selection {
 func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) error {
 	for id, err := range roots {
 		if err == nil {
-			err = m.need(id, anyDepth)
+			err = m.need(id)
 		}
 		if err == nil {
 			err = m.drain(ctx)
@@ -68,6 +65,21 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 		}
 	}
 	return nil
+}
+
+// WithBases returns s, which is closed together with the packs before, and also the stored bases of
+// its deltas and all that those need. Such a Selection can be copied without rebuilding anything.
+func WithBases(ctx context.Context, s Selection, before, source *pack.Set) (Selection, error) {
+	m := NewMarker(before, s.files, source)
+	m.keepsBases = true
+	err := m.Reach(ctx, func(yield func(git.ID, error) bool) {
+		for o, err := range s.All() {
+			if !yield(o.ID, err) {
+				return
+			}
+		}
+	})
+	return m.marked, err
 }
 
 // Support marks all that the packs after the run need from it: whatever any of
@@ -99,23 +111,22 @@ func (m *Marker) support(o pack.Object) error {
 		return err
 	}
 	if e.Kind == pack.KindRefDelta {
-		if err := m.need(e.BaseID, o.Depth); err != nil {
+		if err := m.need(e.BaseID); err != nil {
 			return err
 		}
 	}
-	// A shallower form of the base is now marked, or before the run, or in a
+	// An earlier form of the base is now marked, or before the run, or in a
 	// later pack. In each case its own links are, or will be, followed.
 	return m.follow(o, e.BaseID)
 }
 
-// need marks id, unless the run lacks it or the packs before have a form whose
-// depth is below the given one.
-func (m *Marker) need(id git.ID, below int) error {
+// need marks id, unless the run lacks it or the packs before have it.
+func (m *Marker) need(id git.ID) error {
 	at, inRun, err := m.marked.locate(id)
 	if !inRun || m.marked.contains(at) {
 		return err
 	}
-	if _, supplied, err := m.before.FindBelow(id, below); supplied || err != nil {
+	if _, supplied, err := m.before.Find(id); supplied || err != nil {
 		return err
 	}
 	m.marked.rows[at.file].Add(at.row)
@@ -124,7 +135,7 @@ func (m *Marker) need(id git.ID, below int) error {
 }
 
 func (m *Marker) drain(ctx context.Context) error {
-	for len(m.unvisited) > 0 && ctx.Err() == nil {
+	for len(m.unvisited) > 0 && cost.Check(ctx) == nil {
 		at := m.unvisited[len(m.unvisited)-1]
 		m.unvisited = m.unvisited[:len(m.unvisited)-1]
 		o, err := m.marked.files[at.file].At(int(at.row))
@@ -139,19 +150,22 @@ func (m *Marker) drain(ctx context.Context) error {
 			return err
 		}
 	}
-	return ctx.Err()
+	return cost.Check(ctx)
 }
 
 // coveredBase returns the delta base of a tree of the run, if the base's links are
 // followed anyway, and otherwise zero. Two trees cannot each rely on the other: o is
-// the oldest form, so its base's oldest form is in an earlier pack or is shallower.
+// the oldest form, so its base's oldest form lies before it.
 func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
-	if o.Type != git.TypeTree || o.Depth == 0 {
+	if o.Depth == 0 || (o.Type != git.TypeTree && !m.keepsBases) {
 		return git.ID{}, nil
 	}
 	e, err := o.Entry()
 	if err != nil {
 		return git.ID{}, err
+	}
+	if m.keepsBases {
+		return e.BaseID, m.need(e.BaseID)
 	}
 	at, inRun, err := m.marked.locate(e.BaseID)
 	if err != nil || (inRun && !m.marked.contains(at)) {
@@ -176,7 +190,7 @@ func (m *Marker) follow(o pack.Object, baseTree git.ID) error {
 			return err
 		}
 	}
-	if err := Links(o.Type, shared, body, func(id git.ID) error { return m.need(id, anyDepth) }); err != nil {
+	if err := Links(o.Type, shared, body, func(id git.ID) error { return m.need(id) }); err != nil {
 		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
 	}
 	return nil

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/rewrite"
 )
 
 func must[T any](v T, err error) T {
@@ -159,9 +161,11 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 		check(marker.Support(t.Context(), u.files[end:]))
 		files := slices.Clone(u.files[:start])
 		for _, part := range slices.Concat(must(first.Split(600)), must(marker.Marked().Without(first).Split(600))) {
-			var out bytes.Buffer
-			check(part.Write(t.Context(), &out, pack.NewSet(nil, files...), source, nil))
-			files = append(files, must(pack.Open(out.Bytes())))
+			job := rewrite.Job{Forms: part.All(), Count: part.Len(), Source: source, Before: pack.NewSet(nil, files...), Reverse: seed%2 == 0}
+			if tip, ok := u.pick(git.TypeCommit); ok {
+				job.Tip = tip.ID
+			}
+			files = append(files, gittest.Rewrite(t, job))
 		}
 		for id := range roots {
 			if !has(files, id) {

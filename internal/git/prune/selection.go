@@ -15,13 +15,11 @@ import (
 type Selection struct {
 	files []*pack.File
 	rows  []*roaring.Bitmap
-	// forms is the whole run, however the Selection has been cut.
-	forms *pack.Set
 }
 
 // Slice returns the share of the packs from start up to end.
 func (s Selection) Slice(start, end int) Selection {
-	return Selection{files: s.files[start:end], rows: s.rows[start:end], forms: s.forms}
+	return Selection{files: s.files[start:end], rows: s.rows[start:end]}
 }
 
 // Without returns the objects that are not in other, which is of the same packs.
@@ -36,7 +34,7 @@ func (s Selection) Within(other Selection) Selection { return s.Without(s.Withou
 func (s Selection) Only(passes func(pack.Object) bool) (Selection, error) {
 	only := s.mapRows(func(int, *roaring.Bitmap) *roaring.Bitmap { return roaring.New() })
 	for i, rows := range only.rows {
-		for o, err := range s.Slice(i, i+1).all() {
+		for o, err := range s.Slice(i, i+1).All() {
 			if err != nil {
 				return Selection{}, err
 			}
@@ -49,7 +47,7 @@ func (s Selection) Only(passes func(pack.Object) bool) (Selection, error) {
 }
 
 func (s Selection) mapRows(fn func(int, *roaring.Bitmap) *roaring.Bitmap) Selection {
-	mapped := Selection{files: s.files, forms: s.forms}
+	mapped := Selection{files: s.files}
 	for i, rows := range s.rows {
 		mapped.rows = append(mapped.rows, fn(i, rows))
 	}
@@ -73,8 +71,8 @@ func (s Selection) Bytes() (total int64, err error) {
 			total += f.Size()
 			continue
 		}
-		total += int64(len(f.Bytes())-len(f.GitPack())) / int64(f.Len()) * int64(share.Len())
-		for o, err := range share.all() {
+		total += f.IndexBytes() / int64(f.Len()) * int64(share.Len())
+		for o, err := range share.All() {
 			if err != nil {
 				return 0, err
 			}
@@ -105,8 +103,8 @@ func (s Selection) Split(limitBytes int64) ([]Selection, error) {
 	return parts, nil
 }
 
-// all yields the objects in the order in which they are stored.
-func (s Selection) all() iter.Seq2[pack.Object, error] {
+// All yields the objects in the order in which they are stored.
+func (s Selection) All() iter.Seq2[pack.Object, error] {
 	return func(yield func(pack.Object, error) bool) {
 		for i, f := range s.files {
 			for rows := s.rows[i].Iterator(); rows.HasNext(); {

@@ -9,32 +9,42 @@
 //   - Tables and buffers, from [Make] and [Space.Map], are changed in place, so no
 //     checksum can follow them. They stay in memory while a budget for the process
 //     lasts. [Space.Produce] does a job twice if any of them went to the disk.
-//
-// The files of clients' jobs share a [Budget].
 package scratch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 const (
 	// HeapBytes is the size up to which a slice or a Spool stays on the heap.
 	HeapBytes = 1 << 20
-	// memoryBytes is the budget for larger tables and buffers. It is enough for a
+	// memoryBytes is the default budget for larger tables and buffers. It is enough for a
 	// push of a million objects.
 	memoryBytes = 256 << 20
 )
 
 var memory = semaphore.NewWeighted(memoryBytes)
+
+// LimitMemory sets the budget for tables and buffers. A program calls it once, before any job.
+func LimitMemory(bytes int64) { memory = semaphore.NewWeighted(bytes) }
+
+var diskBytes atomic.Int64
+
+// DiskBytes returns what all the temporary files of the process take.
+func DiskBytes() int64 { return diskBytes.Load() }
 
 var (
 	// ErrLimit means that a Space would have grown past its limit.
@@ -48,7 +58,7 @@ var (
 type Space struct {
 	dir        string
 	limitBytes int64
-	account    Account
+	meter      cost.Meter
 
 	mu        sync.Mutex
 	usedBytes int64
@@ -62,7 +72,12 @@ type Space struct {
 // NewSpace returns a Space that keeps at most limitBytes at a time in dir, or
 // in the system's temporary directory if dir is empty.
 func NewSpace(dir string, limitBytes int64) *Space {
-	return Account{}.NewSpace(dir, limitBytes)
+	return NewSpaceFor(context.Background(), dir, limitBytes)
+}
+
+// NewSpaceFor is NewSpace for a request, which is charged for the files.
+func NewSpaceFor(ctx context.Context, dir string, limitBytes int64) *Space {
+	return &Space{dir: dir, limitBytes: limitBytes, meter: cost.Of(ctx)}
 }
 
 // Close frees everything in the Space. No slice from it may be used afterwards.
@@ -86,11 +101,11 @@ func (s *Space) Close() {
 func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, error) {
 	out := s.Spool()
 	spilled, err := s.run(job, out)
-	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrFull) {
+	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, cost.ErrDiskFull) {
 		first, second := err, crc32.New(castagnoli)
 		_, err = s.run(job, second)
 		switch {
-		case errors.Is(err, ErrFull):
+		case errors.Is(err, cost.ErrDiskFull):
 		case first != nil && err == nil:
 			err = fmt.Errorf("%w: a job failed only once: %s", ErrDamaged, first.Error())
 		case first == nil && err != nil:
@@ -109,7 +124,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 }
 
 func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled bool, err error) {
-	work := s.account.NewSpace(s.dir, s.limitBytes)
+	work := &Space{dir: s.dir, limitBytes: s.limitBytes, meter: s.meter}
 	defer work.Close()
 	err = job(out, work)
 	for _, spool := range work.spools {
@@ -200,7 +215,7 @@ func (r *region) refund(size int64) {
 	if r.inMemory {
 		memory.Release(size)
 	}
-	r.space.account.Return(r.takenBytes)
+	r.space.giveBack(r.takenBytes)
 	r.space.mu.Lock()
 	defer r.space.mu.Unlock()
 	r.space.usedBytes -= size
@@ -219,12 +234,21 @@ func (s *Space) charge(size int64) error {
 
 // write appends to a file, and adds to takenBytes what must be returned to the account.
 func (s *Space) write(file *os.File, data []byte, takenBytes *int64) error {
-	if err := s.account.Take(int64(len(data))); err != nil {
+	if err := s.meter.Work(0); err != nil {
+		return err
+	}
+	if err := s.meter.AddDisk(int64(len(data))); err != nil {
 		return err
 	}
 	*takenBytes += int64(len(data))
+	diskBytes.Add(int64(len(data)))
 	_, err := file.Write(data)
 	return err
+}
+
+func (s *Space) giveBack(takenBytes int64) {
+	diskBytes.Add(-takenBytes)
+	_ = s.meter.AddDisk(-takenBytes) // Giving back cannot fail.
 }
 
 func (s *Space) create() (*os.File, error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 )
 
@@ -144,5 +145,54 @@ func TestProduceRepeatsAJobWhoseTablesWereOnTheDisk(t *testing.T) {
 				t.Errorf("got %v after %d runs", err, runs)
 			}
 		})
+	}
+}
+
+// A smallDisk is a Meter with room for 12 times HeapBytes.
+type smallDisk struct {
+	cost.Free
+	usedBytes int64
+}
+
+func (d *smallDisk) AddDisk(bytes int64) error {
+	if d.usedBytes+bytes > 12*HeapBytes {
+		return cost.ErrDiskFull
+	}
+	d.usedBytes += bytes
+	return nil
+}
+
+func TestRequestIsChargedForTablesAndGetsAllBack(t *testing.T) {
+	if !memory.TryAcquire(memoryBytes) {
+		t.Fatal("the memory for tables is in use")
+	}
+	defer memory.Release(memoryBytes)
+	for tableBytes, want := range map[int]error{2 * HeapBytes: nil, 11 * HeapBytes: cost.ErrDiskFull, 13 * HeapBytes: cost.ErrDiskFull} {
+		disk := new(smallDisk)
+		space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir(), 64*HeapBytes)
+		_, err := space.Produce(func(out io.Writer, work *Space) error {
+			if _, _, err := work.Map(tableBytes); err != nil {
+				return err
+			}
+			_, err := out.Write(make([]byte, 2*HeapBytes+9))
+			return err
+		})
+		space.Close()
+		if !errors.Is(err, want) || disk.usedBytes != 0 {
+			t.Errorf("a table of %d bytes left %d charged: %v", tableBytes, disk.usedBytes, err)
+		}
+	}
+}
+
+func TestSpoolThatFoundNoRoomIsNeverFinished(t *testing.T) {
+	disk := new(smallDisk)
+	space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir(), 64*HeapBytes)
+	defer space.Close()
+	spool := space.Spool()
+	_, errWrite := spool.Write(make([]byte, 32*HeapBytes))
+	stored := spool.fileBytes()
+	disk.usedBytes = 0 // Room has come free.
+	if _, err := spool.Finish(); !errors.Is(errWrite, cost.ErrDiskFull) || !errors.Is(err, cost.ErrDiskFull) || stored != 12*HeapBytes {
+		t.Errorf("it stored %d bytes; writing: %v; finishing: %v", stored, errWrite, err)
 	}
 }

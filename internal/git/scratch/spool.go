@@ -62,6 +62,9 @@ func (s *Spool) Write(p []byte) (int, error) {
 		return 0, s.err
 	}
 	if s.file == nil && len(s.tail)+len(p) <= HeapBytes {
+		if len(s.tail) >= blockBytes && len(s.tail)+len(p) > cap(s.tail) {
+			s.Grow(3 * len(s.tail)) // Append would copy it many times on the way to HeapBytes.
+		}
 		s.tail = append(s.tail, p...)
 		return len(p), nil
 	}
@@ -208,5 +211,5 @@ func (s *Spool) close() {
 		_ = syscall.Munmap(s.mapped)
 	}
 	_ = s.file.Close()
-	s.space.account.Return(s.takenBytes)
+	s.space.giveBack(s.takenBytes)
 }

@@ -18,6 +18,8 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/lab/gen"
 )
 
@@ -50,6 +52,19 @@ func newMonorepo(b *testing.B) *monorepo {
 		m.main, m.branches = append(m.main, tip), append(m.branches, branch)
 	}
 	return m
+}
+
+// snapshotPack returns one that is about a hundred commits behind those that are asked for.
+func (m *monorepo) snapshotPack(b *testing.B) packer.SnapshotFile {
+	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.ID(m.main[350].ID))
+	var out bytes.Buffer
+	if err == nil {
+		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	return packer.SnapshotFile{Bytes: out.Bytes()}
 }
 
 // bare writes the same commits for stock Git, in one pack with bitmaps.
@@ -95,6 +110,7 @@ func (m *monorepo) request(i, behind int, shallow bool, more ...string) []byte {
 func BenchmarkMonorepo(b *testing.B) {
 	m, outer := newMonorepo(b), b
 	bare := sync.OnceValue(func() string { return m.bare(outer) })
+	snapshotPack := m.snapshotPack(b)
 	for _, kind := range []struct {
 		name    string
 		request func(i int) []byte
@@ -111,7 +127,7 @@ func BenchmarkMonorepo(b *testing.B) {
 		b.Run("kedge/"+kind.name, func(b *testing.B) {
 			server, cache := upload.NewServer(b.TempDir(), 1<<30), new(upload.Cache)
 			defer server.Close()
-			repo := &snapshot{objects: m.objects, refs: []git.Ref{}}
+			repo := &snapshot{objects: m.objects, refs: []git.Ref{}, pack: snapshotPack}
 			measure(b, syscall.RUSAGE_SELF, kind.request, func(w io.Writer, body []byte) error {
 				req, err := upload.ReadRequest(bytes.NewReader(body), 2)
 				if err != nil {

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -48,7 +49,7 @@ func TestDeepenAcrossAMerge(t *testing.T) {
 }
 
 // Branches of different depths are where counting from the nearest end would cut.
-func TestDeepenNeverShortens(t *testing.T) {
+func TestDeepenNeverShortensInProtocolV2(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +60,7 @@ func TestDeepenNeverShortens(t *testing.T) {
 			client.Git("fetch", "--depth=12", "origin", "old")
 			gained := 0
 			for range 5 {
-				gained += deepen(t, client, fmt.Sprint(seed%2*2), 1+random.IntN(3))
+				gained += deepen(t, client, "2", 1+random.IntN(3))
 			}
 			if gained < 5 {
 				t.Errorf("gained only %d commits", gained)
@@ -68,48 +69,120 @@ func TestDeepenNeverShortens(t *testing.T) {
 	}
 }
 
-func TestDeepenInProtocolV0IsRefusedRatherThanShorten(t *testing.T) {
-	h, client := pushedHost(t, newOrigin(t, 1, 200)), gittest.New(t)
-	client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
-	// A whole branch has no shallow commit that would give it away.
-	client.Git("fetch", "origin", "old:old")
-	client.Git("fetch", "--depth=1", "origin", "main")
-	refusals := 0
-	for range 8 {
-		before := strings.Fields(client.Git("rev-list", "old"))
-		_, err := client.Try(nil, "-c", "protocol.version=0", "fetch", "--deepen=3")
-		if after := strings.Fields(client.Git("rev-list", "old")); len(after) < len(before) {
-			t.Fatalf("old went from %d commits to %d", len(before), len(after))
+func TestDeepenInProtocolV2SparesRefsThatAreNotFetched(t *testing.T) {
+	h := pushedHost(t, newOrigin(t, 1, 200))
+	const main, shallow, whole = "--depth=1 origin main", "--depth=30 origin old:old", "origin old:old"
+	for _, fetches := range [][]string{{main, shallow}, {shallow, main}, {whole, main}} {
+		client := gittest.New(t)
+		client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
+		for _, fetch := range fetches {
+			client.Git(strings.Fields("fetch " + fetch)...)
 		}
-		if err != nil {
-			refusals++
-			if !strings.Contains(err.Error(), "protocol.version=2") {
-				t.Fatal(err)
-			}
+		for range 8 {
 			deepen(t, client, "2", 3)
 		}
 	}
-	if refusals == 0 {
-		t.Error("the boundary never fell within the other branch")
+
+	tagged := gittest.New(t)
+	tagged.Git("remote", "add", "origin", h.url)
+	tagged.Git("fetch", "--depth=3", "--tags")
+	if gained := deepen(t, tagged, "2", 2); gained == 0 {
+		t.Error("a clone with tags gained nothing")
 	}
 }
 
-func TestDeepenSparesRefsThatAreNotFetched(t *testing.T) {
-	h := pushedHost(t, newOrigin(t, 1, 200))
-	for _, version := range []string{"0", "2"} {
-		client := gittest.New(t)
-		client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
-		client.Git("fetch", "--depth=1", "origin", "main")
-		client.Git("fetch", "--depth=30", "origin", "old:old")
-		for range 8 {
-			deepen(t, client, version, 3)
-		}
+// lineOf returns a host whose branch main has n commits in a line, and a client that has the last.
+func lineOf(t *testing.T, n int) (*host, *gittest.Repo) {
+	origin, client := gittest.New(t), gittest.New(t)
+	for range n {
+		origin.Commit(nil)
+	}
+	h := newHost(t, origin)
+	h.publish()
+	client.Git("remote", "add", "-t", "main", "origin", h.url)
+	client.Git("fetch", "--depth=1")
+	return h, client
+}
 
-		tagged := gittest.New(t)
-		tagged.Git("remote", "add", "origin", h.url)
-		tagged.Git("fetch", "--depth=3", "--tags")
-		if gained := deepen(t, tagged, version, 2); gained == 0 {
-			t.Errorf("v%s gained nothing in a clone with tags", version)
+func TestDeepenInProtocolV0IsNotRefusedForATagWithItsHistory(t *testing.T) {
+	h, client := lineOf(t, 10)
+	h.origin.Git("tag", "v1", "main~2")
+	h.publish()
+	client.Git("fetch", "--tags")
+	client.Git("-c", "protocol.version=0", "fetch", "--deepen=3")
+	if got := client.Git("rev-list", "--count", "origin/main"); got != "4" {
+		t.Errorf("main has %s commits, want 4", got)
+	}
+}
+
+func TestDeepenAfterAMergeOfAnOldBranchSendsLittle(t *testing.T) {
+	for _, version := range []string{"0", "2"} {
+		h, client := lineOf(t, 20)
+		h.origin.Git("switch", "-c", "side", "main~5")
+		h.origin.Commit(map[string]string{"side": ""})
+		h.origin.Git("switch", "main")
+		h.origin.Git("merge", "--no-ff", "side")
+		h.publish()
+		// The merge, the side branch, and the commit before each of its parents.
+		if gained := deepen(t, client, version, 1); gained != 4 {
+			t.Errorf("v%s gained %d commits, want 4", version, gained)
 		}
+	}
+}
+
+// tangle adds commits to four branches, which fork from and merge any of the earlier commits.
+func tangle(origin *gittest.Repo, random *rand.Rand, count int) {
+	commits := strings.Fields(origin.Git("rev-list", "--all"))
+	var script []byte
+	tips := map[string]string{}
+	for line := range strings.Lines(origin.Git("for-each-ref", "--format=%(refname) %(objectname)")) {
+		name, id, _ := strings.Cut(strings.TrimSpace(line), " ")
+		tips[name] = id
+	}
+	for mark := 1; mark <= count; mark++ {
+		ref := "refs/heads/" + []string{"main", "main", "a", "b", "c"}[random.IntN(5)]
+		earlier := func() string { return commits[random.IntN(len(commits))] }
+		script = fmt.Appendf(script, "commit %s\nmark :%d\ncommitter A <a@b> %d +0000\ndata 0\nfrom %s\n",
+			ref, mark, 1700000001+len(commits), cmp.Or(tips[ref], earlier()))
+		if random.IntN(5) == 0 {
+			script = fmt.Appendf(script, "merge %s\n", earlier())
+		}
+		tips[ref] = fmt.Sprint(":", mark)
+		commits = append(commits, tips[ref])
+	}
+	origin.Pipe(script, "fast-import", "--quiet")
+}
+
+func TestDeepenInProtocolV0AgainstStockGit(t *testing.T) {
+	var major, minor int
+	fmt.Sscanf(gittest.New(t).Git("version"), "git version %d.%d", &major, &minor)
+	if major == 2 && minor < 55 {
+		t.Skip("older versions of Git count --deepen in another way")
+	}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, origin := rand.New(rand.NewPCG(seed, 3)), gittest.New(t)
+			origin.Commit(nil)
+			tangle(origin, random, 120)
+			h := newHost(t, origin)
+			h.publish()
+			p := newPair(t, h, "0")
+			p.do(fmt.Sprint("clone --depth ", 1+random.IntN(3)))
+			for range 6 {
+				branch := []string{"a", "b", "c"}[random.IntN(3)]
+				other := fmt.Sprintf(" origin +%s:refs/remotes/origin/%[1]s", branch)
+				switch random.IntN(4) {
+				case 0:
+					p.do(fmt.Sprint("fetch --depth ", 1+random.IntN(8), other))
+				case 1:
+					p.do("fetch" + other)
+				case 2:
+					tangle(origin, random, 8)
+					h.publish()
+				}
+				p.do(fmt.Sprint("fetch --deepen ", 1+random.IntN(3), []string{"", other, other + " main"}[random.IntN(3)]))
+			}
+		})
 	}
 }

@@ -1,14 +1,15 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/memo"
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
@@ -21,7 +22,7 @@ type fetch struct {
 	objects *pack.Set
 	graph   *history.Graph
 	cache   *Cache
-	memos   *packer.Memos
+	made    *memo.Disk
 
 	resolved bool
 	named    []packer.Named // the wanted tags, trees and blobs
@@ -31,9 +32,28 @@ type fetch struct {
 
 func notOurs(id git.ID) error { return refusef("upload-pack: not our ref %s", id) }
 
-// explainMissing turns a missing object into a refusal, if a want is the cause. While
-// packs are still downloading, a want can be found in a pack that is being replaced,
-// and be collected before it has been sent.
+// outlastingHaves runs a step that reads history, and sends nothing. What the client has may have expired,
+// and be collected meanwhile. The step then begins again on the present objects, without those haves.
+func (f *fetch) outlastingHaves(step func() error) error {
+	for {
+		err := step()
+		if !errors.Is(err, pack.ErrMissing) || f.out.hasPackData {
+			return err
+		}
+		later, errLater := f.objects.Later()
+		if errLater != nil {
+			return err
+		}
+		f.objects = later
+		f.graph = history.NewGraph(f.ctx, later, f.repo.GraphLayers())
+		if f.span.Haves, err = f.storedCommits(f.span.Haves); err != nil {
+			return err
+		}
+	}
+}
+
+// explainMissing turns a missing object into a refusal, if a want is the cause. A want can be
+// found in a pack that is being replaced, and be collected before it has been sent.
 func (f *fetch) explainMissing(err error) error {
 	if errors.Is(err, pack.ErrCollected) {
 		return refusef("upload-pack: %v; what you asked for has outlived the retention window", err)
@@ -45,7 +65,7 @@ func (f *fetch) explainMissing(err error) error {
 	if errComplete != nil {
 		return errComplete
 	}
-	for _, id := range f.wants {
+	for _, id := range slices.Concat(f.wants, f.boundary.Resumed) {
 		if _, found, errFind := complete.Find(id); !found && errFind == nil {
 			return notOurs(id)
 		}
@@ -53,8 +73,8 @@ func (f *fetch) explainMissing(err error) error {
 	return err
 }
 
-// resolveWants sorts the wants into commits and the rest. It may wait for packs
-// to arrive, so it is put off, where it can be, until keep-alives may be sent.
+// resolveWants sorts the wants into commits and the rest. It may wait for
+// blocks, so it is put off, where it can be, until keep-alives may be sent.
 func (f *fetch) resolveWants() error {
 	if f.resolved {
 		return nil
@@ -111,17 +131,20 @@ func (f *fetch) findCommons() error {
 	return nil
 }
 
-func (f *fetch) ready() (bool, error) {
-	// A relative deepen must not shorten the client's history, so it needs all the haves.
-	if err := f.resolveWants(); err != nil || f.deepen.Relative {
+func (f *fetch) ready() (ready bool, err error) {
+	if err := f.resolveWants(); err != nil {
 		return false, err
 	}
-	return f.graph.Ready(f.span)
+	err = f.outlastingHaves(func() (err error) {
+		ready, err = f.graph.Ready(f.span)
+		return err
+	})
+	return ready, err
 }
 
-// findBoundary works out where the client's history ends, now and afterwards. It
-// is told whether the haves are known, which in protocol v0 they are not yet.
-func (f *fetch) findBoundary(knowsHaves bool) (err error) {
+// findBoundary works out where the client's history ends, now and afterwards. A
+// relative deepen spares the history of the common commits that have been found so far.
+func (f *fetch) findBoundary() error {
 	f.span.Shallow = setOf(f.shallows)
 	if !f.deepens() {
 		return nil
@@ -129,17 +152,15 @@ func (f *fetch) findBoundary(knowsHaves bool) (err error) {
 	if err := f.resolveWants(); err != nil {
 		return err
 	}
+	return f.outlastingHaves(f.moveBoundary)
+}
+
+func (f *fetch) moveBoundary() (err error) {
 	deepen, shallows := f.deepen, f.shallows
 	if deepen.Not, err = f.excludedCommits(); err != nil {
 		return err
 	}
 	deepen.ClientHas = f.span.Haves
-	if !knowsHaves {
-		deepen.ClientHas, err = f.graph.GuessClientHas(f.span.Wants, shallows, deepen)
-		if err != nil {
-			return err
-		}
-	}
 	if deepen.Depth == history.AllHistory {
 		if shallows, err = f.storedCommits(shallows); err != nil {
 			return err
@@ -215,28 +236,28 @@ func (f *fetch) writeBoundary() {
 	}
 }
 
-func (f *fetch) sendPack() (err error) {
+func (f *fetch) sendPack() error {
 	f.out.beginPack(f.packetBytes, f.quiet)
 	if err := f.resolveWants(); err != nil {
 		return err
 	}
+	f.span.Haves = append(f.span.Haves, f.boundary.Unshallow...)
+	f.span.Wants = append(f.span.Wants, f.boundary.Resumed...)
+	return f.outlastingHaves(f.writePack)
+}
+
+func (f *fetch) writePack() (err error) {
 	spec := packer.Spec{
-		Objects: f.objects, Graph: f.graph, BitmapCache: &f.cache.bitmaps,
-		Account: cmp.Or[packer.Account](f.Account, packer.Unmetered{}),
-		Span:    f.span, Named: f.named, Filter: f.filter,
+		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Made: f.made,
+		Span: f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
-	if f.objects.Len() >= minMemoObjects {
-		spec.Owner = f.cache.owner()
-	}
-	spec.Span.Haves = append(spec.Span.Haves, f.boundary.Unshallow...)
-	spec.Span.Wants = append(spec.Span.Wants, f.boundary.Resumed...)
 	if f.includeTags {
-		if spec.Tags, err = f.cache.tags.of(f.ctx, f.repo, spec.Account); err != nil {
+		if spec.Tags, err = f.cache.tags.of(f.ctx, f.repo); err != nil {
 			return err
 		}
 	}
-	return f.memos.Write(f.ctx, f.out, spec)
+	return packer.Write(f.ctx, f.out, spec)
 }
 
 func setOf(ids []git.ID) map[git.ID]bool {

@@ -1,6 +1,8 @@
 package upload_test
 
 import (
+	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"fmt"
@@ -21,6 +23,8 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
 // A snapshot is an upload.Repository in memory.
@@ -28,12 +32,19 @@ type snapshot struct {
 	refs    []git.Ref
 	objects *pack.Set
 	version uint64
+	pack    packer.SnapshotFile
+	layers  []history.Layer
 	scanned atomic.Int64 // refs yielded
 }
 
 func (s *snapshot) DefaultBranch() string { return "refs/heads/main" }
 func (s *snapshot) TagsVersion() uint64   { return s.version }
 func (s *snapshot) Objects() *pack.Set    { return s.objects }
+
+func (s *snapshot) SnapshotPack() packer.SnapshotFile { return s.pack }
+func (s *snapshot) GraphLayers() history.Layers {
+	return func() []history.Layer { return s.layers }
+}
 
 func (s *snapshot) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.refs, name, func(r git.Ref, name string) int { return strings.Compare(r.Name, name) })
@@ -136,10 +147,24 @@ func (h *host) publish() {
 	h.replace(refs, h.snapshot().objects)
 }
 
+// derive makes the snapshot pack of a commit from the last one, and checks it.
+func (h *host) derive(rev string) []byte {
+	var out bytes.Buffer
+	s, tree := h.snapshot(), h.origin.ID(rev+"^{tree}")
+	_, err := packer.WriteSnapshot(h.t.Context(), &out, s.objects, tree, s.pack, 1<<30)
+	if err := cmp.Or(err, packer.CheckSnapshot(h.t.Context(), s.objects, tree, out.Bytes())); err != nil {
+		h.t.Fatal(err)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.current = &snapshot{refs: s.refs, objects: s.objects, version: s.version, pack: packer.SnapshotFile{Bytes: out.Bytes()}}
+	return out.Bytes()
+}
+
 func (h *host) replace(refs []git.Ref, objects *pack.Set) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1}
+	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1, pack: h.current.pack, layers: h.current.layers}
 }
 
 func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -159,7 +184,7 @@ func (h *host) serve(w http.ResponseWriter, r *http.Request) (err error) {
 			return upload.AdvertiseV2(w)
 		}
 		w.Write(append(pktline.Append(nil, "# service=git-upload-pack\n"), pktline.Flush...))
-		return upload.AdvertiseV0(w, h.snapshot())
+		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache)
 	}
 	var body io.Reader = r.Body
 	if r.Header.Get("Content-Encoding") == "gzip" {

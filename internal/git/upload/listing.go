@@ -2,28 +2,26 @@ package upload
 
 import (
 	"context"
+	"io"
 	"slices"
 	"strings"
-	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
-var sectionBuffers bufpool.Pool[[]byte]
-
 // listRefs answers ls-refs.
 func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
-	section := sectionBuffers.Get()
-	l := lister{ctx: ctx, out: out, repo: repo, req: req, ends: &cache.sections, disk: s.listings, section: *section}
-	defer func() {
-		*section = l.section
-		sectionBuffers.Put(section)
-	}()
-	begun, prefixes := time.Now(), disjoint(req.Prefixes)
+	peeling := noPeeling
+	if req.peel {
+		peeling = peeledAttribute
+	}
+	l := s.newLister(ctx, out, repo, peeling, cache)
+	defer l.close()
+	prefixes := disjoint(req.Prefixes)
 	if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) }) {
-		if err := listHead(out, repo, req); err != nil {
+		if err := l.listHead(req); err != nil {
 			return err
 		}
 	}
@@ -31,15 +29,62 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 		if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
 			continue
 		}
-		if err := l.list(prefix); err != nil {
+		if err := l.list(prefix, prefix); err != nil {
 			return err
 		}
 	}
-	if err := l.verifyCached(begun); err != nil {
+	return l.finish()
+}
+
+// AdvertiseV0 writes the refs and capabilities that open a fetch in protocol v0. Errors are as for Serve.
+func (s *Server) AdvertiseV0(ctx context.Context, w io.Writer, repo Repository, cache *Cache) error {
+	head, born, err := repo.Ref(repo.DefaultBranch())
+	if err != nil {
 		return err
 	}
-	out.controlPacket(pktline.Flush)
-	return nil
+	l := s.newLister(ctx, newResponse(w), repo, peeledLine, cache)
+	defer l.close()
+	if !born {
+		return l.out.close(l.advertise(capabilitiesV0, nil))
+	}
+	l.out.idLine("", head.ID, " HEAD\x00", capabilitiesV0, " symref=HEAD:", head.Name)
+	if err := l.list("refs/", "refs/"); err != nil {
+		return l.out.close(err)
+	}
+	return l.out.close(l.finish())
+}
+
+// AdvertisePush writes the refs and capabilities that open a push, and then commits that have no name. A client
+// that has none of the listed commits uploads all its history, and one that is behind the default branch has
+// only an earlier value of it. Errors are as for Serve.
+func (s *Server) AdvertisePush(ctx context.Context, w io.Writer, repo Repository, cache *Cache, capabilities string, haves []git.ID) error {
+	if err := cost.Of(ctx).Reserve("answer", responseBytes); err != nil {
+		return err
+	}
+	l := s.newLister(ctx, newResponse(w), repo, noPeeling, cache)
+	defer l.close()
+	return l.out.close(l.advertise(capabilities, haves))
+}
+
+// advertise lists all refs. The first line carries the capabilities, even if there is no ref.
+func (l *lister) advertise(capabilities string, haves []git.ID) error {
+	first, rest := git.Ref{Name: "capabilities^{}"}, pastAllNames
+	for ref, err := range l.repo.Refs("refs/", "") {
+		if err != nil {
+			return err
+		}
+		first = ref
+		rest = ref.Name + "\x00"
+		break
+	}
+	l.out.lines(l.appendRef(nil, first, "\x00"+capabilities))
+	if err := l.list("refs/", rest); err != nil {
+		return err
+	}
+	for _, id := range haves {
+		l.out.idLine("", id, " .have")
+	}
+	return l.finish()
 }
 
 // disjoint sorts prefixes and drops each that a shorter one covers, so that
@@ -57,7 +102,8 @@ func disjoint(prefixes []string) []string {
 	return kept
 }
 
-func listHead(out *response, repo Repository, req *Request) error {
+func (l *lister) listHead(req *Request) error {
+	out, repo := l.out, l.repo
 	head, born, err := repo.Ref(repo.DefaultBranch())
 	if err != nil {
 		return err
@@ -68,18 +114,31 @@ func listHead(out *response, repo Repository, req *Request) error {
 	}
 	if born {
 		head.Name = "HEAD"
-		out.lines(appendRef(nil, req, head, target))
+		out.lines(l.appendRef(nil, head, target))
 	} else if req.unborn && req.symrefs {
 		out.line("unborn HEAD" + target + "\n")
 	}
 	return nil
 }
 
-func appendRef(dst []byte, req *Request, ref git.Ref, attributes string) []byte {
+// A peeling is how a listing shows what an annotated tag leads to.
+type peeling uint8
+
+const (
+	noPeeling peeling = iota
+	peeledAttribute
+	peeledLine
+)
+
+func (l *lister) appendRef(dst []byte, ref git.Ref, attributes string) []byte {
 	line := append(ref.ID.AppendHex(pktline.Begin(dst)), ' ')
 	line = append(append(line, ref.Name...), attributes...)
-	if req.peel && !ref.Peeled.IsZero() {
+	if l.peeling == peeledAttribute && !ref.Peeled.IsZero() {
 		line = ref.Peeled.AppendHex(append(line, " peeled:"...))
 	}
-	return pktline.End(append(line, '\n'), len(dst))
+	dst = pktline.End(append(line, '\n'), len(dst))
+	if l.peeling == peeledLine && !ref.Peeled.IsZero() {
+		return l.appendRef(dst, git.Ref{Name: ref.Name, ID: ref.Peeled}, "^{}")
+	}
+	return dst
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -15,20 +16,8 @@ import (
 // merge rewrites the packs from index first up to last as one.
 func (h *host) merge(first, last int) {
 	old := h.snapshot()
-	files := old.objects.Files()
-	var out bytes.Buffer
-	merger, err := pack.NewMerger(h.t.Context(), files[first:last+1], nil)
-	if err == nil {
-		err = merger.Write(h.t.Context(), &out, nil)
-	}
-	if err != nil {
-		h.t.Fatal(err)
-	}
-	merged, err := pack.Open(out.Bytes())
-	if err != nil {
-		h.t.Fatal(err)
-	}
-	h.replace(old.refs, pack.NewSet(nil, slices.Replace(files, first, last+1, merged)...))
+	tip, _ := git.ParseID(h.origin.Git("rev-parse", "main~200"))
+	h.replace(old.refs, gittest.Merge(h.t, old.objects, first, last+1, tip))
 }
 
 // checkPack asks for a pack, and checks that it stands alone and holds exactly
@@ -46,7 +35,7 @@ func (h *host) checkPack(revs string, arguments ...string) {
 	}
 }
 
-// Clones of both kinds reuse what earlier ones left, while the history goes
+// Clones of both kinds reuse earlier work, while the history goes
 // forward and back and the packs are merged beneath them.
 func TestClonesSurviveRepacking(t *testing.T) {
 	t.Parallel()
@@ -57,6 +46,7 @@ func TestClonesSurviveRepacking(t *testing.T) {
 	for back := 200; back >= 0; back -= 40 {
 		h.store(fmt.Sprint("main~", back+20))
 		h.store(fmt.Sprint("main~", back))
+		h.derive(fmt.Sprint("main~", back+10))
 		if files := len(h.snapshot().objects.Files()); back%80 == 0 {
 			first := random.IntN(files - 1)
 			h.merge(first, first+1+random.IntN(files-1-first))

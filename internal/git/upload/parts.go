@@ -1,11 +1,6 @@
 package upload
 
-import (
-	"fmt"
-
-	"kedge.dev/kedge/internal/git/pktline"
-	"kedge.dev/kedge/internal/git/upload/memo"
-)
+import "kedge.dev/kedge/internal/git/upload/memo"
 
 // maxGatheredBytes bounds the remembered bytes that wait for one write.
 const maxGatheredBytes = 2 << 20
@@ -17,7 +12,7 @@ type Part struct {
 }
 
 // A PartWriter can have the kernel send a Value straight from its file. Most of
-// a shallow clone or of a long listing is Values.
+// a long listing is Values.
 type PartWriter interface {
 	WriteParts([]Part) error
 }
@@ -29,45 +24,22 @@ type parts struct {
 	bufferBytes, valueBytes int
 }
 
-// WriteValue is Write for bytes that need not be copied. In a side band they get
-// packets of their own, unless the client wants packets too small for that to pay.
-func (r *response) WriteValue(v memo.Value) error {
-	smallPackets := r.packetBytes != 0 && r.packetBytes != pktline.MaxPacketBytes
-	if _, ok := r.w.(PartWriter); !ok || smallPackets {
+// remembered is [response.lines] for packets that need not be copied.
+func (r *response) remembered(v memo.Value) error {
+	if _, ok := r.w.(PartWriter); !ok {
 		_, err := v.WriteTo(r)
 		return err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.packetBytes == 0 {
-		r.gather(v)
-		return r.err
-	}
-	r.endPacket()
-	const headerBytes = len("0000") + 1
-	for v.Len() > 0 {
-		var data memo.Value
-		data, v = v.Cut(r.packetBytes - headerBytes)
-		r.buffer = fmt.Appendf(r.buffer, "%04x%c", headerBytes+data.Len(), pktline.BandData)
-		r.gather(data)
-	}
-	return r.err
-}
-
-// gather puts v after what is in the buffer.
-func (r *response) gather(v memo.Value) {
 	p := &r.parts
 	p.list = append(p.list, Part{r.buffer[p.bufferBytes:], v})
 	p.bufferBytes, p.valueBytes = len(r.buffer), p.valueBytes+v.Len()
 	r.drainIfFull()
+	return r.err
 }
 
 // sendParts sends all that is gathered.
 func (r *response) sendParts() {
 	list := append(r.parts.list, Part{Bytes: r.buffer[r.parts.bufferBytes:]})
-	if r.err == nil {
-		r.err = r.w.(PartWriter).WriteParts(list)
-		r.started, r.wroteRecently = true, true
-	}
+	r.deliver(func() error { return r.w.(PartWriter).WriteParts(list) })
 	r.parts = parts{list: list[:0]}
 }

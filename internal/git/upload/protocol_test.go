@@ -173,24 +173,6 @@ func TestMistakesAreExplained(t *testing.T) {
 	}
 }
 
-func TestOnlyClonesAreHeavy(t *testing.T) {
-	origin := gittest.New(t)
-	origin.Pipe(bytes.Repeat([]byte("commit refs/heads/main\ncommitter A <a@example.com> 1 +0000\ndata 0\n"), 3000), "fast-import", "--quiet")
-	objects, want := origin.Set(), "want "+origin.ID("main").String()
-	have := func(rev string) string { return ",have " + origin.ID(rev).String() }
-	recent, stale, bogus := have("main~1200"), have("main~2900"), ",have "+strings.Repeat("1", 40)
-	for arguments, heavy := range map[string]bool{
-		"": true, ",done": true, ",deepen 1,done": true, ",deepen 2147483647" + recent: true,
-		bogus + ",done": true, ",deepen 1" + bogus + ",done": true, stale: true, stale + ",done": true,
-		bogus: false, recent: false, bogus + stale + recent + ",done": false, ",deepen 1" + stale + ",done": false,
-	} {
-		body := v2Request("fetch", strings.Split(want+arguments, ",")...)
-		if req, err := upload.ReadRequest(bytes.NewReader(body), 2); err != nil || req.Heavy(objects) != heavy {
-			t.Errorf("%s: want heavy = %v; error %v", arguments, heavy, err)
-		}
-	}
-}
-
 func TestRequestsAreBounded(t *testing.T) {
 	t.Parallel()
 	const lines = 1<<20 + 1
@@ -258,11 +240,10 @@ func TestClientHearsFromAServerThatAwaitsItsPacks(t *testing.T) {
 	expected := h.ask(2, body).bands[1]
 	for _, failure := range []error{nil, io.ErrClosedPipe} {
 		synctest.Test(t, func(t *testing.T) {
-			full := h.snapshot().objects
-			cold := pack.NewSet(nil).Awaiting(func() (set *pack.Set, err error) {
-				time.Sleep(time.Minute)
-				set, full = full, nil
-				return set, failure
+			arrival := time.Now().Add(time.Minute)
+			cold := gittest.Cold(h.snapshot().objects, func(int, bool) error {
+				time.Sleep(time.Until(arrival))
+				return failure
 			})
 			out, err := h.try(t.Context(), &snapshot{objects: cold}, 2, body)
 			a := parseAnswer(t, out)
@@ -273,6 +254,19 @@ func TestClientHearsFromAServerThatAwaitsItsPacks(t *testing.T) {
 				t.Errorf("after %v: a pack of %d bytes, and message %q", failure, len(a.bands[1]), a.bands[3])
 			}
 		})
+	}
+}
+
+func TestHavesAreHeededWhilePacksLoad(t *testing.T) {
+	origin := newOrigin(t, 1, 60)
+	h := pushedHost(t, origin)
+	unknown := "have " + strings.Repeat("1", 40)
+	body := v2Request("fetch", "want "+origin.Git("rev-parse", "main"), unknown, "have "+origin.Git("rev-parse", "main~1"), "done")
+	expected := h.ask(2, body).bands[1]
+	cold := gittest.Cold(h.snapshot().objects, func(int, bool) error { return nil })
+	out, err := h.try(t.Context(), &snapshot{objects: cold}, 2, body)
+	if got := parseAnswer(t, out).bands[1]; err != nil || !bytes.Equal(got, expected) {
+		t.Errorf("got a pack of %d bytes and %v, want the %d bytes of a warm server", len(got), err, len(expected))
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
@@ -28,12 +27,6 @@ const (
 	prefixOverheadBytes = 16
 	// maxExcludedRefs bounds the deepen-not lines of a fetch.
 	maxExcludedRefs = 1024
-	// maxLightWants is the most objects that a light request may want.
-	maxLightWants = 1024
-	// A client that lacks over maxLightCommits, and most of the history, is cloning.
-	// That is judged by its first maxSampledHaves, where Git puts what is common.
-	maxLightCommits = 1024
-	maxSampledHaves = 1024
 )
 
 // A Command is what a request asks for.
@@ -51,12 +44,9 @@ const (
 // A Request is the parsed body of one POST. Serving does not change it, so it
 // can be served again after a failure.
 type Request struct {
-	// Account may be set by the caller, before the request is served.
-	Account packer.Account
-
 	Command Command
 	// Prefixes limits CommandListRefs to names that start with one of them.
-	// Nil means all refs.
+	// It is nil if the client gave none, and has only "" if it gave too many to keep.
 	Prefixes []string
 
 	version               int
@@ -76,40 +66,15 @@ type Request struct {
 	negotiates                         bool // a flush or "done" follows the wants
 }
 
-// Heavy reports whether the request is a fetch that looks like a clone: one
-// whose cost follows the size of the repository, not that of a change. It never
-// waits, and for a client that is nearly current it looks up one of the haves.
-func (r *Request) Heavy(objects *pack.Set) bool {
-	if r.Command != CommandFetch {
-		return false
-	}
-	if r.deepen.Depth == history.AllHistory || len(r.wants) > maxLightWants {
-		return true
-	}
-	level := func(id git.ID) uint32 {
-		object, _, _ := objects.Find(id) // Serve reports any damage.
-		return object.Level
-	}
-	var wanted uint32
-	for _, id := range r.wants {
-		wanted = max(wanted, level(id))
-	}
-	smallDepth := r.deepen.Depth > 0 && r.deepen.Depth <= maxLightCommits
-	common := false
-	for _, id := range r.haves[:min(len(r.haves), maxSampledHaves)] {
-		had := level(id)
-		nearlyCurrent := had >= wanted/2 || had+maxLightCommits >= wanted
-		if had > 0 && (nearlyCurrent || smallDepth) {
-			return false
-		}
-		common = common || had > 0
-	}
-	// With nothing in common, a pack is sent only to a client that does not negotiate.
-	skipsNegotiation := r.version == 2 && len(r.haves) == 0 && !r.waitForDone
-	return common || r.done || skipsNegotiation
+// IsShallow reports whether a fetch leaves its client with little more than the commits that it wants.
+func (r *Request) IsShallow() bool {
+	return r.deepens() && !r.deepen.Relative && r.deepen.Depth != history.AllHistory
 }
 
-// Wants returns the objects that a fetch asks for, which must not be changed.
+// FromShallowClone reports whether the client's history is cut already.
+func (r *Request) FromShallowClone() bool { return len(r.shallows) > 0 }
+
+// Wants returns the objects that a fetch asks for, in order. They must not be changed.
 func (r *Request) Wants() []git.ID { return r.wants }
 
 func (r *Request) deepens() bool {

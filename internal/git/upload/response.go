@@ -13,43 +13,54 @@ import (
 )
 
 const (
-	// writeBytes is how much is gathered for one write: enough to make system
-	// calls rare, and little enough to stay in the processor's cache.
-	writeBytes = 4 * pktline.MaxPacketBytes
+	// responseBytes is the buffer. It is sent once it has under lineBytes free, which most lines fit.
+	responseBytes = 64 << 10
+	lineBytes     = 4 << 10
+	// A client keeps the buffer for as long as it reads. So a pack that has not been
+	// taken at fastBytes a second, and that much more, goes on in one of slowResponseBytes.
+	fastBytes         = 1 << 20
+	slowResponseBytes = 16 << 10
 	// keepAliveEvery is the longest that a client waiting for a pack hears nothing.
 	keepAliveEvery = 2 * time.Second
 	// noPacket is response.open when no packet is being filled.
 	noPacket = -1
 )
 
-var buffers bufpool.Pool[[writeBytes + pktline.MaxPacketBytes]byte]
+var buffers bufpool.Pool[[responseBytes]byte]
 
 // A refusal is an error that the client caused.
 type refusal struct{ error }
 
 func refusef(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
 
+// An explained error is the server's own, and has words that the client may be shown.
+type explained interface {
+	error
+	ForClient() string
+}
+
 // A response gathers an answer into large writes. Since nothing leaves before
 // the buffer is full, a small answer is one write, and one that fails early has
 // written nothing. After the first failed write, the rest is discarded.
 type response struct {
-	w      io.Writer
-	pooled *[writeBytes + pktline.MaxPacketBytes]byte
+	w io.Writer
 
 	// mu guards what follows from beginPack on, when the timer shares it.
-	mu      sync.Mutex
-	buffer  []byte
-	parts   parts
-	open    int  // where in buffer the unfinished packet of pack data starts
-	started bool // something has been written
-	err     error
+	mu        sync.Mutex
+	buffer    []byte
+	pooled    *[responseBytes]byte // what buffer was made from, or nil if that is the small one
+	sentBytes int
+	parts     parts
+	open      int  // where in buffer the unfinished packet of pack data starts
+	started   bool // something has been written
+	err       error
 
-	inPack        bool
-	packetBytes   int // 0 if the pack goes without a side band
-	quiet         bool
-	began         time.Time
-	timer         *time.Timer // nil when no keep-alive is due
-	wroteRecently bool        // something was written since the timer last fired
+	inPack      bool
+	hasPackData bool
+	packetBytes int // 0 if the pack goes without a side band
+	quiet       bool
+	began       time.Time
+	timer       *time.Timer // nil when no keep-alive is due
 }
 
 func newResponse(w io.Writer) *response {
@@ -64,7 +75,7 @@ func (r *response) line(text string) {
 
 // lines writes packets that are already framed. A long run bypasses the buffer.
 func (r *response) lines(packets []byte) {
-	if len(packets) < pktline.MaxPacketBytes {
+	if len(r.buffer)+len(packets) <= r.size() {
 		r.buffer = append(r.buffer, packets...)
 		r.drainIfFull()
 		return
@@ -89,12 +100,41 @@ func (r *response) controlPacket(packet string) { r.buffer = append(r.buffer, pa
 func (r *response) failure() error { return r.err }
 
 func (r *response) drainIfFull() {
-	if len(r.buffer) >= writeBytes || r.parts.valueBytes >= maxGatheredBytes {
+	if len(r.buffer) >= r.size()-lineBytes || r.parts.valueBytes >= maxGatheredBytes {
 		r.drain()
+		r.fitBuffer()
+	}
+}
+
+func (r *response) size() int {
+	if r.pooled == nil {
+		return slowResponseBytes
+	}
+	return responseBytes
+}
+
+// fitBuffer changes to the buffer that suits the client's pace.
+func (r *response) fitBuffer() {
+	fast := !r.inPack || float64(r.sentBytes) > fastBytes*(1+time.Since(r.began).Seconds())
+	switch {
+	case fast && r.pooled == nil:
+		r.pooled = buffers.Get()
+		r.buffer = append(r.pooled[:0], r.buffer...)
+	case !fast && r.pooled != nil && len(r.buffer) < slowResponseBytes-lineBytes:
+		r.buffer = append(make([]byte, 0, slowResponseBytes), r.buffer...)
+		r.releaseBuffer()
+	}
+}
+
+func (r *response) releaseBuffer() {
+	if r.pooled != nil {
+		buffers.Put(r.pooled)
+		r.pooled = nil
 	}
 }
 
 func (r *response) drain() {
+	r.sentBytes += len(r.buffer)
 	if len(r.parts.list) > 0 {
 		r.sendParts()
 	} else {
@@ -104,16 +144,33 @@ func (r *response) drain() {
 }
 
 func (r *response) send(data []byte) {
-	if r.err == nil && len(data) > 0 {
-		_, r.err = r.w.Write(data)
-		r.started, r.wroteRecently = true, true
+	if len(data) > 0 {
+		r.deliver(func() error {
+			_, err := r.w.Write(data)
+			return err
+		})
 	}
 }
 
-// beginPack ends the lines: only Write, WriteValue and close may follow.
+// deliver makes a write, unless one has failed. Meanwhile the timer is stopped, or it would
+// keep another goroutine waiting for each slow client.
+func (r *response) deliver(write func() error) {
+	if r.err != nil {
+		return
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+		defer r.timer.Reset(keepAliveEvery)
+	}
+	r.err = write()
+	r.started = true
+}
+
+// beginPack ends the lines: only Write and close may follow.
 func (r *response) beginPack(packetBytes int, quiet bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.drainIfFull()
 	r.inPack, r.packetBytes, r.quiet, r.began = true, packetBytes, quiet, time.Now()
 	if packetBytes > 0 {
 		r.timer = time.AfterFunc(keepAliveEvery, r.keepAlive)
@@ -125,14 +182,15 @@ func (r *response) beginPack(packetBytes int, quiet bool) {
 func (r *response) Write(data []byte) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.hasPackData = r.inPack
 	for rest := data; len(rest) > 0 && r.err == nil; {
-		room := pktline.MaxPacketBytes
+		room := r.size() - len(r.buffer)
 		if r.packetBytes > 0 {
 			if r.open == noPacket {
 				r.open = len(r.buffer)
 				r.buffer = append(pktline.Begin(r.buffer), byte(pktline.BandData))
 			}
-			room = r.open + r.packetBytes - len(r.buffer)
+			room = min(r.open+r.packetBytes, r.size()) - len(r.buffer)
 		}
 		n := min(room, len(rest))
 		r.buffer, rest = append(r.buffer, rest[:n]...), rest[n:]
@@ -163,21 +221,17 @@ func (r *response) keepAlive() {
 	if r.timer == nil {
 		return
 	}
-	if !r.wroteRecently {
-		r.endPacket()
-		if r.quiet {
-			r.buffer = append(r.buffer, pktline.KeepAlive...)
-		} else {
-			text := fmt.Sprintf("Gathering objects: %.0f s\r", time.Since(r.began).Seconds())
-			r.buffer = pktline.AppendBand(r.buffer, pktline.BandProgress, text)
-		}
-		r.drain()
-		if flusher, ok := r.w.(interface{ Flush() }); ok {
-			flusher.Flush()
-		}
+	r.endPacket()
+	if r.quiet {
+		r.buffer = append(r.buffer, pktline.KeepAlive...)
+	} else {
+		text := fmt.Sprintf("Gathering objects: %.0f s\r", time.Since(r.began).Seconds())
+		r.buffer = pktline.AppendBand(r.buffer, pktline.BandProgress, text)
 	}
-	r.wroteRecently = false
-	r.timer.Reset(keepAliveEvery)
+	r.drain()
+	if flusher, ok := r.w.(interface{ Flush() }); ok {
+		flusher.Flush()
+	}
 }
 
 // close ends the answer, given how the work on it ended, and returns the error
@@ -185,7 +239,7 @@ func (r *response) keepAlive() {
 func (r *response) close(err error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer buffers.Put(r.pooled)
+	defer r.releaseBuffer()
 	if r.timer != nil {
 		r.timer.Stop()
 		r.timer = nil
@@ -198,7 +252,11 @@ func (r *response) close(err error) error {
 	case err != nil && !r.started:
 		return err
 	case err != nil:
-		r.abort("the server failed while answering; try again")
+		message := "the server failed while answering; try again"
+		if e, ok := errors.AsType[explained](err); ok {
+			message = e.ForClient()
+		}
+		r.abort(message)
 	case r.packetBytes > 0:
 		r.controlPacket(pktline.Flush)
 	}

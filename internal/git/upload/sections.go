@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/bufpool"
+	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
@@ -35,17 +39,36 @@ const (
 // time. So a long listing is cut into sections, at names chosen by their hash,
 // and the bytes of a section are cached under a version of its refs.
 type lister struct {
-	ctx  context.Context
-	out  *response
-	repo Repository
-	req  *Request
-	ends *sectionEnds
-	disk *memo.Disk
+	ctx     context.Context
+	out     *response
+	repo    Repository
+	peeling peeling
+	ends    *sectionEnds
+	disk    *memo.Disk
+	// gzip, unless nil, is what out writes to. Sections are then remembered deflated.
+	gzip  *GzipWriter
+	begun time.Time
 	// section is the bytes of the present section.
-	section []byte
-	// cached is the sections that were sent from the disk.
+	section *[]byte
+	// cached is the sections that were sent straight from the disk. Deflated ones are copied when they have just been verified.
 	cached []memo.Value
 }
+
+var (
+	sectionBuffers bufpool.Pool[[]byte]
+	// deflating has the keys of the sections that some request is deflating. Others send those as they are.
+	deflating sync.Map
+)
+
+func (s *Server) newLister(ctx context.Context, out *response, repo Repository, p peeling, cache *Cache) *lister {
+	gzip, _ := out.w.(*GzipWriter)
+	return &lister{
+		ctx: ctx, out: out, repo: repo, peeling: p, ends: &cache.sections, disk: s.listings,
+		gzip: gzip, begun: time.Now(), section: sectionBuffers.Get(),
+	}
+}
+
+func (l *lister) close() { sectionBuffers.Put(l.section) }
 
 // sectionEnds remembers where the section that starts at a name ended. It is only
 // a hint of what to look up: the version proves that the bytes match, for any range.
@@ -70,13 +93,14 @@ func (s *sectionEnds) put(first, end string) {
 	s.byFirst[strings.Clone(first)] = strings.Clone(end)
 }
 
-func (l *lister) list(prefix string) error {
-	for first := prefix; first != pastAllNames; {
+// list writes the refs that have a prefix, and do not sort before first.
+func (l *lister) list(prefix, first string) error {
+	for first != pastAllNames {
 		end, known, err := l.sendCached(prefix, first)
 		if err == nil && !known {
 			end, err = l.scan(prefix, first)
 		}
-		if err = errors.Join(err, l.out.failure(), l.ctx.Err()); err != nil {
+		if err = errors.Join(err, l.out.failure(), cost.Check(l.ctx)); err != nil {
 			return err
 		}
 		first = end
@@ -87,7 +111,7 @@ func (l *lister) list(prefix string) error {
 // key names the bytes of a section, if they can be named.
 func (l *lister) key(prefix, first, end string) (memo.Key, bool, error) {
 	version, ok, err := l.repo.RangeVersion(first, min(end, pastPrefix(prefix)))
-	sum := sha256.Sum256(fmt.Appendf(nil, "ls-refs %t %q %q %q %s", l.req.peel, prefix, first, end, version))
+	sum := sha256.Sum256(fmt.Appendf(nil, "ls-refs %d %t %q %q %q %s", l.peeling, l.gzip != nil, prefix, first, end, version))
 	return memo.Key(sum[:]), ok, err
 }
 
@@ -102,22 +126,45 @@ func (l *lister) sendCached(prefix, first string) (end string, known bool, err e
 		return "", false, err
 	}
 	section, known := l.disk.Get(key)
-	if known {
-		l.cached = append(l.cached, section)
-		err = l.out.WriteValue(section)
+	if !known {
+		return "", false, nil
 	}
-	return end, known, err
+	if l.gzip == nil {
+		l.cached = append(l.cached, section)
+		return end, true, l.out.remembered(section)
+	}
+	copied := bytes.NewBuffer((*l.section)[:0])
+	if _, err := section.WriteTo(copied); err != nil {
+		return "", false, err
+	}
+	*l.section = copied.Bytes()
+	l.sendDeflated(*l.section)
+	return end, true, nil
+}
+
+func (l *lister) sendDeflated(section deflated) {
+	l.out.drain()
+	l.out.deliver(func() error { return l.gzip.splice(section) })
+}
+
+// finish ends the listing.
+func (l *lister) finish() error {
+	if err := l.verifyCached(); err != nil {
+		return err
+	}
+	l.out.controlPacket(pktline.Flush)
+	return nil
 }
 
 // verifyCached must succeed before a listing is ended. A listing has no checksum, and
 // while a slow client reads it, a section that was verified can be paged out and
 // come back damaged.
-func (l *lister) verifyCached(begun time.Time) error {
+func (l *lister) verifyCached() error {
 	if len(l.cached) == 0 {
 		return nil
 	}
 	l.out.drain()
-	if time.Since(begun) >= residentTime && slices.ContainsFunc(l.cached, memo.Value.Damaged) {
+	if time.Since(l.begun) >= residentTime && slices.ContainsFunc(l.cached, memo.Value.Damaged) {
 		return errors.New("the disk damaged a listing while it was being sent")
 	}
 	return l.out.failure()
@@ -125,27 +172,42 @@ func (l *lister) verifyCached(begun time.Time) error {
 
 // scan writes the section that starts at first, and remembers it.
 func (l *lister) scan(prefix, first string) (end string, err error) {
-	end, l.section = pastAllNames, l.section[:0]
+	end = pastAllNames
+	section := (*l.section)[:0]
 	for ref, err := range l.repo.Refs(prefix, first) {
 		if err != nil {
 			return "", err
 		}
-		if len(l.section) > 0 && (startsSection(ref.Name) || len(l.section) >= maxSectionBytes) {
+		if len(section) > 0 && (startsSection(ref.Name) || len(section) >= maxSectionBytes) {
 			end = ref.Name
 			break
 		}
-		l.section = appendRef(l.section, l.req, ref, "")
+		section = l.appendRef(section, ref, "")
 	}
-	l.out.lines(l.section)
-	if len(l.section) < minSectionBytes {
+	*l.section = section
+	var (
+		key   memo.Key
+		named bool
+	)
+	if len(section) >= minSectionBytes {
+		key, named, err = l.key(prefix, first, end)
+	}
+	if !named {
+		l.out.lines(section)
+		return end, err
+	}
+	l.ends.put(first, end)
+	if l.gzip == nil {
+		l.disk.Put(key, section)
+	} else if _, begun := deflating.LoadOrStore(key, true); !begun {
+		packed := deflate(section)
+		l.disk.Put(key, packed)
+		deflating.Delete(key)
+		l.sendDeflated(packed)
 		return end, nil
 	}
-	key, ok, err := l.key(prefix, first, end)
-	if ok {
-		l.ends.put(first, end)
-		l.disk.Put(key, l.section)
-	}
-	return end, err
+	l.out.lines(section)
+	return end, nil
 }
 
 // pastPrefix returns the least string that sorts after every name with the prefix.

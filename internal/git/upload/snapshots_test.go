@@ -1,15 +1,21 @@
 package upload_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
-// Each shallow clone is selected from the object list of an earlier one. The files
+// Each shallow clone is selected from the snapshot pack of another commit. The files
 // are stored as deltas on their neighbours, and some are copies of others.
 func TestSnapshotsThatDrift(t *testing.T) {
 	t.Parallel()
@@ -27,25 +33,29 @@ func TestSnapshotsThatDrift(t *testing.T) {
 		t.Helper()
 		h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
 		h.checkPack("-1 --filter=blob:none "+tip, "want "+tip, "deepen 1", "filter blob:none")
+		h.checkPack("-1 --filter=blob:limit=9002 "+tip, "want "+tip, "deepen 1", "filter blob:limit=9002")
 	}
 	first := edit(1500)
 	h.store(first)
+	h.derive(first)
 	check(first)
 	for _, count := range []int{1, 10, 100, 1000, 1000, 1000, 3} {
 		tip := edit(count)
 		h.store(tip)
 		check(tip)
+		if count == 1000 {
+			h.derive(tip)
+		}
 	}
 	check(first)
 	h.checkPack("-3 main", "want "+origin.Git("rev-parse", "main"), "deepen 3")
 
-	// What only the object list's commit held is collected before any chunk is made.
+	// What only the snapshot pack's commit held is collected.
 	h = newHost(t, origin)
 	h.store("main")
-	check(origin.Git("rev-parse", "main~1"))
+	h.derive("main~1")
 	alone := origin.Git("commit-tree", "-m", "alone", "main^{tree}")
 	h.replace(nil, gittest.Push(t, pack.NewSet(nil), origin.Pack(alone)))
-	check(alone)
 	check(alone)
 }
 
@@ -59,8 +69,118 @@ func TestSnapshotsIncludeTagsOfTheirFiles(t *testing.T) {
 		origin.Git("tag", "-m", "tag", fmt.Sprint("changing", i), "main:changing")
 		origin.Git("tag", "-m", "tag", fmt.Sprint("lasting", i), "main:lasting0")
 		h.publish()
-		for range 2 {
+		for range 2 { // First from the snapshot pack of the commit before.
 			h.checkPack(fmt.Sprintf("-1 %s changing%d --tags=lasting*", tip, i), "want "+tip, "deepen 1", "include-tag")
+			h.derive(tip)
 		}
+	}
+}
+
+// similarFiles returns a host whose files are near copies of each other, each pushed by itself.
+func similarFiles(t *testing.T, count, size int) (h *host, tip string) {
+	origin, text := gittest.New(t), noise(size)
+	h = newHost(t, origin)
+	for i := range count {
+		lines := ""
+		for at := 0; at < size; at += 50 {
+			lines += text[at:at+50] + "\n"
+		}
+		tip = origin.Commit(map[string]string{fmt.Sprintf("d%d/f%d", i%3, i): fmt.Sprint(lines, i)}).String()
+		h.store(tip)
+	}
+	return h, tip
+}
+
+func TestAShallowCloneIsCopiedFromTheSnapshotPack(t *testing.T) {
+	t.Parallel()
+	h, tip := similarFiles(t, 10, 20_000)
+	file := h.derive(tip)
+	if len(file) > 2*20_000 {
+		t.Errorf("ten near copies of 20,000 bytes take %d", len(file))
+	}
+	// Only the commit can still be read from the stored packs.
+	for _, stored := range h.snapshot().objects.Files() {
+		for o := range stored.All() {
+			if o.ID.String() != tip {
+				clear(stored.Bytes()[o.Offset:][:o.Length])
+			}
+		}
+	}
+	h.snapshot().objects.Cache().Clear()
+	h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
+}
+
+func TestASnapshotPackLeavesOutLargeBlobsAndHasALimit(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	tip := origin.Commit(map[string]string{"large": noise(3 << 20), "small": noise(1000)}).String()
+	h := newHost(t, origin)
+	h.store(tip)
+	if count, err := packer.WriteSnapshot(t.Context(), io.Discard, h.snapshot().objects, origin.ID("main^{tree}"), packer.SnapshotFile{}, 999); count != 0 || err != nil {
+		t.Errorf("over the limit, wrote %d objects, with the error %v", count, err)
+	}
+	if file := h.derive(tip); len(file) > 2000 {
+		t.Errorf("the snapshot pack takes %d bytes", len(file))
+	}
+	h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
+}
+
+func TestADamagedSnapshotPackChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	origin := gittest.New(t)
+	origin.Grow(7, 400, 20)
+	h, tip := newHost(t, origin), origin.Git("rev-parse", "main")
+	h.publish()
+	file := h.derive("main~2")
+	for at := 0; at < len(file); at += 4000 {
+		if at < len(file)-40_000 && at%40_000 != 0 {
+			continue // These are entries, like those beside them.
+		}
+		file[at] ^= 1
+		h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
+		next := h.derive(tip)
+		h.snapshot().pack.Bytes = file
+		next[at%len(next)] ^= 1
+		if err := packer.CheckSnapshot(t.Context(), h.snapshot().objects, origin.ID("main^{tree}"), next); !errors.Is(err, checked.ErrDamaged) {
+			t.Errorf("with byte %d changed, the check gave %v", at, err)
+		}
+		file[at] ^= 1
+	}
+	h.snapshot().pack.Bytes = file[:len(file)-1]
+	h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
+}
+
+// A damagingClient has the disk damage a file each time that it is sent something.
+type damagingClient struct {
+	partBuffer
+	file []byte
+}
+
+func (c *damagingClient) Write(data []byte) (int, error) {
+	for at := 0; at < len(c.file); at += 1000 {
+		c.file[at]++
+	}
+	return c.partBuffer.Write(data)
+}
+
+func TestDamageToASnapshotPackWhileItIsSentChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	origin, text, files := gittest.New(t), noise(1<<20), map[string]string{}
+	for at := 0; at < len(text); at += 1 << 15 {
+		files[fmt.Sprint(at)] = text[at:][:1<<15]
+	}
+	tip := origin.Commit(files).String()
+	h := newHost(t, origin)
+	h.store(tip)
+	client, request := &damagingClient{file: h.derive(tip)}, v2Request("fetch", "want "+tip, "deepen 1", "done")
+	good, want := bytes.Clone(client.file), h.ask(2, request).bands[1]
+	h.snapshot().pack.Repair = func() bool { return copy(client.file, good) > 0 }
+
+	req, err := upload.ReadRequest(bytes.NewReader(request), 2)
+	if err == nil {
+		err = h.server.Serve(t.Context(), client, h.snapshot(), req, &h.cache)
+	}
+	if err != nil || !bytes.Equal(parseAnswer(t, client.Bytes()).bands[1], want) {
+		t.Errorf("the pack is not the one that was sent with no damage; the error is %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -21,7 +22,7 @@ type knownTags struct {
 }
 
 // of returns the annotated tags of repo, in order of their targets.
-func (c *tagCache) of(ctx context.Context, repo Repository, account packer.Account) ([]packer.Tag, error) {
+func (c *tagCache) of(ctx context.Context, repo Repository) ([]packer.Tag, error) {
 	version := repo.TagsVersion()
 	if version == 0 {
 		return nil, nil
@@ -29,7 +30,7 @@ func (c *tagCache) of(ctx context.Context, repo Repository, account packer.Accou
 	if known := c.known.Load(); known != nil && known.version == version {
 		return known.tags, nil
 	}
-	if err := c.lock.Acquire(ctx, account); err != nil {
+	if err := c.lock.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer c.lock.Release()
@@ -37,8 +38,9 @@ func (c *tagCache) of(ctx context.Context, repo Repository, account packer.Accou
 		return known.tags, nil
 	}
 	var tags []packer.Tag
+	// It asks for no turn here, or a request whose account is far behind would keep all the others waiting.
 	for ref, err := range repo.Refs("refs/tags/", "") {
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
 		if !ref.Peeled.IsZero() {

@@ -4,7 +4,7 @@
 //
 // This package speaks the protocol: start at ReadRequest and Server.Serve. Beneath
 // it, history walks commits, packer chooses objects and writes the pack, and memo
-// caches results for both.
+// remembers bytes that were dear to make.
 //
 // Any stored object may be wanted, whether or not a ref leads to it now. That
 // is what lets a client fetch what it was shown after the refs have moved.
@@ -14,8 +14,8 @@ import (
 	"context"
 	"io"
 	"iter"
-	"sync/atomic"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -26,11 +26,6 @@ import (
 const (
 	agent = "agent=kedge"
 
-	// commitMemoBytes is the heap given to parsed commits.
-	commitMemoBytes = 8 << 20
-	// minMemoObjects is the size below which a repository is served without
-	// memos, so that many small ones do not fill them.
-	minMemoObjects = 512
 	// One part in listingShare of the disk is for listings.
 	listingShare = 4
 )
@@ -53,29 +48,30 @@ type Repository interface {
 	// Objects returns the stored objects. Once the Set is complete, every
 	// prefix of its Files must be closed: it holds whatever its objects name.
 	Objects() *pack.Set
+	// SnapshotPack returns the snapshot pack, or the zero value if none can be had.
+	SnapshotPack() packer.SnapshotFile
+	// GraphLayers returns what is stored of the commit graph. It may be nil.
+	GraphLayers() history.Layers
 }
 
 // A Server answers requests for any number of repositories, and holds the memos
-// that they share: about 50 MiB of heap at most. It is safe for concurrent use.
+// that they share. It is safe for concurrent use.
 type Server struct {
-	commits  *history.Memo
-	packs    *packer.Memos
-	listings *memo.Disk
+	// made is the entries of packs that could not be copied, and listings the sections of listings.
+	made, listings *memo.Disk
 }
 
 // NewServer returns a Server that uses up to diskLimitBytes under tempDir.
-// Clones of a snapshot are fastest with room for four of them.
 func NewServer(tempDir string, diskLimitBytes int64) *Server {
 	return &Server{
-		commits:  history.NewMemo(commitMemoBytes),
-		packs:    packer.NewMemos(tempDir, diskLimitBytes-diskLimitBytes/listingShare),
+		made:     memo.NewDisk(tempDir, diskLimitBytes-diskLimitBytes/listingShare),
 		listings: memo.NewDisk(tempDir, diskLimitBytes/listingShare),
 	}
 }
 
 // Close frees the Server's disk space.
 func (s *Server) Close() {
-	s.packs.Close()
+	s.made.Close()
 	s.listings.Close()
 }
 
@@ -83,27 +79,18 @@ func (s *Server) Close() {
 // ready for concurrent use, and holds only heap.
 type Cache struct {
 	tags     tagCache
-	bitmaps  packer.BitmapCache
 	sections sectionEnds
-	number   atomic.Uint64
-}
-
-var lastCacheNumber atomic.Uint64
-
-// owner tells the repository from all others that this process has served.
-func (c *Cache) owner() packer.Owner {
-	if c.number.Load() == 0 {
-		c.number.CompareAndSwap(0, lastCacheNumber.Add(1))
-	}
-	return packer.Owner(c.number.Load())
 }
 
 // Serve answers req. A client's mistake is explained to the client and is not
 // an error. If Serve fails before the answer has begun to leave, nothing is
 // written, so the caller may repair its replica and call again. If w has a Flush
 // method, keep-alives are flushed. If it is a [PartWriter], what is remembered
-// is not copied.
+// is not copied. If it is a [GzipWriter], long listings are compressed.
 func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *Request, cache *Cache) error {
+	if err := cost.Of(ctx).Reserve("answer", responseBytes); err != nil {
+		return err
+	}
 	out := newResponse(w)
 	switch req.Command {
 	case CommandListRefs:
@@ -116,12 +103,8 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 }
 
 func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
-	f := &fetch{Request: req, ctx: ctx, out: out, repo: repo, objects: repo.Objects(), cache: cache, memos: s.packs}
-	commits := s.commits
-	if f.objects.Len() < minMemoObjects {
-		commits, f.memos = nil, &packer.Memos{}
-	}
-	f.graph = history.NewGraph(ctx, f.objects, commits)
+	f := &fetch{Request: req, ctx: ctx, out: out, repo: repo, objects: repo.Objects(), cache: cache, made: s.made}
+	f.graph = history.NewGraph(ctx, f.objects, repo.GraphLayers())
 	if req.version == 2 {
 		return f.explainMissing(f.answerV2())
 	}

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -18,41 +16,6 @@ const (
 	// smallPacketBytes is the limit on packets under plain "side-band".
 	smallPacketBytes = 1000
 )
-
-// AdvertiseV0 writes the refs and capabilities that open a conversation in
-// protocol v0. Errors are as for Serve.
-func AdvertiseV0(w io.Writer, repo Repository) error {
-	out := newResponse(w)
-	return out.close(advertiseV0(out, repo))
-}
-
-func advertiseV0(out *response, repo Repository) error {
-	head, born, err := repo.Ref(repo.DefaultBranch())
-	if err != nil {
-		return err
-	}
-	// The first line carries the capabilities, whichever line that is.
-	suffix := "\x00" + capabilitiesV0
-	if born {
-		out.idLine("", head.ID, " HEAD", suffix, " symref=HEAD:", head.Name)
-		suffix = ""
-	}
-	for ref, err := range repo.Refs("refs/", "") {
-		if err = errors.Join(err, out.failure()); err != nil {
-			return err
-		}
-		out.idLine("", ref.ID, " ", ref.Name, suffix)
-		suffix = ""
-		if !ref.Peeled.IsZero() {
-			out.idLine("", ref.Peeled, " ", ref.Name, "^{}")
-		}
-	}
-	if suffix != "" {
-		out.idLine("", git.ID{}, " capabilities^{}", suffix)
-	}
-	out.controlPacket(pktline.Flush)
-	return nil
-}
 
 func (r *Request) readV0(lines *pktline.Reader) error {
 	end, err := readSection(lines, func(key, value []byte) error {
@@ -122,13 +85,11 @@ func (r *Request) readHaves(lines *pktline.Reader) error {
 
 // answerV0 answers one round of a fetch in protocol v0.
 func (f *fetch) answerV0() error {
-	if err := f.findBoundary(false); err != nil {
+	// The client learns its boundary before it sends a have, and every round must repeat it.
+	if err := f.findBoundary(); err != nil {
 		return err
 	}
 	if err := f.findCommons(); err != nil {
-		return err
-	}
-	if err := f.refuseShortening(); err != nil {
 		return err
 	}
 	if f.deepens() {
@@ -142,27 +103,6 @@ func (f *fetch) answerV0() error {
 		return err
 	}
 	return f.sendPack()
-}
-
-// refuseShortening fails a --deepen whose boundary cuts through commits that the client
-// now says it has. It was told the boundary before it could say so, and takes no other.
-func (f *fetch) refuseShortening() error {
-	if !f.deepen.IsRelative() || len(f.span.Haves) == 0 {
-		return nil
-	}
-	deepen := f.deepen
-	deepen.ClientHas = slices.Concat(f.span.Wants, f.span.Haves)
-	harmless, err := f.graph.Boundary(f.span.Wants, f.shallows, deepen)
-	if err != nil {
-		return err
-	}
-	allowed := setOf(harmless.Shallow)
-	for _, id := range f.boundary.Shallow {
-		if !allowed[id] && !f.span.Shallow[id] {
-			return refusef("--deepen would cut another of your branches short at %s; fetch with git -c protocol.version=2", id)
-		}
-	}
-	return nil
 }
 
 // acknowledgeV0 says which commits are common in the dialect that the client

@@ -68,7 +68,7 @@ func (r *Request) listingArguments() func(key, value []byte) error {
 		case "ref-prefix":
 			prefixBytes += len(value) + prefixOverheadBytes
 			if prefixBytes > maxPrefixBytes {
-				r.Prefixes = nil
+				r.Prefixes = append(r.Prefixes[:0], "")
 			} else {
 				r.Prefixes = append(r.Prefixes, string(value))
 			}
@@ -103,7 +103,7 @@ func (f *fetch) answerV2() error {
 	if err := f.findCommons(); err != nil {
 		return err
 	}
-	if err := f.findBoundary(true); err != nil {
+	if err := f.findBoundary(); err != nil {
 		return err
 	}
 	if !f.done && (len(f.haves) > 0 || f.waitForDone) {
@@ -122,7 +122,8 @@ func (f *fetch) answerV2() error {
 
 // acknowledgeV2 says which commits are common, and whether a pack follows.
 func (f *fetch) acknowledgeV2() (ready bool, err error) {
-	if !f.waitForDone {
+	// A relative deepen must not shorten the client's history, so it needs all the haves.
+	if !f.waitForDone && !f.deepen.Relative {
 		if ready, err = f.ready(); err != nil {
 			return false, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -11,17 +12,17 @@ import (
 )
 
 // WritePack writes a bare pack of all that some distinct objects reach, outside
-// any protocol, and remembers nothing. The objects are as for a [Repository].
-func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, wants []git.ID, account packer.Account) error {
+// any protocol, and remembers nothing. The objects and layers are as for a [Repository].
+func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, layers history.Layers, wants []git.ID) error {
+	objects = objects.Metered(cost.Of(ctx))
 	f := &fetch{
 		Request: &Request{wants: wants}, ctx: ctx, objects: objects,
-		graph: history.NewGraph(ctx, objects, nil),
+		graph: history.NewGraph(ctx, objects, layers),
 	}
 	if err := f.resolveWants(); err != nil {
 		return err
 	}
-	return new(packer.Memos).Write(ctx, w, packer.Spec{
-		Objects: objects, Graph: f.graph, BitmapCache: new(packer.BitmapCache), Span: f.span, Named: f.named, OffsetDeltas: true,
-		Account: account,
+	return packer.Write(ctx, w, packer.Spec{
+		Objects: objects, Graph: f.graph, Span: f.span, Named: f.named, OffsetDeltas: true,
 	})
 }

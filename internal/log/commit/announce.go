@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -18,23 +20,24 @@ const (
 	// eagerTime after it has found one.
 	listGap   = 250 * time.Millisecond
 	eagerTime = 5 * time.Second
-	// maxListedMarkers bounds the markers that are listed at once. A committer starts with
-	// firstMarkers and lists more as it adopts them, since it may soon lose a swap.
+	// maxListedMarkers bounds the markers that are listed at once, and maxMarkerReads those that
+	// are read at once. A committer that takes over a long backlog must go on swapping meanwhile.
 	maxListedMarkers = 1000
-	firstMarkers     = 16
+	maxMarkerReads   = 32
 	// adoptedTime is how long a marker is not adopted again, unless that failed.
 	adoptedTime = 10 * time.Second
 	// A marker is deleted unread at abandonedAge, by the bucket's clock. Its server
 	// has given up by then, or is dead, and no client expects it to land.
 	abandonedAge = 30 * time.Second
-	// Each marker of the last adoptedTime adds gapPerMarker to the time between
-	// records, up to maxRecordGap.
-	gapPerMarker = 200 * time.Microsecond
-	maxRecordGap = 150 * time.Millisecond
+	// The servers that have announced within adoptedTime are a crowd if they number minCrowd. Each
+	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
+	minCrowd            = 8
+	crowdReadsPerSecond = 1200
 )
 
 // A marker is an object that holds proposals for anyone to commit. Its key
-// starts with their latest stamp, so a listing can skip those that are void.
+// starts with their latest stamp, so a listing can skip those that are void. It ends
+// with its writer's nonce, so a listing tells how many servers are announcing.
 //
 // Whoever adopts it copies the proposals into a record of its own. The log thus
 // never names a marker, and when hundreds of servers announce, each replica still
@@ -43,16 +46,16 @@ type marker struct {
 	key string
 	// open counts the proposals that are not known to be in the log.
 	open int
-	// since is when this server wrote it, if it did.
-	since time.Time
 }
 
 func markerKey(repo wal.Repo, stamp wal.Position) string {
 	return fmt.Sprintf("%s%020d-", repo.MarkerPrefix(), stamp)
 }
 
-// announceLocked leaves the waiting proposals in the bucket. The committer goes on
-// racing for them, in case nobody is there to adopt them.
+func writerOfMarker(key string) string { return key[strings.LastIndexByte(key, '-')+1:] }
+
+// announceLocked leaves the waiting proposals in the bucket. The committer keeps
+// them too, in case nobody is there to adopt them.
 func (c *committer) announceLocked() {
 	if c.losses == 0 {
 		return // The store is failing. There is no winner.
@@ -66,7 +69,7 @@ func (c *committer) announceLocked() {
 	add := func(requests []*request) {
 		for _, r := range requests {
 			fits := len(body) == 0 || len(body)+len(r.proposal.Bytes) <= maxRecordBytes
-			if r.marker == nil && r.origin != prewritten && fits {
+			if r.marker == nil && fits {
 				r.marker, announced = &m, append(announced, r)
 				m.open++
 				body, stamp = append(body, r.proposal.Bytes...), max(stamp, r.proposal.ID.Stamp)
@@ -80,12 +83,17 @@ func (c *committer) announceLocked() {
 	if m.open == 0 {
 		return
 	}
-	m.key, m.since = markerKey(c.repo, stamp)+wal.NewNonce().String(), time.Now()
+	m.key = markerKey(c.repo, stamp) + wal.NewNonce().String() + "-" + c.nonce.String()
 	c.metrics.announced.Add(float64(m.open))
 	c.startLocked(func(ctx context.Context) func() {
+		begun := time.Now()
 		err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body)))
-		if err == nil {
-			return func() {}
+		if took := time.Since(begun); err == nil {
+			// A server that wins no swap has only this from which to tell a slow winner from none.
+			return func() {
+				c.noteWriteLocked(took, len(body))
+				c.writeTime = max(minWriteTime, (c.writeTime+min(took, 4*c.writeTime))/2)
+			}
 		}
 		c.config.Log.Warn("cannot announce", "repo", c.repo, "error", err)
 		clock.Sleep(ctx, retryPause)
@@ -101,28 +109,45 @@ func (c *committer) announceLocked() {
 type adoption struct {
 	listing, deleting   bool
 	lastList, lastFound time.Time
+	// unlistedWins counts the swaps that have been won since the last listing began.
+	unlistedWins int
 	// seen holds the markers that were adopted within adoptedTime.
 	seen map[string]time.Time
+	// announcers counts their writers.
+	announcers int
+	// unread holds those of them that wait for one of the reads to end.
+	unread []string
+	reads  int
 	// spent holds the markers whose proposals are all in the log.
 	spent []string
 	// bucketTime is a reading of the bucket's clock, taken at bucketTimeRead by ours.
 	bucketTime, bucketTimeRead time.Time
 }
 
-// recordGapLocked returns the least time between records. A server that announces has no
-// feed, and reads every record from the bucket, so when many do, records must be fewer and
-// larger. A few markers make no noticeable gap.
-func (c *committer) recordGapLocked() time.Duration {
-	if !c.busyLocked() || time.Since(c.lastFound) > eagerTime {
-		return 0
-	}
-	return min(maxRecordGap, time.Duration(len(c.seen))*gapPerMarker)
+// pacingLocked reports whether this server commits for a crowd. Records are then spaced out,
+// and swaps go on even with nothing to link: a pause would make the crowd race.
+func (c *committer) pacingLocked() bool {
+	return c.wins > 0 && c.announcers >= minCrowd && time.Since(c.lastFound) < maxYield
 }
 
-// pacingLocked reports whether the gap between records is longer than a write. Swaps then
-// go on even with nothing to link. In any pause an announcing server would win one, and
-// with hundreds racing, nobody would again lead for long enough to adopt the rest.
-func (c *committer) pacingLocked() bool { return c.recordGapLocked() > c.writeTime }
+// recordGapLocked returns the least time between a crowd's records.
+func (c *committer) recordGapLocked() time.Duration {
+	return max(c.writeTime, time.Duration(c.announcers)*time.Second/crowdReadsPerSecond)
+}
+
+// disownLocked lets go of adopted proposals that are in no record yet. They are the next winner's.
+func (c *committer) disownLocked() {
+	for _, key := range c.unread {
+		delete(c.seen, key)
+	}
+	c.unread = nil
+	c.queue = slices.DeleteFunc(c.queue, func(r *request) bool {
+		if r.origin == adopted {
+			c.answerLocked([]*request{r}, result{err: context.Canceled})
+		}
+		return r.origin == adopted
+	})
+}
 
 // countLoggedLocked has a marker deleted once the last of its proposals is logged.
 func (c *committer) countLoggedLocked(r *request, logged bool) {
@@ -139,24 +164,32 @@ func (c *committer) countLoggedLocked(r *request, logged bool) {
 // It runs beside the swaps and never delays one.
 func (c *committer) adoptLocked() {
 	c.deleteSpentLocked()
-	contested := c.wins > 0 && time.Since(c.lastWin) < busyGap && time.Since(c.lastLoss) < linger
+	for ; len(c.unread) > 0 && c.reads < maxMarkerReads; c.unread = c.unread[1:] {
+		c.readMarkerLocked(c.unread[0])
+	}
+	justWon := c.justWonLocked()
+	// On a slow store the losers cannot wait until this server is busy. One win may be a quiet repository's.
+	contested := justWon && (time.Since(c.lastLoss) < linger || (c.slowLocked() && (c.wins > 1 || c.config.Peers.Isolated())))
+	// Losers wait for as long as the log moves, so even a winner that is never busy must look now and then.
+	// Servers with no peers may each win once and never lose, so they look every time.
+	unchecked := justWon && (c.unlistedWins >= busyWins || (c.unlistedWins > 0 && c.config.Peers.Isolated()))
 	eager := contested || time.Since(c.lastFound) < eagerTime
-	winning := c.busyLocked() || contested
-	if c.listing || !winning {
+	winning := c.busyLocked() || contested || unchecked || c.pacingLocked()
+	if c.listing || !winning || len(c.unread) > 0 {
 		return
 	}
 	if !eager && !c.dueLocked(c.lastList.Add(listGap)) {
 		return
 	}
-	if !c.dueLocked(c.lastList.Add(c.writeTime / 3)) {
+	if !c.dueLocked(c.lastList.Add(c.recordGapLocked() / 3)) {
 		return
 	}
 	c.listing, c.lastList = true, time.Now()
+	c.unlistedWins = 0
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
-	limit := min(maxListedMarkers, firstMarkers+2*len(c.seen))
 	now, needTime := c.bucketTime, time.Since(c.bucketTimeRead) > adoptedTime
 	c.startLocked(func(ctx context.Context) func() {
-		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), limit)
+		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), maxListedMarkers)
 		needTime = needTime && len(markers) > 0
 		if needTime {
 			// The index has just been written, so its date is the bucket's time now.
@@ -169,22 +202,32 @@ func (c *committer) adoptLocked() {
 		}
 		return func() {
 			c.listing = false
-			if err != nil {
+			if err != nil || c.wins == 0 {
 				return
 			}
 			if needTime {
 				c.bucketTime, c.bucketTimeRead = now, time.Now()
 			}
-			maps.DeleteFunc(c.seen, func(_ string, at time.Time) bool { return time.Since(at) > adoptedTime })
-			for _, info := range markers {
-				if now.Sub(info.Modified) > abandonedAge {
-					c.spent = append(c.spent, info.Key)
-				} else {
-					c.adoptMarkerLocked(info.Key)
-				}
-			}
+			c.noteListingLocked(markers, now)
 		}
 	})
+}
+
+// noteListingLocked takes the markers that were there at a time by the bucket's clock.
+func (c *committer) noteListingLocked(markers []bucket.Info, now time.Time) {
+	maps.DeleteFunc(c.seen, func(_ string, at time.Time) bool { return time.Since(at) > adoptedTime })
+	for _, info := range markers {
+		if now.Sub(info.Modified) > abandonedAge {
+			c.spent = append(c.spent, info.Key)
+		} else {
+			c.adoptMarkerLocked(info.Key)
+		}
+	}
+	writers := map[string]bool{}
+	for key := range c.seen {
+		writers[writerOfMarker(key)] = true
+	}
+	c.announcers = len(writers)
 }
 
 func (c *committer) adoptMarkerLocked(key string) {
@@ -195,6 +238,11 @@ func (c *committer) adoptMarkerLocked(key string) {
 		c.seen = map[string]time.Time{}
 	}
 	c.seen[key], c.lastFound = time.Now(), time.Now()
+	c.unread = append(c.unread, key)
+}
+
+func (c *committer) readMarkerLocked(key string) {
+	c.reads++
 	c.startLocked(func(ctx context.Context) func() {
 		var proposals []wal.Proposal
 		body, _, err := c.config.Bucket.Get(ctx, key, bucket.Absent)
@@ -206,8 +254,10 @@ func (c *committer) adoptMarkerLocked(key string) {
 			c.config.Log.Debug("cannot adopt", "marker", key, "error", err)
 		}
 		return func() {
-			if unread {
+			c.reads--
+			if unread || c.wins == 0 {
 				delete(c.seen, key)
+				return
 			}
 			m := &marker{key: key, open: len(proposals)}
 			for _, p := range proposals {
@@ -219,6 +269,7 @@ func (c *committer) adoptMarkerLocked(key string) {
 					}
 				}})
 			}
+			c.lastFound = time.Now()
 			c.metrics.adopted.Add(float64(len(proposals)))
 		}
 	})

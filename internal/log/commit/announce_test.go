@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -41,10 +43,69 @@ func TestManyServersWithoutPeersFindOneCommitterAndWriteFewRecords(t *testing.T)
 	})
 }
 
+// Each server that takes over adopts every marker again, and writes records that all must read.
+func TestServersWithoutPeersDoNotTakeASlowCommitterForNone(t *testing.T) {
+	const servers, perSecond, seconds = 100, 100, 10
+	inWorld(t, servers, func(w *world) {
+		log, random := watchLog(w), rand.New(rand.NewPCG(1, 1))
+		var (
+			clients sync.WaitGroup
+			swaps   int64
+		)
+		countSwaps := func() (all int64) {
+			for _, s := range w.servers {
+				all += s.swaps.Load()
+			}
+			return all
+		}
+		const delay = 300 * time.Millisecond
+		log.writeDelay.Store(int64(delay))
+		for i := range 2 * perSecond * seconds {
+			if i == perSecond*seconds {
+				swaps = countSwaps()
+			}
+			time.Sleep(time.Second / perSecond)
+			s := w.servers[random.IntN(servers)]
+			clients.Go(func() { log.submit(s) })
+		}
+		swaps = countSwaps() - swaps
+		clients.Wait()
+		if alone := int64(seconds * time.Second / delay); swaps > 3*alone {
+			w.Errorf("%d swaps were tried, where one committer makes %d", swaps, alone)
+		}
+	})
+}
+
+// Such a committer moves the log enough to keep an announcer from racing, and is never busy.
+func TestCommitterOfShortBurstsAdopts(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	inWorld(t, 2, func(w *world) {
+		log, random := watchLog(w), rand.New(rand.NewPCG(1, 1))
+		log.writeDelay.Store(int64(delay))
+		w.servers[0].peerless.Store(false)
+		ctx, cancel := context.WithCancel(w.Context())
+		var bursts sync.WaitGroup
+		bursts.Go(func() {
+			for clock.Sleep(ctx, busyGap-2*delay) {
+				w.servers[0].submit(newProposal())
+				w.servers[0].submit(newProposal())
+			}
+		})
+		for range 40 {
+			time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+			log.wantCommitted(w.servers[1])
+		}
+		cancel()
+		bursts.Wait()
+	})
+}
+
 // A watchedLog ends each submission when its entry is logged, as a replica would.
 type watchedLog struct {
 	w       *world
 	waiting sync.Map // of context.CancelFunc, by wal.EntryID
+	// writeDelay is added to each write.
+	writeDelay atomic.Int64
 
 	mu      sync.Mutex
 	read    wal.Fingerprint
@@ -56,6 +117,9 @@ func watchLog(w *world) *watchedLog {
 	for _, s := range w.servers {
 		s.peerless.Store(true)
 		s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+				time.Sleep(time.Duration(l.writeDelay.Load()))
+			}
 			err := apply()
 			if err == nil && call.Op == buckettest.Swap {
 				l.catchUp()
@@ -82,8 +146,17 @@ func (l *watchedLog) catchUp() {
 	}
 }
 
+// patience is how long a watchedLog's clients wait.
+const patience = 10 * time.Second
+
+func (l *watchedLog) wantCommitted(s *server) {
+	if l.submit(s) >= patience {
+		l.w.Errorf("a proposal of %s was never committed", s.self.Name)
+	}
+}
+
 func (l *watchedLog) submit(s *server) time.Duration {
-	ctx, cancel := context.WithTimeout(l.w.Context(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(l.w.Context(), patience)
 	defer cancel()
 	known, begun := l.w.head(), time.Now()
 	p := proposalOf(wal.Entry{ID: wal.EntryID{Stamp: known.Index.Position}, Revoke: &wal.Revoke{}})

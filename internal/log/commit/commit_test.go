@@ -210,9 +210,9 @@ func TestWaitingProposalsAreBoundedAndLetGoOf(t *testing.T) {
 		ctx, cancel := context.WithTimeout(w.Context(), time.Second/2)
 		defer cancel()
 		huge := wal.Proposal{Bytes: make([]byte, maxWaitingBytes)}
-		go a.commit(ctx, testRepo, &request{proposal: huge}, Head{})
+		go a.commit(ctx, testRepo, Head{}, &request{proposal: huge})
 		time.Sleep(readTime)
-		if _, err := a.commit(ctx, testRepo, &request{proposal: newProposal()}, Head{}); !errors.Is(err, ErrBusy) {
+		if _, err := a.commit(ctx, testRepo, Head{}, &request{proposal: newProposal()}); !errors.Is(err, ErrBusy) {
 			w.Fatalf("got %v", err)
 		}
 		a.submit(newProposal())

@@ -32,9 +32,10 @@ const (
 //	writing   their record is on its way to the bucket
 //	ready     their record is durable; the next swap links all such records
 //
-// So a push costs two writes and the wait for the swap in flight, and swaps run back to
-// back however many pushes there are. Taking turns, with one record and then its swap,
-// would halve the swaps and double the wait.
+// So an entry costs two writes and the wait for the swap in flight, and swaps run back to
+// back however many there are. Taking turns, with one record and then its swap, would halve
+// the swaps and double the wait. A busy committer's small pushes cost only one write: they
+// go from the queue straight into a swap, whose record is written beside it (carry.go).
 //
 // There is no goroutine that loops. Every event takes the lock, notes what happened and
 // calls pumpLocked, which starts whatever can now start.
@@ -48,10 +49,8 @@ type committer struct {
 	head Head
 	// stale says that the index must be read before anything else.
 	stale, reading bool
-
-	// open has the requests of all stages, or one of them if several share an id.
-	open       map[wal.EntryID]*request
-	prewritten int
+	// storing says that the head's carried record is being written.
+	storing bool
 
 	queue        []*request
 	waitingBytes int
@@ -83,8 +82,6 @@ type request struct {
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
 	origin origin
-	// skips counts the records that were linked, or given up, before it was submitted.
-	skips int
 	// marker is the key under which the proposal is announced, if it is.
 	marker *marker
 	finish func(result)
@@ -96,8 +93,6 @@ const (
 	local     origin = iota // submitted on this server
 	forwarded               // sent by a peer
 	adopted                 // found in a marker
-	// A prewritten request has not been submitted, and may not be linked or announced.
-	prewritten
 )
 
 type result struct {
@@ -112,13 +107,11 @@ type batch struct {
 }
 
 func newCommitter(s *Service, repo wal.Repo) *committer {
-	return &committer{
-		Service: s, repo: repo, open: map[wal.EntryID]*request{}, writeTime: 30 * time.Millisecond, lastActive: time.Now(),
-	}
+	return &committer{Service: s, repo: repo, writeTime: 30 * time.Millisecond, lastActive: time.Now()}
 }
 
-// add takes a request, unless the committer has retired.
-func (c *committer) add(r *request, known Head) bool {
+// add takes requests, unless the committer has retired.
+func (c *committer) add(requests []*request, known Head) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.retired.Load() {
@@ -127,7 +120,9 @@ func (c *committer) add(r *request, known Head) bool {
 	if known.After(c.head) {
 		c.head = known
 	}
-	c.enqueueLocked(r)
+	for _, r := range requests {
+		c.enqueueLocked(r)
+	}
 	c.pumpLocked()
 	return true
 }
@@ -137,13 +132,12 @@ func (c *committer) enqueueLocked(r *request) {
 	switch {
 	case r.checkpoint != nil:
 		c.checkpoints = append(c.checkpoints, r)
-	case c.submitPrewrittenLocked(r):
 	case c.waitingBytes+len(r.proposal.Bytes) > maxWaitingBytes:
 		r.finish(result{err: ErrBusy})
 	default:
 		c.arriveLocked(r)
 		c.waitingBytes += len(r.proposal.Bytes)
-		c.queue, c.open[r.proposal.ID] = append(c.queue, r), r
+		c.queue = append(c.queue, r)
 	}
 }
 
@@ -151,12 +145,6 @@ func (c *committer) enqueueLocked(r *request) {
 func (c *committer) answerLocked(requests []*request, res result) {
 	for _, r := range requests {
 		c.waitingBytes -= len(r.proposal.Bytes)
-		if c.open[r.proposal.ID] == r {
-			delete(c.open, r.proposal.ID)
-		}
-		if r.origin == prewritten {
-			c.prewritten--
-		}
 		c.countLoggedLocked(r, res.err == nil)
 		r.finish(res)
 	}
@@ -170,20 +158,20 @@ func (c *committer) pumpLocked() {
 		return
 	}
 	c.dropAbandonedLocked()
-	if !c.swapping {
-		c.skipUnsubmittedLocked()
-	}
 	c.adoptLocked()
 	switch {
-	case !c.hasWorkLocked():
+	case !c.hasWorkLocked() && !c.pacingLocked():
 	case c.yieldingLocked():
 		c.announceLocked()
 	case c.stale || !c.head.Known():
 		c.readLocked()
+	case c.head.carries() && !c.swapping:
+		c.storeCarriedLocked()
+		c.writeRecordLocked(false)
 	default:
-		c.writeRecordLocked()
 		c.writePageLocked()
-		c.swapLocked()
+		swapBegins := c.swapLocked()
+		c.writeRecordLocked(swapBegins)
 	}
 	if !c.hasWorkLocked() {
 		c.retireIfIdleLocked()
@@ -194,8 +182,12 @@ func (c *committer) pumpLocked() {
 // the operation returns then runs with the lock held.
 func (c *committer) startLocked(operation func(ctx context.Context) (then func())) {
 	c.tasks++
+	ctx := c.ctx
+	if c.busyLocked() && c.unanswered == 0 {
+		ctx = bucket.Hedge(ctx) // All of the repository's pushes wait for it.
+	}
 	c.work.Go(func() {
-		then := operation(c.ctx)
+		then := operation(ctx)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.tasks--
@@ -274,23 +266,26 @@ func (c *committer) failAllLocked(err error) {
 	}
 	c.answerLocked(slices.Concat(c.queue, c.checkpoints), result{err: err})
 	c.queue, c.ready, c.checkpoints = nil, nil, nil
+	c.announcers = 0 // Or pacing would try the store again at once.
 }
 
 // recordDueLocked keeps records in step with swaps. A record that is begun with one
 // swap is ready just in time for the next, and takes all that could possibly make
 // that swap. Another is begun sooner only if a write is overdue.
-func (c *committer) recordDueLocked() bool {
+func (c *committer) recordDueLocked(swapBegins bool) bool {
 	if c.pacingLocked() {
 		return c.dueLocked(c.lastRecord.Add(c.recordGapLocked()))
 	}
-	swapBegins := len(c.ready) > 0 && !c.swapping
+	if c.swapping && c.mayCarryLocked() {
+		return swapBegins // The next swap will carry what it can.
+	}
 	idle := len(c.ready) == 0 && c.writing == 0
 	return swapBegins || idle || c.dueLocked(c.lastRecord.Add(c.writeTime*5/4))
 }
 
 // writeRecordLocked sends the front of the queue to the bucket.
-func (c *committer) writeRecordLocked() {
-	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDueLocked() {
+func (c *committer) writeRecordLocked(swapBegins bool) {
+	if len(c.queue) == 0 || c.writing >= maxRecordWrites || !c.recordDueLocked(swapBegins) {
 		return
 	}
 	var proposals []wal.Proposal
@@ -307,23 +302,34 @@ func (c *committer) writeRecordLocked() {
 	c.writing++
 	c.lastRecord = time.Now()
 	generation := c.head.Index.Generation
+	before := c.head
 
 	c.startLocked(func(ctx context.Context) func() {
 		var data []byte
 		b.record, data = wal.NewRecord(generation, proposals)
-		key := b.record.Link(c.repo).Key
-		c.config.OnRecord(c.repo, key, data)
-		err := c.config.Bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data)))
+		c.config.OnRecord(c.repo, b.record.Link(c.repo).Key, data)
+		begun := time.Now()
+		err := c.putRecord(ctx, b.record, data)
+		took := time.Since(begun)
 		return func() {
 			c.writing--
 			if err != nil {
 				c.answerLocked(b.requests, result{err: fmt.Errorf("write record: %w", err)})
 				return
 			}
-			c.metrics.records.Inc()
+			c.noteWriteLocked(took, len(data))
+			c.giveWayLocked(before)
 			c.ready = append(c.ready, b)
 		}
 	})
+}
+
+func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte) error {
+	err := c.config.Bucket.Put(ctx, record.Link(c.repo).Key, bytes.NewReader(data), record.Size)
+	if err == nil {
+		c.metrics.records.Inc()
+	}
+	return err
 }
 
 // A spill is a page that is durable and not yet linked.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -21,6 +22,8 @@ const (
 	// storage is merely slow, would only add a rival.
 	forwardTimeout     = 2 * time.Second
 	slowBytesPerSecond = 4 << 20
+	// Slow peers stretch that to at most maxForwardTimeout, which leaves a proposer time for the next committer.
+	maxForwardTimeout = 8 * time.Second
 
 	// maxForwards is how many peers are tried before a server commits by itself.
 	maxForwards = 3
@@ -48,9 +51,9 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 		)
 		to := s.nextCommitter(repo, tried)
 		if to == self {
-			head, err = s.commit(ctx, repo, &request{proposal: p}, known)
+			head, err = s.commit(ctx, repo, known, &request{proposal: p})
 		} else {
-			head, err = s.forward(ctx, to, repo, p, known)
+			head, err = s.forwardOrGather(ctx, route{repo, to}, p, known)
 		}
 		if err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
 			return head, to, err
@@ -78,52 +81,89 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 	return s.config.Peers.Self()
 }
 
-func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo, p wal.Proposal, known Head) (Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(len(p.Bytes))*time.Second/slowBytesPerSecond)
+// forward sends a run of proposals, and returns a head that includes them all.
+func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo, proposals []byte, known Head) (Head, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer s.config.Watchdog.Watch(to, cancel)()
+	timeout := min(s.config.Watchdog.Stretch(forwardTimeout), maxForwardTimeout) + time.Duration(len(proposals))*time.Second/slowBytesPerSecond
+	defer s.giveUpAfter(ctx, timeout, route{repo, to}, cancel)()
+	watch := s.config.Watchdog.Watch
+	if s.answers.steady() {
+		watch = s.config.Watchdog.WatchClosely
+	}
+	defer watch(to, cancel)()
 
 	if len(known.encoded) > maxHintBytes {
 		known = Head{}
 	}
-	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, known, p))
+	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, known, proposals))
 	if err != nil {
 		return Head{}, err
 	}
 	s.config.Watchdog.Heard(to)
+	s.answers.add()
 	return ParseHead(reply)
 }
 
+// A streak counts the answers of committers that each came within busyGap of the last. A server
+// with a long one has its connections open, so a ping that is late means that the peer has stopped.
+type streak struct {
+	mu    sync.Mutex
+	count int
+	last  time.Time
+}
+
+func (s *streak) add() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.last) > busyGap {
+		s.count = 0
+	}
+	s.count++
+	s.last = time.Now()
+}
+
+func (s *streak) steady() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count >= 4*busyWins && time.Since(s.last) <= busyGap
+}
+
 func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
-	repo, known, p, err := parseCommitCall(body)
+	repo, known, proposals, err := parseCommitCall(body)
 	if err != nil {
 		return nil, fmt.Errorf("malformed commit call: %w", err)
 	}
-	head, err := s.commit(ctx, repo, &request{proposal: p, origin: forwarded}, known)
+	// A busy committer that has lost its way to the bucket gives up at once, and the caller turns to the next.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.storage.AfterSilence(cancel)()
+	var requests []*request
+	for _, p := range proposals {
+		requests = append(requests, &request{proposal: p, origin: forwarded})
+	}
+	head, err := s.commit(ctx, repo, known, requests...)
 	return head.AppendTo(nil), err
 }
 
-func commitCallOf(repo wal.Repo, known Head, p wal.Proposal) []byte {
-	return append(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), p.Bytes...)
+func commitCallOf(repo wal.Repo, known Head, proposals []byte) []byte {
+	return append(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), proposals...)
 }
 
-func parseCommitCall(body []byte) (repo wal.Repo, known Head, p wal.Proposal, err error) {
+func parseCommitCall(body []byte) (repo wal.Repo, known Head, proposals []wal.Proposal, err error) {
 	name, rest, err := wal.CutField(body)
 	if err != nil {
-		return repo, known, p, err
+		return repo, known, nil, err
 	}
 	hint, rest, err := wal.CutField(rest)
 	if err != nil {
-		return repo, known, p, err
+		return repo, known, nil, err
 	}
 	repo, errRepo := wal.ParseRepo(string(name))
 	known, errHead := ParseHead(hint)
-	proposals, err := wal.ParseProposals(rest)
-	if err = errors.Join(errRepo, errHead, err); err != nil {
-		return repo, known, p, err
+	proposals, err = wal.ParseProposals(rest)
+	if err == nil && len(proposals) == 0 {
+		err = errors.New("no proposal")
 	}
-	if len(proposals) != 1 {
-		return repo, known, p, fmt.Errorf("%d proposals", len(proposals))
-	}
-	return repo, known, proposals[0], nil
+	return repo, known, proposals, errors.Join(errRepo, errHead, err)
 }

@@ -36,13 +36,14 @@ func FuzzCommitCall(f *testing.F) {
 		f.Add(append(body, proposalOf(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/x"}}}, Inline: []byte("pack")}).Bytes...))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		repo, _, p, err := parseCommitCall(body)
+		repo, _, proposals, err := parseCommitCall(body)
 		if err != nil {
 			return
 		}
-		record, data := wal.NewRecord(0, []wal.Proposal{p})
+		record, data := wal.NewRecord(0, proposals)
 		entries := must(record.Decode(repo, data))
-		if len(entries) != 1 || entries[0].ID != p.ID || !bytes.HasSuffix(body, p.Bytes) {
+		last := len(proposals) - 1
+		if len(entries) != len(proposals) || entries[last].ID != proposals[last].ID || !bytes.HasSuffix(body, proposals[last].Bytes) {
 			t.Fatalf("the record holds %v", entries)
 		}
 	})

@@ -28,9 +28,23 @@ type Head struct {
 // Known reports whether h is a head at all.
 func (h Head) Known() bool { return h.Index != nil }
 
-// After reports whether h is a later version than other.
+// After reports whether h is a later version than other, or the same with its carried record known to be durable.
 func (h Head) After(other Head) bool {
-	return h.Known() && (!other.Known() || h.Index.Swaps > other.Index.Swaps)
+	if !h.Known() || !other.Known() {
+		return h.Known()
+	}
+	return h.Index.Swaps > other.Index.Swaps || (h.Version == other.Version && other.carries() && !h.carries())
+}
+
+func (h Head) carries() bool { return h.Index.Stored() < h.Index.Position }
+
+// stored returns the head for someone who knows that its carried record, if any, is durable.
+func (h Head) stored() Head {
+	if h.carries() {
+		h.Index = h.Index.WithoutCarried()
+		h.encoded = h.Index.Encode()
+	}
+	return h
 }
 
 // Size returns the length of the stored index.

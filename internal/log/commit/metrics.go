@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	swaps, setbacks, records, entries, announced, adopted, prewritten, failovers prometheus.Counter
+	swaps, setbacks, records, entries, announced, adopted, carried, failovers prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) metrics {
@@ -14,13 +14,13 @@ func newMetrics(r prometheus.Registerer) metrics {
 		return promauto.With(r).NewCounter(prometheus.CounterOpts{Name: "kedge_commit_" + name + "_total", Help: help})
 	}
 	return metrics{
-		swaps:      counter("swaps", "Swaps of an index that this server won."),
-		setbacks:   counter("setbacks", "Swaps that were lost or got no answer."),
-		records:    counter("records", "Records written."),
-		entries:    counter("entries", "Entries committed."),
-		announced:  counter("announced", "Entries left in the bucket for another server to commit."),
-		adopted:    counter("adopted", "Entries taken over from the bucket."),
-		prewritten: counter("prewritten", "Pushes whose record was begun before they were submitted."),
-		failovers:  counter("failovers", "Proposals that a committer did not answer."),
+		swaps:     counter("swaps", "Swaps of an index that this server won."),
+		setbacks:  counter("setbacks", "Swaps that were lost or got no answer."),
+		records:   counter("records", "Records written."),
+		entries:   counter("entries", "Entries committed."),
+		announced: counter("announced", "Entries left in the bucket for another server to commit."),
+		adopted:   counter("adopted", "Entries taken over from the bucket."),
+		carried:   counter("carried", "Entries whose record was written beside their swap, and not before it."),
+		failovers: counter("failovers", "Proposals that a committer did not answer."),
 	}
 }

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/base/random"
@@ -18,10 +19,8 @@ const (
 	// about twice what adoption takes, and longer for each further loss.
 	yieldWrites = 12
 	maxYield    = 2 * time.Second
-	// A committer that has announced goes on yielding, for up to maxAdoptionWait, as long
-	// as others make steadySwaps swaps during each yield.
-	maxAdoptionWait = time.Second
-	steadySwaps     = 2
+	// A committer that has announced goes on yielding as long as others make steadySwaps swaps during each yield.
+	steadySwaps = 2
 )
 
 // race is a committer's recent wins and losses. They decide who tries again after a lost
@@ -31,29 +30,40 @@ type race struct {
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
 	lastWin, lastLoss        time.Time
+	// failed says that the last swap ended in an error that was no timeout, until the read that follows it.
+	failed bool
 	// lastForward is when a peer last chose this server as its committer.
 	lastForward time.Time
 	yieldUntil  time.Time
+	// yieldedAt is the head with which the last yield began, until the read that follows it.
+	yieldedAt Head
 }
 
-func (r *race) busyLocked() bool { return r.wins >= busyWins && time.Since(r.lastWin) < busyGap }
+func (c *committer) justWonLocked() bool {
+	return c.wins > 0 && time.Since(c.lastWin) < c.stretchLocked(busyGap)
+}
+
+func (c *committer) busyLocked() bool { return c.wins >= busyWins && c.justWonLocked() }
 
 func (r *race) leadingLocked() bool {
 	return r.wins > 0 && r.losses == 0 && (r.wins >= busyWins || time.Since(r.lastLoss) > linger)
 }
 
 func (c *committer) wonLocked() {
-	if time.Since(c.lastWin) > busyGap {
+	if !c.justWonLocked() {
 		c.wins = 0
 	}
 	c.wins++
+	c.unlistedWins++
 	c.losses, c.unanswered, c.lastWin, c.yieldUntil = 0, 0, time.Now(), time.Time{}
 }
 
 func (c *committer) lostLocked() {
 	c.losses++
 	c.lastLoss = time.Now()
-	preferred := c.busyLocked() || time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
+	needed := time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
+	// Several servers may be needed at once, and a slow store leaves them no time to fight it out.
+	preferred := c.busyLocked() || (needed && !c.slowLocked())
 	if !preferred || c.losses > maxPreferredLosses {
 		c.yieldLocked()
 	}
@@ -63,18 +73,27 @@ func (c *committer) lostLocked() {
 func (c *committer) noAnswerLocked() {
 	c.unanswered++
 	if c.unanswered > 1 {
-		c.yieldUntil = time.Now().Add(jitter(c.writeTime << min(c.unanswered, 5)))
+		c.yieldUntil = time.Now().Add(jitter(min(maxYield, c.writeTime<<min(c.unanswered, 5))))
 	}
+}
+
+// noteUntoldLossLocked counts a swap that failed as lost, if a read shows that another was made in
+// its place. Ceph answers the loser of a close race with a plain error. A swap that timed out
+// does not count: on a slow store, rivals must go on waiting longer until one hears that it has won.
+func (c *committer) noteUntoldLossLocked(before, now Head) {
+	if c.failed && len(c.ready) > 0 && before.Known() && now.Index.Swaps > before.Index.Swaps && !now.Index.Has(c.ready[0].record) {
+		c.unanswered = max(0, c.unanswered-1)
+		c.lostLocked()
+	}
+	c.failed = false
 }
 
 // arriveLocked notes a new proposal.
 func (c *committer) arriveLocked(r *request) {
 	switch {
-	case r.origin == prewritten:
-		c.prewritten++
 	case r.origin == forwarded:
 		c.lastForward = time.Now()
-		if time.Since(c.lastLoss) > busyGap {
+		if time.Since(c.lastLoss) > busyGap && !c.slowLocked() {
 			c.losses = 0
 		}
 	case r.origin == local && c.losses > 0 && c.wins == 0 && !c.hasWorkLocked() && !c.swapping:
@@ -84,22 +103,28 @@ func (c *committer) arriveLocked(r *request) {
 	}
 }
 
-// awaitAdoptionLocked yields again if another server is committing steadily, and so is
-// about to adopt what this one has announced. Winning a swap in one of its pauses would
-// only make it lose one, and give every replica another record to read.
-func (c *committer) awaitAdoptionLocked(before, now Head) {
-	if c.losses == 0 || len(c.queue) == 0 || !before.Known() || now.Index.Swaps < before.Index.Swaps+steadySwaps {
+// awaitAdoptionLocked yields again if another server is committing steadily, and so is adopting
+// what this one has announced. No wait is long enough to justify racing it. Whatever makes one
+// server late makes them all late, and then nobody would lead for long enough to adopt the rest.
+func (c *committer) awaitAdoptionLocked() {
+	before := c.yieldedAt
+	c.yieldedAt = Head{}
+	if c.losses == 0 || !before.Known() || c.head.Index.Swaps < before.Index.Swaps+steadySwaps {
 		return
 	}
-	if m := c.queue[0].marker; m != nil && time.Since(m.since) < maxAdoptionWait {
+	announced := func(r *request) bool { return r.marker != nil }
+	if slices.ContainsFunc(c.queue, announced) || slices.ContainsFunc(c.ready, func(b *batch) bool { return announced(b.requests[0]) }) {
 		c.losses = 1
 		c.yieldLocked()
 	}
 }
 
 func (c *committer) yieldLocked() {
-	c.wins, c.stale = 0, true
-	c.yieldUntil = time.Now().Add(jitter(min(maxYield, c.writeTime*yieldWrites*time.Duration(c.losses))))
+	c.wins = 0
+	c.stale = true
+	c.yieldedAt = c.head
+	c.disownLocked()
+	c.yieldUntil = time.Now().Add(jitter(min(c.stretchLocked(maxYield), c.writeTime*yieldWrites*time.Duration(c.losses))))
 }
 
 func (c *committer) yieldingLocked() bool { return !c.dueLocked(c.yieldUntil) }

@@ -3,10 +3,11 @@
 //
 // Object storage allows about thirty compare-and-swaps a second on one key, so the pushes
 // of all servers have to share them. Each server forwards its proposals to the
-// repository's first-ranked server (forward.go), which commits them in batches
-// (committer.go), and can begin to write one before it is submitted (prewrite.go). A
+// repository's first-ranked server (forward.go, gather.go), which commits them in batches
+// (committer.go), and when it is busy writes a record and its swap at once (carry.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
-// its proposals in the bucket for the winner to adopt (announce.go).
+// its proposals in the bucket for the winner to adopt (announce.go). When the store is slow,
+// everyone waits longer and races less (slow.go).
 //
 // All of this only decides how fast things happen. The swap orders the log, and an entry
 // that is logged twice applies once. So any number of servers may commit the same proposal
@@ -20,7 +21,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +33,7 @@ import (
 type Peers interface {
 	Self() cluster.Member
 	Rank(repo string) []cluster.Member
+	Isolated() bool
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error))
 }
@@ -48,7 +49,7 @@ type Config struct {
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
 	// OnCommit is called for each swap that this server wins.
-	OnCommit func(repo wal.Repo, head Head, recordBytes int64)
+	OnCommit func(repo wal.Repo, head Head, added Added)
 }
 
 // ErrBusy means that too much is waiting to be committed.
@@ -57,9 +58,11 @@ var ErrBusy = errors.New("too many pushes are waiting to be committed")
 // A Service commits for one server. It holds nothing for an idle repository.
 type Service struct {
 	config  Config
+	storage *bucket.Monitor
 	metrics metrics
-	// prewriteCalls counts the calls of Prewrite that are under way.
-	prewriteCalls atomic.Int64
+	// nonce tells this server's markers from others'.
+	nonce   wal.Nonce
+	answers streak
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -67,14 +70,20 @@ type Service struct {
 
 	mu         sync.Mutex
 	committers map[wal.Repo]*committer
+	gathering  map[route]*sharedCall
 }
 
 // New returns a Service that answers its peers' calls.
 func New(config Config) *Service {
-	s := &Service{config: config, metrics: newMetrics(config.Metrics), committers: map[wal.Repo]*committer{}}
+	s := &Service{
+		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(),
+		committers: map[wal.Repo]*committer{}, gathering: map[route]*sharedCall{},
+	}
+	s.storage = bucket.Monitored(config.Bucket)
+	s.config.Bucket = s.storage
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
-	config.Peers.Handle(prewriteCall, s.servePrewrite)
+	config.Peers.Handle(slowCall, s.serveSlow)
 	return s
 }
 
@@ -95,7 +104,7 @@ func (s *Service) Close() {
 // and returns a head from which the caller can see whether it did. Applied is a
 // recent head of the log from which the checkpoint was made.
 func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head) (Head, error) {
-	return s.commit(ctx, repo, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint()}, applied)
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint()})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.
@@ -111,26 +120,37 @@ func (s *Service) Leading(repo wal.Repo) bool {
 	return c.leadingLocked()
 }
 
-// commit hands a request to this server's own committer and waits for it.
-func (s *Service) commit(ctx context.Context, repo wal.Repo, r *request, known Head) (Head, error) {
-	done := make(chan result, 1)
-	r.ctx, r.finish = ctx, func(res result) { done <- res }
+// commit hands requests to this server's own committer, and returns a head that includes them all.
+func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, requests ...*request) (latest Head, err error) {
+	done := make(chan result, len(requests))
+	for _, r := range requests {
+		r.ctx = ctx
+		r.finish = func(res result) { done <- res }
+	}
 	for {
 		if err := s.ctx.Err(); err != nil {
 			return Head{}, err
 		}
-		if s.committerOf(repo).add(r, known) {
+		if s.committerOf(repo).add(requests, known) {
 			break
 		}
 	}
-	select {
-	case res := <-done:
-		return res.head, res.err
-	case <-ctx.Done():
-		return Head{}, ctx.Err()
-	case <-s.ctx.Done():
-		return Head{}, s.ctx.Err()
+	for range requests {
+		select {
+		case res := <-done:
+			if res.err != nil {
+				return Head{}, res.err
+			}
+			if res.head.After(latest) {
+				latest = res.head
+			}
+		case <-ctx.Done():
+			return Head{}, ctx.Err()
+		case <-s.ctx.Done():
+			return Head{}, s.ctx.Err()
+		}
 	}
+	return latest, nil
 }
 
 // peek returns the repository's committer, or nil.

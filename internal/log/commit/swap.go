@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -21,49 +23,76 @@ const (
 // of that estimate, so without a floor it would spin on a very fast store.
 const minWriteTime = time.Millisecond
 
+// Added is what one swap has linked: records, and clients' packs that are stored apart from them.
+type Added struct{ RecordBytes, PackBytes int64 }
+
 // An attempt is the index that one swap would write, and the requests in it.
 type attempt struct {
 	index       *wal.Index
 	batches     []*batch
 	checkpoints []*request
 	page        *spill
+	// carried is the last of batches, if the index carries it.
+	carried *batch
 }
 
-// swapLocked links everything that is ready.
-func (c *committer) swapLocked() {
+// swapLocked links everything that is ready, and reports whether it has begun a swap.
+func (c *committer) swapLocked() bool {
 	pacing := c.pacingLocked()
-	idle := len(c.ready)+len(c.checkpoints) == 0 && !pacing
+	idle := len(c.ready)+len(c.checkpoints) == 0 && !pacing && !c.mayCarryLocked()
 	// A quiet repository's next swap may be days away, so this one waits for its page.
 	awaitingPage := c.spilling && !c.busyLocked()
-	if c.swapping || idle || awaitingPage {
-		return
+	if c.swapping || idle || awaitingPage || c.awaitingRecordLocked() {
+		return false
 	}
 	a, old := c.prepareLocked(), c.head
 	empty := len(a.batches)+len(a.checkpoints) == 0
 	if empty && (!pacing || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
-		c.writeRecordLocked()
 		c.writePageLocked()
-		return
+		return false
 	}
 	c.lastSwap = time.Now()
 	c.swapping = true
-	timeout := max(minSwapTimeout, swapTimeoutWrites*c.writeTime) << min(c.unanswered, 4)
+	timeout := max(minSwapTimeout, min(swapTimeoutWrites*c.writeTime, c.stretchLocked(maxYield))) << min(c.unanswered, 4)
 	c.startLocked(func(ctx context.Context) func() {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		var (
+			beside    sync.WaitGroup
+			errRecord error
+		)
+		if record, carried := a.index.Carried(); carried {
+			c.config.OnRecord(c.repo, record.Link(c.repo).Key, record.Carried)
+			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried) })
+		}
 		begun, encoded := time.Now(), a.index.Encode()
 		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded)
 		took := time.Since(begun)
+		beside.Wait()
 		return func() {
 			c.swapping = false
-			if err != nil {
+			if errRecord != nil {
+				// The index may have it even so. Its pushes are then logged twice, and apply once.
+				a.batches = a.batches[:len(a.batches)-1]
+				c.queue = slices.Concat(a.carried.requests, c.queue)
+			}
+			if err := cmp.Or(err, errRecord); err != nil {
 				c.retrySwapLocked(a, err)
 				return
 			}
+			c.noteWriteLocked(took, len(encoded))
 			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
-			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded})
+			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded}.stored())
 		}
 	})
+	return true
+}
+
+// awaitingRecordLocked holds a swap back for a record that is about to be durable. One that was
+// begun with the last swap ends after it as often as not, and would otherwise wait for a whole swap more.
+func (c *committer) awaitingRecordLocked() bool {
+	age := time.Since(c.lastRecord)
+	return c.writing > 0 && age > c.writeTime*7/8 && !c.dueLocked(c.lastRecord.Add(c.writeTime*9/8+minWriteTime))
 }
 
 // prepareLocked builds the next index from the head and what is ready.
@@ -94,6 +123,7 @@ func (c *committer) prepareLocked() attempt {
 		}
 		return true
 	})
+	c.carryLocked(&a)
 	return a
 }
 
@@ -107,11 +137,17 @@ func (c *committer) committedLocked(a attempt, head Head) {
 	}
 	c.wonLocked()
 	c.metrics.swaps.Inc()
-	var recordBytes int64
-	for _, b := range a.batches {
-		recordBytes += b.record.Size
+	if a.carried != nil {
+		c.metrics.carried.Add(float64(len(a.carried.requests)))
 	}
-	c.config.OnCommit(c.repo, head, recordBytes)
+	var added Added
+	for _, b := range a.batches {
+		added.RecordBytes += b.record.Size
+		for _, r := range b.requests {
+			added.PackBytes += r.proposal.PackBytes
+		}
+	}
+	c.config.OnCommit(c.repo, head, added)
 	for _, b := range a.batches {
 		c.metrics.entries.Add(float64(len(b.requests)))
 		c.answerLocked(b.requests, result{head: head})
@@ -132,6 +168,7 @@ func (c *committer) retrySwapLocked(a attempt, err error) {
 		return
 	}
 	c.config.Log.Warn("swap got no answer", "repo", c.repo, "error", err)
+	c.failed = !errors.Is(err, context.DeadlineExceeded)
 	c.noAnswerLocked()
 }
 
@@ -151,17 +188,19 @@ func (c *committer) readLocked() {
 				return
 			}
 			c.head, c.stale = head, false
+			c.noteStoredLocked()
+			c.noteUntoldLossLocked(known, head)
 			c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
 				landed := head.Index.Has(b.record)
 				if landed {
-					c.answerLocked(b.requests, result{head: head})
+					c.answerLocked(b.requests, result{head: c.head})
 				}
 				return landed
 			})
 			if known.Known() && head.Index.Contradicts(known.Index) {
 				c.rewriteRecordsLocked()
 			}
-			c.awaitAdoptionLocked(known, head)
+			c.awaitAdoptionLocked()
 		}
 	})
 }

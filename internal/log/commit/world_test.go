@@ -68,6 +68,7 @@ type server struct {
 	handlers map[string]func(context.Context, cluster.Member, []byte) ([]byte, error)
 	// A silent server answers no call, and a peerless one knows of no peer.
 	silent, peerless atomic.Bool
+	pingTime         atomic.Int64
 	suspected        sync.Map
 	swaps            atomic.Int64
 	// fault, if set, stands between each call of the store and its effect.
@@ -100,13 +101,15 @@ func newServer(w *world, name string) *server {
 	})
 	s.Service = New(Config{
 		Bucket: store, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
-		OnRecord: func(wal.Repo, string, []byte) {}, OnCommit: func(wal.Repo, Head, int64) {},
+		OnRecord: func(wal.Repo, string, []byte) {}, OnCommit: func(wal.Repo, Head, Added) {},
 	})
 	return s
 }
 
 func (s *server) Self() cluster.Member     { return s.self }
 func (s *server) Suspect(m cluster.Member) { s.suspected.Store(m, true) }
+
+func (s *server) Isolated() bool { return s.peerless.Load() }
 
 func (s *server) hasPeers() bool { return !s.peerless.Load() }
 
@@ -137,6 +140,7 @@ func (s *server) Ping(ctx context.Context, to cluster.Member) error {
 		<-ctx.Done()
 		return cluster.ErrUnreachable
 	}
+	time.Sleep(time.Duration(s.pingTime.Load()))
 	return nil
 }
 
@@ -182,7 +186,7 @@ func (w *world) entriesOf(head Head) (entries []*wal.Entry) {
 	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, w.bucket, link) }
 	records, _, err := head.Index.RecordsAfter(w.Context(), wal.Fingerprint{}, fetch)
 	for _, record := range must(records, err) {
-		entries = append(entries, must(record.Decode(testRepo, must(fetch(w.Context(), record.Link(testRepo)))))...)
+		entries = append(entries, must(record.Read(w.Context(), testRepo, fetch))...)
 	}
 	return entries
 }
@@ -195,12 +199,14 @@ func (w *world) logOf(head Head) (ids []wal.EntryID) {
 }
 
 // keepBusy submits through the server so often that its swaps never pause.
-func (s *server) keepBusy() (stop func()) {
+func (s *server) keepBusy() (stop func()) { return s.keepSubmitting(newProposal) }
+
+func (s *server) keepSubmitting(next func() wal.Proposal) (stop func()) {
 	ctx, cancel := context.WithCancel(s.w.Context())
 	var load sync.WaitGroup
 	load.Go(func() {
 		for clock.Sleep(ctx, writeTime/4) {
-			load.Go(func() { s.Submit(ctx, testRepo, newProposal(), Head{}) })
+			load.Go(func() { s.Submit(ctx, testRepo, next(), Head{}) })
 		}
 	})
 	time.Sleep(time.Second)

@@ -16,12 +16,19 @@ import (
 	"iter"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 // ErrExpired means that a position is older than the retention window.
 var ErrExpired = errors.New("position is no longer retained")
+
+// A segment that is being read takes segmentFactor times its size in memory.
+const (
+	segmentPurpose = "segment"
+	segmentFactor  = 4
+)
 
 // Oldest returns the earliest position whose refs can be rebuilt. Every event
 // after it is retained.
@@ -34,7 +41,8 @@ func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), s.Born) }
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
 func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position) iter.Seq2[wal.Event, error] {
-	return func(yield func(wal.Event, error) bool) {
+	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
+		defer cost.Of(ctx).Release(segmentPurpose)
 		if err := retained(s, after); err != nil {
 			yield(wal.Event{}, err)
 			return
@@ -45,27 +53,29 @@ func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Posi
 				return
 			}
 		}
-	}
+	})
 }
 
 // Back yields the retained events at or before a position, newest first. It
 // holds one segment in memory at a time, and stops after an error.
 func Back(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Position) iter.Seq2[wal.Event, error] {
-	return func(yield func(wal.Event, error) bool) {
+	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
+		defer cost.Of(ctx).Release(segmentPurpose)
 		for n := len(s.History); n >= 0; n-- {
 			events, err := stretch(ctx, s, fetch, n, Oldest(s), from)
 			if !emit(slices.Backward(events), err, yield) {
 				return
 			}
 		}
-	}
+	})
 }
 
 // Undo returns the value that each ref had at a position, for the refs that have
 // changed since. The zero ID means that the ref did not exist. All other refs
 // were as they are in s.
 func Undo(ctx context.Context, s *wal.State, fetch wal.ReadFile, at wal.Position) (map[string]git.ID, error) {
-	values := make(map[string]git.ID)
+	const valueBytes = 96
+	values, keptBytes := make(map[string]git.ID), int64(0)
 	for event, err := range After(ctx, s, fetch, at) {
 		if err != nil {
 			return nil, err
@@ -73,7 +83,11 @@ func Undo(ctx context.Context, s *wal.State, fetch wal.ReadFile, at wal.Position
 		for _, u := range event.Updates {
 			if _, earlier := values[u.Name]; !earlier {
 				values[u.Name] = u.Old
+				keptBytes += valueBytes + int64(len(u.Name))
 			}
+		}
+		if err := cost.Of(ctx).Reserve("undone", keptBytes); err != nil {
+			return nil, err
 		}
 	}
 	return values, nil
@@ -104,18 +118,33 @@ func Roots(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Posit
 
 // Read returns all the events of a segment, expired ones included.
 func Read(ctx context.Context, fetch wal.ReadFile, segment wal.Segment) ([]wal.Event, error) {
+	if err := cost.Of(ctx).Reserve(segmentPurpose, segmentFactor*segment.Link.Size); err != nil {
+		return nil, err
+	}
 	data, err := fetch(ctx, segment.Link)
 	if err != nil {
 		return nil, fmt.Errorf("read history: %w", err)
 	}
-	return wal.DecodeEvents(data)
+	return wal.DecodeEvents(ctx, data)
 }
 
 func retained(s *wal.State, at wal.Position) error {
 	if oldest := Oldest(s); at < oldest {
-		return fmt.Errorf("%w: the oldest is %d, not %d", ErrExpired, oldest, at)
+		return Expired(s, oldest, at)
 	}
 	return nil
+}
+
+// Expired returns the [ErrExpired] for a position before the oldest.
+func Expired(s *wal.State, oldest, at wal.Position) error {
+	err := fmt.Errorf("%w: the oldest is %d, not %d", ErrExpired, oldest, at)
+	for _, d := range s.Recoverable {
+		if d.Fork.Ancestors[0].Born <= at && at <= d.Position && d.Position < s.Born {
+			return fmt.Errorf("%w; that repository was deleted, and an administrator can bring it back with: "+
+				"kedge repo undelete %s --deletion %d --as OWNER/NEW", err, s.Repo, d.Position)
+		}
+	}
+	return err
 }
 
 // stretch returns the events of segment n that lie after one position and at or

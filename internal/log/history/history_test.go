@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -98,5 +99,19 @@ func TestEveryRetainedPositionIsRebuiltAndRooted(t *testing.T) {
 		if _, rooted := roots[git.ID{n}]; rooted != (2 <= n && n <= 8) {
 			t.Errorf("value %d is rooted: %v", n, rooted)
 		}
+	}
+}
+
+func TestPositionOfADeletedRepositoryNamesTheWayBack(t *testing.T) {
+	s, fetch, _ := story(t)
+	for _, e := range []wal.Entry{{Delete: &wal.Delete{}}, {Create: &wal.Create{}}} {
+		e.ID.Nonce, e.Since = wal.NewNonce(), s.Position
+		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
+			t.Fatal(v, err)
+		}
+	}
+	const advice = "kedge repo undelete acme/app --deletion 9 --as"
+	if _, err := Undo(t.Context(), s, fetch, 8); !errors.Is(err, ErrExpired) || !strings.Contains(err.Error(), advice) {
+		t.Errorf("got %v; want the advice %q", err, advice)
 	}
 }

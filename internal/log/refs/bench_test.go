@@ -80,7 +80,7 @@ func benchmarkReads(b *testing.B, m *Map) {
 	})
 	b.Run("Conflict", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			if other, err := m.Conflict(names[i%len(names)]); other != "" || err != nil {
+			if other, err := m.Conflict(names[i%len(names)], ""); other != "" || err != nil {
 				b.Fatal(other, err)
 			}
 		}

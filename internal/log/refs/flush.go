@@ -13,8 +13,12 @@ const (
 // Flush writes one table that stands for the overlay and for all but the first
 // keep of m's tables. Those keep tables and the new one then hold all of m.
 // It streams, in constant memory.
-func (m *Map) Flush(w io.Writer) (keep int, err error) {
-	keep = m.tablesToKeep()
+func (m *Map) Flush(w io.Writer) (keep int, err error) { return m.flush(w, m.tablesToKeep()) }
+
+// FlushAll is Flush that keeps no table.
+func (m *Map) FlushAll(w io.Writer) (keep int, err error) { return m.flush(w, 0) }
+
+func (m *Map) flush(w io.Writer, keep int) (int, error) {
 	out := newTableWriter(w)
 	g, err := m.merge(m.tables[keep:], "")
 	defer g.close()
@@ -49,4 +53,22 @@ func flushEntry(out *tableWriter, e *entry, kept []*Table) error {
 		}
 	}
 	return out.add(e.name, e.value)
+}
+
+// WriteChanges writes the overlay alone, deletions included, as a table. On top of the
+// tables that the changes were made to, it gives the changed refs.
+func (m *Map) WriteChanges(w io.Writer) error {
+	out := newTableWriter(w)
+	g, err := m.merge(nil, "")
+	defer g.close()
+	for ; err == nil; err = g.next() {
+		e := g.current()
+		if e == nil {
+			return out.finish()
+		}
+		if err := out.add(e.name, e.value); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -141,9 +141,14 @@ func (m *Map) From(prefix, first string) iter.Seq2[Ref, error] {
 }
 
 // Conflict returns a ref that Git could not store beside name, because one of
-// the two would be a folder of the other, or "" if there is none.
-func (m *Map) Conflict(name string) (other string, err error) {
-	for i := range len(name) {
+// the two would be a folder of the other, or "" if there is none. Cleared is
+// empty, or a name that has no conflict. The folders that the two share are not looked up again.
+func (m *Map) Conflict(name, cleared string) (other string, err error) {
+	shared := 0
+	for shared < min(len(name), len(cleared)) && name[shared] == cleared[shared] {
+		shared++
+	}
+	for i := shared; i < len(name); i++ {
 		if name[i] != '/' {
 			continue
 		}

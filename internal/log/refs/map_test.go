@@ -166,7 +166,11 @@ func (s *model) Scan(t *rapid.T) {
 
 func (s *model) Conflict(t *rapid.T) {
 	name := anyName.Draw(t, "name")
-	other, err := s.m.Conflict(name)
+	cleared := anyName.Draw(t, "cleared")
+	if len(s.want.conflicts(cleared)) > 0 {
+		cleared = ""
+	}
+	other, err := s.m.Conflict(name, cleared)
 	want := s.want.conflicts(name)
 	if err != nil || ((other != "" || len(want) > 0) && !slices.Contains(want, other)) {
 		t.Fatalf("got %q and %v, want one of %q", other, err, want)

@@ -119,7 +119,7 @@ func FuzzTable(f *testing.F) {
 			m := NewMap(table, table)
 			_, _, getErr := m.Get(name)
 			_, scanErr := scan(m, "", name)
-			_, conflictErr := m.Conflict(name)
+			_, conflictErr := m.Conflict(name, "")
 			for _, err := range []error{getErr, scanErr, conflictErr} {
 				if err != nil && !errors.Is(err, ErrCorrupt) {
 					t.Fatal(err)

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
+
+	"kedge.dev/kedge/internal/git"
 )
 
 const writeBufferBytes = 32 << 10
@@ -16,6 +19,22 @@ type tableWriter struct {
 	offset  int
 	entries int
 	levels  []*blockBuilder // the leaf first
+}
+
+// WriteTable writes a table of refs, which must come in order of name. It stops at an error.
+func WriteTable(w io.Writer, sorted iter.Seq2[git.Ref, error]) error {
+	out := newTableWriter(w)
+	var value []byte
+	for ref, err := range sorted {
+		if err != nil {
+			return err
+		}
+		value = appendValue(value[:0], &Ref{Ref: ref})
+		if err := out.add([]byte(ref.Name), value); err != nil {
+			return err
+		}
+	}
+	return out.finish()
 }
 
 type blockBuilder struct {

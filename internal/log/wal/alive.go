@@ -2,6 +2,9 @@ package wal
 
 import (
 	"context"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/refs"
 )
 
 // Alive reports whether the log holds a repository, without reading any refs.
@@ -29,7 +32,7 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch ReadFile) (bool, er
 			return false, err
 		}
 	}
-	s, err := Restore(repo, m, nil, memory)
+	s, err := Load(repo, m, nil, memory)
 	if err != nil {
 		return false, err
 	}
@@ -47,12 +50,11 @@ func (ix *Index) Alive(ctx context.Context, repo Repo, fetch ReadFile) (bool, er
 // replayLife applies a record to a state that lacks its refs, and so may misjudge
 // the pushes to a living repository. No such verdict bears on its life.
 func (s *State) replayLife(ctx context.Context, record RecordRef, fetch ReadFile) error {
-	data, err := fetch(ctx, record.Link(s.Repo))
-	if err != nil {
-		return err
-	}
-	entries, err := record.Decode(s.Repo, data)
+	entries, err := record.Read(ctx, s.Repo, fetch)
 	for _, e := range entries {
+		if e.Restore != nil {
+			e.Restore.Open = func(bucket.Link) (*refs.Map, error) { return refs.NewMap(), nil }
+		}
 		if _, err := s.Apply(e); err != nil {
 			return err
 		}

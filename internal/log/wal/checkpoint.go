@@ -45,11 +45,13 @@ type Manifest struct {
 	Memory bucket.Link `cbor:"5,keyasint,omitzero"`
 	// Receipts are apart from it, so that a checkpoint need write only the new ones.
 	Receipts []Segment `cbor:"6,keyasint,omitempty"`
+	// DeletedTables has the refs of each of Facts.Recoverable.
+	DeletedTables [][]bucket.Link `cbor:"7,keyasint,omitempty"`
 	// Sum is the checkpoint's.
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
 
-// memory is the part of a state that is bounded but not small.
+// memory is the part of a state that is not small.
 type memory struct {
 	Verdicts    []remembered `cbor:"1,keyasint,omitempty"`
 	Recent      []*RecentRef `cbor:"2,keyasint,omitempty"`
@@ -58,26 +60,38 @@ type memory struct {
 	TipMoves    uint64       `cbor:"5,keyasint,omitempty"`
 	// Fingerprints leaves out the last fingerprint, which is the manifest's.
 	Fingerprints []Fingerprint  `cbor:"16,keyasint,omitempty"`
-	Deletions    []deletion     `cbor:"17,keyasint,omitempty"`
+	Deletions    []deletion     `cbor:"19,keyasint,omitempty"`
 	Prefixes     []listedPrefix `cbor:"60,keyasint,omitempty"`
+	Bases        []*RecentRef   `cbor:"61,keyasint,omitempty"`
+	Landings     []*Receipt     `cbor:"70,keyasint,omitempty"`
+}
+
+// MemoryBytes estimates how much of the heap the state's memory takes, which no checkpoint frees.
+func (s *State) MemoryBytes() int64 {
+	const itemBytes, deletedNameBytes = 112, 8
+	items := s.verdicts.Len() + s.Recent.Len() + s.Recent.bases.Len()
+	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*s.deletions.names) + s.receipts.bytes + s.landings.bytes
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
 func (s *State) EncodeMemory() []byte {
 	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
-	if s.verdicts.Len()+s.Recent.Len()+len(s.Recent.DefaultTips)+len(s.Recent.listed)+len(fingerprints)+len(s.deletions.items) == 0 && s.Timeline.Latest.Position == 0 {
+	recent := s.Recent.Len() + s.Recent.bases.Len() + len(s.Recent.DefaultTips) + len(s.Recent.listed)
+	if s.verdicts.Len()+recent+len(fingerprints)+s.deletions.names == 0 && s.landings.bytes == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
 		Verdicts:     slices.Collect(s.verdicts.Scan),
-		Recent:       slices.Collect(s.Recent.ByName()),
+		Recent:       s.Recent.byName.Items(),
+		Bases:        s.Recent.bases.byName.Items(),
 		DefaultTips:  s.Recent.DefaultTips,
 		Prefixes:     s.Recent.listed,
 		Timeline:     s.Timeline,
 		TipMoves:     s.Recent.tipMoves,
 		Fingerprints: fingerprints,
 		Deletions:    s.deletions.items,
+		Landings:     s.landings.from(0),
 	})
 }
 
@@ -111,22 +125,27 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, er
 	if err := unseal(magicManifest, data, m); err != nil {
 		return nil, err
 	}
-	if m.Position != c.Position || slices.Contains(m.Facts.Packs, nil) {
+	if m.Position != c.Position || !m.valid() {
 		return nil, fmt.Errorf("%w: malformed manifest for position %d", ErrFormat, c.Position)
 	}
 	return m, nil
 }
 
-// Restore returns the state that a manifest stores, given its tables, opened,
+func (m *Manifest) valid() bool {
+	return !slices.Contains(m.Facts.Packs, nil) && len(m.DeletedTables) == len(m.Facts.Recoverable) &&
+		!slices.ContainsFunc(m.Facts.Recoverable, func(d DeletedRepo) bool { return !d.Fork.valid() })
+}
+
+// Load returns the state that a manifest stores, given its tables, opened,
 // and the bytes of its memory, if it has one. [State.LoadReceipts] adds the rest.
-func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*State, error) {
+func Load(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*State, error) {
 	var mem memory
 	if !m.Memory.IsZero() {
 		if err := unseal(magicMemory, memoryBytes, &mem); err != nil {
 			return nil, err
 		}
 	}
-	if slices.Contains(mem.Recent, nil) {
+	if slices.Contains(mem.Recent, nil) || slices.Contains(mem.Bases, nil) || slices.Contains(mem.Landings, nil) {
 		return nil, fmt.Errorf("%w: malformed memory", ErrFormat)
 	}
 	s := NewState(repo)
@@ -138,15 +157,24 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 	if m.Position > 0 {
 		s.fingerprints.push(Fingerprint{Position: m.Position, Sum: m.Sum})
 	}
-	for _, d := range mem.Deletions {
-		s.deletions.add(d)
+	for _, one := range mem.Deletions {
+		s.deletions.add(one)
 	}
 	for _, v := range mem.Verdicts {
 		s.verdicts.Load(v)
 	}
+	for _, answer := range mem.Landings {
+		s.landings.add(answer)
+	}
 	s.receiptSegments = m.Receipts
+	for _, tables := range m.DeletedTables {
+		s.DeletedRefs = append(s.DeletedRefs, DeletedRefs{Tables: tables})
+	}
 	for _, ref := range mem.Recent {
 		s.Recent.note(ref)
+	}
+	for _, base := range mem.Bases {
+		s.Recent.bases.note(base)
 	}
 	return s, nil
 }
@@ -156,6 +184,8 @@ func Restore(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (
 // means stays the same.
 func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	s.Base, s.receiptSegments = m.Position, m.Receipts
+	s.rebaseDeleted(m)
+	s.restoreTables = slices.DeleteFunc(slices.Clone(s.restoreTables), func(t restoreTables) bool { return t.position <= m.Position })
 	if m.Position < s.Born {
 		return // The checkpoint is of an earlier repository of this name.
 	}

@@ -19,7 +19,7 @@ import (
 func (b fakeBucket) checkpoint(s *State) Checkpoint {
 	var table bytes.Buffer
 	keep := must(s.Refs.Flush(&table))
-	m := &Manifest{Position: s.Position, Facts: s.Facts}
+	m := &Manifest{Position: s.Position, Facts: s.Facts, DeletedTables: b.flushDeleted(s)}
 	m.Tables = append(slices.Clip(s.Tables[:keep]), must(b.write(KindTable, table.Bytes())))
 	m.Receipts = s.StoredReceipts()
 	if fresh := s.ReceiptsFrom(s.Base + 1); len(fresh) > 0 {
@@ -32,17 +32,14 @@ func (b fakeBucket) checkpoint(s *State) Checkpoint {
 	return must(s.NewCheckpoint(m, b.write))
 }
 
-func (b fakeBucket) open(c Checkpoint) (m *Manifest, tables []*refs.Table) {
-	m = must(c.Manifest(context.Background(), b.fetch))
-	for _, link := range m.Tables {
-		tables = append(tables, must(refs.OpenTable(b[link.Key])))
-	}
-	return m, tables
+func (b fakeBucket) open(c Checkpoint) (*Manifest, []*refs.Table) {
+	m := must(c.Manifest(context.Background(), b.fetch))
+	return m, b.openTables(m.Tables)
 }
 
 func (b fakeBucket) restore(c Checkpoint) *State {
 	m, tables := b.open(c)
-	s := must(Restore(testRepo, m, tables, b[m.Memory.Key]))
+	s := must(Load(testRepo, m, tables, b[m.Memory.Key]))
 	return must(s, s.LoadReceipts(context.Background(), b.fetch))
 }
 
@@ -65,6 +62,22 @@ func meaning(s *State) []byte {
 		all = append(all, must(ref, err))
 	}
 	return must(encoding.Marshal([]any{s.Position, s.Facts, all, s.EncodeMemory(), s.Fingerprint(), s.ReceiptsFrom(0)}))
+}
+
+// drawWithRecoveries is drawEntry with some restores, and deletions that are forgotten.
+func drawWithRecoveries(t *rapid.T, s *State) *Entry {
+	e := drawEntry(t, s)
+	if e.Push == nil {
+		return e
+	}
+	switch rapid.IntRange(0, 5).Draw(t, "recovery") {
+	case 4:
+		wanted := rapid.MapOfN(rapid.SampledFrom([]string{main, topic}), rapid.SampledFrom([]git.ID{valueA, valueB}), 1, 2)
+		e.Push, e.Restore = nil, restoreOf(s, wanted.Draw(t, "backup"), nil).Restore
+	case 5:
+		e.Push, e.Forget = nil, &Forget{Through: s.Position / 2}
+	}
+	return e
 }
 
 // drawEntry makes an entry that has a fair chance against s.
@@ -115,10 +128,16 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 // same as a twin that only ever applies entries, and as a plain map of the refs.
 // The index alone must tell whether they hold a repository.
 func TestCheckpointsChangeNothing(t *testing.T) {
+	t.Run("without recoveries", func(t *testing.T) { checkCheckpoints(t, drawEntry) })
+	t.Run("with recoveries", func(t *testing.T) { checkCheckpoints(t, drawWithRecoveries) })
+}
+
+func checkCheckpoints(t *testing.T, drawEntry func(*rapid.T, *State) *Entry) {
 	rapid.Check(t, func(t *rapid.T) {
 		var (
 			twin, copied = NewState(testRepo), NewState(testRepo)
 			plain        = map[string]git.ID{}
+			deleted      = map[Position]map[string]git.ID{}
 			log, delayed []*Entry
 			records      []RecordRef
 			index        = new(Index)
@@ -139,8 +158,14 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			if !bytes.Equal(meaning(earlier), was) {
 				t.Fatal("a state was changed through its clone")
 			}
+			if twin.Deleted == twin.Position {
+				deleted[twin.Position] = maps.Clone(plain)
+			}
 			if twin.Born == twin.Position {
 				clear(plain)
+			}
+			if e.Restore != nil && verdict == (Verdict{Code: Accepted, Position: twin.Position}) {
+				plain = refsOf(&State{Refs: must(e.Restore.Open(e.Restore.Refs))})
 			}
 			if e.Push != nil && verdict == (Verdict{Code: Accepted, Position: twin.Position}) {
 				for _, u := range e.Push.Updates {
@@ -194,6 +219,11 @@ func TestCheckpointsChangeNothing(t *testing.T) {
 			"": func(t *rapid.T) {
 				if !bytes.Equal(meaning(copied), meaning(twin)) || !maps.Equal(refsOf(copied), plain) {
 					t.Fatalf("the replica has %+v %v\nits twin has %+v %v", copied.Facts, refsOf(copied), twin.Facts, plain)
+				}
+				for at, got := range bucket.deletedRefs(copied) {
+					if !maps.Equal(got, deleted[at]) {
+						t.Fatalf("the repository deleted at %d has %v; want %v", at, got, deleted[at])
+					}
 				}
 				if alive := must(index.Alive(t.Context(), testRepo, bucket.fetch)); alive != (twin.Life == Alive) {
 					t.Fatalf("the index says %v of %+v", alive, twin.Facts)

@@ -25,9 +25,14 @@ func (s *State) deletesDefaultBranch(u Update) bool {
 
 // updateDefaultBranch follows an accepted push. A default branch that is deleted keeps its
 // place, so nobody else can take it, unless the same push gives it a new name.
-func (s *State) updateDefaultBranch(p *Push) {
-	if s.DefaultBranch == "" && p.Rights >= MayChooseDefault {
-		s.setDefaultBranch(chooseDefaultBranch(p.Updates))
+func (s *State) updateDefaultBranch(p *Push, actor string) {
+	if s.DefaultBranch == "" {
+		// Until there is one, clones are given main. So whoever writes main makes it the default,
+		// and only someone who could have done that may choose another.
+		mayWriteMain := p.Rights >= MayChooseDefault && s.Settings.Permit(Update{Name: git.DefaultBranch, New: git.ID{1}}, actor) == Accepted
+		if name := chooseDefaultBranch(p.Updates); name == git.DefaultBranch || mayWriteMain || p.Rights == MayChangeDefault {
+			s.setDefaultBranch(name)
+		}
 		return
 	}
 	deleted := slices.IndexFunc(p.Updates, s.deletesDefaultBranch)

@@ -12,16 +12,10 @@ import (
 // An EntryID makes an entry apply at most once, however often it is logged.
 type EntryID struct {
 	_ struct{} `cbor:",toarray"`
-	// Stamp is a position that the log had reached when the entry was made.
+	// Stamp is a position that the log had reached when the entry was made, plus a push's lead.
 	// The entry is void if it lands more than [Window] after it.
 	Stamp Position
 	Nonce Nonce
-}
-
-// Successor returns the id that everyone who shares id uses once id has a verdict.
-func (id EntryID) Successor() EntryID {
-	id.Nonce[0]++
-	return id
 }
 
 func (id EntryID) less(other EntryID) bool {
@@ -36,9 +30,10 @@ func (id EntryID) less(other EntryID) bool {
 //	field       guards against                                        verdict
 //	ID.Stamp    applying twice, after its first verdict is forgotten  Void
 //	Generation  naming objects that collection has since removed      Stale
-//	After       a log that a restore has put in the place of its own  Stale
+//	After       a log that an older index has put in place of its own Stale
 //	Since       a later repository of the name, or refs that have     Stale for a push,
 //	            changed and changed back                              else a refusal
+//	Since       a later [Restore]                                     Stale
 //
 // [Void] and [Stale] are not refusals. A proposer whose client is still waiting may prepare
 // the entry again, with later values. Seen guards nothing: it brings the bucket's time.
@@ -51,10 +46,10 @@ type Entry struct {
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen is a time mark for a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
-	// PartialPacks has the partial packs of the packs that the entry links, by the names
+	// Tails has the tails of the packs that the entry links, by the names
 	// of their links. They are in the bucket too, and are repeated here to save every
 	// replica a read.
-	PartialPacks map[string][]byte `cbor:"6,keyasint,omitempty"`
+	Tails map[string][]byte `cbor:"6,keyasint,omitempty"`
 	// After is the log that the proposer had applied. The entry is stale in any
 	// log that does not continue it.
 	After Fingerprint `cbor:"7,keyasint,omitzero"`
@@ -79,13 +74,19 @@ type Entry struct {
 	Subscribe   *Subscribe   `cbor:"33,keyasint,omitempty"`
 	Unsubscribe *Unsubscribe `cbor:"34,keyasint,omitempty"`
 	Acknowledge *Acknowledge `cbor:"35,keyasint,omitempty"`
+	Forget      *Forget      `cbor:"36,keyasint,omitempty"`
+	Restore     *Restore     `cbor:"37,keyasint,omitempty"`
+	Derive      *Derive      `cbor:"38,keyasint,omitempty"`
 	Refuse      *Refuse      `cbor:"39,keyasint,omitempty"`
+
+	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
+	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
 }
 
-// An operation is what an entry does. It changes the state only if it accepts.
+// An operation is what an entry does. It changes the repository only if it accepts.
 // An error means that the state could not be read, and is no verdict.
 type operation interface {
 	apply(s *State, e *Entry) (Verdict, error)
@@ -94,11 +95,12 @@ type operation interface {
 // operations returns those that are set.
 func (e *Entry) operations() []operation {
 	return slices.Concat(
-		ifSet(e.Push), ifSet(e.Touch), ifSet(e.Refuse),
-		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge),
-		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke),
+		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Touch), ifSet(e.Refuse),
+		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget),
+		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
+		ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)
 }
 
@@ -112,16 +114,32 @@ func ifSet[T any, P interface {
 	return []operation{op}
 }
 
+// ChangesRefs reports whether the entry would give refs values that rest on stored objects.
+func (e *Entry) ChangesRefs() bool { return e.Push != nil || e.Restore != nil }
+
 // closesGeneration depends on the entry's form alone and not on its verdict,
 // so that a committer can keep the index's generation without any state.
 func (e *Entry) closesGeneration() bool {
-	return e.Condemn != nil || e.Delete != nil || e.Purge != nil
+	return e.Condemn != nil || e.Delete != nil || e.Purge != nil || e.Restore != nil
 }
 
 // outlastsDeletion reports whether the entry is about the log's files or keys, which
 // all the repositories of one name share.
 func (e *Entry) outlastsDeletion() bool {
-	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil
+	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil
+}
+
+// packBytes returns the size of the packs that a client's entry links.
+func (e *Entry) packBytes() (total int64) {
+	if e.Push != nil && e.Push.Pack != nil {
+		total = e.Push.Pack.Link.Size
+	}
+	if e.Restore != nil {
+		for _, p := range e.Restore.Packs {
+			total += p.Link.Size
+		}
+	}
+	return total
 }
 
 func (e *Entry) publishes() bool {
@@ -135,13 +153,15 @@ func (e *Entry) settings() Settings {
 		return e.Create.Settings
 	case e.Configure != nil:
 		return e.Configure.Settings
+	case e.Fork != nil:
+		return e.Fork.Settings
 	}
 	return Settings{}
 }
 
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
-	return e.Subscribe != nil || len(e.settings().Expiries) > 0
+	return e.Subscribe != nil || (e.Fork != nil && len(e.Fork.Hooks) > 0) || len(e.settings().Expiries) > 0
 }
 
 func (e *Entry) validate() error {
@@ -156,10 +176,16 @@ func (e *Entry) validate() error {
 		return errors.New("push has a malformed pack")
 	case e.Push != nil && slices.ContainsFunc(e.Push.Updates, func(u Update) bool { return len(u.Name) > git.MaxRefNameBytes }):
 		return errors.New("push names a ref that no checkpoint could store")
+	case e.Push != nil && e.Push.Stack != nil && !e.Push.validStack():
+		return errors.New("stack is malformed")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
 	case e.Fork != nil && !e.Fork.valid():
 		return errors.New("fork is malformed")
+	case e.Derive != nil && !e.Derive.valid():
+		return errors.New("derived file is malformed")
+	case e.Restore != nil && !e.Restore.valid():
+		return errors.New("restore is malformed")
 	}
 	return nil
 }

@@ -35,9 +35,6 @@ func (f Fingerprint) without(record RecordRef) Fingerprint {
 
 func (r RecordRef) hashAt(start Position) uint64 {
 	data := binary.AppendUvarint(append(make([]byte, 0, 64), r.Nonce[:]...), uint64(start))
-	for _, n := range r.Skipped {
-		data = binary.AppendUvarint(data, uint64(n))
-	}
 	return xxhash.Sum64(data)
 }
 
@@ -63,23 +60,31 @@ func (ix *Index) Contradicts(old *Index) bool {
 	return now.Position < then.Position || (now.Position == then.Position && now.Nonce != then.Nonce)
 }
 
-// Fingerprint identifies the log up to the last whole record that s has applied.
-func (s *State) Fingerprint() Fingerprint { return s.fingerprints.last() }
+// An ancestry says which log a state is of.
+type ancestry struct {
+	// fingerprints has the fingerprints of the last Window positions and the lead, oldest first.
+	fingerprints queue[Fingerprint]
+	// origin is shared by the states that were cloned from one another.
+	origin Nonce
+}
+
+// Fingerprint identifies the log up to the last whole record that has been applied.
+func (a *ancestry) Fingerprint() Fingerprint { return a.fingerprints.last() }
 
 // EndRecord must be called once the entries of a record have been applied.
 func (s *State) EndRecord(record RecordRef) {
-	floor := max(s.Purged, s.Position-min(s.Position, Window))
+	floor := max(s.Purged, s.reach())
 	s.fingerprints.push(s.Fingerprint().with(record))
 	s.fingerprints.dropWhile(func(f Fingerprint) bool { return f.Position < floor })
 }
 
-// Includes reports whether s is known to continue the log with that fingerprint.
-// It remembers the last [Window] positions.
-func (s *State) Includes(f Fingerprint) bool {
-	i, found := slices.BinarySearchFunc(s.fingerprints.items, f.Position, func(known Fingerprint, p Position) int {
+// Includes reports whether the state is known to continue the log with that fingerprint.
+// It remembers the last [Window] positions, and more while pushes have a lead.
+func (a *ancestry) Includes(f Fingerprint) bool {
+	i, found := slices.BinarySearchFunc(a.fingerprints.items, f.Position, func(known Fingerprint, p Position) int {
 		return cmp.Compare(known.Position, p)
 	})
-	return f == Fingerprint{} || (found && s.fingerprints.items[i] == f)
+	return f == Fingerprint{} || (found && a.fingerprints.items[i] == f)
 }
 
 // Continues reports whether s is known to be old or a later state of its log.
@@ -88,3 +93,6 @@ func (s *State) Includes(f Fingerprint) bool {
 func (s *State) Continues(old *State) bool {
 	return (s.origin == old.origin && s.Position >= old.Position) || s.Includes(old.Fingerprint())
 }
+
+// Origin is equal for the states that this process has derived from one another.
+func (a *ancestry) Origin() Nonce { return a.origin }

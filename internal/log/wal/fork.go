@@ -16,8 +16,8 @@ const (
 	maxHeldKeys = 65536
 )
 
-// Fork begins a repository with the files of another. Each of them must already
-// be held, in the log of its owner, by a [Holder] of the entry's generation.
+// Fork begins a repository with the files of another, or of a [DeletedRepo]. Each of them
+// must already be held, in the log of its owner, by a [Holder] of the entry's generation.
 //
 // Applying it leaves the refs empty, since their tables have to be read. Whoever
 // finds that Forked is the state's position must call [State.OpenTables].
@@ -30,12 +30,18 @@ type Fork struct {
 	// BranchesAndTags is as in [Facts].
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 	// Version is the highest that a ref in the tables can have.
-	Version uint64 `cbor:"16,keyasint,omitempty"`
+	Version  uint64   `cbor:"16,keyasint,omitempty"`
+	Settings Settings `cbor:"17,keyasint,omitzero"`
+	// Hooks are given the events after the fork. Each has a marker of the entry's generation.
+	Hooks []Hook `cbor:"18,keyasint,omitempty"`
+	// Derived files are held too, but nothing checks that they still are.
+	Derived []Derived `cbor:"19,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
 	return len(f.Ancestors) > 0 && !slices.ContainsFunc(f.Packs, func(p *Pack) bool { return !p.valid() }) &&
-		!slices.ContainsFunc(f.Tables, func(l bucket.Link) bool { return !l.Valid() })
+		!slices.ContainsFunc(f.Tables, func(l bucket.Link) bool { return !l.Valid() }) &&
+		!slices.ContainsFunc(f.Derived, func(d Derived) bool { return !d.valid() || d.Packs > len(f.Packs) })
 }
 
 func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
@@ -51,10 +57,29 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Forked, s.Ancestors = s.Position, f.Ancestors
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version
+	s.Derived = f.Derived
 	s.changeTags(e)
-	s.configure(Settings{DefaultBranch: f.DefaultBranch})
-	s.record(e, Event{Kind: EventFork})
+	s.configure(f.Settings)
+	s.setDefaultBranch(f.DefaultBranch)
+	kind := EventFork
+	if f.Ancestors[0].Undeleted {
+		kind = EventUndelete
+	}
+	s.record(e, Event{Kind: kind})
+	for _, hook := range f.Hooks {
+		hook.Cursor, hook.Quiet = s.Position, 0
+		s.Hooks = append(s.Hooks, hook)
+	}
 	return verdict(Accepted)
+}
+
+// PacksToFork returns the packs as another repository can begin with them: all of them
+// live, and with no position of this log.
+func (l *PackList) PacksToFork() (packs []*Pack) {
+	for _, p := range l.Packs {
+		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail})
+	}
+	return packs
 }
 
 // OpenTables gives a state that has just been forked its Tables, opened.
@@ -80,8 +105,8 @@ type Share struct {
 }
 
 // Held reports whether some fork holds a key.
-func (s *State) Held(key string) bool {
-	return slices.ContainsFunc(s.Holds, func(share Share) bool {
+func (f *LogFacts) Held(key string) bool {
+	return slices.ContainsFunc(f.Holds, func(share Share) bool {
 		_, found := slices.BinarySearch(share.Keys, key)
 		return found
 	})
@@ -96,7 +121,20 @@ type Hold struct {
 	// Through is the latest stamp of the LFS objects here that the fork sees. It is
 	// beyond the hold's own position only if this log has been restored.
 	Through Position `cbor:"3,keyasint,omitempty"`
+	Reserve Reserve  `cbor:"4,keyasint,omitempty"`
 }
+
+// A Reserve is how many eighths beyond the limits on holds one may go. Anyone who can
+// read a repository can fill those with forks, which must not make a deletion final.
+type Reserve uint8
+
+// The reserves are stored, so their values are fixed.
+const (
+	// ReserveForForks is for undeleting a fork of the repository.
+	ReserveForForks Reserve = iota + 1
+	// ReserveForItself is for undeleting the repository. Its forks' administrators cannot use that up.
+	ReserveForItself
+)
 
 func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
 	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), max(s.Position, h.Through+1))
@@ -104,7 +142,7 @@ func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
 	for _, share := range holds {
 		holders, keys = holders+len(share.Holders), keys+len(share.Keys)
 	}
-	if holders > maxHolders || keys > maxHeldKeys {
+	if eighths := 8 + int(h.Reserve); holders > maxHolders/8*eighths || keys > maxHeldKeys/8*eighths {
 		return verdict(Full)
 	}
 	s.Holds = holds

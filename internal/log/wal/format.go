@@ -12,7 +12,7 @@ import (
 // Every object of the log starts with four bytes that say what it is and one
 // that gives its version. Most go on with CBOR and end with a CRC-32C.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	headerBytes   = 5
 
 	magicIndex    = "KIDX"

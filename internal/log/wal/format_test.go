@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -152,7 +153,7 @@ func FuzzCheckpoint(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if restored, err := Restore(testRepo, m, nil, sealed(magicMemory, memory)); err == nil {
+		if restored, err := Load(testRepo, m, nil, sealed(magicMemory, memory)); err == nil {
 			for _, e := range entries {
 				must(restored.Apply(story{State: restored}.prepared(*e)))
 			}
@@ -163,8 +164,8 @@ func FuzzCheckpoint(f *testing.F) {
 func FuzzEvents(f *testing.F) {
 	f.Add(bodyOf(EncodeEvents(sampleState().Events())))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if events, err := DecodeEvents(sealed(magicHistory, body)); err == nil {
-			if again := EncodeEvents(events); !bytes.Equal(EncodeEvents(must(DecodeEvents(again))), again) {
+		if events, err := DecodeEvents(t.Context(), sealed(magicHistory, body)); err == nil {
+			if again := EncodeEvents(events); !bytes.Equal(EncodeEvents(must(DecodeEvents(t.Context(), again))), again) {
 				t.Fatalf("%v changes on its way through the bucket", events)
 			}
 		}
@@ -186,4 +187,16 @@ func FuzzParseRepo(f *testing.F) {
 			t.Fatalf("%q is accepted", name)
 		}
 	})
+}
+
+// The parts of Facts are stored as one map, from which fields that share a key would silently vanish.
+func TestEachFactHasItsOwnKey(t *testing.T) {
+	owners := map[string]string{}
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Facts]()) {
+		key, _, _ := strings.Cut(field.Tag.Get("cbor"), ",")
+		if other, taken := owners[key]; !field.Anonymous && (taken || key == "") {
+			t.Errorf("%s needs a key of its own; it has %q, as does %s", field.Name, key, other)
+		}
+		owners[key] = field.Name
+	}
 }

@@ -1,6 +1,10 @@
 package wal
 
 import (
+	"cmp"
+	"context"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -14,6 +18,8 @@ type Event struct {
 	Actor      string    `cbor:"4,keyasint,omitempty"`
 	Updates    []Update  `cbor:"5,keyasint,omitempty"`
 	Options    []string  `cbor:"6,keyasint,omitempty"`
+	// Landed is the landings that moved the branch, in order, if the push was a [Stack].
+	Landed []Landed `cbor:"7,keyasint,omitempty"`
 }
 
 // An EventKind says which operation made an event.
@@ -26,6 +32,8 @@ const (
 	EventConfigure
 	EventDelete
 	EventFork
+	EventUndelete
+	EventRestore
 )
 
 // Events returns the events since the state's checkpoint, oldest first. The slice is
@@ -35,7 +43,7 @@ func (s *State) Events() []Event { return s.events.items }
 func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis, event.Actor = s.Position, e.UnixMillis, e.Actor
 	s.events.push(event)
-	s.markHooksQuiet()
+	s.markHooksQuiet(s.Changed, s.Position)
 	s.Changed = s.Position
 }
 
@@ -49,8 +57,36 @@ type Segment struct {
 // EncodeEvents returns the content of a segment.
 func EncodeEvents(events []Event) []byte { return seal(magicHistory, events) }
 
-// DecodeEvents is the inverse of [EncodeEvents].
-func DecodeEvents(data []byte) (events []Event, err error) {
-	err = unseal(magicHistory, data, &events)
-	return events, err
+// DecodeEvents is the inverse of [EncodeEvents]. One event can take a fifth of a
+// second, so it goes an update at a time, and lets others take their turns.
+func DecodeEvents(ctx context.Context, data []byte) ([]Event, error) {
+	var stored []struct {
+		Event
+		Updates []encodedUpdate `cbor:"5,keyasint,omitempty"`
+	}
+	if err := cmp.Or(cost.Of(ctx).Work(int64(len(data))), unseal(magicHistory, data, &stored)); err != nil {
+		return nil, err
+	}
+	events := make([]Event, len(stored))
+	for i, e := range stored {
+		events[i] = e.Event
+		events[i].Updates = append(events[i].Updates, make([]Update, len(e.Updates))...)
+		for n, update := range e.Updates {
+			if err := cost.Check(ctx); err != nil {
+				return nil, err
+			}
+			if err := decoding.Unmarshal(update, &events[i].Updates[n]); err != nil {
+				return nil, undecodable(magicHistory, err)
+			}
+		}
+	}
+	return events, nil
+}
+
+// An encodedUpdate is part of the bytes that are being decoded.
+type encodedUpdate []byte
+
+func (u *encodedUpdate) UnmarshalCBOR(data []byte) error {
+	*u = data
+	return nil
 }

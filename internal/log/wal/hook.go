@@ -12,10 +12,18 @@ const HookPrefix = "hooks/"
 // HookKey returns the key of a hook's marker.
 func (r Repo) HookKey(id string) string { return HookPrefix + string(r) + "/" + id }
 
+// Webhooks is a repository's hooks.
+type Webhooks struct {
+	Hooks []Hook `cbor:"23,keyasint,omitempty"`
+	// HooksChanged is the position at which a hook was last added or removed.
+	HooksChanged Position `cbor:"43,keyasint,omitempty"`
+}
+
 // A Hook asks for events to be sent to a URL.
 type Hook struct {
-	ID     string `cbor:"1,keyasint"`
-	URL    string `cbor:"2,keyasint"`
+	ID  string `cbor:"1,keyasint"`
+	URL string `cbor:"2,keyasint"`
+	// Secret is sealed with the cluster's data key.
 	Secret string `cbor:"3,keyasint"`
 	// Pattern, unless empty, selects refs as a [Protection]'s does.
 	Pattern string `cbor:"4,keyasint,omitempty"`
@@ -31,29 +39,29 @@ func (h Hook) Done() Position { return max(h.Cursor, h.Quiet) }
 
 // markHooksQuiet sets Quiet for each hook that has caught up, just before an event is
 // recorded.
-func (s *State) markHooksQuiet() {
-	caughtUp := func(h Hook) bool { return h.Cursor >= s.Changed }
-	if !slices.ContainsFunc(s.Hooks, caughtUp) {
+func (w *Webhooks) markHooksQuiet(lastEvent, now Position) {
+	caughtUp := func(h Hook) bool { return h.Cursor >= lastEvent }
+	if !slices.ContainsFunc(w.Hooks, caughtUp) {
 		return
 	}
-	s.Hooks = slices.Clone(s.Hooks)
-	for i, h := range s.Hooks {
+	w.Hooks = slices.Clone(w.Hooks)
+	for i, h := range w.Hooks {
 		if caughtUp(h) {
-			s.Hooks[i].Quiet = s.Position - 1
+			w.Hooks[i].Quiet = now - 1
 		}
 	}
 }
 
 // Hook returns the hook with an id.
-func (s *State) Hook(id string) (Hook, bool) {
-	if i := s.findHook(id); i >= 0 {
-		return s.Hooks[i], true
+func (w *Webhooks) Hook(id string) (Hook, bool) {
+	if i := w.findHook(id); i >= 0 {
+		return w.Hooks[i], true
 	}
 	return Hook{}, false
 }
 
-func (s *State) findHook(id string) int {
-	return slices.IndexFunc(s.Hooks, func(h Hook) bool { return h.ID == id })
+func (w *Webhooks) findHook(id string) int {
+	return slices.IndexFunc(w.Hooks, func(h Hook) bool { return h.ID == id })
 }
 
 // Subscribe adds a hook for the events after it. It is tied to a generation, so

@@ -3,15 +3,18 @@ package wal
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 )
 
 const (
-	// MaxIndexBytes bounds an encoded index. Every read of a busy repository
-	// downloads it.
+	// MaxIndexBytes bounds an encoded index, apart from the record that it may carry.
+	// Every read of a busy repository downloads both.
 	MaxIndexBytes = 16 << 10
+	// MaxCarryingBytes bounds it with that record.
+	MaxCarryingBytes = 64 << 10
 
 	// A tail is spilled when it reaches spillRecords, or half the index's
 	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.
@@ -61,13 +64,50 @@ func DecodeIndex(data []byte) (*Index, error) {
 // Encode returns the page as it is stored.
 func (p *Page) Encode() []byte { return seal(magicPage, p) }
 
-// Next returns the index that follows ix, with nothing yet added.
+// Next returns the index that follows ix, with nothing yet added. The carried record, if any, must be durable.
 func (ix *Index) Next() *Index {
-	next := *ix
+	next := *ix.WithoutCarried()
 	next.Swaps++
 	next.Nonce = NewNonce()
-	next.Tail = slices.Clip(ix.Tail)
+	next.Tail = slices.Clip(next.Tail)
 	return &next
+}
+
+// Carried returns the last record, if the index carries it.
+func (ix *Index) Carried() (RecordRef, bool) {
+	if n := len(ix.Tail); n > 0 && ix.Tail[n-1].Carried != nil {
+		return ix.Tail[n-1], true
+	}
+	return RecordRef{}, false
+}
+
+// RoomToCarry returns how many bytes of proposals the index could carry in one more record.
+func (ix *Index) RoomToCarry() int {
+	const overhead = 256 // The record's header and link, and counts that grow.
+	return MaxCarryingBytes - len(ix.Encode()) - overhead
+}
+
+// Carries reports whether key is that of the carried record, and so may not be in the bucket yet.
+func (ix *Index) Carries(repo Repo, key string) bool {
+	record, carried := ix.Carried()
+	return carried && record.Link(repo).Key == key
+}
+
+// Stored returns the position up to which the records are known to be durable.
+func (ix *Index) Stored() Position {
+	record, _ := ix.Carried()
+	return ix.Position - Position(record.Entries)
+}
+
+// WithoutCarried returns the same version of the index, for someone who knows that its carried record is durable.
+func (ix *Index) WithoutCarried() *Index {
+	if _, carried := ix.Carried(); !carried {
+		return ix
+	}
+	stored := *ix
+	stored.Tail = slices.Clone(ix.Tail)
+	stored.Tail[len(ix.Tail)-1].Carried = nil
+	return &stored
 }
 
 // Append links a record into an index made by [Index.Next]. It reports false
@@ -149,33 +189,51 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 // A ReadFile returns the bytes that a link names, checked.
 type ReadFile func(context.Context, bucket.Link) ([]byte, error)
 
+// backward yields the records, newest first, and reads each page when it comes to it.
+func (ix *Index) backward(ctx context.Context, fetch ReadFile) iter.Seq2[RecordRef, error] {
+	return func(yield func(RecordRef, error) bool) {
+		for page := (Page{Older: ix.Older, Records: ix.Tail}); ; {
+			for _, record := range slices.Backward(page.Records) {
+				if !yield(record, nil) {
+					return
+				}
+			}
+			if !page.Older.Valid() {
+				return
+			}
+			data, err := fetch(ctx, page.Older)
+			if err != nil {
+				yield(RecordRef{}, fmt.Errorf("read page: %w", err))
+				return
+			}
+			page = Page{}
+			if err := unseal(magicPage, data, &page); err != nil {
+				yield(RecordRef{}, err)
+				return
+			}
+		}
+	}
+}
+
 // RecordsAfter returns the records that lead from a fingerprint to the index's,
 // oldest first, and the pages that it had to read to find them. It fails with
 // [ErrDiverged] if none do.
-func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch ReadFile) ([]RecordRef, []bucket.Link, error) {
-	var (
-		records []RecordRef
-		pages   []bucket.Link
-	)
-	page, at := Page{Older: ix.Older, Records: ix.Tail}, ix.Fingerprint()
-	for at.Position > from.Position {
-		if n := len(page.Records); n > 0 {
-			records = append(records, page.Records[n-1])
-			at = at.without(page.Records[n-1])
-			page.Records = page.Records[:n-1]
-			continue
+func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch ReadFile) (records []RecordRef, pages []bucket.Link, _ error) {
+	at := ix.Fingerprint()
+	if at.Position > from.Position {
+		noting := func(ctx context.Context, page bucket.Link) ([]byte, error) {
+			pages = append(pages, page)
+			return fetch(ctx, page)
 		}
-		if !page.Older.Valid() {
-			break
-		}
-		pages = append(pages, page.Older)
-		data, err := fetch(ctx, page.Older)
-		if err != nil {
-			return nil, nil, fmt.Errorf("read page: %w", err)
-		}
-		page = Page{}
-		if err := unseal(magicPage, data, &page); err != nil {
-			return nil, nil, err
+		for record, err := range ix.backward(ctx, noting) {
+			if err != nil {
+				return nil, nil, err
+			}
+			records = append(records, record)
+			at = at.without(record)
+			if at.Position <= from.Position {
+				break
+			}
 		}
 	}
 	if at != from {
@@ -183,4 +241,27 @@ func (ix *Index) RecordsAfter(ctx context.Context, from Fingerprint, fetch ReadF
 	}
 	slices.Reverse(records)
 	return records, pages, nil
+}
+
+// RecordsHolding returns the records in which some of a checkpoint's packs rode, as far as they can be
+// found. Those are the last before the checkpoint, and the pages that list them may have been swept.
+func (ix *Index) RecordsHolding(ctx context.Context, repo Repo, packs []*Pack, fetch ReadFile) (records []RecordRef) {
+	wanted := map[string]bool{}
+	for _, p := range packs {
+		if KindOf(p.Link.Key) == KindRecord {
+			wanted[p.Link.Key] = true
+		}
+	}
+	// Most entries bring a pack, so a pack that lies further back is not worth the search.
+	at, oldest := ix.Position, ix.Checkpoint.Position-min(ix.Checkpoint.Position, 2*Position(len(packs)))
+	for record, err := range ix.backward(ctx, fetch) {
+		if wanted[record.Link(repo).Key] {
+			records = append(records, record)
+		}
+		at -= min(at, Position(record.Entries))
+		if err != nil || len(records) == len(wanted) || at <= oldest {
+			break
+		}
+	}
+	return records
 }

@@ -68,6 +68,10 @@ const (
 	KindTable    Kind = "refs"
 	KindHistory  Kind = "history"
 	KindReceipts Kind = "receipts"
+	// The kinds of [Derived] file.
+	KindSnapshot Kind = "snapshot"
+	KindPaths    Kind = "paths"
+	KindGraph    Kind = "graph"
 )
 
 // NewKey returns a key that has never been used.
@@ -84,6 +88,14 @@ func (r Repo) GenerationOf(key string) (Generation, bool) {
 	digits, _, found := strings.Cut(rest, "/")
 	g, err := strconv.ParseUint(digits, 10, 64)
 	return Generation(g), ours && found && err == nil
+}
+
+// OwnerOf returns the repository that a key of data belongs to, if any.
+func OwnerOf(key string) Repo {
+	owner, rest, _ := strings.Cut(strings.TrimPrefix(key, DataPrefix), "/")
+	name, _, _ := strings.Cut(rest, "/")
+	repo, _ := ParseRepo(owner + "/" + name)
+	return repo
 }
 
 // A Nonce is a random value, long enough never to recur.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -18,18 +19,58 @@ func (s *State) Incarnation() Incarnation { return Incarnation{Repo: s.Repo, Bor
 // An Ancestor is a repository as it was when it was forked.
 type Ancestor struct {
 	Incarnation `cbor:"1,keyasint"`
-	// Through is a position of its log that was confirmed after the fork was asked
-	// for, and that the fork's hold then moved past. So an LFS object that was stored
-	// before the request has a stamp of at most Through, and one whose upload began
-	// after the answer has a greater one.
+	// Through is a position of its log that was confirmed after the fork was asked for, and
+	// that the fork's hold then moved past. The fork has the LFS objects that it had there.
 	Through Position `cbor:"2,keyasint"`
+	// Undeleted says that this is the repository's earlier self, and Through its deletion.
+	Undeleted bool `cbor:"3,keyasint,omitempty"`
+	// Unfinished is what [Facts.Unfinished] was at Through.
+	Unfinished []Position `cbor:"4,keyasint,omitempty"`
 }
 
 // Lineage returns where the repository's LFS objects are, in the order in which to
-// look: first itself, and then its ancestors. An object whose stamp is beyond the
-// state's position is from a log that a restore has abandoned, and no fork would get it.
+// look: first itself, and then its ancestors. They are also the ancestors of a fork that is made now.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished}}, s.Ancestors...)
+}
+
+// Has reports whether a key that was listed under the ancestor's prefix is an LFS object that it had.
+func (a Ancestor) Has(listed string) (LFSKey, bool) {
+	key, ok := a.Repo.ParseLFSKey(listed)
+	return key, ok && !key.Damaged && key.Stamp <= a.Through && !slices.Contains(a.Unfinished, key.Stamp)
+}
+
+// The log does not name LFS objects, but it orders each upload against deletions and forks. An
+// object is written between two entries, and does not exist until the second has applied.
+
+// maxUnfinished bounds [Facts.Unfinished]. Beyond it the oldest upload counts as finished,
+// since to refuse a new one would let one client stop another.
+const maxUnfinished = 4096
+
+// BeginUpload comes before an LFS object is written. Its position is the stamp in the object's key.
+type BeginUpload struct{}
+
+func (*BeginUpload) apply(s *State, e *Entry) (Verdict, error) {
+	if !s.aliveSince(e.Since) {
+		return verdict(NoRepository)
+	}
+	s.Unfinished = append(slices.Clip(s.Unfinished[max(0, len(s.Unfinished)+1-maxUnfinished):]), s.Position)
+	return verdict(Accepted)
+}
+
+// FinishUpload says that an LFS object is in the bucket.
+type FinishUpload struct {
+	Stamp Position `cbor:"1,keyasint"`
+}
+
+func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
+	if !s.aliveSince(f.Stamp) {
+		return verdict(NoRepository)
+	}
+	if i := slices.Index(s.Unfinished, f.Stamp); i >= 0 {
+		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
+	}
+	return verdict(Accepted)
 }
 
 // An LFSKey says where a Git LFS object is. The log does not name such objects:
@@ -38,7 +79,7 @@ type LFSKey struct {
 	Incarnation
 	// OID is the object's SHA-256, in hexadecimal.
 	OID string
-	// Stamp is a position that was confirmed just before the object was stored.
+	// Stamp is the position of its [BeginUpload].
 	Stamp Position
 	// Damaged is set for the empty key that says that the object was found damaged.
 	Damaged bool

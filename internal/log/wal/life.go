@@ -32,14 +32,15 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-// Delete hides a repository. It closes the generation, so that no push that
-// was checked against the old objects can land in a successor.
+// Delete hides a repository, and keeps it as a [DeletedRepo]. It closes the generation,
+// so that no push that was checked against the old objects can land in a successor.
 type Delete struct{}
 
 func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
+	s.keepDeleted(e)
 	s.Life, s.Deleted = Deleted, s.Position
 	s.record(e, Event{Kind: EventDelete})
 	return verdict(Accepted)
@@ -62,12 +63,14 @@ func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
-	timeline := s.Timeline
 	s.erase()
+	s.forgetDeleted(s.Position)
 	s.Purged = s.Position
+	s.landings = receipts{}
+	s.verdicts.Clear() // A stamp may lie ahead of the purge.
 	s.receipts.forgetThrough(p.ExpiredKeys)
-	if s.receipts.byKey != nil {
-		s.Timeline = timeline // It tells their age.
+	if s.receipts.byKey == nil {
+		s.Timeline = Timeline{} // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)
 }
@@ -80,11 +83,9 @@ func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
 
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
-	s.Facts = Facts{
-		Generation: s.Generation, Intents: s.Intents, Purged: s.Purged, Forked: s.Forked, Holds: s.Holds,
-		Deleted: s.Deleted, Born: s.Position,
-	}
-	s.Refs, s.Tables, s.deletions = refs.NewMap(), nil, deletions{}
+	s.Facts = Facts{LogFacts: s.LogFacts, Born: s.Position}
+	s.Refs, s.Tables = refs.NewMap(), nil
+	s.deletions = deletions{}
 	s.History, s.events = nil, queue[Event]{}
-	s.Recent, s.Timeline = newRecent(), Timeline{}
+	s.Recent = newRecent()
 }

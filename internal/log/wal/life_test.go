@@ -57,3 +57,19 @@ func TestLatePurgeSparesALaterDeletion(t *testing.T) {
 	s.lands(late, NoRepository)
 	s.wantPacks(packs...)
 }
+
+func TestPurgeForgetsPushesThatWereStampedAheadOfIt(t *testing.T) {
+	s := newStory(t)
+	sent, create := s.Position, s.prepared(pushOf(set(main, none, valueA)))
+	create.ID.Stamp += maxLead
+	s.lands(create, Accepted)
+	s.log(Entry{Purge: &Purge{Deleted: s.log(Entry{Delete: &Delete{}}, Accepted).Position}}, Accepted)
+	if s.EncodeMemory() != nil {
+		t.Fatal("the tombstone needs a file")
+	}
+	s.lands(create, Stale)
+	s.wantRefs(nil)
+	if outcome, verdict := s.OutcomeSince(create.ID, sent); outcome != Forgotten {
+		t.Fatalf("the proposer of an accepted push is told %q", verdict.Code)
+	}
+}

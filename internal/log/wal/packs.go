@@ -1,20 +1,37 @@
 package wal
 
 import (
+	"cmp"
+	"io"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
 // maxIntents bounds the intents of a repository's pushes, and apart from them
 // those of its repacks.
 const maxIntents = 256
 
+// A PackList is where a repository's objects are.
+type PackList struct {
+	// Packs holds every object. Each prefix of the list is closed: whatever its
+	// objects name, and their delta bases, is in that prefix.
+	Packs   []*Pack   `cbor:"9,keyasint,omitempty"`
+	Derived []Derived `cbor:"25,keyasint,omitempty"`
+	// Closed is the position of the last accepted [Condemn].
+	Closed Position `cbor:"13,keyasint,omitempty"`
+	// Collected is the last that a [Condemn] recorded.
+	Collected Collected `cbor:"14,keyasint,omitzero"`
+}
+
 // A Pack is a stored pack. Its link's name is its name.
 type Pack struct {
 	Link bucket.Link `cbor:"1,keyasint"`
 	// Repacked tells a repack's output from a pack as it was pushed.
 	Repacked bool `cbor:"2,keyasint,omitempty"`
+	// Verbatim says that the repack only copied, so nobody has searched it for deltas.
+	Verbatim bool `cbor:"23,keyasint,omitempty"`
 	// Condemned packs are still served, but no new push may depend on them.
 	// They are always one unbroken run of the list.
 	Condemned bool `cbor:"3,keyasint,omitempty"`
@@ -24,35 +41,46 @@ type Pack struct {
 	// LargeBlobs packs hold only whole blobs. They need no other pack, so the list
 	// stays closed when they move towards its front.
 	LargeBlobs bool `cbor:"5,keyasint,omitempty"`
-	// Partial, unless zero, is the end of the pack: all but its large blobs. A replica
-	// may hold just that, and read the rest from the bucket when it is asked for.
-	Partial bucket.Link `cbor:"6,keyasint,omitzero"`
+	// Tail, unless zero, is the end of the pack, which has the sums of its blocks. A replica
+	// holds just that, and reads the rest when it is asked for. A pack without one is read whole.
+	Tail bucket.Link `cbor:"6,keyasint,omitzero"`
+	// Reversed says that the newest versions in a repack's output are whole, and the older ones
+	// deltas on them.
+	Reversed bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (p *Pack) valid() bool {
 	if p == nil || !p.Link.Valid() || p.Condemned {
 		return false
 	}
-	s := p.Partial
+	s := p.Tail
 	if s.IsZero() {
 		return true
 	}
 	endsPack := s.Key == p.Link.Key && s.Offset+s.Size == p.Link.Offset+p.Link.Size
-	return s.Valid() && endsPack && s.Size <= min(p.Link.Size-1, MaxInlinePackBytes)
+	return s.Valid() && endsPack && s.Size < p.Link.Size
 }
 
-// AttachPartial puts the partial pack of one of the entry's packs into the entry. Partial
-// may be nil, and must not be over [MaxInlinePackBytes].
-func (e *Entry) AttachPartial(p *Pack, partial []byte) {
-	if partial == nil {
-		return
+// AttachTail links the tail of one of the entry's packs, if it has one. A small one rides in the entry.
+// File is the pack as it is mapped, and content reads it with checks.
+func (e *Entry) AttachTail(p *Pack, file *pack.File, content io.ReaderAt) error {
+	tail := make([]byte, file.TailBytes(MaxInlinePackBytes))
+	if len(tail) == 0 {
+		return nil
 	}
-	p.Partial = bucket.NewLink(p.Link.Key, partial)
-	p.Partial.Offset = p.Link.Offset + p.Link.Size - p.Partial.Size
-	if e.PartialPacks == nil {
-		e.PartialPacks = map[string][]byte{}
+	start := p.Link.Size - int64(len(tail))
+	if _, err := content.ReadAt(tail, start); err != nil {
+		return err
 	}
-	e.PartialPacks[p.Partial.Name()] = partial
+	p.Tail = bucket.NewLink(p.Link.Key, tail)
+	p.Tail.Offset = p.Link.Offset + start
+	if len(tail) <= MaxInlinePackBytes {
+		if e.Tails == nil {
+			e.Tails = map[string][]byte{}
+		}
+		e.Tails[p.Tail.Name()] = tail
+	}
+	return nil
 }
 
 // Repack puts new packs in the place of a run of packs.
@@ -64,8 +92,7 @@ type Repack struct {
 	Inputs  []string `cbor:"1,keyasint"`
 	Outputs []*Pack  `cbor:"2,keyasint,omitempty"`
 	// Stage keeps the inputs, and puts the outputs before them. The collector
-	// stages what it will keep, so that replicas have it by the time they may no
-	// longer use the inputs.
+	// stages what it will keep, so that pushes need not copy it from the inputs.
 	Stage bool `cbor:"3,keyasint,omitempty"`
 	// Forked is that of the state from which the outputs were worked out. A later
 	// fork can bring the inputs' names back, with other refs that need them.
@@ -92,6 +119,7 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.LargeBlobs || !r.KeepLargeBlobs })
 	s.Packs = slices.Concat(s.Packs[:start], kept, r.Outputs, s.Packs[end:])
 	s.dropIntents(r.Outputs...)
+	s.dropDerived(func(d Derived) bool { return d.Packs > start })
 	return verdict(Accepted)
 }
 
@@ -105,6 +133,16 @@ type Condemn struct {
 	Packs []string `cbor:"1,keyasint,omitempty"`
 	// Expire ends the retention of the events up to this position.
 	Expire Position `cbor:"2,keyasint,omitempty"`
+	// Collected, unless zero, records a collection that has ended.
+	Collected Collected `cbor:"3,keyasint,omitzero"`
+}
+
+// Collected describes a collection that looked at every pack, and left no garbage. It only
+// spares the next one its work.
+type Collected struct {
+	// Position is that of the state that was surveyed, and Horizon the last that was not retained.
+	Position Position `cbor:"1,keyasint,omitempty"`
+	Horizon  Position `cbor:"2,keyasint,omitempty"`
 }
 
 func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
@@ -112,44 +150,45 @@ func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.Closed, s.Expired = s.Position, max(s.Expired, min(c.Expire, s.Position))
+	s.Collected = cmp.Or(c.Collected, s.Collected)
 	return verdict(Accepted)
 }
 
 // condemn fails if the packs are not a run, or if a collection is open. It needs
 // no other check, because the rescue is worked out afterwards.
-func (s *State) condemn(names []string) bool {
-	start, end, ok := s.findRun(names)
-	if from, to := s.Condemned(); !ok || from < to {
+func (l *PackList) condemn(names []string) bool {
+	start, end, ok := l.findRun(names)
+	if from, to := l.Condemned(); !ok || from < to {
 		return false
 	}
-	s.Packs = slices.Clone(s.Packs)
+	l.Packs = slices.Clone(l.Packs)
 	for i := start; i < end; i++ {
-		condemned := *s.Packs[i]
+		condemned := *l.Packs[i]
 		condemned.Condemned = true
-		s.Packs[i] = &condemned
+		l.Packs[i] = &condemned
 	}
 	return true
 }
 
 // Condemned returns the bounds of the condemned run, which are equal if there
 // is none.
-func (s *State) Condemned() (start, end int) {
-	start = max(0, slices.IndexFunc(s.Packs, func(p *Pack) bool { return p.Condemned }))
-	for end = start; end < len(s.Packs) && s.Packs[end].Condemned; {
+func (l *PackList) Condemned() (start, end int) {
+	start = max(0, slices.IndexFunc(l.Packs, func(p *Pack) bool { return p.Condemned }))
+	for end = start; end < len(l.Packs) && l.Packs[end].Condemned; {
 		end++
 	}
 	return start, end
 }
 
 // findRun locates the named packs, which must be adjacent and in order.
-func (s *State) findRun(names []string) (start, end int, ok bool) {
+func (l *PackList) findRun(names []string) (start, end int, ok bool) {
 	if len(names) == 0 {
 		return 0, 0, false
 	}
 	named := func(p *Pack, name string) bool { return p.Link.Name() == name }
-	start = slices.IndexFunc(s.Packs, func(p *Pack) bool { return named(p, names[0]) })
+	start = slices.IndexFunc(l.Packs, func(p *Pack) bool { return named(p, names[0]) })
 	end = start + len(names)
-	return start, end, start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], names, named)
+	return start, end, start >= 0 && end <= len(l.Packs) && slices.EqualFunc(l.Packs[start:end], names, named)
 }
 
 // An Intent protects a key from the sweep while a long upload writes to it.
@@ -214,19 +253,19 @@ func (s *State) isCurrent(key string) bool {
 }
 
 // Intends reports whether an intent protects the key.
-func (s *State) Intends(key string) bool {
-	return slices.ContainsFunc(s.Intents, func(i Intent) bool { return i.Key == key })
+func (f *LogFacts) Intends(key string) bool {
+	return slices.ContainsFunc(f.Intents, func(i Intent) bool { return i.Key == key })
 }
 
 // dropIntents drops the intents of packs that are now linked.
-func (s *State) dropIntents(packs ...*Pack) {
+func (f *LogFacts) dropIntents(packs ...*Pack) {
 	for _, p := range packs {
-		s.dropIntent(p.Link.Key)
+		f.dropIntent(p.Link.Key)
 	}
 }
 
-func (s *State) dropIntent(key string) {
-	if s.Intends(key) {
-		s.Intents = slices.DeleteFunc(slices.Clone(s.Intents), func(i Intent) bool { return i.Key == key })
+func (f *LogFacts) dropIntent(key string) {
+	if f.Intends(key) {
+		f.Intents = slices.DeleteFunc(slices.Clone(f.Intents), func(i Intent) bool { return i.Key == key })
 	}
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -21,6 +22,10 @@ type Push struct {
 	Revision Position `cbor:"9,keyasint,omitempty"`
 	// Rights says what the pusher may do to the default branch.
 	Rights DefaultBranchRights `cbor:"16,keyasint,omitempty"`
+	// Stack, unless nil, makes the push one of landings, each of which has its own actor.
+	Stack *Stack `cbor:"17,keyasint,omitempty"`
+	// Lead is how far ahead of the log the entry's stamp was. See [State.LeadFor].
+	Lead Position `cbor:"18,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -45,6 +50,10 @@ func (u Update) needsForce() bool {
 
 // apply decides a push. With an idempotency key, only the first verdict counts.
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
+	s.Lead = min(p.Lead, maxLead)
+	if p.Stack != nil {
+		return p.applyStack(s, e)
+	}
 	if p.Once == nil || len(p.Updates) == 0 {
 		return p.attempt(s, e)
 	}
@@ -54,7 +63,7 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	}
 	receipt := p.Once.receipt()
-	if code := s.admitKey(receipt); code != Accepted {
+	if code := s.admitKey(receipt, s.Timeline); code != Accepted {
 		return verdict(code)
 	}
 	v, err := p.attempt(s, e)
@@ -69,8 +78,7 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 
 // attempt applies the push, without regard to its idempotency key.
 func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
-	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack)
-	if e.Generation != s.Generation || mayBeSwept {
+	if p.checkObjects(s, e) == Stale {
 		return verdict(Stale)
 	}
 	if p.Revision != 0 && p.Revision != s.Settings.Revision {
@@ -93,23 +101,38 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Unborn {
 		s.begin()
 	}
-	if p.Pack != nil {
-		s.Packs = append(s.Packs, p.Pack)
-		s.dropIntents(p.Pack)
-	}
+	s.appendPack(p.Pack)
 	for _, u := range p.Updates {
 		s.update(u, e)
 	}
-	s.noteDeletions(p.Updates)
-	s.updateDefaultBranch(p)
-	s.Recent.notePush(s, e)
+	s.deletions.note(s.Position, p.Updates)
+	s.updateDefaultBranch(p, e.Actor)
+	s.Recent.noteUpdates(s, e.Actor, p.Updates)
 	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 	return verdict(Accepted)
+}
+
+// checkObjects returns [Stale] if the push's objects may have been collected.
+func (p *Push) checkObjects(s *State, e *Entry) Code {
+	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack)
+	if e.Generation != s.Generation || mayBeSwept {
+		return Stale
+	}
+	return Accepted
+}
+
+func (s *State) appendPack(p *Pack) {
+	if p != nil {
+		s.Packs = append(s.Packs, p)
+		s.dropIntents(p)
+	}
 }
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	refuse := func(i int, code Code) (Verdict, error) { return Verdict{Code: code, Update: uint32(i)}, nil }
+	settings := s.Settings.For(e.Actor)
+	deleted := s.deletions.after(e.Since, p.Updates)
 	for i, u := range p.Updates {
 		current, _, err := s.Refs.Get(u.Name)
 		if err != nil {
@@ -118,10 +141,10 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if current.ID != u.Old {
 			return refuse(i, Moved)
 		}
-		if s.mayHaveChangedSince(e.Since, u.Name, current) {
+		if s.latestChange(u.Name, current, deleted) > e.Since {
 			return refuse(i, Stale)
 		}
-		if code := s.Settings.Permit(u, e.Actor); code != Accepted {
+		if code := settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
 		}
 		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
@@ -133,24 +156,26 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	}
 	// Names are checked against the refs as the push would leave them, so one
 	// push can replace x with x/y.
-	after := s.Refs
-	if len(p.Updates) > 1 {
+	after, cleared := s.Refs, ""
+	creates := func(u Update) bool { return u.Old.IsZero() && !u.New.IsZero() }
+	if len(p.Updates) > 1 && slices.ContainsFunc(p.Updates, creates) {
 		after = s.Refs.Clone()
 		for _, u := range p.Updates {
 			s.write(after, u, e)
 		}
 	}
 	for i, u := range p.Updates {
-		if !u.Old.IsZero() || u.New.IsZero() {
+		if !creates(u) {
 			continue
 		}
-		other, err := after.Conflict(u.Name)
+		other, err := after.Conflict(u.Name, cleared)
 		if err != nil {
 			return Verdict{}, err
 		}
 		if other != "" {
 			return refuse(i, Clash)
 		}
+		cleared = u.Name
 	}
 	return verdict(Accepted)
 }

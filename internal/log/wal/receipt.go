@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,10 +18,11 @@ const (
 	// KeyLifetime is the least time, by the bucket's clock, for which an
 	// idempotency key is remembered.
 	KeyLifetime = time.Hour
-	// maxReceiptBytes bounds a log's receipts. Each counts for receiptBytes and the
-	// length of its refusal.
-	maxReceiptBytes = 64 << 20
+	// maxReceiptBytes bounds a log's receipts. Each counts for receiptBytes. One token may have a quarter: 290 keys a second.
+	maxReceiptBytes = 512 << 20
 	receiptBytes    = 128
+	// A refusal's text counts refusalWeight times, or a few thousand requests could put all that room on every server's heap.
+	refusalWeight = 8
 )
 
 // A Digest is the start of a SHA-256.
@@ -50,19 +52,48 @@ type Receipt struct {
 	Verdict      Verdict
 	// New is the value that the push had for its first ref.
 	New git.ID
-	// Refusal is the answer of a [Refuse], whose receipt has the code [Refused].
+	// Refusal is the answer of a [Refuse], whose receipt has the code [Refused], or a [Landing]'s.
 	Refusal  []byte
 	Accounts []Account
 }
 
-func (r *Receipt) size() int64 { return receiptBytes + int64(len(r.Refusal)) }
+func (r *Receipt) size() int64 { return receiptBytes + refusalWeight*int64(len(r.Refusal)) }
+
+// answers is what a state knows of idempotency keys, and of landings.
+type answers struct {
+	receipts receipts
+	// landings has the recent answers to landings, with their ids for keys.
+	landings receipts
+	// receiptSegments hold the receipts up to the state's checkpoint.
+	receiptSegments []Segment
+}
 
 // Receipt returns the first answer to a key, if that is still remembered.
-func (s *State) Receipt(key Digest) (*Receipt, bool) {
-	if s.receipts.byKey == nil {
+func (a *answers) Receipt(key Digest) (*Receipt, bool) { return a.receipts.get(key) }
+
+// ReceiptBytes is the memory that the receipts take. It is too high for refusals.
+func (a *answers) ReceiptBytes() int64 {
+	const treeBytes = 72
+	if a.receipts.byKey == nil {
+		return 0
+	}
+	return a.receipts.bytes + treeBytes*int64(a.receipts.byKey.Len())
+}
+
+// HasReceiptBefore reports whether a receipt is remembered that is definitely older than a time of the bucket's.
+func (s *State) HasReceiptBefore(t time.Time) bool {
+	if s.receipts.byAge == nil {
+		return false
+	}
+	oldest, ok := s.receipts.byAge.Min()
+	return ok && oldest.Verdict.Position <= s.Timeline.Reached(t)
+}
+
+func (r receipts) get(key Digest) (*Receipt, bool) {
+	if r.byKey == nil {
 		return nil, false
 	}
-	return s.receipts.byKey.Get(&Receipt{Key: key})
+	return r.byKey.Get(&Receipt{Key: key})
 }
 
 // Refuse makes a refusal that was found outside the log the answer to a key. It
@@ -79,7 +110,7 @@ func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
 	}
 	receipt := r.Once.receipt()
 	receipt.Verdict, receipt.Refusal = Verdict{Code: Refused, Position: s.Position}, r.Answer
-	code := s.admitKey(receipt)
+	code := s.admitKey(receipt, s.Timeline)
 	if code == Accepted {
 		s.receipts.add(receipt)
 	}
@@ -91,21 +122,27 @@ func (o *Once) receipt() *Receipt {
 }
 
 // admitKey says whether a receipt may be added.
-func (s *State) admitKey(receipt *Receipt) Code {
-	s.forgetOldReceipts()
-	if _, answered := s.Receipt(receipt.Key); answered {
+func (a *answers) admitKey(receipt *Receipt, timeline Timeline) Code {
+	a.forgetOldReceipts(timeline)
+	return a.roomForKey(receipt)
+}
+
+func (a *answers) roomForKey(receipt *Receipt) Code {
+	if _, answered := a.Receipt(receipt.Key); answered {
 		return Repeated
 	}
-	if !s.receipts.hasRoom(receipt) {
+	if !a.receipts.hasRoom(receipt, maxReceiptBytes) {
 		return NoRoomForKey
 	}
 	return Accepted
 }
 
-func (s *State) forgetOldReceipts() {
-	if s.receipts.byKey != nil {
-		now := time.Unix(s.Timeline.Latest.Unix, 0)
-		s.receipts.forgetThrough(s.Timeline.Reached(now.Add(-KeyLifetime)))
+func (a *answers) forgetOldReceipts(timeline Timeline) {
+	if a.receipts.byKey != nil {
+		a.receipts.forgetThrough(timeline.Ago(KeyLifetime))
+	}
+	if a.landings.byKey != nil {
+		a.landings.forgetThrough(timeline.Ago(2 * LandingLifetime))
 	}
 }
 
@@ -133,8 +170,8 @@ func (r receipts) clone() receipts {
 // hasRoom reports whether the receipt fits. Each account may use at most half of the space
 // that its parent account has free for it, so whatever one takes, as much again is left
 // for the others.
-func (r receipts) hasRoom(receipt *Receipt) bool {
-	free := maxReceiptBytes - r.bytes - receipt.size()
+func (r receipts) hasRoom(receipt *Receipt, maxBytes int64) bool {
+	free := maxBytes - r.bytes - receipt.size()
 	for _, account := range receipt.Accounts {
 		free -= r.charged(account) + receipt.size()
 	}
@@ -163,7 +200,9 @@ func (r *receipts) charge(accounts []Account, size int64) {
 func (r *receipts) add(receipt *Receipt) {
 	if r.byKey == nil {
 		r.byKey = newTree(func(a, b *Receipt) bool { return bytes.Compare(a.Key[:], b.Key[:]) < 0 })
-		r.byAge = newTree(func(a, b *Receipt) bool { return a.Verdict.Position < b.Verdict.Position })
+		r.byAge = newTree(func(a, b *Receipt) bool {
+			return cmp.Or(cmp.Compare(a.Verdict.Position, b.Verdict.Position), bytes.Compare(a.Key[:], b.Key[:])) < 0
+		})
 		r.balances = newTree(func(a, b balance) bool { return a.account < b.account })
 	}
 	r.byKey.Set(receipt)
@@ -189,12 +228,12 @@ func (r *receipts) forgetThrough(position Position) {
 
 // StoredReceipts returns the segments of the state's checkpoint, less whatever has
 // been forgotten. A segment may hold receipts from before its First, which are void.
-func (s *State) StoredReceipts() []Segment {
-	if s.receipts.byAge == nil {
+func (a *answers) StoredReceipts() []Segment {
+	if a.receipts.byAge == nil {
 		return nil
 	}
-	oldest, _ := s.receipts.byAge.Min()
-	segments := slices.DeleteFunc(slices.Clone(s.receiptSegments), func(g Segment) bool { return g.Last < oldest.Verdict.Position })
+	oldest, _ := a.receipts.byAge.Min()
+	segments := slices.DeleteFunc(slices.Clone(a.receiptSegments), func(g Segment) bool { return g.Last < oldest.Verdict.Position })
 	if len(segments) > 0 {
 		segments[0].First = oldest.Verdict.Position
 	}
@@ -202,10 +241,12 @@ func (s *State) StoredReceipts() []Segment {
 }
 
 // ReceiptsFrom returns the receipts at and after a position, oldest first.
-func (s *State) ReceiptsFrom(position Position) (found []*Receipt) {
-	if s.receipts.byAge != nil {
-		s.receipts.byAge.Ascend(&Receipt{Verdict: Verdict{Position: position}}, func(r *Receipt) bool {
-			found = append(found, r)
+func (a *answers) ReceiptsFrom(position Position) []*Receipt { return a.receipts.from(position) }
+
+func (r receipts) from(position Position) (found []*Receipt) {
+	if r.byAge != nil {
+		r.byAge.Ascend(&Receipt{Verdict: Verdict{Position: position}}, func(receipt *Receipt) bool {
+			found = append(found, receipt)
 			return true
 		})
 	}
@@ -215,11 +256,11 @@ func (s *State) ReceiptsFrom(position Position) (found []*Receipt) {
 // EncodeReceipts returns the content of a segment.
 func EncodeReceipts(receipts []*Receipt) []byte { return seal(magicReceipts, receipts) }
 
-// LoadReceipts completes a state that [Restore] has just returned.
-func (s *State) LoadReceipts(ctx context.Context, fetch ReadFile) error {
+// LoadReceipts completes a state that [Load] has just returned.
+func (a *answers) LoadReceipts(ctx context.Context, fetch ReadFile) error {
 	var group errgroup.Group
-	loaded := make([][]*Receipt, len(s.receiptSegments))
-	for i, segment := range s.receiptSegments {
+	loaded := make([][]*Receipt, len(a.receiptSegments))
+	for i, segment := range a.receiptSegments {
 		group.Go(func() error {
 			data, err := fetch(ctx, segment.Link)
 			if err != nil {
@@ -235,8 +276,8 @@ func (s *State) LoadReceipts(ctx context.Context, fetch ReadFile) error {
 		if receipt == nil {
 			return fmt.Errorf("%w: malformed receipt", ErrFormat)
 		}
-		if receipt.Verdict.Position >= s.receiptSegments[0].First {
-			s.receipts.add(receipt)
+		if receipt.Verdict.Position >= a.receiptSegments[0].First {
+			a.receipts.add(receipt)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"testing"
+	"time"
 )
 
 // A keyStory logs entries under numbered keys.
@@ -18,10 +19,12 @@ func onceFor(n uint32, accounts ...Account) Once {
 	return once
 }
 
+var largeRefusal = make([]byte, maxReceiptBytes/512/refusalWeight)
+
 // refuse logs a large refusal under a new key, so that a few hundred fill the room.
 func (k *keyStory) refuse(accounts ...Account) Code {
 	k.keys++
-	e := k.prepared(Entry{Refuse: &Refuse{Once: onceFor(k.keys, accounts...), Answer: make([]byte, maxReceiptBytes/512)}})
+	e := k.prepared(Entry{Refuse: &Refuse{Once: onceFor(k.keys, accounts...), Answer: largeRefusal}})
 	return must(k.Apply(e)).Code
 }
 
@@ -41,6 +44,9 @@ func TestFloodOfKeysHarmsOnlyItsSender(t *testing.T) {
 	}
 	if k.receipts.bytes > maxReceiptBytes/4 {
 		t.Errorf("one agent holds %d bytes", k.receipts.bytes)
+	}
+	if text := int(k.keys-1) * len(largeRefusal); text > 16<<20 {
+		t.Errorf("one agent keeps %d bytes of refusals on the heap", text)
 	}
 	k.log(first, Repeated)
 	for name, accounts := range map[string][]Account{"a sibling": {platform, root, 5, 6}, "the parent": {platform, root, 7}, "a stranger": {bot}} {
@@ -78,6 +84,9 @@ func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
 	at(start-hour/2, push, Accepted)
 	at(start, push, Repeated)
 	at(start+hour, push, Repeated)
+	if s.HasReceiptBefore(time.Unix(start, 0)) || !s.HasReceiptBefore(time.Unix(start+1, 0)) {
+		t.Error("the key is not dated by the bucket's clock")
+	}
 	before := s.State
 	s.State = s.Clone()
 	at(start+hour+1, Entry{Touch: &Touch{}}, Accepted)

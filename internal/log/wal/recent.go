@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// MaxOrdinaryRefs is the most refs that Git can be shown at every request with little delay.
+	MaxOrdinaryRefs = 10_000
 	// MaxRecentRefs bounds the refs that are remembered as recently used.
 	MaxRecentRefs = 16384
 	// maxNotedUpdates keeps a bulk push from flushing out everyone else's refs.
@@ -25,8 +27,8 @@ const (
 	tipsPerDoubling = 32
 )
 
-// Recent is what a push listing shows of a repository that has too many refs to list. It
-// is part of the state so that every server lists the same.
+// Recent is what the active view and a push's listing show of a repository that has too many
+// refs to list. It is part of the state so that every server lists the same.
 type Recent struct {
 	// DefaultTips is earlier values of the default branch, oldest first. All are
 	// ancestors of its present value, so all are stored.
@@ -34,7 +36,9 @@ type Recent struct {
 	// tipMoves counts the values that DefaultTips was thinned from.
 	tipMoves uint64
 
-	byName, byAge *btree.BTreeG[*RecentRef]
+	recentSet
+	// bases is the commits of writers' shallow clones, under the names that [baseName] gives them.
+	bases recentSet
 	// listed is newest first. It is shared between states, and never edited.
 	listed []listedPrefix
 }
@@ -67,6 +71,9 @@ type Touch struct {
 	Names []string `cbor:"1,keyasint"`
 	// Prefixes are listed for the entry's actor alone.
 	Prefixes []string `cbor:"2,keyasint,omitempty"`
+	// Bases are commits that Writer has fetched without their history. They may not exist.
+	Writer Writer   `cbor:"3,keyasint,omitzero"`
+	Bases  []git.ID `cbor:"4,keyasint,omitempty"`
 }
 
 func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
@@ -78,55 +85,92 @@ func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
 	}
 	s.Recent.addPrefixes(e, n.Prefixes)
+	for _, id := range n.Bases[:min(len(n.Bases), maxWriterBases)] {
+		s.Recent.addBase(n.Writer, id, s.Position)
+	}
 	return verdict(Accepted)
 }
 
 func newRecent() Recent {
-	return Recent{
+	return Recent{recentSet: newRecentSet(MaxRecentRefs), bases: newRecentSet(maxBases)}
+}
+
+func (r Recent) clone() Recent {
+	r.recentSet = r.recentSet.clone()
+	r.bases = r.bases.clone()
+	return r
+}
+
+// A recentSet holds the names that were used last, up to a limit.
+type recentSet struct {
+	byName, byAge *btree.BTreeG[*RecentRef]
+	limit         int
+	nameBytes     int
+}
+
+func newRecentSet(limit int) recentSet {
+	return recentSet{
 		byName: newTree(func(a, b *RecentRef) bool { return a.Name < b.Name }),
 		byAge: newTree(func(a, b *RecentRef) bool {
 			return cmp.Or(cmp.Compare(a.Used, b.Used), cmp.Compare(a.Name, b.Name)) < 0
 		}),
+		limit: limit,
 	}
 }
 
-func (r Recent) clone() Recent {
-	r.byName, r.byAge = r.byName.Copy(), r.byAge.Copy()
-	return r
+func (r recentSet) clone() recentSet {
+	return recentSet{r.byName.Copy(), r.byAge.Copy(), r.limit, r.nameBytes}
 }
 
 // Len returns the number of recent refs.
-func (r Recent) Len() int { return r.byName.Len() }
+func (r recentSet) Len() int { return r.byName.Len() }
 
 // Get returns the recent ref of that name.
-func (r Recent) Get(name string) (*RecentRef, bool) { return r.byName.Get(&RecentRef{Name: name}) }
+func (r recentSet) Get(name string) (*RecentRef, bool) { return r.byName.Get(&RecentRef{Name: name}) }
 
-// ByName yields the recent refs in order of name.
-func (r Recent) ByName() iter.Seq[*RecentRef] { return r.byName.Scan }
+// From yields, in order of name, the recent refs that start with prefix and do not sort before first.
+func (r recentSet) From(prefix, first string) iter.Seq[*RecentRef] {
+	return func(yield func(*RecentRef) bool) {
+		r.byName.Ascend(&RecentRef{Name: max(prefix, first)}, func(ref *RecentRef) bool {
+			return strings.HasPrefix(ref.Name, prefix) && yield(ref)
+		})
+	}
+}
 
 // Newest yields the recent refs, the last used first.
-func (r Recent) Newest() iter.Seq[*RecentRef] { return r.byAge.Reverse }
+func (r recentSet) Newest() iter.Seq[*RecentRef] { return r.byAge.Reverse }
+
+// Since returns the position at or after which the n newest refs were used. It is zero if there are fewer.
+func (r recentSet) Since(n int) Position {
+	if ref, ok := r.byAge.GetAt(r.Len() - n); ok {
+		return ref.Used
+	}
+	return 0
+}
 
 // note remembers a ref, or forgets it if it does not exist.
-func (r Recent) note(ref *RecentRef) {
+func (r *recentSet) note(ref *RecentRef) {
 	if old, ok := r.byName.Delete(ref); ok {
 		r.byAge.Delete(old)
+		r.nameBytes -= len(old.Name)
 	}
 	if ref.ID.IsZero() {
 		return
 	}
 	r.byName.Set(ref)
 	r.byAge.Set(ref)
-	if r.byAge.Len() > MaxRecentRefs {
+	r.nameBytes += len(ref.Name)
+	if r.Len() > r.limit {
 		oldest, _ := r.byAge.PopMin()
 		r.byName.Delete(oldest)
+		r.nameBytes -= len(oldest.Name)
 	}
 }
 
-func (r *Recent) notePush(s *State, e *Entry) {
-	for _, u := range e.Push.Updates {
-		if _, known := r.Get(u.Name); known || len(e.Push.Updates) <= maxNotedUpdates {
-			r.note(&RecentRef{Name: u.Name, ID: u.New, Actor: e.Actor, Used: s.Position})
+func (r *Recent) noteUpdates(s *State, actor string, updates []Update) {
+	for _, u := range updates {
+		if _, known := r.Get(u.Name); known || len(updates) <= maxNotedUpdates {
+			r.note(&RecentRef{Name: u.Name, ID: u.New, Actor: actor, Used: s.Position})
 		}
 		switch {
 		case u.Name != s.DefaultBranch:

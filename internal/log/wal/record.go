@@ -1,8 +1,8 @@
 package wal
 
 import (
+	"context"
 	"fmt"
-	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -22,17 +22,16 @@ type RecordRef struct {
 	Nonce      Nonce
 	Size       int64
 	Sums       []bucket.Sum
-	// Entries counts those that are part of the log: all but the skipped ones.
-	Entries uint32
+	Entries    uint32
 	// Closes counts the entries that close a generation.
 	Closes uint32
 	// Publishes says that an entry proposes public reading.
 	Publishes bool
 	// HooksOrExpiry says that an entry proposes a webhook, or the expiry of branches.
 	HooksOrExpiry bool
-	// Skipped numbers, in order, the record's pushes that are no part of the log.
-	// They were written on the chance that they would be submitted in time.
-	Skipped []uint32
+	// Carried is the record itself, if it was linked without waiting for its write. The bucket may
+	// not have its key yet. Only the last record of an index can be carried.
+	Carried []byte
 }
 
 // Link returns where the record is.
@@ -40,15 +39,8 @@ func (r RecordRef) Link(repo Repo) bucket.Link {
 	return bucket.Link{Key: repo.key(r.Generation, r.Nonce, KindRecord), Size: r.Size, Sums: r.Sums}
 }
 
-// maxBytes bounds the encoded size of r.
-func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) + 5*len(r.Skipped) }
-
-// Skip leaves the record's n'th proposal out of the log. It must be a push, and
-// later than any that is skipped already.
-func (r *RecordRef) Skip(n int) {
-	r.Entries--
-	r.Skipped = append(r.Skipped, uint32(n))
-}
+// maxBytes bounds the encoded size of r, once it is no longer carried.
+func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) }
 
 // A Proposal is an entry in the form in which it travels and is stored: the
 // entry, then its inline pack, each after its length. A record is a header and
@@ -56,18 +48,19 @@ func (r *RecordRef) Skip(n int) {
 type Proposal struct {
 	ID    EntryID
 	Bytes []byte
+	// PackBytes is the size of the packs that a push or a restore has stored apart.
+	PackBytes int64
+	// MayBeCarried is true of a push that has no idempotency key and no landings. Only its proposer gives its verdict,
+	// and knows to wait for the record. A key's or a landing's answer is given by any server that has applied it.
+	MayBeCarried bool
 
-	push, closes, publishes, hooksOrExpiry bool
+	closes, publishes, hooksOrExpiry bool
 }
-
-// IsPush reports whether the entry is a push, which has no effect on the index
-// but to take a position.
-func (p Proposal) IsPush() bool { return p.push }
 
 func newProposal(e *Entry, data []byte) Proposal {
 	return Proposal{
-		ID: e.ID, Bytes: data,
-		push: e.Push != nil, closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(),
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil,
+		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(),
 	}
 }
 
@@ -120,8 +113,20 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	return ref, data
 }
 
-// Decode returns the entries that the record, whose bytes are data, adds to the
-// log. A push with an inline pack is given a link to that part of the record, so
+// Read returns the record's entries, from the index if that carries them.
+func (r RecordRef) Read(ctx context.Context, repo Repo, fetch ReadFile) ([]*Entry, error) {
+	if r.Carried != nil {
+		return r.Decode(repo, r.Carried)
+	}
+	data, err := fetch(ctx, r.Link(repo))
+	if err != nil {
+		return nil, err
+	}
+	return r.Decode(repo, data)
+}
+
+// Decode returns the entries of the record, whose bytes are data.
+// A push with an inline pack is given a link to that part of the record, so
 // that from here on it is like any other. The inline packs alias data.
 func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 	key := r.Link(repo).Key
@@ -130,14 +135,11 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 		return nil, err
 	}
 	var entries []*Entry
-	for n := uint32(0); len(rest) > 0; n++ {
+	for len(rest) > 0 {
 		var e *Entry
 		e, rest, err = cutEntry(rest)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
-		}
-		if slices.Contains(r.Skipped, n) {
-			continue
 		}
 		if len(e.Inline) > 0 {
 			e.Push.Pack = &Pack{Link: bucket.NewLink(key, e.Inline)}

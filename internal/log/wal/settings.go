@@ -21,6 +21,10 @@ type Settings struct {
 	MaxObjectBytes int64        `cbor:"6,keyasint,omitempty"`
 	Protections    []Protection `cbor:"7,keyasint,omitempty"`
 	Expiries       []Expiry     `cbor:"8,keyasint,omitempty"`
+	// ActiveByDefault gives the active view to clients that have chosen no view.
+	ActiveByDefault bool `cbor:"9,keyasint,omitempty"`
+	// Pinned is patterns, as in a [Protection], of refs that no shortened list leaves out.
+	Pinned []string `cbor:"10,keyasint,omitempty"`
 }
 
 // A Protection restricts updates to some refs.
@@ -31,6 +35,8 @@ type Protection struct {
 	NoDelete bool   `cbor:"3,keyasint,omitempty"`
 	// Writers, unless empty, are the only actors who may update the refs.
 	Writers []string `cbor:"4,keyasint,omitempty"`
+	// LandingsOnly refuses every change to a ref that exists, but a [Landing].
+	LandingsOnly bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Matches reports whether a pattern covers a ref.
@@ -57,8 +63,22 @@ func (s Settings) ExpiryOf(name string) (rule Expiry) {
 	return rule
 }
 
+// For returns the settings as they bind one actor. Permit then searches no list of writers,
+// which every replica would otherwise do for each of millions of updates.
+func (s Settings) For(actor string) Settings {
+	s.Protections = slices.Clone(s.Protections)
+	for i, p := range s.Protections {
+		if slices.Contains(p.Writers, actor) {
+			s.Protections[i].Writers = nil
+		}
+	}
+	return s
+}
+
 // Permit returns what the protections say to an update.
-func (s Settings) Permit(u Update, actor string) Code {
+func (s Settings) Permit(u Update, actor string) Code { return s.permit(u, actor, false) }
+
+func (s Settings) permit(u Update, actor string, landing bool) Code {
 	for _, p := range s.Protections {
 		switch {
 		case !Matches(p.Pattern, u.Name):
@@ -68,6 +88,8 @@ func (s Settings) Permit(u Update, actor string) Code {
 			return ProtectedFromDelete
 		case p.NoForce && u.Forced:
 			return ProtectedFromForce
+		case p.LandingsOnly && !landing && !u.Old.IsZero():
+			return ProtectedFromPush
 		}
 	}
 	return Accepted

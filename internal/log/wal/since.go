@@ -4,8 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"github.com/tidwall/btree"
+	"time"
 
 	"kedge.dev/kedge/internal/log/refs"
 )
@@ -14,55 +13,69 @@ import (
 // it, and gone on to delete the ref or the repository, so that the old values match once
 // more. An entry therefore says since which position it expects nothing to have changed,
 // and this file checks that.
+//
+// A ref stores the position of its last change, but an absent ref stores nothing. So the
+// state remembers recent deletions. A push from before ForgottenDeletion that creates a ref is
+// stale, and is prepared again. Deletions are forgotten by age and never to make room, so no
+// number of them can make a fresh attempt stale.
 
-// maxDeletedNames bounds the deleted refs that a state remembers.
-const maxDeletedNames = 1 << 16
+const (
+	// A deletion is remembered for [Window] positions and the lead. While over fewDeletedNames are remembered,
+	// it is for deletionLifetime by the bucket's clock, which is longer than anyone waits for a verdict.
+	fewDeletedNames  = 1 << 16
+	deletionLifetime = time.Minute
+)
 
-// ChangedSince reports whether a ref is known to have changed after a position.
-func (s *State) ChangedSince(since Position, name string) (bool, error) {
-	current, _, err := s.Refs.Get(name)
-	return s.changedSince(since, name, current), err
-}
-
-func (s *State) changedSince(since Position, name string, current refs.Ref) bool {
-	if current.ID.IsZero() {
-		return s.deletions.has(name, since)
+// FirstChanged returns the first update whose ref is known to have changed after a position, or -1.
+func (s *State) FirstChanged(since Position, updates []Update) (int, error) {
+	deleted := s.deletions.after(since, updates)
+	for i, u := range updates {
+		current, exists, err := s.Refs.Get(u.Name)
+		if err != nil || deleted.at(u.Name) > since || (exists && s.ChangedAt(current) > since) {
+			return i, err
+		}
 	}
-	return s.ChangedAt(current) > since
+	return -1, nil
 }
 
-// mayHaveChangedSince also counts an absent ref whose deletion may be forgotten.
-func (s *State) mayHaveChangedSince(since Position, name string, current refs.Ref) bool {
-	return s.changedSince(since, name, current) || (current.ID.IsZero() && s.ForgottenDeletion > since)
+// latestChange returns a position after which a ref has not changed, but for deletions left out of deleted.
+func (s *State) latestChange(name string, current refs.Ref, deleted deletedNames) Position {
+	if !current.ID.IsZero() {
+		return s.ChangedAt(current)
+	}
+	return max(deleted.at(name), s.ForgottenDeletion)
 }
 
 // ChangedAt returns the position at which a ref took its value. For one that came
 // with a fork, that is the fork's.
-func (s *State) ChangedAt(ref refs.Ref) Position {
-	return max(s.Born, Position(ref.Version-min(ref.Version, s.Inherited)))
+func (f Facts) ChangedAt(ref refs.Ref) Position {
+	return max(f.Born, Position(ref.Version-min(ref.Version, f.Inherited)))
 }
 
 // Version returns the [refs.Ref.Version] of a ref that is written at this position.
 func (f Facts) Version(at Position) uint64 { return f.Inherited + uint64(at) }
 
-// A deletion is the refs that one push deleted, as sorted hashes of their names.
+// A deletion is the names that one entry deleted, as sorted hashes.
 type deletion struct {
 	_        struct{} `cbor:",toarray"`
 	Position Position
-	Names    []uint64
+	Hashes   []uint64
 }
 
-// deletions is those of the last [Window] positions, oldest first.
+// deletions is those that a state remembers, oldest first.
 type deletions struct {
 	queue[deletion]
 	names int
-	// latest has the last deletion of each name, or is nil if there has been none.
-	latest *btree.BTreeG[deletedName]
 }
 
-type deletedName struct {
-	hash     uint64
-	position Position
+// deletedNames has the position of a deletion for each hash of a name.
+type deletedNames map[uint64]Position
+
+func (d deletedNames) at(name string) Position {
+	if len(d) == 0 {
+		return 0
+	}
+	return d[hashName(name)]
 }
 
 func hashName(name string) uint64 {
@@ -70,60 +83,54 @@ func hashName(name string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-func (d deletions) clone() deletions {
-	if d.latest != nil {
-		d.latest = d.latest.Copy()
-	}
-	return d
-}
-
-func (d *deletions) add(next deletion) {
-	if d.latest == nil {
-		d.latest = newTree(func(a, b deletedName) bool { return a.hash < b.hash })
-	}
-	d.push(next)
-	d.names += len(next.Names)
-	for _, hash := range next.Names {
-		d.latest.Set(deletedName{hash, next.Position})
-	}
-}
-
-// forget undoes add, except that the caller takes old out of the queue.
-func (d *deletions) forget(old deletion) {
-	d.names -= len(old.Names)
-	for _, hash := range old.Names {
-		if last, _ := d.latest.Get(deletedName{hash: hash}); last.position == old.Position {
-			d.latest.Delete(last)
-		}
-	}
-}
-
-func (d *deletions) has(name string, since Position) bool {
-	if d.last().Position <= since {
-		return false
-	}
-	last, _ := d.latest.Get(deletedName{hash: hashName(name)})
-	return last.position > since
-}
-
-// noteDeletions remembers what a push has deleted, and forgets what is too old.
-func (s *State) noteDeletions(updates []Update) {
-	var names []uint64
+func sortedHashes(updates []Update, wanted func(Update) bool) (hashes []uint64) {
 	for _, u := range updates {
-		if u.New.IsZero() && !u.Old.IsZero() {
-			names = append(names, hashName(u.Name))
+		if wanted(u) {
+			hashes = append(hashes, hashName(u.Name))
 		}
 	}
-	if len(names) > 0 {
-		slices.Sort(names)
-		s.deletions.add(deletion{Position: s.Position, Names: names})
+	slices.Sort(hashes)
+	return hashes
+}
+
+func (d *deletions) add(one deletion) {
+	if len(one.Hashes) > 0 {
+		d.push(one)
+		d.names += len(one.Hashes)
 	}
-	forgotten := s.deletions.dropWhile(func(old deletion) bool {
-		if old.Position+Window >= s.Position && s.deletions.names <= maxDeletedNames {
-			return false
+}
+
+func (d *deletions) note(at Position, updates []Update) {
+	d.add(deletion{Position: at, Hashes: sortedHashes(updates, func(u Update) bool { return u.New.IsZero() && !u.Old.IsZero() })})
+}
+
+// after returns those of the updates' refs that were deleted after a position.
+func (d *deletions) after(since Position, updates []Update) deletedNames {
+	if d.last().Position <= since {
+		return nil
+	}
+	names, found := sortedHashes(updates, func(Update) bool { return true }), deletedNames{}
+	for i := len(d.items) - 1; i >= 0 && d.items[i].Position > since; i-- {
+		few, many := names, d.items[i].Hashes
+		if len(few) > len(many) {
+			few, many = many, few
 		}
-		s.deletions.forget(old)
-		return true
-	})
-	s.ForgottenDeletion = max(s.ForgottenDeletion, forgotten.Position)
+		for _, hash := range few {
+			if _, both := slices.BinarySearch(many, hash); both {
+				found[hash] = d.items[i].Position
+			}
+		}
+	}
+	return found
+}
+
+// forgetOld returns the position of the last deletion that it forgets, or zero.
+func (d *deletions) forgetOld(reach Position, timeline Timeline) Position {
+	return d.dropWhile(func(one deletion) bool {
+		old := one.Position < reach || (d.names > fewDeletedNames && one.Position <= timeline.Ago(deletionLifetime))
+		if old {
+			d.names -= len(one.Hashes)
+		}
+		return old
+	}).Position
 }

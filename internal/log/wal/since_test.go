@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -19,6 +21,7 @@ func (s story) lateEntries() []Entry {
 		{Fork: &Fork{Ancestors: []Ancestor{{Incarnation: Incarnation{Repo: "acme/parent"}}}}},
 		{Subscribe: &Subscribe{Hook: Hook{ID: "late"}}}, {Unsubscribe: &Unsubscribe{ID: "hook"}},
 		{Acknowledge: &Acknowledge{ID: "hook", Through: 1 << 20}},
+		{BeginUpload: &BeginUpload{}}, {FinishUpload: &FinishUpload{Stamp: s.Position}},
 	}
 }
 
@@ -85,21 +88,74 @@ func TestPushIsNotTroubledByOtherRefsOrByUpdatesThatChangeNothing(t *testing.T) 
 	s.lands(slow, Accepted)
 }
 
-func TestCreationIsStaleIfDeletionsSinceAreForgotten(t *testing.T) {
+// creations returns a push of count new refs under a prefix.
+func creations(prefix string, count int) Entry {
+	updates := make([]Update, count)
+	for i := range updates {
+		updates[i] = set(fmt.Sprint(prefix, i), none, valueA)
+	}
+	return pushOf(updates...)
+}
+
+// churn creates and deletes more refs than a state remembers for long.
+func (s story) churn() {
+	s.log(creations("refs/many/", fewDeletedNames+1), Accepted)
+	removal := creations("refs/many/", fewDeletedNames+1)
+	for i, u := range removal.Push.Updates {
+		removal.Push.Updates[i] = set(u.Name, u.New, none)
+	}
+	s.log(removal, Accepted)
+}
+
+// reload puts the remembered deletions through a checkpoint.
+func (s story) reload() {
+	m := &Manifest{Memory: bucket.Link{Key: "memory", Size: 1}}
+	s.deletions = must(Load(testRepo, m, nil, s.EncodeMemory())).deletions
+}
+
+// wait lets the bucket's clock move on.
+func (s story) wait(d time.Duration) {
+	for _, step := range []time.Duration{0, d} {
+		s.log(Entry{Revoke: &Revoke{}, Seen: TimeMark{Position: s.Position, Unix: s.Timeline.Latest.Unix + int64(step.Seconds())}}, Accepted)
+	}
+}
+
+func TestLargeDeletionsCostAnotherPushNothing(t *testing.T) {
 	s := newStory(t)
-	var create, remove []Update
-	for i := range maxDeletedNames + 1 {
-		name := fmt.Sprint("refs/many/", i)
-		create, remove = append(create, set(name, none, valueA)), append(remove, set(name, valueA, none))
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	for round, count := range []int{1, 1000, fewDeletedNames + 1} {
+		attempt := s.prepared(creations(fmt.Sprint("refs/heads/", round, "/"), count))
+		s.churn()
+		s.wait(deletionLifetime)
+		s.reload()
+		s.lands(attempt, Accepted)
+		s.wait(time.Second)
+		if s.deletions.names > fewDeletedNames {
+			t.Errorf("%d names are remembered beyond their time", s.deletions.names)
+		}
 	}
-	late := s.prepared(pushOf(create[0]))
-	s.log(pushOf(create...), Accepted)
-	s.log(pushOf(remove...), Accepted)
-	if s.deletions.names > maxDeletedNames {
-		t.Errorf("%d names are remembered", s.deletions.names)
+}
+
+func TestLateCreationDoesNotApplyAmongLargeDeletions(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	create := func() *Entry { return s.prepared(pushOf(set(topic, none, valueB))) }
+	remembered, forgotten := create(), create()
+	s.lands(create(), Accepted)
+	s.log(pushOf(set(topic, valueB, none)), Accepted)
+	s.churn()
+	s.reload()
+	s.lands(remembered, Stale)
+	updates := []Update{set("refs/heads/untouched", none, valueB), set(topic, none, valueB)}
+	if i := must(s.FirstChanged(remembered.Since, updates)); i != 1 {
+		t.Errorf("update %d is the first to have changed; want 1", i)
 	}
-	s.lands(late, Stale)
-	s.log(pushOf(create[0]), Accepted)
+	s.wait(2 * deletionLifetime)
+	s.lands(forgotten, Stale)
+	if i := must(s.FirstChanged(forgotten.Since, updates)); i >= 0 {
+		t.Errorf("update %d counts as changed, though nothing is known of it", i)
+	}
+	s.lands(create(), Accepted)
 }
 
 func TestLateHookIsNotAddedBesideItsRepeat(t *testing.T) {
@@ -146,17 +202,17 @@ func BenchmarkSlowLargePushAmongDeletions(b *testing.B) {
 			b.Fatal(v.Code)
 		}
 	}
-	var creations []Update
+	var updates []Update
 	for i := range 250_000 {
-		creations = append(creations, set(fmt.Sprint("refs/many/", i), none, valueA))
+		updates = append(updates, set(fmt.Sprint("refs/many/", i), none, valueA))
 	}
-	apply(s, 0, creations[:Window]...)
+	apply(s, 0, updates[:Window]...)
 	since := s.Position
-	for _, u := range creations[:Window] {
+	for _, u := range updates[:Window] {
 		apply(s, s.Position, set(u.Name, valueA, none))
 	}
 	for b.Loop() {
-		apply(s.Clone(), since, creations[Window:]...)
+		apply(s.Clone(), since, updates[Window:]...)
 	}
 }
 
@@ -166,15 +222,16 @@ func TestNameThatIsDeletedTwiceIsRememberedFromTheSecondTime(t *testing.T) {
 		s.log(pushOf(set(topic, none, valueA)), Accepted)
 		s.log(pushOf(set(topic, valueA, none)), Accepted)
 	}
-	s.log(pushOf(set(main, none, valueA)), Accepted)
+	s.log(pushOf(set(main, none, valueA), set("refs/heads/other", none, valueA)), Accepted)
 	createAndDelete()
+	s.log(pushOf(set("refs/heads/other", valueA, none)), Accepted)
 	s.idleUntil(Window / 2)
 	late := s.prepared(pushOf(set(topic, none, valueB)))
 	createAndDelete()
 	s.idleUntil(Window + 10)
 	s.log(pushOf(set(main, valueA, valueB)), Accepted)
 	if s.ForgottenDeletion == 0 {
-		t.Fatal("the first deletion is still remembered")
+		t.Fatal("the first deletions are still remembered")
 	}
 	s.lands(late, Stale)
 }

@@ -22,30 +22,31 @@ type State struct {
 	// Refs is Tables, opened, with the changes since.
 	Refs   *refs.Map
 	Tables []bucket.Link
+	// DeletedRefs is in step with Recoverable.
+	DeletedRefs []DeletedRefs
 	// History and then [State.Events] have every change after Expired, oldest first.
 	History []Segment
 	events  queue[Event]
 
-	// receiptSegments hold the receipts up to Base.
-	receiptSegments []Segment
-
 	Recent   Recent
 	Timeline Timeline
 
-	verdicts *btree.BTreeG[remembered]
-	receipts receipts
-	// fingerprints has the fingerprints of the last Window positions, oldest first.
-	fingerprints queue[Fingerprint]
-	deletions    deletions
-	// origin is shared by the states that were cloned from one another.
-	origin Nonce
+	ancestry
+	answers
+	verdicts  verdicts
+	deletions deletions
+	// restoreTables is for the restores after Base.
+	restoreTables []restoreTables
 }
 
 // Facts is the part of a state that a manifest stores as it is. Its slices are
 // shared between states, so they are replaced or appended to, never edited.
 type Facts struct {
-	Generation Generation `cbor:"1,keyasint,omitempty"`
-	Life       Life       `cbor:"2,keyasint,omitempty"`
+	LogFacts
+	PackList
+	Webhooks
+
+	Life Life `cbor:"2,keyasint,omitempty"`
 	// Born is where the repository was last created. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
@@ -58,47 +59,54 @@ type Facts struct {
 	// DefaultBranch is the full name of the default branch, or empty before there is one.
 	DefaultBranch string   `cbor:"7,keyasint,omitempty"`
 	Settings      Settings `cbor:"8,keyasint,omitzero"`
-	// Packs holds every object. Each prefix of the list is closed: whatever its
-	// objects name, and their delta bases, is in that prefix.
-	Packs   []*Pack  `cbor:"9,keyasint,omitempty"`
-	Intents []Intent `cbor:"10,keyasint,omitempty"`
-	// Purged is the position of the last purge. No verdict from before it is
-	// remembered, so a tombstone needs nothing beside its index.
-	Purged Position `cbor:"11,keyasint,omitempty"`
 	// Expired is the position up to which events are no longer retained.
 	Expired Position `cbor:"12,keyasint,omitempty"`
-	// Closed is the position of the last accepted [Condemn].
-	Closed Position `cbor:"13,keyasint,omitempty"`
-	// Deleted is the position of the last accepted [Delete], even of an earlier repository.
-	Deleted Position `cbor:"40,keyasint,omitempty"`
 	// ForgottenDeletion is the position of the last deletion of a ref whose name is
 	// no longer remembered.
 	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`
 	// Inherited is the highest version that a ref from the parent of a fork can have.
 	Inherited uint64 `cbor:"42,keyasint,omitempty"`
-	// HooksChanged is the position at which a hook was last added or removed.
-	HooksChanged Position `cbor:"43,keyasint,omitempty"`
+	// Restored is the position of the last [Restore], accepted or not.
+	Restored Position `cbor:"44,keyasint,omitempty"`
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
-	// Forked is the position of the last accepted [Fork], even of an earlier repository.
-	Forked Position `cbor:"21,keyasint,omitempty"`
-	// Holds is what forks use of this log's files, even an earlier repository's.
-	Holds []Share `cbor:"22,keyasint,omitempty"`
-	Hooks []Hook  `cbor:"23,keyasint,omitempty"`
+	// Unfinished is the stamps of LFS uploads that are under way or have failed, oldest first.
+	Unfinished []Position `cbor:"26,keyasint,omitempty"`
 
 	// BranchesAndTags is how many of the refs are either.
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
+	// LostStack is the last that was refused for its old value.
+	LostStack LostStack `cbor:"70,keyasint,omitzero"`
+	// Lead is that of the last push.
+	Lead Position `cbor:"75,keyasint,omitempty"`
+}
+
+// LogFacts belong to the log, and so outlast each repository that has its name.
+type LogFacts struct {
+	Generation Generation `cbor:"1,keyasint,omitempty"`
+	// Deleted is the position of the last accepted [Delete], even of an earlier repository.
+	Deleted Position `cbor:"40,keyasint,omitempty"`
+	// Forked is the position of the last accepted [Fork], even of an earlier repository.
+	Forked Position `cbor:"21,keyasint,omitempty"`
+	// Purged is the position of the last purge. No verdict from before it is
+	// remembered, so a tombstone needs nothing beside its index.
+	Purged  Position `cbor:"11,keyasint,omitempty"`
+	Intents []Intent `cbor:"10,keyasint,omitempty"`
+	// Holds is what forks use of this log's files, even an earlier repository's.
+	Holds []Share `cbor:"22,keyasint,omitempty"`
+	// Recoverable is the deleted repositories of the name that can be undeleted, oldest first.
+	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
 }
 
 // NewState returns the state of an empty log.
 func NewState(repo Repo) *State {
 	return &State{
 		Repo:     repo,
-		origin:   NewNonce(),
+		ancestry: ancestry{origin: NewNonce()},
 		Refs:     refs.NewMap(),
 		Recent:   newRecent(),
-		verdicts: newTree(func(a, b remembered) bool { return a.ID.less(b.ID) }),
+		verdicts: verdicts{newTree(func(a, b remembered) bool { return a.ID.less(b.ID) })},
 	}
 }
 
@@ -115,9 +123,9 @@ func (s *State) Clone() *State {
 	next.Packs = slices.Clip(s.Packs)
 	next.Refs = s.Refs.Clone()
 	next.Recent = s.Recent.clone()
-	next.verdicts = s.verdicts.Copy()
+	next.verdicts = verdicts{s.verdicts.Copy()}
 	next.receipts = s.receipts.clone()
-	next.deletions = s.deletions.clone()
+	next.landings = s.landings.clone()
 	return &next
 }
 
@@ -142,8 +150,9 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	if e.closesGeneration() {
 		s.Generation++
 	}
-	s.forgetOldVerdicts()
-	s.forgetOldReceipts()
+	s.verdicts.forgetBefore(s.memoryFloor())
+	s.forgetOldReceipts(s.Timeline)
+	s.ForgottenDeletion = max(s.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
 	return verdict, nil
 }
 
@@ -157,6 +166,8 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 		s.Timeline.note(e.Seen)
 	}
 	switch {
+	case s.Deleted <= e.Since && s.Restored > e.Since && !e.outlastsDeletion():
+		return verdict(Stale)
 	case s.Deleted <= e.Since || e.outlastsDeletion():
 		return e.operations()[0].apply(s, e)
 	case e.Push != nil:

@@ -45,6 +45,11 @@ func (t Timeline) Reached(by time.Time) Position {
 	return t.Older[n-1].Position
 }
 
+// Ago returns a position that the log had reached that long before its latest time mark.
+func (t Timeline) Ago(age time.Duration) Position {
+	return t.Reached(time.Unix(t.Latest.Unix, 0).Add(-age))
+}
+
 func (t *Timeline) note(seen TimeMark) {
 	if seen.Position <= t.Latest.Position {
 		return

@@ -1,8 +1,27 @@
 package wal
 
+import (
+	"time"
+
+	"github.com/tidwall/btree"
+)
+
 // Window is how many positions past its stamp an entry may land. It bounds the
 // memory of ids, and is counted in positions so that no clock is involved.
 const Window Position = 8192
+
+// A busy log passes a window in a second or two. So a push is stamped ahead of the log, by up to maxLead,
+// and the state remembers that much more. Any lead is safe: it only decides how often a push is tried again.
+const maxLead Position = 16 * Window
+
+// LeadFor returns the lead that would let an entry land within d, at the log's recent pace.
+func (s *State) LeadFor(d time.Duration) Position {
+	recent := s.Position - s.Timeline.Ago(d)
+	return min(recent-min(recent, Window), maxLead)
+}
+
+// reach returns the earliest position from which an entry may still be landing.
+func (s *State) reach() Position { return s.Position - min(s.Position, Window+s.Lead) }
 
 // A Code says what became of an entry.
 type Code uint8
@@ -38,6 +57,14 @@ const (
 	Refused
 	// DeletesDefault: the push deletes the default branch, and is not an administrator's.
 	DeletesDefault
+	// ProtectedFromPush: the ref takes only landings.
+	ProtectedFromPush
+	// The rest are only found in the answer to a [Landing].
+	Conflict
+	// Unlandable: the landing cannot be made as it was asked for.
+	Unlandable
+	// Withdrawn: the landing was not tried, and its idempotency key has no answer.
+	Withdrawn
 )
 
 var codeText = map[Code]string{
@@ -58,6 +85,10 @@ var codeText = map[Code]string{
 	NotForward:          "the update is not a fast-forward, or moves a tag: it needs force",
 	NoRoomForKey:        "too many idempotency keys in the last hour; try again later",
 	Refused:             "refused",
+	ProtectedFromPush:   "protected ref: it takes landings only, so push to refs/for/BRANCH",
+	Conflict:            "the change conflicts with the branch",
+	Unlandable:          "the change cannot be landed",
+	Withdrawn:           "the server could not get to the change; try again shortly",
 }
 
 func (c Code) String() string { return codeText[c] }
@@ -105,6 +136,15 @@ func (s *State) Outcome(id EntryID) (Outcome, Verdict) {
 	return Pending, Verdict{}
 }
 
+// OutcomeSince is Outcome for the proposer, who sent the entry when the log had reached a position. A purge
+// forgets even the verdicts whose stamps lie ahead of it. Such an entry is stale if it lands again, but that is not its answer.
+func (s *State) OutcomeSince(id EntryID, sent Position) (Outcome, Verdict) {
+	if s.Purged > sent {
+		return Forgotten, Verdict{}
+	}
+	return s.Outcome(id)
+}
+
 // memoryFloor is the least stamp of which every verdict is remembered. Ids are
 // kept for a second window after they turn void, so that a proposer who is slow
 // to look can still tell "void" from "applied long ago".
@@ -112,12 +152,11 @@ func (s *State) memoryFloor() Position {
 	return max(s.Purged, s.Position-min(s.Position, 2*Window))
 }
 
-func (s *State) forgetOldVerdicts() {
-	for {
-		oldest, ok := s.verdicts.Min()
-		if !ok || oldest.ID.Stamp >= s.memoryFloor() {
-			return
-		}
-		s.verdicts.PopMin()
+// verdicts is the first verdicts, in the order of their ids.
+type verdicts struct{ *btree.BTreeG[remembered] }
+
+func (v verdicts) forgetBefore(stamp Position) {
+	for oldest, ok := v.Min(); ok && oldest.ID.Stamp < stamp; oldest, ok = v.Min() {
+		v.PopMin()
 	}
 }

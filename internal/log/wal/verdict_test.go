@@ -2,6 +2,7 @@ package wal
 
 import (
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -52,6 +53,41 @@ func TestEdgesOfTheWindow(t *testing.T) {
 	s.wantRefs(nil)
 	if n := s.verdicts.Len(); n > int(2*Window) {
 		t.Fatalf("%d verdicts are remembered", n)
+	}
+}
+
+func TestWindowGrowsWithThePaceOfTheLog(t *testing.T) {
+	const patience, perSecond = 4 * time.Second, Window / 2
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	leading := func(updates ...Update) *Entry {
+		e := s.prepared(pushOf(updates...))
+		e.Push.Lead = s.LeadFor(patience)
+		e.ID.Stamp += e.Push.Lead
+		return e
+	}
+	pass := func(d time.Duration, pace Position) {
+		for range d / time.Second {
+			s.lands(leading(set("refs/heads/other", none, valueA)), Accepted)
+			s.lands(leading(set("refs/heads/other", valueA, none)), Accepted)
+			s.idleUntil(s.Position + pace - 4)
+			s.wait(time.Second)
+			s.EndRecord(RecordRef{Nonce: NewNonce(), Entries: uint32(s.Position - s.Fingerprint().Position)})
+		}
+	}
+	pass(patience+time.Second, perSecond)
+	slow := leading(set(topic, none, valueA))
+	pass(patience, perSecond)
+	first := s.lands(slow, Accepted)
+	s.log(pushOf(set(topic, valueA, none)), Accepted)
+	if again := s.lands(slow, Accepted); again != first {
+		t.Fatalf("the verdict was %+v, and is now %+v", first, again)
+	}
+	s.wantRefs(map[string]git.ID{main: valueA})
+
+	pass(2*patience, 10)
+	if lead := s.LeadFor(patience); lead != 0 {
+		t.Fatalf("a quiet log still has a lead of %d", lead)
 	}
 }
 

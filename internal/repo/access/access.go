@@ -2,6 +2,11 @@
 // route that clients can reach asks it, and none of its answers to someone
 // without access depends on whether the repository exists. Start at [Gate.Authorize],
 // which returns the [Caller] that handlers work with.
+//
+// A request can wait for minutes: for its own body, for its turn, or for storage. Meanwhile
+// its token may be revoked, and its repository made private, or deleted and made again. So
+// Authorize only lets a request begin. The checks that count are in door.go, through which
+// every snapshot and every entry passes.
 package access
 
 import (
@@ -11,21 +16,27 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/limit"
 )
 
 // A Denial is a refusal of access, with its HTTP status.
 type Denial struct {
 	Status int
 	Reason string
+	// Limit is nil unless one of the operator's limits is the reason.
+	Limit *limit.Exceeded
 }
 
 func (d *Denial) Error() string { return d.Reason }
 
 // ErrNotFound is for a caller who may know that the repository does not exist.
-var ErrNotFound = &Denial{http.StatusNotFound, "repository not found"}
+var ErrNotFound = &Denial{Status: http.StatusNotFound, Reason: "repository not found"}
+
+// ErrDeleted is for a request whose repository has been deleted since it arrived.
+var ErrDeleted = &Denial{Status: http.StatusNotFound, Reason: "the repository was deleted during the request"}
 
 // A Gate admits callers.
 type Gate struct {
@@ -33,58 +44,97 @@ type Gate struct {
 	Replicas *replica.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
-	// Disk bounds the temporary files of all callers. It may be nil.
-	Disk *scratch.Budget
+	// Limits may be nil.
+	Limits *limit.Keeper
+	Lander *land.Lander
 }
 
 // Identify returns the grant of the request's token.
 func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 	grant, err := g.Keys.Verify(auth.FromRequest(r))
 	if errors.Is(err, auth.ErrNoToken) {
-		return nil, &Denial{http.StatusUnauthorized, "a token is needed: give it as the password, or as a bearer token"}
+		return nil, &Denial{Status: http.StatusUnauthorized, Reason: "a token is needed: give it as the password, or as a bearer token"}
 	} else if err != nil {
-		return nil, &Denial{http.StatusUnauthorized, err.Error()}
+		return nil, &Denial{Status: http.StatusUnauthorized, Reason: err.Error()}
 	}
-	if g.Revoked != nil {
-		if err := g.Revoked(r.Context(), grant); err != nil {
-			return nil, err
-		}
+	if err := g.checkRevoked(r.Context(), grant); err != nil {
+		return nil, err
 	}
 	return grant, nil
 }
 
-// Authorize returns the caller of a request, who must be closed, or a [*Denial].
-func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
-	if repo.Reserved() {
-		return nil, &Denial{http.StatusForbidden, "the owner " + wal.ReservedOwner + " is reserved"}
+// Recheck fails if a token that was identified has since expired or been revoked. It is
+// for requests that concern no repository. A [Caller] does it by itself.
+func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
+	if grant != nil && !g.Keys.Now().Before(grant.Expires) {
+		return &Denial{Status: http.StatusUnauthorized, Reason: auth.ErrExpired.Error()}
 	}
-	grant, denial := g.Identify(r)
-	if denial == nil {
-		if grant.Allows(string(repo), need) {
-			return &Caller{replica: g.Replicas.Open(repo), disk: g.Disk, Grant: grant}, nil
-		}
-		denial = &Denial{http.StatusForbidden, fmt.Sprintf("the token does not give %s access to %s", need, repo)}
-	}
-	badToken := grant == nil && auth.FromRequest(r) != ""
-	if need != auth.Read || badToken {
-		return nil, denial
-	}
-	caller := &Caller{replica: g.Replicas.Open(repo), disk: g.Disk, denial: denial}
-	if err := caller.checkPublic(r.Context()); err != nil {
-		caller.Close()
-		return nil, err
-	}
-	return caller, nil
+	return g.checkRevoked(ctx, grant)
 }
 
-// Reauthorize fails if a request that is still being answered could no longer read the
-// repository, as when its token has expired or been revoked.
-func (g *Gate) Reauthorize(r *http.Request, repo wal.Repo) error {
-	caller, err := g.Authorize(r, repo, auth.Read)
-	if err == nil {
-		caller.Close()
+func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {
+	if grant == nil || g.Revoked == nil {
+		return nil
 	}
-	return err
+	return g.Revoked(ctx, grant)
+}
+
+// Authorize returns the caller of a request, who must be closed, or a [*Denial].
+//
+// A request that may have a body, or change something, is bound to the repository that has
+// the name now, by a read of the index that runs beside it. A GET is bound by its first snapshot.
+func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+	if repo.Reserved() {
+		return nil, &Denial{Status: http.StatusForbidden, Reason: "the owner " + wal.ReservedOwner + " is reserved"}
+	}
+	grant, denial := g.Identify(r)
+	if denial == nil && !grant.Allows(string(repo), need) {
+		denial = lacks(need, repo)
+	}
+	badToken := grant == nil && auth.FromRequest(r) != ""
+	if denial != nil && (need != auth.Read || badToken) {
+		return nil, denial
+	}
+	c := &Caller{door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial}}
+	if denial == nil {
+		c.Grant = grant
+	} else if err := c.checkPublic(r.Context()); err != nil {
+		c.Close()
+		return nil, err
+	}
+	if err := c.countRequest(r); err != nil {
+		c.Close()
+		return nil, err
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		c.door.arrive()
+	}
+	return c, nil
+}
+
+// AlsoRead returns the same request's caller of a second repository, who must be closed.
+// One of the two snapshots must wait for the other, so both callers are bound now.
+func (c *Caller) AlsoRead(r *http.Request, name string) (*Caller, error) {
+	repo, err := wal.ParseRepo(name)
+	if err != nil {
+		return nil, &Denial{Status: http.StatusBadRequest, Reason: err.Error()}
+	}
+	c.door.arrive()
+	other, err := c.door.gate.Authorize(r, repo, auth.Read)
+	if err == nil {
+		other.door.arrive()
+	}
+	return other, err
+}
+
+func lacks(need auth.Access, repo wal.Repo) error {
+	return &Denial{Status: http.StatusForbidden, Reason: fmt.Sprintf("the token does not give %s access to %s", need, repo)}
+}
+
+// Own returns the server's own caller of a repository, which may do everything.
+func Own(replicas *replica.Set, repo wal.Repo, actor string) *Caller {
+	grant := &auth.Grant{Subject: actor, Repos: []string{"*"}, Access: auth.Admin}
+	return &Caller{Grant: grant, door: door{gate: new(Gate), replica: replicas.Open(repo)}}
 }
 
 // checkPublic may still deny for [replica.RecentAge] after a repository is made public.
@@ -96,17 +146,17 @@ func (g *Gate) Reauthorize(r *http.Request, repo wal.Repo) error {
 // as long again. Any other failure becomes a denial, since it would show that the
 // repository exists.
 func (c *Caller) checkPublic(ctx context.Context) error {
-	head, err := c.replica.RecentHead(ctx)
+	head, err := c.door.replica.RecentHead(ctx)
 	if errors.Is(err, replica.ErrUnconfirmed) {
 		return err
 	}
 	if err != nil || !head.Index.MaybePublic {
-		return c.denial
+		return c.door.unlessPublic
 	}
-	snapshot, err := c.replica.Recent(ctx)
+	snapshot, err := c.door.replica.Recent(ctx)
 	if err != nil {
-		return c.denial
+		return c.door.unlessPublic
 	}
 	defer snapshot.Release()
-	return c.check(snapshot)
+	return c.door.checkPublic(snapshot)
 }

@@ -1,119 +1,138 @@
 package access
 
 import (
+	"cmp"
 	"context"
-	"net/http"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-var errReadOnly = &Denial{http.StatusForbidden, "the token does not give write access"}
-
-// A Caller has been admitted to one repository. It is all that a handler has of that
-// repository, so every snapshot is checked against the caller's access, and every
-// entry bears the caller's name.
+// A Caller is one request's use of one repository, and all that a handler has of it. Every
+// snapshot is checked against the caller's access at that moment, and every entry bears
+// the caller's name. It is not for concurrent use.
 type Caller struct {
 	// Grant is nil for someone who is there only because the repository is public.
 	Grant *auth.Grant
-
-	replica *replica.Replica
-	disk    *scratch.Budget
-	// denial is what a caller without a grant is told if the repository is not public.
-	denial error
+	door  door
+	// overRate is the refusal that is due unless the request only deletes.
+	overRate error
 }
 
 // Repo returns the name of the repository.
-func (c *Caller) Repo() wal.Repo { return c.replica.Repo() }
+func (c *Caller) Repo() wal.Repo { return c.door.Repo() }
 
 // Close ends the request's use of the replica.
-func (c *Caller) Close() { c.replica.Close() }
+func (c *Caller) Close() { c.door.replica.Close() }
 
 // TempDir returns a folder for scratch files.
-func (c *Caller) TempDir() string { return c.replica.TempDir() }
+func (c *Caller) TempDir() string { return c.door.TempDir() }
 
-// Disk returns the account for the caller's scratch files.
-func (c *Caller) Disk() scratch.Account { return scratch.Account{Budget: c.disk, Name: c.Account()} }
-
-// Warmup is how a Git request makes the replica ready, or finds a peer whose replica
-// is. It gives no access to refs or objects.
+// Warmup is how a Git request makes the replica ready. It gives no access to refs or objects.
 type Warmup interface {
 	Preload() bool
 	Prefetch(prefixes []string)
-	Relay(tried ...cluster.Member) (cluster.Member, bool)
-	Watch(peer cluster.Member, silent func()) (stop func())
 }
 
 // Warmup returns that side of the replica.
-func (c *Caller) Warmup() Warmup { return c.replica }
+func (c *Caller) Warmup() Warmup { return c.door.replica }
+
+// Require fails unless the caller's token gives some access.
+func (c *Caller) Require(need auth.Access) error {
+	switch {
+	case c.Grant == nil:
+		return c.door.unlessPublic
+	case !c.Grant.Allows(string(c.Repo()), need):
+		return lacks(need, c.Repo())
+	}
+	return nil
+}
+
+// BeginUpload is for a request that has said what it wants, and has only bytes left to send.
+// It judges the token's expiry for the last time, so that a slow upload still lands.
+// Revocation is judged to the end.
+func (c *Caller) BeginUpload(ctx context.Context) error {
+	err := c.door.checkToken(ctx)
+	c.door.uploading = c.door.uploading || err == nil
+	return err
+}
+
+// Bind says that the request is for the repository that had the name at an earlier position.
+// A false position can only get the request refused.
+func (c *Caller) Bind(since wal.Position) { c.door.bind(since) }
 
 // Read returns a fresh snapshot of a repository that exists, and that the caller
 // may read at that position. The caller must release it.
 func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
-	return c.checked(c.replica.Confirm(ctx))
+	return ifAlive(c.door.Confirm(ctx))
 }
 
 // ReadRecent is Read for a snapshot that was fresh a moment ago.
 func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
-	return c.checked(c.replica.Recent(ctx))
+	return ifAlive(c.door.Recent(ctx))
+}
+
+func ifAlive(s *replica.Snapshot, err error) (*replica.Snapshot, error) {
+	if err == nil && s.Life != wal.Alive {
+		s.Release()
+		return nil, ErrNotFound
+	}
+	return s, err
 }
 
 // ReadEvenDeleted is Read, but lets an administrator see a deleted repository, and
 // so export it, until it is purged.
 func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error) {
-	if !c.has(auth.Admin) {
-		return c.Read(ctx)
+	s, err := c.door.Confirm(ctx)
+	if err == nil && s.Life == wal.Deleted && c.Require(auth.Admin) == nil {
+		return s, nil
 	}
-	snapshot, err := c.replica.Confirm(ctx)
-	if err == nil && snapshot.Life == wal.Unborn {
-		snapshot.Release()
-		return nil, ErrNotFound
-	}
-	return snapshot, err
+	return ifAlive(s, err)
 }
 
 // ReadToWrite is Read for a caller who may write, and so may create the repository:
 // the snapshot need not have one.
 func (c *Caller) ReadToWrite(ctx context.Context) (*replica.Snapshot, error) {
-	if !c.has(auth.Write) {
-		return nil, errReadOnly
+	if err := c.Require(auth.Write); err != nil {
+		return nil, err
 	}
-	return c.replica.Confirm(ctx)
+	return c.door.Confirm(ctx)
 }
 
 // ReadRecentToWrite is ReadToWrite for a snapshot that was fresh a moment ago.
 func (c *Caller) ReadRecentToWrite(ctx context.Context) (*replica.Snapshot, error) {
-	if !c.has(auth.Write) {
-		return nil, errReadOnly
+	if err := c.Require(auth.Write); err != nil {
+		return nil, err
 	}
-	return c.replica.Recent(ctx)
+	return c.door.Recent(ctx)
 }
 
 // WithSnapshot is [replica.Replica.WithSnapshot]. Take is one of the Read methods.
 func (c *Caller) WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error {
-	return c.replica.WithSnapshot(ctx, take, answering, use)
+	return c.door.WithSnapshot(ctx, take, answering, use)
 }
 
 // Position returns the present end of the log, without building the replica. It is
 // zero if nothing was ever logged under the name.
 func (c *Caller) Position(ctx context.Context) (wal.Position, error) {
-	head, err := c.replica.ConfirmHead(ctx)
+	head, err := c.door.confirmHead(ctx)
 	if err != nil {
 		return 0, err
 	}
 	return head.Index.Position, nil
 }
 
-// Push applies a push in the caller's name, with the caller's rights. Its errors are
-// those of [push.Do]. MayWaiveChecks is honoured only for an administrator of all refs.
+// Push applies a push in the caller's name, with the caller's rights. Its errors are those of
+// [push.Do], or a [*Denial]. MayWaiveChecks is honoured only for an administrator of all refs.
 func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error) {
-	if !c.has(auth.Write) {
-		return 0, errReadOnly
+	if err := cmp.Or(c.Require(auth.Write), c.BeginUpload(ctx)); err != nil {
+		return 0, err
+	}
+	if c.overRate != nil && !onlyDeletes(r.Updates) {
+		return 0, c.overRate
 	}
 	for i, u := range r.Updates {
 		if !c.Grant.MayWrite(u.Name) {
@@ -122,50 +141,71 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 		}
 	}
 	allRefs := len(c.Grant.RefPrefixes) == 0
-	administers := allRefs && c.has(auth.Admin) && c.Grant.View == ""
-	r.Actor, r.Rights, r.Disk = c.Actor(), 0, c.Disk()
+	administers := c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil
+	r.Actor = c.Actor()
 	switch {
 	case administers:
 		r.Rights = wal.MayChangeDefault
 	case allRefs:
 		r.Rights = wal.MayChooseDefault
+	default:
+		r.Rights = 0
 	}
 	r.MayWaiveChecks = r.MayWaiveChecks && administers
-	return push.Do(ctx, c.replica, r)
+	return push.Do(ctx, &c.door, r)
 }
 
-// Propose logs any other entry in the caller's name, as [replica.Replica.Propose] does.
+// Propose logs any other entry in the caller's name, once, as [replica.Replica.Propose] does.
+// Base must have come from this caller.
 func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
-	if !c.has(auth.Write) {
-		return wal.Verdict{}, errReadOnly
+	if err := c.Require(auth.Write); err != nil {
+		return wal.Verdict{}, err
 	}
 	e.Actor = c.Actor()
-	return c.replica.Propose(ctx, base, e)
+	e.Since = base.Position
+	return c.door.ProposeAfter(ctx, base, e, nil)
 }
 
-func (c *Caller) has(need auth.Access) bool {
-	return c.Grant != nil && c.Grant.Allows(string(c.Repo()), need)
+// Change logs the entry that draft makes from a fresh snapshot, which need not have a
+// repository. If the entry loses a race with another, it is drafted again.
+func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (verdict wal.Verdict, err error) {
+	err = c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
+		e, err := draft(s)
+		if err == nil {
+			verdict, err = c.Propose(ctx, s.State, e)
+		}
+		if err == nil && (verdict.Code == wal.Stale || verdict.Code == wal.Outdated) {
+			return replica.ErrOvertaken
+		}
+		return err
+	})
+	return verdict, err
 }
 
-func (c *Caller) checked(snapshot *replica.Snapshot, err error) (*replica.Snapshot, error) {
-	if err != nil {
-		return nil, err
-	}
-	if err := c.check(snapshot); err != nil {
-		snapshot.Release()
-		return nil, err
-	}
-	return snapshot, nil
-}
-
-func (c *Caller) check(s *replica.Snapshot) error {
-	switch {
-	case c.Grant == nil && (s.Life != wal.Alive || !s.Settings.PublicRead):
-		return c.denial
-	case s.Life != wal.Alive:
-		return ErrNotFound
-	}
-	return nil
+// Refuse makes a refusal the answer to an idempotency key, unless the key has one, and returns
+// the key's answer. Own is the position of the entry that it logged for that, if any. Keys belong
+// to the name and outlast a deletion, so this alone is not bound to one repository.
+func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Receipt, own wal.Position, err error) {
+	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
+		if receipt, ok := s.Receipt(refuse.Once.Key); ok {
+			answer = receipt
+			return c.door.checkToken(ctx)
+		}
+		verdict, err := wal.Verdict{Code: wal.NoRoomForKey}, error(nil)
+		if s.HasRoomForKey() {
+			verdict, err = c.Propose(ctx, s.State, wal.Entry{Refuse: refuse})
+		}
+		own = verdict.Position
+		switch {
+		case err != nil:
+			return err
+		case verdict.Code == wal.NoRoomForKey:
+			answer = &wal.Receipt{Request: refuse.Once.Request, Verdict: verdict}
+			return nil
+		}
+		return replica.ErrOvertaken // The next snapshot has the key's answer, whoever gave it.
+	})
+	return answer, own, err
 }
 
 // Actor names the caller in the log.
@@ -174,17 +214,4 @@ func (c *Caller) Actor() string {
 		return ""
 	}
 	return c.Grant.Subject
-}
-
-// Account is [AccountOf] the caller's grant.
-func (c *Caller) Account() string { return AccountOf(c.Grant) }
-
-// AccountOf returns the key by which a busy server shares its capacity. A token and
-// those narrowed from it have the same key, so that minting tokens gains no extra
-// share. Anonymous callers, whose grant is nil, all have one key too.
-func AccountOf(grant *auth.Grant) string {
-	if grant == nil {
-		return ""
-	}
-	return grant.Subject
 }

@@ -28,14 +28,14 @@ func (c *Caller) AwaitChange(ctx context.Context, after wal.Position) error {
 
 // poll waits briefly for the repository to change after a position.
 func (c *Caller) poll(ctx context.Context, after wal.Position) (changed bool, err error) {
-	snapshot, err := c.replica.Recent(ctx)
+	snapshot, err := c.door.replica.Recent(ctx)
 	if err != nil {
 		return false, err
 	}
 	snapshot.Release()
 	brief, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	snapshot, err = c.replica.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
+	snapshot, err = c.door.replica.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
 	if err == nil {
 		snapshot.Release()
 	} else if errors.Is(err, brief.Err()) {

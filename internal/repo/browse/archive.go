@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zip"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -38,8 +39,7 @@ const (
 
 // Archive writes a commit's files, under a folder of the given name. Attributes
 // such as export-ignore have no effect. The bounds are checked before any output.
-// Then charge is told roughly how much memory the writing will use.
-func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format, charge func(bytes int64)) error {
+func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
 	root := Entry{Mode: git.ModeTree, ID: c.Tree}
 	var entries, pathBytes, bytes, largest int64
 	err := r.walk(folder, root, func(path string, e Entry) error {
@@ -61,7 +61,9 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 	if format == Zip {
 		write, memoryBytes = r.writeZip, memoryBytes+pathBytes+entries*zipEntryBytes
 	}
-	charge(memoryBytes)
+	if err := cost.Of(r.ctx).Reserve("archive", memoryBytes); err != nil {
+		return err
+	}
 	if err := write(out, folder, root, c.Committer.Time); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (r *Repository) walk(path string, e Entry, visit func(string, Entry) error)
 	if e.Mode.Type() != git.TypeBlob {
 		path += "/"
 	}
-	if err := cmp.Or(r.ctx.Err(), visit(path, e)); err != nil || e.Mode.Type() != git.TypeTree {
+	if err := cmp.Or(cost.Check(r.ctx), visit(path, e)); err != nil || e.Mode.Type() != git.TypeTree {
 		return err
 	}
 	it, err := r.iterate(e.ID)
@@ -121,7 +123,7 @@ func (r *Repository) copyBlob(w io.Writer, e Entry) error {
 	if err != nil {
 		return err
 	}
-	return r.Objects().Stream(w, o)
+	return r.Objects().Stream(cost.Writer(r.ctx, w), o)
 }
 
 func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified time.Time) error {

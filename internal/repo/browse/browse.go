@@ -1,5 +1,5 @@
 // Package browse reads a repository for people: refs, commits, trees, files,
-// differences and archives, at the latest position or any retained one. Start at [Read].
+// differences, searches and archives, at the latest position or any retained one. Start at [Read].
 //
 // Content is hostile. A few kilobytes of trees can name billions of paths, so
 // every walk has a bound, and says so when it is reached. Names, messages and
@@ -7,11 +7,12 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
-	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
@@ -24,6 +25,13 @@ const (
 	// maxParsedBytes bounds the commits and trees that one read goes through, and
 	// so its time and memory. Each may be tens of megabytes.
 	maxParsedBytes = 256 << 20
+	// A page of a listing ends once it has maxPageBytes of names and text, however few its items.
+	maxPageBytes = 1 << 20
+	// pagePurpose reserves what has been read for an answer, in steps of pageStepBytes.
+	pagePurpose   = "page"
+	pageStepBytes = 32 << 10
+	// itemBytes is the memory of an item of a page, without its names and text.
+	itemBytes = 96
 )
 
 // Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
@@ -46,6 +54,8 @@ type Repository struct {
 	view        string
 	objects     *pack.Set
 	parsedBytes int
+	// keptBytes is the memory of the items that have been returned.
+	keptBytes int
 	// streaming says that output has left, so the read cannot start again.
 	streaming bool
 }
@@ -76,11 +86,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 
 // open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile}
-	if caller.Grant != nil && caller.Grant.View != "" {
-		r.view = auth.ViewPrefix(caller.Grant.View)
-	}
-	return r
+	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.ShownPrefix()}
 }
 
 func (r *Repository) rewind(at wal.Position) error {
@@ -89,7 +95,7 @@ func (r *Repository) rewind(at wal.Position) error {
 	case at > r.Now.Position:
 		return fmt.Errorf("position %d %w: the log ends at %d", at, ErrNotFound, r.Now.Position)
 	case at < oldest:
-		return fmt.Errorf("%w: the oldest is %d, not %d", history.ErrExpired, oldest, at)
+		return history.Expired(r.Now.State, oldest, at)
 	default:
 		r.Position = at
 	}
@@ -106,6 +112,24 @@ func (r *Repository) Objects() *pack.Set {
 	}
 	return r.objects
 }
+
+// keep is called for an item of a page, with the length of its names and text.
+func (r *Repository) keep(textBytes int) error {
+	before := r.keptBytes
+	r.keptBytes += itemBytes + textBytes
+	if r.keptBytes/pageStepBytes == before/pageStepBytes {
+		return nil
+	}
+	return cmp.Or(cost.Of(r.ctx).Reserve(pagePurpose, int64(r.keptBytes)), cost.Check(r.ctx))
+}
+
+// pageIsFull reports whether a page that has some items, of at most limit, should take no more.
+func (r *Repository) pageIsFull(items, limit int) bool {
+	return items >= limit || (items > 0 && r.keptBytes >= maxPageBytes)
+}
+
+// ReleasePage is for a stream, once it has sent all that it has read so far.
+func ReleasePage(ctx context.Context) { cost.Of(ctx).Release(pagePurpose) }
 
 // metadata returns the body of a commit or a tree.
 func (r *Repository) metadata(id git.ID) ([]byte, error) {

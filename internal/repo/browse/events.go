@@ -2,12 +2,16 @@ package browse
 
 import (
 	"cmp"
+	"context"
+	"iter"
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
@@ -25,7 +29,20 @@ type Event struct {
 	Time     time.Time    `json:"time"`
 	Actor    string       `json:"actor"`
 	Updates  []Update     `json:"updates,omitempty"`
-	Options  []string     `json:"options,omitempty"`
+	// Omitted counts the wanted updates of a restore that are beyond the size of any push.
+	Omitted int      `json:"omitted_updates,omitempty"`
+	Options []string `json:"options,omitempty"`
+	// Landings is what a push that the server made is of, in order. Its actor is empty if theirs differ.
+	Landings []Landing `json:"landings,omitempty"`
+}
+
+// A Landing is one change that was landed on a branch.
+type Landing struct {
+	Actor string `json:"actor"`
+	// Source is absent for a commit that was made through the API.
+	Source  git.ID   `json:"source,omitzero"`
+	New     git.ID   `json:"new"`
+	Options []string `json:"options,omitempty"`
 }
 
 // An Update is the change of one ref. The zero ID means that it is absent.
@@ -38,7 +55,7 @@ type Update struct {
 
 var eventKinds = map[wal.EventKind]string{
 	wal.EventPush: "push", wal.EventCreate: "create", wal.EventConfigure: "configure", wal.EventDelete: "delete",
-	wal.EventFork: "fork",
+	wal.EventFork: "fork", wal.EventUndelete: "undelete", wal.EventRestore: "restore",
 }
 
 // An EventPage collects the events that concern some refs. Those that are not
@@ -46,6 +63,8 @@ var eventKinds = map[wal.EventKind]string{
 type EventPage struct {
 	Limit int
 	Wants func(ref string) bool
+	// Shown, unless zero, is how many updates of an event are kept. The rest are counted.
+	Shown int
 
 	Events []Event
 	// Through is the position of the last event that was offered.
@@ -59,26 +78,64 @@ func (p *EventPage) Full() bool {
 		p.scanned >= maxScannedEvents
 }
 
-// Offer adds what is wanted of an event.
-func (p *EventPage) Offer(e wal.Event) {
+// Offer adds what is wanted of an event, once ctx's request has the memory for it.
+func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.Through = e.Position
 	p.scanned++
 	event := Event{
 		Position: e.Position, Kind: eventKinds[e.Kind], Time: time.UnixMilli(e.UnixMillis).UTC(),
 		Actor: e.Actor, Options: slices.Clone(e.Options),
 	}
-	for _, u := range e.Updates {
-		if p.Wants(u.Name) {
-			event.Updates = append(event.Updates, Update{Ref: u.Name, Old: u.Old, New: u.New, Forced: u.Forced})
+	kept := 0
+	for u, err := range p.wanted(ctx, e) {
+		switch {
+		case err != nil:
+			return err
+		case kept == cmp.Or(p.Shown, push.MaxUpdates):
+			event.Omitted++
+		default:
+			kept++
 			p.textBytes += len(u.Name)
 		}
 	}
-	if e.Kind != wal.EventPush || len(event.Updates) > 0 {
-		p.Events, p.updates = append(p.Events, event), p.updates+len(event.Updates)
-		for _, option := range e.Options {
-			p.textBytes += len(option)
-		}
+	if e.Kind == wal.EventPush && kept == 0 {
+		return nil
 	}
+	p.updates += kept
+	options := slices.Clone(e.Options)
+	for _, l := range e.Landed {
+		event.Landings = append(event.Landings, Landing(l))
+		options = append(options, l.Options...)
+		p.updates++
+	}
+	for _, option := range options {
+		p.textBytes += len(option)
+	}
+	if err := cost.Of(ctx).Reserve(pagePurpose, int64((p.updates+len(p.Events))*itemBytes+p.textBytes)); err != nil {
+		return err
+	}
+	event.Updates = slices.Grow(event.Updates, kept)
+	for u, err := range p.wanted(ctx, e) {
+		if err != nil {
+			return err
+		}
+		if len(event.Updates) == kept {
+			break
+		}
+		event.Updates = append(event.Updates, Update{Ref: u.Name, Old: u.Old, New: u.New, Forced: u.Forced})
+	}
+	p.Events = append(p.Events, event)
+	return nil
+}
+
+func (p *EventPage) wanted(ctx context.Context, e wal.Event) iter.Seq2[*wal.Update, error] {
+	return cost.Each(ctx, func(yield func(*wal.Update, error) bool) {
+		for i := range e.Updates {
+			if p.Wants(e.Updates[i].Name) && !yield(&e.Updates[i], nil) {
+				return
+			}
+		}
+	})
 }
 
 // An EventQuery selects a page of events.
@@ -96,12 +153,14 @@ type EventQuery struct {
 	// Ref, unless empty, is a full ref name, or a prefix followed by "*".
 	Ref   string
 	Limit int
+	// Shown is as for an [EventPage].
+	Shown int
 }
 
 // Events returns a page of events. If it is full there may be more, beyond the
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
-	page := &EventPage{Limit: q.Limit, Wants: func(ref string) bool {
+	page := &EventPage{Limit: q.Limit, Shown: q.Shown, Wants: func(ref string) bool {
 		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
@@ -118,7 +177,9 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 		if e.Position <= q.After || e.Position > r.Position {
 			break
 		}
-		page.Offer(e)
+		if err := page.Offer(r.ctx, e); err != nil {
+			return nil, err
+		}
 		if page.Full() {
 			break
 		}

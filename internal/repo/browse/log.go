@@ -2,19 +2,23 @@ package browse
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/paths"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
-	// A page of a log ends once it has gone through maxLogBytes of commits and trees.
-	maxLogBytes = maxParsedBytes / 4
+	// A page of a log ends once it has gone through maxLogBytes of commits and trees. Even
+	// with no filters, that is enough for 50,000 commits of a large project.
+	maxLogBytes = 8 * maxParsedBytes
 	// maxLogTips bounds the lines of history that a log follows at once.
 	maxLogTips = 512
 	// A commit is returned with no more than this of its message, of each name
@@ -45,6 +49,11 @@ type Person struct {
 func (c Commit) Subject() string {
 	line, _, _ := strings.Cut(c.Message, "\n")
 	return line
+}
+
+func (c Commit) textBytes() int {
+	people := len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
+	return len(c.Message) + people + len(c.Parents)*git.IDBytes
 }
 
 func (r *Repository) commit(id git.ID) (Commit, error) {
@@ -109,29 +118,55 @@ func ParseLogCursor(text string) (c LogCursor, ok bool) {
 
 // Log returns up to limit commits from the history of the given ones, each before
 // its parents, and the commits from which the next page starts. With a path, it
-// returns those that differ there from all their parents, and a page may be short.
+// returns those that differ there from all their parents.
 func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit, next LogCursor, err error) {
+	names, filters := splitPath(path), paths.Filters(nil)
+	var used func()
+	if len(names) > 0 {
+		filters, used = r.pathFilters()
+	}
+	hash, before := paths.HashOf(names), r.parsedBytes
 	tips, err := r.addTips(nil, from)
-	for end := r.parsedBytes + maxLogBytes; err == nil && len(tips) > 0 && len(page) < limit && r.parsedBytes < end; {
-		c, err := r.commit(tips[len(tips)-1].id)
-		if err != nil {
-			return nil, nil, err
+	for parsed := 0; err == nil && len(tips) > 0 && parsed < maxLogBytes; {
+		last := len(tips) - 1
+		var c Commit
+		var follow []git.ID
+		changed := false
+		var verdict paths.Verdict
+		if c.ID, verdict, err = filters.Skip(r.ctx, tips[last].id, hash); c.ID != tips[last].id {
+			follow = []git.ID{c.ID}
+			used()
+		} else if err == nil {
+			c, follow, changed, err = r.simplify(c.ID, names, verdict)
 		}
-		follow, changed, err := r.simplify(c, path)
-		if err == nil {
-			tips, err = r.addTips(tips[:len(tips)-1], follow)
-		}
-		if err := cmp.Or(err, r.ctx.Err()); err != nil {
-			return nil, nil, err
+		// The page ends before a commit that it has no room for, so the next is not empty.
+		if changed && r.pageIsFull(len(page), limit) {
+			break
 		}
 		if changed {
-			page = append(page, c)
+			page, err = append(page, c), r.keep(c.textBytes())
 		}
+		if err = cmp.Or(err, cost.Check(r.ctx)); err == nil {
+			tips, err = r.addTips(tips[:last], follow)
+		}
+		parsed += r.parsedBytes - before
+		r.parsedBytes = before // No tree is kept.
 	}
 	for _, t := range tips {
 		next = append(next, t.id)
 	}
 	return page, next, err
+}
+
+// pathFilters returns those of the changed-path filters that can be read, and a function that counts their use.
+func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
+	for _, d := range r.Now.DerivedOf(wal.KindPaths) {
+		if file, err := r.Now.ReadDerived(r.ctx, d); err == nil {
+			filters = append(filters, paths.Open(file.Bytes, file.Repair))
+			used = sync.OnceFunc(file.Used)
+		}
+	}
+	return filters, used
 }
 
 // addTips keeps tips sorted by level. Since the highest is always taken first, a
@@ -158,26 +193,41 @@ func (r *Repository) addTips(tips []tip, ids []git.ID) ([]tip, error) {
 
 // simplify says whether a commit changed a path and, as Git does, follows only
 // the first parent that has the same there, if one has.
-func (r *Repository) simplify(c Commit, path string) (follow []git.ID, changed bool, err error) {
-	if path == "" {
-		return c.Parents, true, nil
+func (r *Repository) simplify(id git.ID, path []string, known paths.Verdict) (c Commit, follow []git.ID, changed bool, err error) {
+	if c, err = r.commit(id); err != nil || len(path) == 0 {
+		return c, c.Parents, err == nil, err
 	}
-	own, err := r.Entry(c.Tree, path)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		return nil, false, err
+	switch {
+	case known == paths.Differs && len(c.Parents) <= 2:
+		return c, c.Parents, true, nil
+	case known == paths.SameAsSecond && len(c.Parents) >= 2:
+		return c, c.Parents[1:2], false, nil
+	case len(c.Parents) == 0:
+		same, err := r.sameAt(c.Tree, git.ID{}, path)
+		return c, nil, err == nil && !same, err
 	}
 	for _, id := range c.Parents {
 		parent, err := r.commit(id)
 		if err != nil {
-			return nil, false, err
+			return c, nil, false, err
 		}
-		theirs, err := r.Entry(parent.Tree, path)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return nil, false, err
-		}
-		if theirs == own {
-			return []git.ID{id}, false, nil
+		if same, err := r.sameAt(c.Tree, parent.Tree, path); same || err != nil {
+			return c, []git.ID{id}, false, err
 		}
 	}
-	return c.Parents, len(c.Parents) > 0 || !own.ID.IsZero(), nil
+	return c, c.Parents, true, nil
+}
+
+// sameAt reports whether two trees have the same at a path. It stops at the first folder that they share.
+func (r *Repository) sameAt(tree, other git.ID, path []string) (bool, error) {
+	a, b := git.TreeEntry{Mode: git.ModeTree, ID: tree}, git.TreeEntry{Mode: git.ModeTree, ID: other}
+	for ; len(path) > 0 && !paths.Same(a, b); path = path[1:] {
+		var errA, errB error
+		a, errA = r.child(a, path[0])
+		b, errB = r.child(b, path[0])
+		if err := cmp.Or(errA, errB); err != nil {
+			return false, err
+		}
+	}
+	return paths.Same(a, b), nil
 }

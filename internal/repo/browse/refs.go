@@ -2,17 +2,17 @@ package browse
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // maxUndoneRefs bounds the refs that one listing rolls back.
@@ -61,6 +61,11 @@ func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
 		page = append(page, ref)
 	}
 	slices.SortFunc(page, func(a, b refs.Ref) int { return cmp.Compare(a.Name, b.Name) })
+	for _, ref := range page {
+		if err := r.keep(len(ref.Name)); err != nil {
+			return nil, false, err
+		}
+	}
 	return page[:min(len(page), q.Limit)], len(page) > q.Limit, nil
 }
 
@@ -84,7 +89,7 @@ func (r *Repository) scan(q RefQuery, past map[string]git.ID) (page []refs.Ref, 
 	if !strings.HasPrefix(q.Prefix, r.view) && !strings.HasPrefix(r.view, q.Prefix) {
 		return page, nil
 	}
-	for ref, err := range r.Now.Refs.Scan(max(q.Prefix, r.view), q.After) {
+	for ref, err := range cost.Each(r.ctx, r.Now.Refs.Scan(max(q.Prefix, r.view), q.After)) {
 		if err != nil {
 			return nil, err
 		}
@@ -110,6 +115,9 @@ func (r *Repository) undo(wanted func(name string) bool) (map[string]git.ID, err
 		for _, u := range event.Updates {
 			if _, earlier := values[u.Name]; !earlier && wanted(u.Name) {
 				values[u.Name] = u.Old
+				if err := r.keep(len(u.Name)); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if len(values) > maxUndoneRefs {
@@ -157,23 +165,14 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 	return refs.Ref{}, fmt.Errorf("ref %.200q %w", name, ErrNotFound)
 }
 
-// Resolve returns the commit that a revision names. A revision is a full object
-// id, or a name as for [Repository.Ref].
-func (r *Repository) Resolve(revision string) (Commit, error) {
-	id, err := git.ParseID(revision)
-	if err != nil {
-		ref, err := r.Ref(revision)
-		if err != nil {
-			return Commit{}, err
-		}
-		id = ref.ID
+// Advice tells an owner what to do if Git's lists of refs have grown long. Otherwise it is empty.
+func (r *Repository) Advice() string {
+	if r.Now.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || r.view != "" {
+		return ""
 	}
-	id, kind, err := walk.Peel(r.Objects(), id)
-	notACommit := err == nil && kind != git.TypeCommit
-	if notACommit || errors.Is(err, pack.ErrMissing) || errors.Is(err, walk.ErrTagChain) {
-		return Commit{}, fmt.Errorf("commit %.200q %w", revision, ErrNotFound)
-	} else if err != nil {
-		return Commit{}, err
-	}
-	return r.commit(id)
+	return fmt.Sprintf("Lists of refs have grown long: Git reads up to %d branches and tags at each fetch or clone. "+
+		"The active view lists those that were used last, and still answers any by name. "+
+		"Add /active to the URL, or mint CI's token with --view active, or make it the default: "+
+		"kedge repo set %s active_by_default=true. Then git ls-remote, --bare, --tags, --prune and describe see fewer refs.",
+		r.Now.BranchesAndTags, r.Now.Repo)
 }

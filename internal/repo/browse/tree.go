@@ -1,7 +1,7 @@
 package browse
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -65,31 +65,42 @@ func (r *Repository) entryOf(stored git.TreeEntry) (Entry, error) {
 }
 
 // Entry returns what is at a path under a tree. The empty path is the tree.
-func (r *Repository) Entry(tree git.ID, path string) (Entry, error) {
+func (r *Repository) Entry(tree git.ID, path string) (_ Entry, err error) {
 	at := git.TreeEntry{Mode: git.ModeTree, ID: tree}
-	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
-		found := false
-		if at.Mode.Type() == git.TypeTree {
-			it, err := r.iterate(at.ID)
-			if err != nil {
-				return Entry{}, err
-			}
-			for !found && it.Next() {
-				at, found = it.Entry, string(it.Entry.Name) == name
-			}
+	for _, name := range splitPath(path) {
+		if at, err = r.child(at, name); err != nil {
+			return Entry{}, err
 		}
-		if !found {
+		if at.Name == nil {
 			return Entry{}, fmt.Errorf("path %.200q %w", path, ErrNotFound)
 		}
 	}
 	return r.entryOf(at)
 }
 
+func splitPath(path string) []string {
+	return strings.FieldsFunc(path, func(c rune) bool { return c == '/' })
+}
+
+// child returns what a folder has under a name, or the zero entry.
+func (r *Repository) child(folder git.TreeEntry, name string) (git.TreeEntry, error) {
+	if folder.Mode.Type() != git.TypeTree {
+		return git.TreeEntry{}, nil
+	}
+	it, err := r.iterate(folder.ID)
+	for err == nil && it.Next() {
+		if string(it.Entry.Name) == name {
+			return it.Entry, nil
+		}
+	}
+	return git.TreeEntry{}, err
+}
+
 // List returns a page of a folder's entries, in Git's order, and whether there
 // are more. The page starts after the entry of the given name, if one is given.
 func (r *Repository) List(folder Entry, after string, limit int) (page []Entry, more bool, err error) {
-	if folder.Mode.Type() != git.TypeTree {
-		return nil, false, fmt.Errorf("folder %.200q %w: it is a %s", folder.Name, ErrNotFound, folder.Kind())
+	if err := folder.requireFolder(); err != nil {
+		return nil, false, err
 	}
 	it, err := r.iterate(folder.ID)
 	if err != nil {
@@ -99,16 +110,40 @@ func (r *Repository) List(folder Entry, after string, limit int) (page []Entry, 
 		if !begun {
 			continue
 		}
-		if len(page) == limit {
+		if r.pageIsFull(len(page), limit) {
 			return page, true, nil
 		}
 		e, err := r.entryOf(it.Entry)
-		if err != nil {
+		if err := cmp.Or(err, r.keep(len(e.Name))); err != nil {
 			return nil, false, err
 		}
 		page = append(page, e)
 	}
 	return page, false, it.Err()
+}
+
+// ListAll is List for all that is under a folder, at any depth, but for folders. Each name is a path within it.
+func (r *Repository) ListAll(folder Entry, after string, limit int) (page []Entry, more bool, err error) {
+	if err := folder.requireFolder(); err != nil {
+		return nil, false, err
+	}
+	more, err = r.walkChanges(git.ID{}, folder.ID, after, func(path string, _, stored git.TreeEntry) error {
+		if r.pageIsFull(len(page), limit) {
+			return errPageFull
+		}
+		e, err := r.entryOf(stored)
+		e.Name = path
+		page = append(page, e)
+		return cmp.Or(err, r.keep(len(path)))
+	})
+	return page, more, err
+}
+
+func (e Entry) requireFolder() error {
+	if e.Mode.Type() != git.TypeTree {
+		return fmt.Errorf("folder %.200q %w: it is a %s", e.Name, ErrNotFound, e.Kind())
+	}
+	return nil
 }
 
 // Content returns a file's bytes, which must not be changed, unless there are
@@ -138,11 +173,6 @@ func (r *Repository) blob(file Entry) (pack.Object, error) {
 		return pack.Object{}, fmt.Errorf("file %.200q %w: it is a %s", file.Name, ErrNotFound, file.Kind())
 	}
 	return r.Objects().Get(file.ID)
-}
-
-// IsBinary guesses as Git does: by a NUL near the start.
-func IsBinary(content []byte) bool {
-	return bytes.IndexByte(content[:min(len(content), 8000)], 0) >= 0
 }
 
 // An output notes that it has been written to.

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 const (
@@ -17,11 +19,41 @@ const (
 	// smallSegmentBytes, but grows to no more than maxSegmentBytes by doing so.
 	smallSegmentBytes = 32 << 10
 	maxSegmentBytes   = 4 << 20
+
+	// Deletions and restores wait for a checkpoint once there have been maxUnstoredEntries
+	// of them since the last, or they have left maxUnstoredRefs in every replica's memory.
+	maxUnstoredEntries = 16
+	maxUnstoredRefs    = 1 << 16
 )
 
-// checkpoint returns once the index has a checkpoint, by whichever server, at
-// or after the log's present position.
-func (j *job) checkpoint(ctx context.Context) error {
+// AwaitRoom comes before a deletion or a restore. Each of those voids the checkpoint that is
+// being written, and gives the next one more to do, so a stream of them would keep all out.
+func (s *Service) AwaitRoom(ctx context.Context, c *access.Caller) error {
+	return c.WithSnapshot(ctx, c.Read, nil, func(snap *replica.Snapshot) error {
+		checkpoint := snap.Head.Index.Checkpoint.Position
+		entries, refs := 0, 0
+		for i, d := range snap.Recoverable {
+			if d.Position > checkpoint {
+				entries++
+				refs += snap.DeletedRefs[i].Changes.Changes()
+			}
+		}
+		for _, e := range snap.Events() {
+			if e.Position > checkpoint && e.Kind == wal.EventRestore {
+				entries++
+				refs += len(e.Updates)
+			}
+		}
+		if entries < maxUnstoredEntries && refs < maxUnstoredRefs {
+			return nil
+		}
+		return cmp.Or(definite(s.roundForForks(ctx, snap.Repo, checkpoint)), errOvertaken)
+	})
+}
+
+// checkpoint returns once the index has a checkpoint, by whichever server, at or after the log's
+// present position. If it writes one, that keeps no ref table with the keys in without.
+func checkpoint(ctx context.Context, j *job, without ...string) error {
 	var goal wal.Position
 	return j.step(ctx, taskCheckpoint, func(ctx context.Context, confirmed *replica.Snapshot) error {
 		if goal == 0 {
@@ -39,57 +71,93 @@ func (j *job) checkpoint(ctx context.Context) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return j.install(ctx, snap.State)
+		return checkpointer{j, ctx, snap.State}.install(without)
 	})
 }
 
-func (j *job) install(ctx context.Context, s *wal.State) (err error) {
+// A checkpointer stores one state.
+type checkpointer struct {
+	*job
+	ctx   context.Context
+	state *wal.State
+}
+
+func (c checkpointer) install(without []string) (err error) {
+	s := c.state
 	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
-	write := func(kind wal.Kind, data []byte) (bucket.Link, error) {
-		return j.upload(ctx, j.repo.NewKey(s.Generation, kind), scratch.SpoolOf(data))
-	}
-	if m.Tables, err = j.flushRefs(ctx, s); err != nil {
+	if m.Tables, err = c.flushRefs(without); err != nil {
 		return err
 	}
-	if m.History, err = flushEvents(ctx, s, j.replica.ReadFile, write); err != nil {
+	if m.DeletedTables, err = c.flushDeletedRefs(); err != nil {
 		return err
 	}
-	if m.Receipts, err = flushReceipts(s, write); err != nil {
+	if m.History, err = flushEvents(c.ctx, s, c.replica.ReadFile, c.write); err != nil {
+		return err
+	}
+	if m.Receipts, err = flushReceipts(s, c.write); err != nil {
 		return err
 	}
 	if memory := s.EncodeMemory(); memory != nil {
-		if m.Memory, err = write(wal.KindMemory, memory); err != nil {
+		if m.Memory, err = c.write(wal.KindMemory, memory); err != nil {
 			return err
 		}
 	}
-	c, err := s.NewCheckpoint(m, write)
+	made, err := s.NewCheckpoint(m, c.write)
 	if err != nil {
 		return err
 	}
-	installed, err := j.replica.Install(ctx, s, c)
+	installed, err := c.replica.Install(c.ctx, s, made)
 	if err == nil && !installed {
 		err = errOvertaken
 	}
 	return err
 }
 
-// flushRefs returns tables that hold all the refs of s.
-func (j *job) flushRefs(ctx context.Context, s *wal.State) ([]bucket.Link, error) {
-	if s.Refs.Changes() == 0 {
+func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
+	return c.upload(c.ctx, c.repo.NewKey(c.state.Generation, kind), scratch.SpoolOf(data))
+}
+
+func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
+	space := c.newSpace()
+	defer space.Close()
+	table, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return write(w) })
+	if err != nil {
+		return bucket.Link{}, err
+	}
+	return c.upload(c.ctx, c.repo.NewKey(c.state.Generation, wal.KindTable), table)
+}
+
+// flushRefs returns tables that hold all the refs.
+func (c checkpointer) flushRefs(without []string) ([]bucket.Link, error) {
+	s := c.state
+	flush := s.Refs.Flush
+	if slices.ContainsFunc(s.Tables, func(table bucket.Link) bool { return slices.Contains(without, table.Key) }) {
+		flush = s.Refs.FlushAll
+	} else if s.Refs.Changes() == 0 {
 		return s.Tables, nil
 	}
-	space := j.newSpace()
-	defer space.Close()
 	var keep int
-	table, err := space.Produce(func(w io.Writer, _ *scratch.Space) (err error) {
-		keep, err = s.Refs.Flush(w)
+	link, err := c.writeTable(func(w io.Writer) (err error) {
+		keep, err = flush(w)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	link, err := j.upload(ctx, j.repo.NewKey(s.Generation, wal.KindTable), table)
 	return append(slices.Clip(s.Tables[:keep]), link), err
+}
+
+// flushDeletedRefs returns, for each recoverable repository, tables that hold all its refs.
+func (c checkpointer) flushDeletedRefs() (all [][]bucket.Link, err error) {
+	for _, kept := range c.state.DeletedRefs {
+		tables := kept.Tables
+		if kept.Changes != nil && kept.Changes.Changes() > 0 {
+			link, err := c.writeTable(kept.Changes.WriteChanges)
+			if err != nil {
+				return nil, err
+			}
+			tables = append(slices.Clip(tables), link)
+		}
+		all = append(all, tables)
+	}
+	return all, nil
 }
 
 // flushEvents returns segments that hold all the retained events of s.
@@ -102,42 +170,41 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	if len(events) == 0 {
 		return segments, nil
 	}
-	for size := int64(len(wal.EncodeEvents(events))); len(segments) > 0; {
-		last := segments[len(segments)-1]
-		if !absorbs(size, last) {
-			break
-		}
-		older, err := history.Read(ctx, fetch, last)
+	segments, absorbed := absorb(segments, wal.EncodeEvents(events))
+	for _, segment := range slices.Backward(absorbed) {
+		older, err := history.Read(ctx, fetch, segment)
 		if err != nil {
 			return nil, err
 		}
-		segments, size = segments[:len(segments)-1], size+last.Link.Size
 		events = append(slices.DeleteFunc(older, expired), events...)
 	}
 	link, err := write(wal.KindHistory, wal.EncodeEvents(events))
 	return append(segments, wal.Segment{Link: link, First: events[0].Position, Last: events[len(events)-1].Position}), err
 }
 
-// absorbs reports whether a new segment of some size should take in the last one.
-func absorbs(size int64, last wal.Segment) bool {
-	return last.Link.Size <= max(size, smallSegmentBytes) && size+last.Link.Size <= maxSegmentBytes
+// absorb divides segments into those that stay, and those that a new one with some content takes in.
+func absorb(segments []wal.Segment, content []byte) (kept, absorbed []wal.Segment) {
+	keep := len(segments)
+	for size := int64(len(content)); keep > 0; keep-- {
+		last := segments[keep-1].Link.Size
+		if last > max(size, smallSegmentBytes) || size+last > maxSegmentBytes {
+			break
+		}
+		size += last
+	}
+	return slices.Clip(segments[:keep]), segments[keep:]
 }
 
 // flushReceipts returns segments that hold all the receipts of s.
 func flushReceipts(s *wal.State, write func(wal.Kind, []byte) (bucket.Link, error)) ([]wal.Segment, error) {
-	segments, from := s.StoredReceipts(), s.Base+1
-	fresh := s.ReceiptsFrom(from)
-	if len(fresh) == 0 {
-		return segments, nil
+	receipts := s.ReceiptsFrom(s.Base + 1)
+	if len(receipts) == 0 {
+		return s.StoredReceipts(), nil
 	}
-	for size := int64(len(wal.EncodeReceipts(fresh))); len(segments) > 0; {
-		last := segments[len(segments)-1]
-		if !absorbs(size, last) {
-			break
-		}
-		segments, size, from = segments[:len(segments)-1], size+last.Link.Size, last.First
+	segments, absorbed := absorb(s.StoredReceipts(), wal.EncodeReceipts(receipts))
+	if len(absorbed) > 0 {
+		receipts = s.ReceiptsFrom(absorbed[0].First)
 	}
-	receipts := s.ReceiptsFrom(from)
 	link, err := write(wal.KindReceipts, wal.EncodeReceipts(receipts))
 	first, last := receipts[0], receipts[len(receipts)-1]
 	return append(segments, wal.Segment{Link: link, First: first.Verdict.Position, Last: last.Verdict.Position}), err

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -41,7 +42,7 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 		s.Rebase(m, nil)
 	}
 
-	restored, err := wal.Restore(s.Repo, m, nil, nil)
+	restored, err := wal.Load(s.Repo, m, nil, nil)
 	if err == nil {
 		err = restored.LoadReceipts(t.Context(), func(_ context.Context, link bucket.Link) ([]byte, error) { return files[link.Key], nil })
 	}
@@ -59,4 +60,19 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 	if written > 12*len(live) || len(m.Receipts) > 8 {
 		t.Error("that is too much")
 	}
+}
+
+// A cold start reads every segment.
+func TestSmallCheckpointsLeaveOneSegment(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		var tip git.ID
+		for i := range 5 {
+			tip = s.pushMany(tip, 10*i, 5-i)
+			s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) })
+		}
+		if segments := w.start().state().History; len(segments) != 1 {
+			w.Errorf("there are %d segments of history", len(segments))
+		}
+	})
 }

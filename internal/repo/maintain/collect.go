@@ -2,15 +2,12 @@ package maintain
 
 import (
 	"context"
-	"io"
 	"slices"
 	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -28,14 +25,16 @@ const (
 	// pack of its own.
 	defaultBranchPackBytes = 1 << 20
 
-	// Replicas are given time to download staged packs at this rate, which is half the
-	// rate at which they pass them on. Pushes to a slower replica have to wait for it.
-	downloadBytesPerSecond = 24 << 20
-	maxDownloadPause       = time.Minute
-
 	// hookGrace bounds how long undelivered webhook events delay collection.
 	hookGrace = 7 * 24 * time.Hour
 )
+
+// A collector removes what has expired.
+type collector struct {
+	*job
+	// now is a time that the bucket's clock has reached.
+	now time.Time
+}
 
 func collecting(s *wal.State) bool {
 	start, end := s.Condemned()
@@ -43,13 +42,12 @@ func collecting(s *wal.State) bool {
 }
 
 // horizon returns the position up to which events are older than the retention
-// window, given a time that the bucket's clock has reached. Events that a
-// webhook has yet to deliver are kept for up to hookGrace longer.
-func (j *job) horizon(s *wal.State, now time.Time) wal.Position {
-	horizon := s.Timeline.Reached(now.Add(-j.config.Retain))
+// window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
+func (c collector) horizon(s *wal.State) wal.Position {
+	horizon := s.Timeline.Reached(c.now.Add(-c.config.Retain))
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
-			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(now.Add(-j.config.Retain-hookGrace))))
+			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.config.Retain-hookGrace))))
 		}
 	}
 	return max(history.Oldest(s), horizon)
@@ -60,19 +58,20 @@ func (j *job) horizon(s *wal.State, now time.Time) wal.Position {
 // A collection reads all that is retained, so it waits until the newly expired
 // positions number half the retained ones. It writes no more than it frees, so all collections together
 // write no more than was pushed.
-func (j *job) collectYoung(ctx context.Context, snap *replica.Snapshot, horizon wal.Position) error {
-	if 2*(horizon-snap.Expired) < snap.Position-horizon {
-		return j.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
+	horizon := c.horizon(snap.State)
+	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.inHurry() {
+		return c.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
 	if collecting(snap.State) {
 		return errOvertaken
 	}
-	v, err := j.survey(ctx, snap, surveyStart(snap.State), len(mergeable(snap.State)), horizon)
+	v, err := c.survey(ctx, snap, surveyStart(snap.State), len(mergeable(snap.State)), horizon)
 	if err != nil {
 		return err
 	}
 	start, end := v.mostlyGarbage()
-	return j.condemn(ctx, v, start, end)
+	return c.condemn(ctx, v, start, end)
 }
 
 // surveyStart returns the oldest pack that a routine collection looks at.
@@ -101,111 +100,75 @@ func surveyStart(s *wal.State) int {
 //
 // Staging is only an optimisation: without it, each later push would have to copy
 // the live objects that it needs from the run.
-func (j *job) condemn(ctx context.Context, v *survey, start, end int) error {
+func (c collector) condemn(ctx context.Context, v *survey, start, end int) error {
 	run := v.packs[start:end]
 	if start < end {
-		pause, err := j.stage(ctx, v, start, end)
-		if err != nil {
+		if err := c.stage(ctx, v, start, end); err != nil {
 			return err
 		}
-		if !clock.Sleep(ctx, min(pause, maxDownloadPause)) {
-			return ctx.Err()
-		}
 	}
-	if err := j.propose(ctx, v.state, wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: v.horizon}}); err != nil {
+	if err := c.propose(ctx, v.state, wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: v.horizon}}); err != nil {
 		return err
 	}
-	j.report.addGarbage(v, start, end)
+	c.report.addGarbage(v, start, end)
 	return nil
 }
 
-// stage writes the live objects of some surveyed packs into new packs ahead of them,
-// and returns how long replicas need to download those. Large blobs come first, and
-// then what the default branch reaches, so that a clone reads whole files. Each of
-// the two gets its own pack only if it is large enough.
-func (j *job) stage(ctx context.Context, v *survey, start, end int) (time.Duration, error) {
-	rest := v.live.Slice(start, end)
-	if rest.Len() == 0 {
-		return 0, nil
+// stage writes the live objects of some surveyed packs into new packs ahead of them.
+// Large blobs come first, and then what the default branch reaches, so that a clone reads
+// whole files. Each of the two gets its own pack only if it is large enough.
+func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
+	live := v.live.Slice(start, end)
+	if live.Len() == 0 {
+		return nil
 	}
-	j.progressf("Writing %d live objects", rest.Len())
-	space := j.newSpace()
-	defer space.Close()
-	r := &repack{inputs: v.packs[start:end], stage: true, dependsOn: v.state.Packs[:v.first+start]}
-	before := pack.NewSet(nil, v.files[:v.first+start]...)
+	c.progressf("Writing %d live objects", live.Len())
+	var parts []prune.Selection
+	rest := live
 	setApart := func(part prune.Selection, minBytes int64) error {
 		size, err := part.Bytes()
 		if err == nil && size >= minBytes {
-			before, err = r.keep(ctx, space, before, v.source, part)
+			parts = append(parts, part)
 			rest = rest.Without(part)
 		}
 		return err
 	}
-	largeBlobs, err := rest.Only(pack.Object.IsLargeBlob)
+	largeBlobs, err := live.Only(pack.Object.IsLargeBlob)
+	if err == nil {
+		err = setApart(largeBlobs, minLargeBlobPackBytes)
+	}
+	if err == nil {
+		err = setApart(rest.Within(v.defaultBranch.Slice(start, end)), defaultBranchPackBytes)
+	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if err := setApart(largeBlobs, minLargeBlobPackBytes); err != nil {
-		return 0, err
+	w := rewriterOf(ctx, c.job, v.state, v.source, &repack{inputs: v.packs[start:end], stage: true})
+	err = w.collect(live, append(parts, rest)...)
+	if !w.copies {
+		v.staged = w.outputs
 	}
-	r.largeBlobDrafts = len(r.drafts)
-	largeBlobBytes := r.bytes()
-	if err := setApart(rest.Within(v.defaultBranch.Slice(start, end)), defaultBranchPackBytes); err != nil {
-		return 0, err
-	}
-	if err := setApart(rest, 0); err != nil {
-		return 0, err
-	}
-	pause := time.Duration(r.bytes()/(downloadBytesPerSecond/1000)) * time.Millisecond
-	return pause + j.replica.DistributionLag(r.bytes()-largeBlobBytes), j.publish(ctx, v.state, r)
+	return err
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues
 // what the retained refs and the later packs need, and the earlier packs lack.
-func (j *job) drop(ctx context.Context, snap *replica.Snapshot) error {
+func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	start, end := snap.Condemned()
 	if start == end {
 		return nil
 	}
-	j.progressf("Rescuing what is still needed from %d condemned packs", end-start)
-	files, err := snap.Files(ctx, snap.Packs)
+	c.progressf("Rescuing what is still needed from %d condemned packs", end-start)
+	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
 	if err != nil {
 		return err
 	}
-	before, source := pack.NewSet(nil, files[:start]...), newSource(files)
-	marker := prune.NewMarker(before, files[start:end], source)
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.ReadFile, history.Oldest(snap.State))); err != nil {
+	marker := prune.NewMarker(w.before, w.replaced, w.source)
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.replica.ReadFile, history.Oldest(snap.State))); err != nil {
 		return err
 	}
-	if err := marker.Support(ctx, files[end:]); err != nil {
+	if err := marker.Support(ctx, w.later); err != nil {
 		return err
 	}
-	space := j.newSpace()
-	defer space.Close()
-	// Nothing else can be condemned before this run is dropped, so the earlier
-	// packs keep all their objects, and need not be listed in dependsOn.
-	r := &repack{inputs: snap.Packs[start:end]}
-	if _, err := r.keep(ctx, space, before, source, marker.Marked()); err != nil {
-		return err
-	}
-	return j.publish(ctx, snap.State, r)
-}
-
-// keep writes a selection as draft packs that follow before, and returns before plus
-// those packs.
-func (r *repack) keep(ctx context.Context, space *scratch.Space, before, source *pack.Set, selection prune.Selection) (*pack.Set, error) {
-	parts, err := selection.Split(maxPackBytes)
-	if err != nil {
-		return nil, err
-	}
-	for _, part := range parts {
-		file, err := r.add(space, func(w io.Writer, work *scratch.Space) error {
-			return part.Write(ctx, w, before, source, work)
-		})
-		if err != nil {
-			return nil, err
-		}
-		before = before.With(file)
-	}
-	return before, nil
+	return w.collect(marker.Marked())
 }

@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/limit"
 )
 
 const (
@@ -26,14 +29,6 @@ const (
 
 // ErrTooManyForks means that a fork would exceed one of the log's limits.
 var ErrTooManyForks = errors.New("the repository has too many forks, or too long a line of ancestors")
-
-// A ForkRequest asks for a new repository with the refs and objects of another.
-type ForkRequest struct {
-	Parent, Child wal.Repo
-	Actor         string
-	// Born identifies the incarnation of the parent that the caller was given access to.
-	Born wal.Position
-}
 
 // A Forked is the result of a fork.
 type Forked struct {
@@ -52,55 +47,67 @@ type Forked struct {
 // sweep planned before the holds can delete them, and every later sweep sees the holds.
 //
 // An error that wraps [replica.ErrUnknown] means that the child may have been created.
-func (s *Service) Fork(ctx context.Context, r ForkRequest) (Forked, error) {
-	f := &forker{ForkRequest: r, parent: s.newJob(r.Parent, forkAttempts, func(string) {})}
+func (s *Service) Fork(ctx context.Context, parent, child *access.Caller) (Forked, error) {
+	return s.fork(ctx, parent.Repo(), parent.Read, &forker{child: child})
+}
+
+// fork takes every snapshot of the parent from take, so that it gets only what its caller may read.
+func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source, f *forker) (result Forked, err error) {
+	f.parent = s.newJob(parent, forkAttempts, nil)
 	defer f.parent.close()
-	child := s.config.Replicas.Open(r.Child)
-	defer child.Close()
-	var first *wal.State
-	for range forkAttempts {
-		snap, err := child.Confirm(ctx)
-		if err != nil {
-			return Forked{}, err
+	f.service = s
+	f.parent.take = take
+	child, attempts := f.child, 0
+	err = child.WithSnapshot(ctx, child.ReadToWrite, func() bool { return attempts == forkAttempts }, func(snap *replica.Snapshot) (err error) {
+		attempts++
+		if snap.Life == wal.Alive {
+			result = Forked{Verdict: wal.Verdict{Code: wal.Exists, Position: snap.Position}}
+			return nil
 		}
-		snap.Release() // Only its facts are used.
-		first = cmp.Or(first, snap.State)
-		if snap.Life == wal.Alive || snap.Deleted > first.Position {
-			return Forked{Verdict: wal.Verdict{Code: wal.Exists, Position: snap.Position}}, nil
+		if f.deleted == 0 { // An undelete may pass the limit.
+			if err := child.CheckRoom(ctx, limit.Amounts{limit.Repositories: 1}); err != nil {
+				return err
+			}
 		}
-		result, err := f.attempt(ctx, child, snap.State)
-		if !errors.Is(err, errOvertaken) && result.Verdict.Code != wal.Stale {
-			return result, err
+		result, err = f.attempt(ctx, snap.State)
+		if err == nil && result.Verdict.Code == wal.Stale {
+			return errOvertaken
 		}
-	}
-	return Forked{}, errOvertaken
+		return err
+	})
+	return result, err
 }
 
 type forker struct {
-	ForkRequest
-	parent *job
+	service *Service
+	child   *access.Caller
+	parent  *job
+	// deleted and markHook are as in [Service.Undelete], or zero in any other fork.
+	deleted  wal.Position
+	markHook HookMarker
 	// began is the parent's position when the fork began, and goal its last change.
 	began, goal wal.Position
 }
 
-func (f *forker) attempt(ctx context.Context, child *replica.Replica, base *wal.State) (result Forked, err error) {
-	holder := wal.Holder{Repo: f.Child, Generation: base.Generation, Nonce: wal.NewNonce()}
-	fork, from, err := f.prepare(ctx)
+func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, err error) {
+	holder := wal.Holder{Repo: f.child.Repo(), Generation: base.Generation, Nonce: wal.NewNonce()}
+	fork, from, err := f.prepare(ctx, base)
 	if err != nil {
 		return result, definite(err)
 	}
-	keys := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
-	if err = f.hold(ctx, holder, keys, fork.Ancestors); err == nil {
-		err = f.checkInUse(ctx, keys)
+	needed := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
+	keys := slices.Concat(needed, wal.DerivedKeys(fork.Derived))
+	if err = hold(ctx, f.parent.env, holder, keys, fork.Ancestors); err == nil {
+		err = f.checkInUse(ctx, needed, fork)
 	}
 	err = definite(err)
 	if err == nil {
 		result.From = from
-		result.Verdict, err = child.Propose(ctx, base, wal.Entry{Actor: f.Actor, Fork: fork})
+		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork})
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.
-		_ = f.tellOwners(ctx, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
+		_ = tellOwners(ctx, f.parent.env, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
 	}
 	return result, err
 }
@@ -116,12 +123,13 @@ func definite(err error) error {
 
 // prepare returns the refs of a checkpoint that has reached the goal, which it
 // writes if there is none, and the packs that the parent has now.
-func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position, err error) {
+func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork, from wal.Position, err error) {
+	if f.deleted != 0 {
+		fork, err = f.prepareUndelete(ctx, child)
+		return fork, f.deleted, err
+	}
 	j := f.parent
 	err = j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive || snap.Born != f.Born {
-			return ErrNoRepository
-		}
 		if len(snap.Ancestors) >= wal.MaxAncestors {
 			return ErrTooManyForks
 		}
@@ -131,7 +139,7 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		checkpoint := snap.Head.Index.Checkpoint
 		// Once later changes have expired, the checkpoint's objects may be gone.
 		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
-			return cmp.Or(j.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
+			return cmp.Or(f.service.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
 		}
 		m, err := checkpoint.Manifest(ctx, j.replica.ReadFile)
 		if err != nil {
@@ -139,12 +147,10 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 		}
 		// Between the goal and where the fork began, every position has the same refs.
 		from, fork = max(m.Position, f.began), &wal.Fork{
-			Ancestors: slices.Concat([]wal.Ancestor{{Incarnation: snap.Incarnation(), Through: snap.Position}}, snap.Ancestors),
+			Ancestors: snap.Lineage(),
 			Tables:    m.Tables, RefCount: m.Facts.RefCount, DefaultBranch: m.Facts.DefaultBranch, Version: m.Facts.Version(m.Position),
-			BranchesAndTags: m.Facts.BranchesAndTags,
-		}
-		for _, p := range snap.Packs {
-			fork.Packs = append(fork.Packs, &wal.Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Partial: p.Partial})
+			BranchesAndTags: m.Facts.BranchesAndTags, Packs: snap.PacksToFork(), Settings: wal.Settings{DefaultBranch: m.Facts.DefaultBranch},
+			Derived: snap.Derived,
 		}
 		return nil
 	})
@@ -155,13 +161,14 @@ func (f *forker) prepare(ctx context.Context) (fork *wal.Fork, from wal.Position
 // forks on one server share the work.
 func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
 	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
-		j := s.newJob(repo, backgroundAttempts, func(string) {})
+		j := s.newJob(repo, backgroundAttempts, nil)
 		defer j.close()
-		if replaced, err := j.yieldToPrimary(s.ctx, after); replaced || err != nil {
+		if replaced, err := yieldToPrimary(s.ctx, j, after); replaced || err != nil {
 			return nil, err
 		}
-		return nil, s.light.run(s.ctx, func() error { return j.round(s.ctx) })
+		return nil, routine{j}.round(s.ctx)
 	})
+	cost.Of(ctx).Pause()
 	select {
 	case result := <-done:
 		return result.Err
@@ -174,7 +181,7 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 // pushes, and reports whether one came. Its primary writes one in any case. Extra
 // ones would cost every replica a download, and keep replacing the files on which
 // other forks have just taken holds.
-func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced bool, err error) {
+func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced bool, err error) {
 	var seen wal.Position
 	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
 		snap, err := j.replica.Confirm(ctx)
@@ -194,28 +201,30 @@ func (j *job) yieldToPrimary(ctx context.Context, after wal.Position) (replaced 
 	return false, nil
 }
 
-func (f *forker) hold(ctx context.Context, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {
-	return f.tellOwners(ctx, keys, func(owned []string) wal.Entry {
-		hold := &wal.Hold{Holder: holder, Keys: owned}
+func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {
+	return tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
+		hold, owner := &wal.Hold{Holder: holder, Keys: owned}, wal.OwnerOf(owned[0])
 		for _, a := range ancestors {
-			if a.Repo == ownerOf(owned[0]) {
+			if a.Repo == owner {
 				hold.Through = max(hold.Through, a.Through)
 			}
+		}
+		switch first := ancestors[0]; {
+		case first.Undeleted && first.Repo == owner:
+			hold.Reserve = wal.ReserveForItself
+		case first.Undeleted:
+			hold.Reserve = wal.ReserveForForks
 		}
 		return wal.Entry{Hold: hold}
 	})
 }
 
 // tellOwners logs an entry with each repository that owns some of the keys.
-func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned []string) wal.Entry) error {
-	byOwner := make(map[wal.Repo][]string)
-	for _, key := range keys {
-		byOwner[ownerOf(key)] = append(byOwner[ownerOf(key)], key)
-	}
+func tellOwners(ctx context.Context, in *env, keys []string, entry func(owned []string) wal.Entry) error {
 	var group errgroup.Group
-	for owner, owned := range byOwner {
+	for owner, owned := range byOwner(keys) {
 		group.Go(func() error {
-			j := f.parent.newJob(owner, 1, func(string) {})
+			j := in.newJob(owner, 1, nil)
 			defer j.close()
 			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 				e := entry(owned)
@@ -224,7 +233,7 @@ func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned
 				case err != nil:
 					return err
 				case code == wal.Accepted:
-					return j.copyHold(ctx, e.Hold)
+					return lender{j}.copyHold(ctx, e.Hold)
 				case code == wal.Full:
 					return ErrTooManyForks
 				}
@@ -236,19 +245,27 @@ func (f *forker) tellOwners(ctx context.Context, keys []string, entry func(owned
 }
 
 // checkInUse fails unless the parent still uses all the keys. That covers those that
-// the parent has borrowed too, since its own holds last while it uses them.
-func (f *forker) checkInUse(ctx context.Context, keys []string) error {
+// the parent has borrowed too, since its own holds, if it has them, last while it uses them.
+//
+// A derived file is not worth starting again for. If one is out of use it may have been
+// swept before it was held, so the fork goes without that kind.
+func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) error {
 	var used []string
 	err := f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if snap.Life != wal.Alive || snap.Born != f.Born {
-			return ErrNoRepository
+		if err := (borrower{f.parent}).copyUnheld(ctx, snap); err != nil {
+			return err
 		}
-		used, err = f.parent.usedKeys(ctx, snap)
+		used, err = usedKeys(ctx, snap)
 		used = append(used, snap.Incarnation().LFSPrefix())
 		return err
 	})
 	if err == nil && len(within(keys, used)) < len(keys) {
 		return errOvertaken
+	}
+	for _, d := range fork.Derived {
+		if len(within(wal.DerivedKeys([]wal.Derived{d}), used)) == 0 {
+			fork.Derived = slices.DeleteFunc(slices.Clone(fork.Derived), func(other wal.Derived) bool { return other.Kind == d.Kind })
+		}
 	}
 	return err
 }

@@ -15,6 +15,9 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -24,7 +27,11 @@ const (
 )
 
 func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) error {
-	result, err := s.Fork(ctx, ForkRequest{Parent: s.repo, Child: name, Born: born})
+	parent, fork := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, name, "")
+	defer parent.Close()
+	defer fork.Close()
+	parent.Bind(born)
+	result, err := s.Fork(ctx, parent, fork)
 	if err == nil && result.Verdict.Code != wal.Accepted {
 		err = errors.New(result.Verdict.Code.String())
 	}
@@ -139,6 +146,35 @@ func TestForksOutliveTheirAncestors(t *testing.T) {
 		parent.gc()
 		w.checkNoData()
 	})
+}
+
+func TestOnlyItsOwnForksKeepAnOwnersBytesCounted(t *testing.T) {
+	for name, counted := range map[wal.Repo]bool{child: false, "acme/copy": true} {
+		inWorld(t, func(w *world) {
+			parent := w.start()
+			parent.push("main", git.ID{}, adding(blob(4, litterBytes)))
+			large := parent.lfsKey(fmt.Sprintf("%x", sha256.Sum256([]byte("large"))))
+			must(bucket.Write(w.Context(), w.bucket, large, make([]byte, litterBytes)))
+			parent.fork(grandchild)
+			parent.fork(name)
+			count := func() limit.Usage { return must(browse.Usage(w.Context(), w.bucket, "acme", parent.KeptForOthers)) }
+			used := func() int64 { return count().Own[limit.Bytes] }
+			if used() < 2*litterBytes {
+				t.Errorf("%d bytes are counted while the parent uses more", used())
+			}
+			parent.destroy()
+			if (counted && used() < 2*litterBytes) || (!counted && used() >= litterBytes) {
+				t.Errorf("with the fork %s, %d bytes are counted once the parent is gone", name, used())
+			}
+			var lent int64
+			for _, bytes := range count().Lent {
+				lent += bytes
+			}
+			if (counted && lent > 0) || (!counted && (lent < 2*litterBytes || lent >= 3*litterBytes)) {
+				t.Errorf("with the fork %s, %v is charged to other owners", name, count().Lent)
+			}
+		})
+	}
 }
 
 func TestForkOutlivesARestoreOfItsParentsIndex(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/log/commit"
@@ -62,159 +64,202 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return j.report, cmp.Or(err, ErrNoRepository)
 	}
-	err := s.inHeavyLane(ctx, repo, func() error {
+	err := s.lanes.runHeavy(ctx, repo, func() error {
 		if o.DryRun {
-			return j.dryRun(ctx)
+			return collector{j, time.Now()}.dryRun(ctx)
 		}
-		return j.gc(ctx)
+		return gc(ctx, j)
 	})
 	if err == nil {
-		err = j.confirmed(ctx, j.describe)
+		err = j.confirmed(ctx, j.report.describe)
 	}
 	return j.report, err
 }
 
-func (j *job) gc(ctx context.Context) error {
-	now, err := j.readClock(ctx)
+// gc runs every step in order.
+func gc(ctx context.Context, j *job) error {
+	c, err := newCollector(ctx, j)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, math.MaxInt)); err != nil {
+	if err := c.expire(ctx, math.MaxInt); err != nil {
 		return err
 	}
-	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		return j.revokeAbandoned(ctx, snap.State, now)
-	})
-	if err != nil {
-		return err
-	}
-	purged, err := j.purge(ctx, now)
+	purged, err := c.purge(ctx)
 	if err == nil && !purged {
-		err = j.collectAll(ctx, now)
+		err = c.collectAll(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	j.progressf("Writing a checkpoint")
-	if err := j.checkpoint(ctx); err != nil {
+	if err := checkpoint(ctx, j); err != nil {
 		return err
 	}
-	plan, err := j.planSweep(ctx)
+	plan, err := planSweep(ctx, j)
 	if err != nil {
 		return err
 	}
-	plan.now = now
-	return j.sweep(ctx, plan)
+	plan.now = c.now
+	return plan.sweep(ctx)
 }
 
-// readClock returns the bucket's time, which only a write reveals. The entry
+// newCollector reads the bucket's time, which only a write reveals. The entry
 // that it writes also gives a time to all earlier ones, which in an idle repository
 // may have none yet.
-func (j *job) readClock(ctx context.Context) (now time.Time, err error) {
+func newCollector(ctx context.Context, j *job) (c collector, err error) {
+	c.job = j
 	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if err := j.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
 			return err
 		}
 		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
-		if err != nil {
-			return err
-		}
-		now = head.Modified
-		return nil
+		c.now = head.Modified
+		return err
 	})
-	return now, err
-}
-
-func (j *job) purgeable(s *wal.State, now time.Time) bool {
-	return s.Life != wal.Alive && s.Changed <= j.horizon(s, now)
+	return c, err
 }
 
 // purge removes a repository that has been deleted for the retention window, or
 // whose creation never completed.
-func (j *job) purge(ctx context.Context, now time.Time) (purged bool, err error) {
+func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	var proposedAt wal.Position
-	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Purged > proposedAt
-		if purged || !j.purgeable(snap.State, now) {
+		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
 			return nil
 		}
 		proposedAt = snap.Position
-		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: snap.Timeline.Reached(now.Add(-wal.KeyLifetime))}
-		_, err := j.submit(ctx, snap.State, wal.Entry{Purge: purge})
+		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: snap.Timeline.Reached(c.now.Add(-wal.KeyLifetime))}
+		_, err := c.submit(ctx, snap.State, wal.Entry{Purge: purge})
 		return cmp.Or(err, errOvertaken)
 	})
-	j.report.Purged = purged
+	c.report.Purged = purged
 	return purged, err
 }
 
 // collectAll leaves no garbage in the log, and closes the generation of all
 // that it has replaced.
-func (j *job) collectAll(ctx context.Context, now time.Time) error {
-	if err := j.step(ctx, taskFold, j.fold); err != nil {
+func (c collector) collectAll(ctx context.Context) error {
+	if err := c.step(ctx, taskFold, merger{c.job}.fold); err != nil {
 		return err
 	}
-	err := j.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+	var collected wal.Collected
+	var known []string // The packs that a survey has seen, or has made of live objects alone.
+	err := c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if collecting(snap.State) {
-			return cmp.Or(j.drop(ctx, snap), errOvertaken)
+			return cmp.Or(c.drop(ctx, snap), errOvertaken)
 		}
-		v, err := j.survey(ctx, snap, 0, len(mergeable(snap.State)), j.horizon(snap.State, now))
+		horizon := c.horizon(snap.State)
+		collected = wal.Collected{Position: snap.Position, Horizon: horizon}
+		clean, err := c.countClean(ctx, snap.State, horizon)
 		if err != nil {
 			return err
 		}
+		if clean == len(snap.Packs) {
+			return c.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{Expire: horizon}})
+		}
+		v, err := c.survey(ctx, snap, clean, len(mergeable(snap.State)), horizon)
+		if err != nil {
+			return err
+		}
+		if clean+len(v.packs) < len(snap.Packs) {
+			collected = wal.Collected{}
+		}
 		start, end := v.anyGarbage()
-		return j.condemn(ctx, v, start, end)
+		err = c.condemn(ctx, v, start, end)
+		known = names(slices.Concat(snap.Packs, v.staged))
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := j.step(ctx, taskRescue, j.drop); err != nil {
+	if err := c.step(ctx, taskRescue, c.drop); err != nil {
 		return err
 	}
-	if err := j.mergeAll(ctx); err != nil {
-		return err
-	}
-	return j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		return j.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+	err = c.step(ctx, taskRescue, func(_ context.Context, snap *replica.Snapshot) error {
+		// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
+		if known != nil && slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
+			return p.Repacked && p.Newest <= collected.Position && !slices.Contains(known, p.Link.Name())
+		}) {
+			collected = wal.Collected{}
+		}
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
+		return err
+	}
+	if err := errors.Join(dropBadDerived(ctx, c.job, deriver.matches), derive(ctx, c.job, true)); err != nil {
+		return err
+	}
+	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+}
+
+// countClean returns how many of the first packs are known to have no garbage: those that the last full
+// collection left, unless a change has expired since that may have made something unreachable.
+func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
+	last := s.Collected
+	if last.Position < s.Born {
+		return 0, nil
+	}
+	if min(horizon, s.Changed) > last.Horizon {
+		if last.Horizon < history.Oldest(s) {
+			return 0, nil // The changes can no longer be read.
+		}
+		mayDiscard := func(u wal.Update) bool {
+			return !u.Old.IsZero() && (u.Forced || u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"))
+		}
+		for e, err := range history.After(ctx, s, c.replica.ReadFile, last.Horizon) {
+			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, mayDiscard)) {
+				return 0, err
+			}
+		}
+	}
+	if i := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return !p.Repacked || p.Newest > last.Position }); i >= 0 {
+		return i, nil
+	}
+	return len(s.Packs), nil
 }
 
 // dryRun fills in the report of a dry run. It cannot read the bucket's clock
 // without writing, and so uses this server's.
-func (j *job) dryRun(ctx context.Context) error {
-	now := time.Now()
-	err := j.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
+func (c collector) dryRun(ctx context.Context) error {
+	err := c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		head, err := commit.ReadHead(ctx, c.config.Bucket, c.repo, commit.Head{})
 		if err != nil {
 			return err
 		}
-		horizon := j.horizon(snap.State, now)
-		if head.Modified.Unix() < now.Add(-j.config.Retain).Unix() {
+		horizon := c.horizon(snap.State)
+		if head.Modified.Unix() < c.now.Add(-c.config.Retain).Unix() {
 			horizon = snap.Position
 		}
 		if snap.Life != wal.Alive && snap.Changed <= horizon {
-			j.report.Purged, j.report.GarbageBytes = true, sum(sizes(snap.Packs))
+			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil
 		}
-		v, err := j.survey(ctx, snap, 0, len(snap.Packs), horizon)
+		v, err := c.survey(ctx, snap, 0, len(snap.Packs), horizon)
 		if err == nil {
-			j.report.addGarbage(v, 0, len(v.packs))
+			c.report.addGarbage(v, 0, len(v.packs))
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	plan, err := j.planSweep(ctx)
+	plan, err := planSweep(ctx, c.job)
 	if err != nil {
 		return err
 	}
 	plan.open++
-	return j.sweep(ctx, plan)
+	return plan.sweep(ctx)
 }
 
-func (j *job) describe(_ context.Context, snap *replica.Snapshot) error {
-	j.report.Position, j.report.Oldest = snap.Position, history.OldestReadable(snap.State)
-	j.report.Packs, j.report.PackBytes = len(snap.Packs), sum(sizes(snap.Packs))
+func (r *Report) describe(_ context.Context, snap *replica.Snapshot) error {
+	r.Position, r.Oldest = snap.Position, history.OldestReadable(snap.State)
+	r.Packs, r.PackBytes = len(snap.Packs), sum(sizes(snap.Packs))
 	return nil
 }

@@ -140,12 +140,11 @@ func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 		s.pauseAt(1, uploads, func() { // The fold is first.
 			rival.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(rival.state().Packs[:1])}})
 		})
-		j := s.newJob(testRepo, 1, func(string) {})
+		j := s.newJob(testRepo, 1, nil)
 		defer j.close()
-		err := errors.Join(j.step(w.Context(), taskFold, j.fold),
+		err := errors.Join(j.step(w.Context(), taskFold, merger{j}.fold),
 			j.step(w.Context(), taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-				_, err := j.stage(ctx, must(j.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
-				return err
+				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
 			}))
 		if !errors.Is(err, errOvertaken) {
 			w.Errorf("staging gave %v", err)
@@ -181,7 +180,7 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 
 func TestCorruptDraftIsNotPublished(t *testing.T) {
 	inWorld(t, func(w *world) {
-		j := w.start().newJob(testRepo, 1, func(string) {})
+		j := w.start().newJob(testRepo, 1, nil)
 		defer j.close()
 		dir := t.TempDir()
 		space := scratch.NewSpace(dir, maxScratchBytes)
@@ -308,5 +307,21 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 		time.Sleep(wal.KeyLifetime / 2)
 		s.gc()
 		w.checkNoData()
+	})
+}
+
+func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		completed := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
+		abandoned := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
+		time.Sleep(2 * abandonedAfter)
+		must(bucket.Write(w.Context(), w.bucket, completed.Key, []byte("x")))
+		parts := &unfinished{s.client, []bucket.Upload{completed, abandoned}}
+		s.config.Bucket = parts
+		must(s.SweepAll(w.Context(), 100, func(string) {}))
+		if !slices.Equal(parts.uploads, []bucket.Upload{completed}) {
+			w.Errorf("want only the completed upload left, got %v", parts.uploads)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -36,12 +37,12 @@ func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Ancesto
 }
 
 // usedKeys returns those of a snapshot's keys that can be shared.
-func (j *job) usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
-	m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.replica.ReadFile)
+func usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+	m, err := snap.Head.Index.Checkpoint.Manifest(ctx, snap.ReadFile)
 	if err != nil {
 		return nil, err
 	}
-	return sharedKeys(snap.Packs, m.Tables, snap.Ancestors), nil
+	return append(sharedKeys(snap.KeptPacks(), m.KeptTables(), keptAncestors(snap.Facts)), wal.DerivedKeys(snap.KeptDerived())...), nil
 }
 
 // within returns the keys that are also among others.
@@ -53,13 +54,24 @@ func within(keys, others []string) []string {
 	})
 }
 
+func byOwner(keys []string) map[wal.Repo][]string {
+	owned := make(map[wal.Repo][]string)
+	for _, key := range keys {
+		owned[wal.OwnerOf(key)] = append(owned[wal.OwnerOf(key)], key)
+	}
+	return owned
+}
+
 // borrowed reports whether a pack is another repository's.
-func borrowed(s *wal.State, p *wal.Pack) bool { return ownerOf(p.Link.Key) != s.Repo }
+func borrowed(s *wal.State, p *wal.Pack) bool { return wal.OwnerOf(p.Link.Key) != s.Repo }
+
+// A lender looks after the holds that forks have on a repository's files.
+type lender struct{ *job }
 
 // releaseHolds looks at up to limit forks, and releases what they no longer use.
 // A fork that cannot be read keeps its hold, and does not stop the collection.
-func (j *job) releaseHolds(ctx context.Context, limit int) error {
-	return j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+func (l lender) releaseHolds(ctx context.Context, limit int) error {
+	return l.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		var holds []wal.Hold
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
@@ -73,11 +85,11 @@ func (j *job) releaseHolds(ctx context.Context, limit int) error {
 		group.SetLimit(holderChecks)
 		for _, hold := range holds {
 			group.Go(func() error {
-				keep := j.stillNeeded(ctx, hold)
+				keep := l.stillNeeded(ctx, hold)
 				if len(keep) == len(hold.Keys) {
 					return ctx.Err()
 				}
-				return j.propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
+				return l.propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
 			})
 		}
 		return group.Wait()
@@ -89,8 +101,8 @@ func (j *job) releaseHolds(ctx context.Context, limit int) error {
 //
 // A fork that does not exist may still be in the making. So its generation is closed
 // first, which forces any such attempt to start again, with new holds.
-func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string) {
-	j := s.newJob(hold.Holder.Repo, backgroundAttempts+1, func(string) {})
+func (l lender) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string) {
+	j := l.newJob(hold.Holder.Repo, backgroundAttempts+1, nil)
 	defer j.close()
 	err := j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive && snap.Generation <= hold.Holder.Generation {
@@ -103,12 +115,12 @@ func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string
 			keep = hold.Keys // A cold start still replays the fork, and reads its tables.
 			return nil
 		}
-		used, err := j.usedKeys(ctx, snap)
+		used, err := usedKeys(ctx, snap)
 		keep = within(hold.Keys, used)
 		return err
 	})
 	if err != nil {
-		s.config.Log.Warn("cannot tell what a fork uses", "fork", hold.Holder.Repo, "error", err)
+		l.config.Log.Warn("cannot tell what a fork uses", "fork", hold.Holder.Repo, "error", err)
 		return hold.Keys
 	}
 	return keep
@@ -116,57 +128,84 @@ func (s *Service) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string
 
 // copyHold stores a hold, unless it is nil, under a key of its own, so that it
 // survives a restore of the index.
-func (j *job) copyHold(ctx context.Context, hold *wal.Hold) error {
+func (l lender) copyHold(ctx context.Context, hold *wal.Hold) error {
 	if hold == nil {
 		return nil
 	}
-	_, err := bucket.Write(ctx, j.config.Bucket, j.repo.HoldKey(hold.Holder), hold.Encode())
+	_, err := bucket.Write(ctx, l.config.Bucket, l.repo.HoldKey(hold.Holder), hold.Encode())
 	return err
 }
 
-// honourCopiedHolds goes through the copies of holds that the plan's log does not
-// have. Usually they have been released, and the sweep may delete them. If the log
-// has been restored to before a fork, the sweep must keep what that fork still uses.
-func (j *job) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
+// unloggedHolds reads the copies of holds that a state does not have. Usually they have
+// been released, but the log may have been restored to before a fork.
+func (l lender) unloggedHolds(ctx context.Context, s *wal.State) (holds []wal.Hold, err error) {
 	logged := make(map[string]bool)
-	for _, share := range plan.state.Holds {
+	for _, share := range s.Holds {
 		for _, holder := range share.Holders {
-			logged[j.repo.HoldKey(holder)] = true
+			logged[l.repo.HoldKey(holder)] = true
 		}
 	}
-	for page, err := range pages(ctx, j.config.Bucket, j.repo.HoldPrefix(), "") {
+	for o, err := range bucket.Objects(ctx, l.config.Bucket, l.repo.HoldPrefix(), "") {
+		if err != nil {
+			return nil, err
+		}
+		if logged[o.Key] {
+			continue
+		}
+		data, _, err := l.config.Bucket.Get(ctx, o.Key, bucket.Absent)
+		if errors.Is(err, bucket.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		hold, err := wal.DecodeHold(data)
+		if err != nil {
+			return nil, err
+		}
+		holds = append(holds, hold)
+	}
+	return holds, nil
+}
+
+// honourCopiedHolds spares what forks still use under holds that the plan's log does not have.
+func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
+	holds, err := l.unloggedHolds(ctx, plan.state)
+	if err != nil {
+		return err
+	}
+	for _, hold := range holds {
+		needed, err := l.neededOfCopiedHold(ctx, hold)
 		if err != nil {
 			return err
 		}
-		for _, o := range slices.DeleteFunc(page, func(o bucket.Info) bool { return logged[o.Key] }) {
-			needed, err := j.neededOfCopiedHold(ctx, o.Key)
-			if err != nil {
-				return err
-			}
-			plan.released[o.Key] = len(needed) == 0
-			for _, key := range needed {
-				plan.named[key], plan.heldAt[key] = true, math.MaxUint64
-			}
+		for _, key := range needed {
+			plan.named[key], plan.heldAt[key] = true, math.MaxUint64
 		}
 	}
-	if len(plan.released) == 0 {
+	if len(holds) == 0 {
 		return nil
 	}
 	// A fork that has just let go of a key may have been forked first.
-	return j.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
-		plan.spareHeld(snap)
+	return l.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+		plan.spareHeld(snap.Holds...)
 		return nil
 	})
 }
 
-func (j *job) neededOfCopiedHold(ctx context.Context, key string) ([]string, error) {
-	data, _, err := j.config.Bucket.Get(ctx, key, bucket.Absent)
-	if err != nil {
+// neededOfCopiedHold deletes the copy if its fork needs nothing. A fork that is restored
+// meanwhile may see the copy and rely on it, so the fork is asked again afterwards.
+func (l lender) neededOfCopiedHold(ctx context.Context, hold wal.Hold) ([]string, error) {
+	if l.report.DryRun {
+		return hold.Keys, nil // Asking the fork may write to its log.
+	}
+	if needed := l.stillNeeded(ctx, hold); len(needed) > 0 {
+		return needed, ctx.Err()
+	}
+	if err := l.config.Bucket.Delete(ctx, l.repo.HoldKey(hold.Holder)); err != nil {
 		return nil, err
 	}
-	hold, err := wal.DecodeHold(data)
-	if err != nil || j.report.DryRun {
-		return hold.Keys, err // Asking the fork may write to its log.
+	if needed := l.stillNeeded(ctx, hold); len(needed) > 0 {
+		return needed, l.copyHold(ctx, &hold)
 	}
-	return j.stillNeeded(ctx, hold), ctx.Err()
+	return nil, nil
 }

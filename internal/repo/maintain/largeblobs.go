@@ -1,11 +1,9 @@
 package maintain
 
 import (
-	"context"
 	"slices"
 
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -24,32 +22,18 @@ func withoutLargeBlobPacks(packs []*wal.Pack) []*wal.Pack {
 	return slices.DeleteFunc(slices.Clone(packs), func(p *wal.Pack) bool { return p.LargeBlobs })
 }
 
-// divide returns, for each pack that a merge is to write, what that pack leaves out.
-// It closes space. It only counts objects, so damage to that space can lose none.
-func (r *repack) divide(ctx context.Context, files []*pack.File, space *scratch.Space) (omissions []func(pack.Object) bool, err error) {
-	defer space.Close()
-	m, err := pack.NewMerger(ctx, files, space)
-	if err != nil {
-		return nil, err
-	}
-	var largeBlobBytes, others int64
-	for o, err := range m.All() {
+// largeBlobBytes returns what a pack's large blobs take, and whether it has nothing else.
+func largeBlobBytes(f *pack.File) (total int64, only bool, err error) {
+	only = true
+	for o, err := range f.All() {
 		switch {
 		case err != nil:
-			return nil, err
+			return 0, false, err
 		case o.IsLargeBlob():
-			largeBlobBytes += o.Length
+			total += o.Length
 		default:
-			others++
+			only = false
 		}
 	}
-	if largeBlobBytes < minLargeBlobPackBytes {
-		return append(omissions, nil), nil
-	}
-	r.largeBlobDrafts = 1
-	omissions = append(omissions, isOrdinary)
-	if others > 0 {
-		omissions = append(omissions, pack.Object.IsLargeBlob)
-	}
-	return omissions, nil
+	return total, only, nil
 }

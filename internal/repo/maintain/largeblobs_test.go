@@ -1,16 +1,16 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -25,9 +25,9 @@ func (s *server) pushLargeBlobs(branch string, seed int) git.ID {
 	tip := s.push(branch, git.ID{}, adding(file))
 	tip = s.push(branch, tip, adding(blob(seed+1000, minLargeBlobPackBytes/2), tip))
 	tip = s.push(branch, tip, adding(file.edited("more"), tip))
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	must(0, j.step(s.Context(), taskFold, j.fold))
+	must(0, j.step(s.Context(), taskFold, merger{j}.fold))
 	return tip
 }
 
@@ -76,18 +76,13 @@ func TestLargeBlobPacksAreMergedOnlyWhenTooMany(t *testing.T) {
 
 // foldApart is a fold that sets large blobs apart however few there are.
 func (s *server) foldApart() {
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
 	must(0, j.step(s.Context(), taskFold, func(ctx context.Context, snap *replica.Snapshot) error {
-		r, space := &repack{inputs: snap.Packs[len(mergeable(snap.State)):], largeBlobDrafts: 1}, j.newSpace()
-		defer space.Close()
-		files := must(snap.Files(ctx, r.inputs))
-		for _, omit := range []func(pack.Object) bool{isOrdinary, pack.Object.IsLargeBlob} {
-			must(r.add(space, func(w io.Writer, work *scratch.Space) error {
-				return must(pack.NewMerger(ctx, files, work)).Write(ctx, w, omit)
-			}))
-		}
-		return j.publish(ctx, snap.State, r)
+		w := must(newRewriter(ctx, j, snap, &repack{inputs: snap.Packs[len(mergeable(snap.State)):]}))
+		defer w.space.Close()
+		w.largeBlobPackBytes = 1
+		return cmp.Or(w.write(rewrite.All(w.replaced)), w.publish())
 	}))
 }
 
@@ -112,19 +107,17 @@ func (s *server) litterLargeBlobs() (l littered) {
 
 // tryMerge and tryCollect are routine upkeep, which a rival may overtake.
 func (s *server) tryMerge() {
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	_ = j.mergeAll(s.Context())
+	_ = merger{j}.mergeAll(s.Context(), false)
 }
 
 func (s *server) tryCollect() {
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	now, _ := j.readClock(s.Context())
-	_ = j.step(s.Context(), taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		return j.collectYoung(ctx, snap, j.horizon(snap.State, now))
-	})
-	_ = j.step(s.Context(), taskRescue, j.drop)
+	c, _ := newCollector(s.Context(), j)
+	_ = j.step(s.Context(), taskCollect, c.collectYoung)
+	_ = j.step(s.Context(), taskRescue, c.drop)
 }
 
 // The dead trees that name the large blobs are in a pack that is mostly live.

@@ -1,35 +1,35 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
-	"io"
 	"slices"
 
-	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
 const (
-	// maxPackBytes caps what is written as one pack, since every replica must
-	// download it.
-	maxPackBytes = 1 << 30
+	// maxPackBytes caps what is written as one pack. One of over fullPackBytes is not joined with others again.
+	maxPackBytes  = 1 << 30
+	fullPackBytes = maxPackBytes / 2
+	// largePackBytes is enough to be worth a whole copy of each file that has changed in it.
+	largePackBytes = maxPackBytes / 8
 	// standaloneBytes is the size from which a pushed pack is not folded.
 	standaloneBytes = 16 << 20
+	// behindPacks is more loose packs than a round has while folds keep up.
+	behindPacks = urgentEntries * 3 / 4
+	// behindObjects take about a round's gap to search.
+	behindObjects = 1 << 16
 
-	// A merge must yield a pack mergeGrowth times the size of its largest
-	// input, which bounds how often a byte is rewritten. Beyond manyPacks,
-	// lookups matter more, and reducedGrowth will do.
-	mergeGrowth   = 8
-	reducedGrowth = 2
-	manyPacks     = 48
-	// A pack over largePackBytes can never grow by mergeGrowth. Smaller ones can, so
-	// they are not merged early just because a repository has many large packs.
-	largePackBytes = maxPackBytes / mergeGrowth
+	// A merge's growth is how many times larger than its largest input it is. The more that is, the less
+	// often a byte is rewritten. One is due once its growth and the number of packs add up to mergePatience.
+	mergePatience = 40
 	// Any merge that writes at most trivialBytes is worth a request saved on
 	// each cold start.
 	trivialBytes = 256 << 10
+	// A quiet repository is rewritten once one in reversalShare of its bytes has forward deltas.
+	reversalShare = 5
 )
 
 // loose packs are those that a fold takes. Merges and collections leave them
@@ -44,16 +44,24 @@ func mergeable(s *wal.State) []*wal.Pack {
 	return s.Packs
 }
 
+// A merger decides which packs to join.
+type merger struct{ *job }
+
 // fold turns each run of loose packs into one, which frees the records that
 // carry them, and the memory that they take on every replica.
-func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
+func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 	for start := 0; start < len(snap.Packs); {
 		end, total := start, int64(0)
 		for end < len(snap.Packs) && loose(snap.Packs[end]) && total+snap.Packs[end].Link.Size <= maxPackBytes {
 			end, total = end+1, total+snap.Packs[end].Link.Size
 		}
 		if end > start {
-			if err := j.merge(ctx, snap, &repack{inputs: snap.Packs[start:end]}); err != nil {
+			w, err := newRewriter(ctx, m.job, snap, &repack{inputs: snap.Packs[start:end]})
+			if err == nil {
+				w.forFold(snap.Objects(ctx).Cache())
+				err = w.merge()
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -62,19 +70,88 @@ func (j *job) fold(ctx context.Context, snap *replica.Snapshot) error {
 	return nil
 }
 
-// mergeAll merges until no merge is worthwhile, or a collection is found open.
-func (j *job) mergeAll(ctx context.Context) error {
+// mergeAll merges until no merge is worthwhile, or a collection is found open. Quiet means that
+// the pushes have stopped, or that gc was asked for.
+func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 	for more := true; more; {
-		err := j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+		err := m.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+			tip, _, err := snap.Refs.Get(snap.DefaultBranch)
+			if err != nil {
+				return err
+			}
+			quiet = quiet && !m.inHurry()
 			r := planMerge(mergeable(snap.State))
+			if quiet {
+				r = cmp.Or(r, planSearch(snap.State))
+			}
+			// An import brings the default branch with the last slice of its history. Until then no version is the newest.
+			if quiet && !tip.ID.IsZero() {
+				r = cmp.Or(planReversal(snap.State), r)
+			}
 			more = r != nil && !collecting(snap.State)
 			if !more {
 				return nil
 			}
-			return j.merge(ctx, snap, r)
+			snapshotFirst(ctx, deriver{m.job, snap, quiet}, r.inputs)
+			more = !m.inHurry() // Another may be due by then, and the sweep must not wait for ever.
+			return m.merge(ctx, snap, r)
 		})
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// snapshotFirst comes before work on some packs. After a large import that takes
+// many minutes, and without a snapshot pack a cold clone reads its files one by one.
+func snapshotFirst(ctx context.Context, d deriver, packs []*wal.Pack) {
+	if sum(sizes(packs)) >= largePackBytes {
+		_ = d.updateSnapshotPack(ctx) // It is tried again after the work.
+	}
+}
+
+// reverses reports whether a run that follows some packs is written with its newest versions whole.
+// If a young run were, a clone would have a whole copy of each busy file from each pack.
+func reverses(before, run []*wal.Pack) bool {
+	return len(withoutLargeBlobPacks(before)) == 0 || sum(sizes(withoutLargeBlobPacks(run))) >= largePackBytes
+}
+
+// planReversal cuts the list into runs that each fit in one pack, and returns a merge of the first in
+// which enough has not been reversed. A fork's copy of a pack that it borrows would cost more than it saves.
+func planReversal(s *wal.State) *repack {
+	isDone := func(p *wal.Pack) bool {
+		return borrowed(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
+	}
+	packs := mergeable(s)
+	var end int
+	for start := 0; start < len(packs); start = max(end, start+1) {
+		var total, forward int64
+		for end = start; end < len(packs) && !isDone(packs[end]); end++ {
+			p := packs[end]
+			if p.LargeBlobs {
+				continue
+			}
+			if total > 0 && total+p.Link.Size > maxPackBytes {
+				break
+			}
+			total += p.Link.Size
+			if !p.Reversed {
+				forward += p.Link.Size
+			}
+		}
+		if forward > total/reversalShare && reverses(packs[:start], packs[start:end]) {
+			return &repack{inputs: packs[start:end], keepLargeBlobs: true}
+		}
+	}
+	return nil
+}
+
+// planSearch returns a merge of the first pack that a fold has only copied, or nil.
+func planSearch(s *wal.State) *repack {
+	for _, p := range mergeable(s) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) {
+			return &repack{inputs: []*wal.Pack{p}}
 		}
 	}
 	return nil
@@ -88,67 +165,44 @@ func planMerge(packs []*wal.Pack) *repack {
 		return &repack{inputs: run, keepLargeBlobs: true}
 	}
 	if len(packs)-len(ordinary) > maxLargeBlobPacks {
-		if start, end := longestRun(sizes(packs), mergeGrowth, 0); start < end {
+		if start, end := chooseMerge(sizes(packs)); start < end {
 			return &repack{inputs: packs[start:end]}
 		}
 	}
 	return nil
 }
 
-func (j *job) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
-	rewritten := r.inputs
-	if r.keepLargeBlobs {
-		rewritten = withoutLargeBlobPacks(r.inputs)
-	}
-	j.progressf("Merging %d packs of %d bytes", len(rewritten), sum(sizes(rewritten)))
-	files, err := snap.Files(ctx, rewritten)
+func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	w, err := newRewriter(ctx, m.job, snap, r)
 	if err != nil {
 		return err
 	}
-	space := j.newSpace()
-	defer space.Close()
-	omissions, err := r.divide(ctx, files, j.newSpace())
-	if err != nil {
-		return err
-	}
-	for _, omit := range omissions {
-		_, err := r.add(space, func(w io.Writer, work *scratch.Space) error {
-			merger, err := pack.NewMerger(ctx, files, work)
-			if err != nil {
-				return err
-			}
-			return merger.Write(ctx, w, omit)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return j.publish(ctx, snap.State, r)
+	return w.merge()
 }
 
-// chooseMerge returns the longest run that is worth merging, or an empty one.
+// chooseMerge returns the run that would grow most, if merging it is due, or else an empty one.
 func chooseMerge(sizes []int64) (start, end int) {
-	start, end = longestRun(sizes, mergeGrowth, 0)
-	if start < end || len(sizes) <= manyPacks {
-		return start, end
-	}
-	if small := slices.DeleteFunc(slices.Clone(sizes), func(n int64) bool { return n > largePackBytes }); len(small) > manyPacks {
-		return longestRun(sizes, reducedGrowth, 0)
-	}
-	return longestRun(sizes, reducedGrowth, largePackBytes)
-}
-
-// longestRun looks only at runs that have a pack of more than overBytes.
-func longestRun(sizes []int64, growth float64, overBytes int64) (start, end int) {
+	var best float64
+	joinable := 0
 	for i, total := range sizes {
 		largest := total
-		for k := i + 1; k < len(sizes) && total+sizes[k] <= maxPackBytes; k++ {
-			total, largest = total+sizes[k], max(largest, sizes[k])
-			pays := float64(total) >= growth*float64(largest) || total <= trivialBytes
-			if pays && largest > overBytes && k+1-i > end-start {
-				start, end = i, k+1
+		for k := i + 1; k < len(sizes) && max(largest, sizes[k]) <= fullPackBytes && total+sizes[k] <= maxPackBytes; k++ {
+			total += sizes[k]
+			largest = max(largest, sizes[k])
+			growth := float64(total) / float64(largest)
+			if total <= trivialBytes {
+				growth = float64(mergePatience + k - i)
+			}
+			if growth > best {
+				start, end, best = i, k+1, growth
+			}
+			if k == i+1 {
+				joinable++
 			}
 		}
+	}
+	if best+float64(joinable) < mergePatience {
+		return 0, 0
 	}
 	return start, end
 }

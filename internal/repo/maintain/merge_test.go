@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // simulate folds pushes every ten seconds and merges by a policy, with nothing
@@ -25,22 +28,17 @@ func simulate(folds int, meanFoldBytes float64, policy func([]int64) (int, int))
 	return float64(written) / float64(pushed), mostPacks
 }
 
-// With -v this also prints what other growth factors would do.
 func TestMergingWritesLittleAndLeavesFewPacks(t *testing.T) {
 	for _, load := range []struct {
 		folds     int
 		foldBytes float64
 		maxWrites float64
-	}{{180, 57e6, 4}, {180, 2.5e6, 4}, {8640, 2.5e6, 5}} {
-		name := fmt.Sprintf("%d folds of %.1f MB", load.folds, load.foldBytes/1e6)
+	}{{180, 57e6, 2}, {180, 2.5e6, 2}, {8640, 2.5e6, 3}, {8640, 3e5, 4}} {
 		writes, packs := simulate(load.folds, load.foldBytes, chooseMerge)
-		t.Logf("%s: as shipped writes %.2f times, with up to %d packs", name, writes, packs)
-		if writes > load.maxWrites || packs > manyPacks+16 {
-			t.Errorf("%s: %.2f times the bytes are written, and there are %d packs", name, writes, packs)
-		}
-		for _, growth := range []float64{1.5, 2, 4, 8, 16} {
-			writes, packs := simulate(load.folds, load.foldBytes, func(s []int64) (int, int) { return longestRun(s, growth, 0) })
-			t.Logf("%s: growth %v writes %.2f times, with up to %d packs", name, growth, writes, packs)
+		result := fmt.Sprintf("%d folds of %.1f MB write %.2f times the bytes, with up to %d packs", load.folds, load.foldBytes/1e6, writes, packs)
+		t.Log(result)
+		if writes > load.maxWrites || packs > 64 {
+			t.Error(result)
 		}
 	}
 }
@@ -53,7 +51,7 @@ func TestOldPacksDoNotCauseEarlyMergesOfNewOnes(t *testing.T) {
 			return start - old, end - old
 		})
 		t.Logf("after %d large packs: writes %.2f times, with up to %d more packs", old, writes, packs)
-		if writes > 4 || packs > manyPacks {
+		if writes > 4 || packs > mergePatience {
 			t.Errorf("after %d large packs, %.2f times the bytes are written, into %d packs", old, writes, packs)
 		}
 	}
@@ -63,6 +61,34 @@ func TestLargePacksAreLeftAlone(t *testing.T) {
 	for _, packs := range [][]int64{{30 << 30, 1 << 20, 1 << 20}, {500 << 20, 1 << 10}, slices.Repeat([]int64{600 << 20}, 100)} {
 		if start, end := chooseMerge(packs); start < end {
 			t.Errorf("%v would be merged", packs[start:end])
+		}
+	}
+}
+
+func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
+	// Sizes are in MiB, and negative for a pack that has been reversed.
+	for _, c := range []struct{ packs, want []int64 }{
+		{[]int64{100}, []int64{100}},
+		{[]int64{-100, 10, 10}, nil},
+		{[]int64{-100, 20, 10}, []int64{100, 20, 10}},
+		{[]int64{-1000, 100}, nil},
+		{[]int64{-1000, 100, 100}, []int64{100, 100}},
+		{[]int64{-700, 250, 250, 250}, []int64{250, 250, 250}},
+		{[]int64{2000, 1}, []int64{2000}},
+	} {
+		s := &wal.State{Repo: testRepo}
+		for _, mib := range c.packs {
+			link := bucket.Link{Key: testRepo.NewKey(0, wal.KindPack), Size: max(mib, -mib) << 20}
+			s.Packs = append(s.Packs, &wal.Pack{Link: link, Repacked: true, Reversed: mib < 0})
+		}
+		var got []int64
+		if r := planReversal(s); r != nil {
+			for _, size := range sizes(r.inputs) {
+				got = append(got, size>>20)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("of %v, %v would be reversed; want %v", c.packs, got, c.want)
 		}
 	}
 }

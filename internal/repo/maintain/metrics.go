@@ -15,6 +15,7 @@ const (
 	taskExpire     task = "expire"
 	taskCollect    task = "collect"
 	taskRescue     task = "rescue"
+	taskDerive     task = "derive"
 	taskSweep      task = "sweep"
 	taskVerify     task = "verify"
 	taskFork       task = "fork"
@@ -33,7 +34,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 	byTask := func(name, help string) *prometheus.CounterVec {
 		counters := promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
 		// A counter that first appears at one shows no increase to an alert.
-		for _, t := range []task{taskFold, taskCheckpoint, taskMerge, taskExpire, taskCollect, taskRescue, taskSweep, taskVerify, taskFork, taskRelease} {
+		for _, t := range []task{taskFold, taskCheckpoint, taskMerge, taskExpire, taskCollect, taskRescue, taskDerive, taskSweep, taskVerify, taskFork, taskRelease} {
 			counters.WithLabelValues(string(t))
 		}
 		return counters

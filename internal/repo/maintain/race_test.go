@@ -3,6 +3,7 @@ package maintain
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -151,9 +152,9 @@ func TestPrimaryPausedAtEveryStepWhileARivalSweeps(t *testing.T) {
 
 func (s *server) closeAndSweep() {
 	s.log(wal.Entry{Condemn: &wal.Condemn{}})
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	if err := j.sweep(s.Context(), must(j.planSweep(s.Context()))); err != nil {
+	if err := must(planSweep(s.Context(), j)).sweep(s.Context()); err != nil {
 		s.Error(err)
 	}
 }
@@ -172,21 +173,32 @@ func TestSweepPausedAtEveryStepWhilePushesLand(t *testing.T) {
 	})
 }
 
+// The reader has none of the clone's blocks, and all its packs are swept.
 func TestSlowCloneOutlastsACollection(t *testing.T) {
 	inWorld(t, func(w *world) {
 		primary, reader := w.start(), w.start()
+		expired := primary.push("old", git.ID{}, adding(blob(3, litterBytes)))
 		first := primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
 		reader.stores(first)
 		reader.with(func(_ *replica.Replica, clone *replica.Snapshot) {
-			second := primary.push("main", first, adding(blob(2, litterBytes)))
+			primary.push("old", expired, adding(blob(4, litterBytes)))
 			w.outliveRetention()
+			second := primary.push("main", first, adding(blob(2, litterBytes)))
 			primary.gc()
-			if reader.stores(first) || !reader.stores(second) {
+			if reader.stores(expired) || !reader.stores(second) {
 				w.Fatal("the reader's replica has not followed the collection")
 			}
 			time.Sleep(time.Minute)
+			for _, p := range clone.Packs {
+				if _, _, err := primary.client.Get(w.Context(), p.Link.Key, bucket.Absent); !errors.Is(err, bucket.ErrNotFound) {
+					w.Fatalf("want %s swept, and got %v", p.Link.Key, err)
+				}
+			}
 			if err := read(clone.Objects(w.Context()), first); err != nil {
-				w.Fatal(err)
+				w.Errorf("what was replaced within the retention window: %v", err)
+			}
+			if err := read(clone.Objects(w.Context()), expired); !errors.Is(err, pack.ErrCollected) {
+				w.Errorf("what has outlived it gave %v, want a clear error", err)
 			}
 		})
 	})
@@ -231,9 +243,9 @@ func (s *server) halfMaintained() littered {
 	s.gc()
 	l := s.litter()
 	l.main = s.push("main", l.main, adding(blob(8, 100), l.main))
-	j := s.newJob(s.repo, 1, func(string) {})
+	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	if err := j.round(s.Context()); err != nil {
+	if err := (routine{j}).round(s.Context()); err != nil {
 		s.Fatal(err)
 	}
 	l.main = s.push("main", l.main, adding(blob(10, 100), l.main))
@@ -373,4 +385,27 @@ func (w *world) holdsBytes(piece []byte) bool {
 		}
 	}
 	return false
+}
+
+// The rescue keeps garbage on which a later pack rests. The next collection must look at it again.
+func TestCollectionDoesNotVouchForWhatItRescued(t *testing.T) {
+	t.Parallel()
+	atEveryStep(t, func(w *world, n int) bool {
+		primary, other := w.start(), w.start()
+		l := primary.litter()
+		kept := []git.ID{l.main}
+		reached := primary.pauseAt(n, isWrite, func() {
+			if c := revivals["delta base"](l); other.tryPush("revived", git.ID{}, c.id, c.objects...) == nil {
+				kept = append(kept, c.id)
+			}
+		})
+		primary.gc()
+		pushed := reached()
+		other.gc()
+		if other.stores(l.garbageFile.id()) {
+			w.Error("two collections left the garbage on which a push rested; want none")
+		}
+		w.check(kept...)
+		return pushed
+	})
 }

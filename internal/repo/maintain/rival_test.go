@@ -53,3 +53,29 @@ func TestCollectionFinishesBesideACommitterThatNeverPauses(t *testing.T) {
 		w.check(tip)
 	})
 }
+
+// The rival's horizon is earlier, so what it stages is partly garbage by the other's.
+func TestCollectionDoesNotVouchForWhatARivalStaged(t *testing.T) {
+	atEveryStep(t, func(w *world, n int) bool {
+		s, rival := w.start(), w.start()
+		l := s.litter()
+		file := blob(7, 100)
+		s.delete("late", s.push("late", git.ID{}, adding(file, l.main)))
+		j := rival.newJob(rival.repo, 1, func(string) {})
+		defer j.close()
+		early := must(newCollector(w.Context(), j))
+		must(0, j.step(w.Context(), taskFold, merger{j}.fold))
+		w.outliveRetention()
+		snap := must(j.replica.Confirm(w.Context()))
+		defer snap.Release()
+		v := must(early.survey(w.Context(), snap, 0, len(snap.Packs), early.horizon(snap.State)))
+		reached := s.pauseAt(n, isWrite, func() { _ = early.stage(w.Context(), v, 0, len(v.packs)) })
+		s.gc()
+		staged := reached()
+		s.gc()
+		if s.stores(file.id()) {
+			w.Errorf("with the rival at write %d, two collections left its garbage; want none", n)
+		}
+		return staged
+	})
+}

@@ -2,16 +2,15 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 )
 
 const (
@@ -19,8 +18,10 @@ const (
 	// replay dueEntries or dueBytes. It waits for roundGap since the last, or
 	// for urgentGap if there are urgentEntries or urgentBytes, which every replica
 	// holds in memory.
-	dueEntries    = 64
-	dueBytes      = 1 << 20
+	dueEntries = 64
+	dueBytes   = 1 << 20
+	// One is also due after an import, which is few entries but needs derived files.
+	duePackBytes  = 2 << 20
 	urgentEntries = 4096
 	urgentBytes   = 32 << 20
 	roundGap      = 10 * time.Second
@@ -28,25 +29,19 @@ const (
 	// A fork waits for the next round, so a repository that has forks gets more.
 	forkedRoundGap = 4 * time.Second
 
+	// A repository of largeTreeBytes may have a tree that is dear to clone.
+	largeTreeBytes = 64 << 20
+
 	// maxWorkers bounds the repositories that have a goroutine. The others ask
 	// again with their next commit.
 	maxWorkers = 4096
-
-	// Closing a generation makes the pushes in flight start again, so it is
-	// done closingsPerWindow times in a retention window, within these bounds.
-	closingsPerWindow = 24
-	minClosingGap     = time.Minute
-	maxClosingGap     = time.Hour
-
-	// sweepGrace lets a replica that is a moment behind read what has just been
-	// superseded. One that misses it starts again from a newer state.
-	sweepGrace = 15 * time.Second
 )
 
 // A backlog is what lies after a checkpoint.
 type backlog struct {
 	checkpoint, entries wal.Position
-	bytes               int64
+	// packBytes is of the packs that lie outside the records, as far as this server has seen.
+	bytes, packBytes int64
 }
 
 // backlogOf counts only the bytes of the records that the index itself lists.
@@ -62,7 +57,12 @@ func backlogOf(ix *wal.Index) backlog {
 	return b
 }
 
-func (b backlog) due() bool    { return b.entries >= dueEntries || b.bytes >= dueBytes }
+func (b backlog) position() wal.Position { return b.checkpoint + b.entries }
+
+func (b backlog) due() bool {
+	return b.entries >= dueEntries || b.bytes >= dueBytes || b.packBytes >= duePackBytes
+}
+
 func (b backlog) urgent() bool { return b.entries >= urgentEntries || b.bytes >= urgentBytes }
 
 // overdue means that no server has led for long enough to run a round, so any may.
@@ -70,17 +70,20 @@ func (b backlog) overdue() bool { return b.entries >= 4*urgentEntries || b.bytes
 
 // A worker is the state of the goroutine of a repository that has work due.
 type worker struct {
-	backlog      backlog // guarded by Service.mu
-	committed    chan struct{}
-	heavyRunning atomic.Bool
+	backlog         backlog // guarded by Service.mu
+	pace            pace    // likewise
+	committed       chan struct{}
+	heavyRunning    atomic.Bool
+	snapshotRunning atomic.Bool
 	// gap belongs to the goroutine.
 	gap time.Duration
 }
 
 // OnCommit is called for each swap that this server wins. It does not block, and
 // keeps no state unless the index shows that work is due.
-func (s *Service) OnCommit(repo wal.Repo, head commit.Head, recordBytes int64) {
+func (s *Service) OnCommit(repo wal.Repo, head commit.Head, added commit.Added) {
 	b := backlogOf(head.Index)
+	b.packBytes = added.PackBytes
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t, running := s.workers[repo]
@@ -93,31 +96,130 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, recordBytes int64) {
 		s.work.Go(func() { s.runWorker(repo, t) })
 	}
 	if b.checkpoint == t.backlog.checkpoint {
-		b.bytes = max(b.bytes, t.backlog.bytes+recordBytes)
+		b.bytes = max(b.bytes, t.backlog.bytes+added.RecordBytes)
+		b.packBytes += t.backlog.packBytes
 	}
 	t.backlog = b
+	s.notePaceLocked(repo, &t.pace, b.position())
 	select {
 	case t.committed <- struct{}{}:
 	default:
 	}
 }
 
-// runWorker runs rounds until a whole gap passes in which none is asked for.
+// CheckpointSoon has a checkpoint written that includes a position, in the background. It is
+// for an entry that is small in the log, but dear to replay.
+func (s *Service) CheckpointSoon(repo wal.Repo, position wal.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.work.Go(func() { _ = s.roundForForks(s.ctx, repo, position-1) }) // A later round makes up for a failure.
+	}
+}
+
+// OnUnprepared is called when reads lack derived files.
+func (s *Service) OnUnprepared(repo wal.Repo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	busy := s.workers[repo] != nil
+	work := func(r routine, ctx context.Context) error {
+		if busy { // Its rounds will make whatever the log does not name.
+			return dropBadDerived(ctx, r.job, deriver.seemsSound)
+		}
+		if small, err := isTooSmallToDerive(ctx, r.job); small || err != nil {
+			return err
+		}
+		// A server that has just started has no worker, however busy the repository is.
+		if quiet, err := r.staysQuiet(ctx); !quiet {
+			return err
+		}
+		return r.quietWork(ctx)
+	}
+	s.work.Go(func() { s.background(repo, work) })
+}
+
 func (s *Service) runWorker(repo wal.Repo, t *worker) {
 	for !s.retire(repo, t) {
-		for wanted, _ := s.takeCommit(repo, t); wanted; wanted = s.awaitRound(repo, t) {
-			s.background(repo, func(ctx context.Context, j *job) error {
-				defer func() { t.gap = j.roundGap() }()
-				return s.light.run(ctx, func() error { return j.round(ctx) })
-			})
-			if t.heavyRunning.CompareAndSwap(false, true) {
-				s.work.Go(func() {
-					defer t.heavyRunning.Store(false)
-					s.background(repo, func(ctx context.Context, j *job) error { return j.heavyWork(ctx) })
-				})
-			}
+		if wanted, urgent := s.takeCommit(repo, t); urgent || (wanted && s.staysPrimary(repo, t)) {
+			s.runRounds(repo, t)
 		}
 	}
+}
+
+// staysPrimary waits a moment if far more is due than this server can have committed. It has
+// then just taken over, perhaps for one swap, and its fold would only repeat the primary's.
+func (s *Service) staysPrimary(repo wal.Repo, t *worker) bool {
+	if s.lastBacklog(t).entries < 2*dueEntries {
+		return true
+	}
+	if !clock.Sleep(s.ctx, urgentGap) {
+		return false
+	}
+	_, replaced := s.readProgress(repo, t)
+	return !replaced
+}
+
+// readProgress returns the log's position, or zero if it cannot be read, and whether another server has
+// committed enough for a round since this one last did. A server is told only of its own commits.
+func (s *Service) readProgress(repo wal.Repo, t *worker) (at wal.Position, replaced bool) {
+	s.background(repo, func(r routine, ctx context.Context) (err error) {
+		at, err = r.position(ctx)
+		return err
+	})
+	return at, at >= s.lastBacklog(t).position()+dueEntries
+}
+
+// runRounds returns once the repository is quiet, or has another primary.
+func (s *Service) runRounds(repo wal.Repo, t *worker) {
+	for wanted := true; s.ctx.Err() == nil; {
+		if wanted {
+			s.startRound(repo, t)
+		}
+		before := s.lastBacklog(t).position()
+		wanted = s.awaitRound(repo, t)
+		switch after, replaced := s.readProgress(repo, t); {
+		case replaced: // The new primary has the rounds now, and the quiet work after them.
+		case wanted, after >= before+dueEntries:
+			continue
+		case after > 0: // A log that cannot be read is not known to be quiet.
+			s.work.Go(func() { s.background(repo, routine.quietWork) })
+		}
+		return
+	}
+}
+
+// startRound runs a round, and leaves the heavy work running.
+func (s *Service) startRound(repo wal.Repo, t *worker) {
+	var large bool
+	s.inTurns(repo, true, func(r routine, ctx context.Context) error {
+		defer func() {
+			t.gap = r.roundGap()
+			large = r.large
+		}()
+		return r.round(ctx)
+	})
+	if large && t.snapshotRunning.CompareAndSwap(false, true) {
+		s.work.Go(func() {
+			defer t.snapshotRunning.Store(false)
+			s.inTurns(repo, true, routine.snapshotWork)
+		})
+	}
+	if t.heavyRunning.CompareAndSwap(false, true) {
+		s.work.Go(func() {
+			defer t.heavyRunning.Store(false)
+			s.background(repo, routine.heavyWork)
+		})
+	}
+}
+
+// lastBacklog returns what this server's latest swap left.
+func (s *Service) lastBacklog(t *worker) backlog {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return t.backlog
 }
 
 // retire forgets a repository, unless a commit is waiting to be looked at.
@@ -137,9 +239,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *worker) (wanted, urgent bool) {
 	case <-t.committed:
 	default:
 	}
-	s.mu.Lock()
-	b := t.backlog
-	s.mu.Unlock()
+	b := s.lastBacklog(t)
 	wanted = b.due() && (b.overdue() || s.config.Replicas.Leading(repo))
 	return wanted, wanted && b.urgent()
 }
@@ -147,7 +247,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *worker) (wanted, urgent bool) {
 // awaitRound waits out the gap between rounds, and reports whether a commit
 // during it asked for another.
 func (s *Service) awaitRound(repo wal.Repo, t *worker) (wanted bool) {
-	if !clock.Sleep(s.ctx, urgentGap) {
+	if _, hurried := s.hurried.Load(repo); !hurried && !clock.Sleep(s.ctx, urgentGap) {
 		return false
 	}
 	gap := time.After(t.gap - urgentGap)
@@ -165,69 +265,21 @@ func (s *Service) awaitRound(repo wal.Repo, t *worker) (wanted bool) {
 }
 
 // background does work for which nobody waits. What fails is due again later.
-func (s *Service) background(repo wal.Repo, work func(context.Context, *job) error) {
-	j := s.newJob(repo, backgroundAttempts, func(string) {})
+func (s *Service) background(repo wal.Repo, work func(routine, context.Context) error) {
+	s.inTurns(repo, false, work)
+}
+
+// inTurns is background, for work that may be urgent: it has to keep up with the pushes.
+func (s *Service) inTurns(repo wal.Repo, urgent bool, work func(routine, context.Context) error) {
+	j := s.newJob(repo, backgroundAttempts, nil)
 	defer j.close()
-	if err := work(bucket.InBackground(s.ctx), j); err != nil && s.ctx.Err() == nil {
+	j.unasked = true
+	ctx := bucket.InBackground(s.ctx)
+	if s.config.TakeTurns != nil {
+		ctx = s.config.TakeTurns(ctx, urgent)
+		defer cost.Of(ctx).Pause()
+	}
+	if err := work(routine{j}, ctx); err != nil && s.ctx.Err() == nil {
 		s.config.Log.Warn("maintenance failed and will be tried again later", "repo", repo, "error", err)
 	}
-}
-
-// round is the light work. The checkpoint is worth having even with no fold.
-func (j *job) round(ctx context.Context) error {
-	return errors.Join(j.step(ctx, taskFold, j.fold), j.checkpoint(ctx))
-}
-
-func (j *job) roundGap() time.Duration {
-	if j.forked {
-		return forkedRoundGap
-	}
-	return roundGap
-}
-
-// heavyWork is the heavy work. Collection comes first, so that garbage is not merged.
-func (j *job) heavyWork(ctx context.Context) error {
-	var plan *sweepPlan
-	err := j.inHeavyLane(ctx, j.repo, func() (err error) {
-		plan, err = j.collectIfDue(ctx)
-		return errors.Join(err, j.mergeAll(ctx))
-	})
-	if plan == nil {
-		return err
-	}
-	if !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {
-		return ctx.Err()
-	}
-	return errors.Join(err, j.light.run(ctx, func() error { return j.sweep(ctx, plan) }))
-}
-
-// collectIfDue closes the generation if it has been open long enough, with a
-// collection if one is worthwhile, and returns what may then be swept.
-func (j *job) collectIfDue(ctx context.Context) (*sweepPlan, error) {
-	if err := j.step(ctx, taskRescue, j.drop); err != nil {
-		return nil, err
-	}
-	var now time.Time
-	closed := false
-	err := j.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		now = time.Unix(snap.Timeline.Latest.Unix, 0)
-		gap := min(max(j.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
-		if snap.Life != wal.Alive || snap.Timeline.Reached(now.Add(-gap)) < max(snap.Closed, snap.Born) {
-			return nil
-		}
-		if err = j.revokeAbandoned(ctx, snap.State, now); err == nil {
-			err = j.collectYoung(ctx, snap, j.horizon(snap.State, now))
-		}
-		closed = err == nil
-		return err
-	})
-	if !closed {
-		return nil, err
-	}
-	if err := j.step(ctx, taskRescue, j.drop); err != nil {
-		return nil, err
-	}
-	errOther := errors.Join(j.expireBranches(ctx, now), j.releaseHolds(ctx, routineHolders))
-	plan, err := j.planSweep(ctx)
-	return plan, errors.Join(err, errOther)
 }

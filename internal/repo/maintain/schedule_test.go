@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -20,7 +20,7 @@ func (s *server) busy() bool {
 	synctest.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.workers)+len(s.repacking) > 0
+	return len(s.workers)+len(s.lanes.heavyByRepo.queues) > 0
 }
 
 func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
@@ -53,6 +53,39 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 		}
 		w.check(tip)
 	})
+}
+
+func TestPushesDuringTheLastFoldAreFoldedToo(t *testing.T) {
+	for name, burst := range map[string]func(*server, git.ID) git.ID{
+		"many":  func(s *server, tip git.ID) git.ID { return s.pushMany(tip, 100, dueEntries) },
+		"large": func(s *server, tip git.ID) git.ID { return s.push("main", tip, adding(blob(100, duePackBytes), tip)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s := w.startTending()
+				burstEnded, uploads := make(chan struct{}), new(atomic.Int64)
+				s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.Put && strings.HasSuffix(call.Key, ".pack") && uploads.Add(1) == 1 {
+						<-burstEnded
+					}
+					return apply()
+				})
+				tip := s.pushMany(git.ID{}, 0, dueEntries)
+				synctest.Wait()
+				if uploads.Load() != 1 {
+					w.Error("no fold is under way")
+				}
+				tip = burst(s, tip)
+				close(burstEnded)
+				time.Sleep(time.Minute)
+				state := w.start().state()
+				if slices.ContainsFunc(state.Packs, loose) || s.busy() {
+					w.Errorf("an idle repository has %d unfolded packs, or work under way", len(state.Packs)-len(mergeable(state)))
+				}
+				w.check(tip)
+			})
+		})
+	}
 }
 
 // Branches live for a few seconds, and one push in twenty stays.
@@ -88,7 +121,7 @@ func TestBusyRepositoryLevelsOffByItself(t *testing.T) {
 			written += testutil.ToFloat64(s.metrics.writtenBytes.WithLabelValues(string(t)))
 		}
 		w.Logf("keys %v, packs %v; %d bytes pushed, %.0f written, at most %d kept", keys, packs, pushed, written, largest)
-		if keys[1] > keys[0]*5/4 || packs[1] > 2*mergeGrowth+4 || largest > pushed/3 || written > 5*float64(pushed) {
+		if keys[1] > keys[0]*5/4 || packs[1] > mergePatience/2 || largest > pushed/3 || written > 5*float64(pushed) {
 			w.Error("the repository is not bounded")
 		}
 		w.check(main, tips[pushes-1])
@@ -141,6 +174,29 @@ func TestBusyRepositoryGetsCheckpointsSoonerOnceItHasForks(t *testing.T) {
 		s.fork("acme/fork")
 		if after := checkpointsIn(3 * roundGap); after < before+2 {
 			w.Errorf("%d checkpoints without a fork, and %d with one", before, after)
+		}
+	})
+}
+
+func TestCostlyFoldsDoNotStopOtherRepositoriesCheckpoints(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.largeFold.Lock()                                                                            // As a long fold would.
+		defer s.occupy(s.lanes.heavy, func(i int) string { return fmt.Sprint("owner", i, "/app") })() // As merges that take hours would.
+		file := object{kind: git.TypeBlob, body: make([]byte, maxFoldHeldBytes/2)}
+		for i := range lightSlots {
+			costly := s.on(wal.Repo(fmt.Sprint("other/app", i)))
+			next := file.edited("more")
+			costly.push("main", git.ID{}, change{id: adding(next).id, objects: append(adding(next).objects, file)})
+		}
+		time.Sleep(time.Minute)
+		s.pushMany(git.ID{}, 0, dueEntries)
+		time.Sleep(time.Minute)
+		if state := w.start().state(); state.Base < dueEntries {
+			w.Errorf("the checkpoint is at %d; want one after %d entries", state.Base, dueEntries)
+		}
+		if s.on("other/app0").state().Base == 0 {
+			w.Error("a costly fold has kept its own repository from a checkpoint")
 		}
 	})
 }

@@ -12,14 +12,6 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// walkCacheBytes bounds the resolved objects of one walk. It has a cache of its
-// own, so that it does not flush out what requests are using.
-const walkCacheBytes = 16 << 20
-
-func newSource(files []*pack.File) *pack.Set {
-	return pack.NewSet(pack.NewCache(walkCacheBytes), files...)
-}
-
 // A survey is the result of marking: which objects of a run of packs are live. It is
 // an estimate, which the rescue corrects, and is valid until its snapshot is released.
 type survey struct {
@@ -35,23 +27,25 @@ type survey struct {
 	// defaultBranch is the part of live that the default branch reaches.
 	live, defaultBranch prune.Selection
 	liveBytes           []int64
+	// staged is the packs that were made of live, unless they have garbage too.
+	staged []*wal.Pack
 }
 
 // survey marks what the refs have reached since the horizon, in the packs from
 // first up to end.
-func (j *job) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
+func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
 	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
-	j.progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
+	c.progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
 		return nil, err
 	}
-	v.source = newSource(v.files)
+	v.source = c.newSource(v.files)
 	marker := prune.NewMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
 	if err := marker.Reach(ctx, defaultBranchValues(snap.State)); err != nil {
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, j.replica.ReadFile, horizon)); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.replica.ReadFile, horizon)); err != nil {
 		return nil, err
 	}
 	v.live = marker.Marked()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -12,19 +14,15 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-const (
-	// listKeys is the page size of listings and the batch size of deletions.
-	listKeys = 1000
-	// staleMarkerAge is the age at which an announcement is deleted. That is always safe,
-	// because its owner, if alive, goes on trying.
-	staleMarkerAge = 10 * time.Minute
-)
+// staleMarkerAge is the age at which an announcement is deleted. That is always safe,
+// because its owner, if alive, goes on trying.
+const staleMarkerAge = 10 * time.Minute
 
 // A sweepPlan says which of a repository's keys will never be read again. It
 // stays true however old it gets, for as long as the log continues the one that it
 // was made from.
 type sweepPlan struct {
-	repo  wal.Repo
+	*job
 	state *wal.State
 	index *wal.Index
 	// open is the first generation that was not closed.
@@ -35,8 +33,6 @@ type sweepPlan struct {
 	born wal.Position
 	// heldAt has the position of the last hold on each key.
 	heldAt map[string]wal.Position
-	// released is the copies of holds that no fork needs.
-	released map[string]bool
 	// now is a time that the bucket's clock had reached, and made is by this server's.
 	now, made time.Time
 }
@@ -47,11 +43,11 @@ func (p *sweepPlan) mayDelete(key string) bool {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
 	g, ours := p.repo.GenerationOf(key)
-	return p.released[key] || (ours && g < p.open && !p.named[key])
+	return ours && g < p.open && !p.named[key]
 }
 
-func (p *sweepPlan) spareHeld(snap *replica.Snapshot) {
-	for _, share := range snap.Holds {
+func (p *sweepPlan) spareHeld(shares ...wal.Share) {
+	for _, share := range shares {
 		for _, key := range share.Keys {
 			p.named[key] = true
 			p.heldAt[key] = max(p.heldAt[key], share.Latest)
@@ -59,88 +55,120 @@ func (p *sweepPlan) spareHeld(snap *replica.Snapshot) {
 	}
 }
 
-func (j *job) planSweep(ctx context.Context) (plan *sweepPlan, err error) {
-	err = j.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
-		links, err := j.links(ctx, snap)
-		if err != nil {
+func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
+	err = j.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		if plan, err = planWithoutForks(ctx, j, snap); err != nil {
 			return err
 		}
-		plan = &sweepPlan{
-			repo: j.repo, state: snap.State, index: snap.Head.Index,
-			open: snap.Generation, born: snap.Born, named: make(map[string]bool), released: make(map[string]bool),
-			now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
-		}
-		for _, link := range links {
-			plan.named[link.Key] = true
-		}
-		plan.heldAt = make(map[string]wal.Position)
-		plan.spareHeld(snap)
-		for _, intent := range snap.Intents {
-			plan.named[intent.Key] = true
-		}
-		return j.honourCopiedHolds(ctx, plan)
+		plan.spareHeld(snap.Holds...)
+		return lender{j}.honourCopiedHolds(ctx, plan)
 	})
 	return plan, err
 }
 
-// links returns all that a cold start from the snapshot's index would read. The
-// checkpoint's own list of packs is not among it, since later records may have
-// replaced them.
-func (j *job) links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
-	ix := snap.Head.Index
-	m, err := ix.Checkpoint.Manifest(ctx, j.replica.ReadFile)
+// planWithoutForks spares only what the repository itself needs.
+func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*sweepPlan, error) {
+	links, err := j.links(ctx, snap)
 	if err != nil {
 		return nil, err
 	}
-	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), j.replica.ReadFile)
-	if err != nil {
-		return nil, err
+	plan := &sweepPlan{
+		job: j, state: snap.State, index: snap.Head.Index,
+		open: snap.Generation, born: snap.Born, named: make(map[string]bool),
+		now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 	}
-	links = append(links, checkpointLinks(ix.Checkpoint, m)...)
-	for _, record := range records {
-		links = append(links, record.Link(j.repo))
+	for _, link := range links {
+		plan.named[link.Key] = true
 	}
-	for _, p := range snap.Packs {
-		links = append(links, p.Link)
-		if !p.Partial.IsZero() {
-			links = append(links, p.Partial)
-		}
+	plan.heldAt = make(map[string]wal.Position)
+	for _, d := range snap.Recoverable {
+		plan.heldAt[d.Fork.Ancestors[0].LFSPrefix()] = math.MaxUint64
 	}
-	return links, nil
+	for _, d := range snap.KeptDerived() {
+		plan.named[d.Link.Key] = true
+	}
+	for _, intent := range snap.Intents {
+		plan.named[intent.Key] = true
+	}
+	return plan, nil
 }
 
-func checkpointLinks(c wal.Checkpoint, m *wal.Manifest) []bucket.Link {
-	links := append([]bucket.Link{c.Link, m.Memory}, m.Tables...)
-	for _, segment := range slices.Concat(m.History, m.Receipts) {
-		links = append(links, segment.Link)
+// KeptForOthers returns the bytes that a sweep would delete, but for the forks of other owners, by
+// owner. A file is divided among the forks of the first share that holds it, so it counts once.
+// If it cannot tell, that is none, so that one damaged repository stops no count.
+func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]int64 {
+	kept := map[string]int64{}
+	j := s.newJob(repo, 1, nil)
+	defer j.close()
+	err := j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		own, err := planWithoutForks(ctx, j, snap)
+		if err != nil {
+			return err
+		}
+		ownerOf := func(r wal.Repo) string { return path.Dir(string(r)) }
+		plans, bytes := make([]sweepPlan, len(snap.Holds)), make([]int64, len(snap.Holds))
+		for i, share := range snap.Holds {
+			plans[i] = sweepPlan{job: j, open: own.open, born: own.born, named: map[string]bool{}, heldAt: map[string]wal.Position{}}
+			plans[i].spareHeld(share)
+			if slices.ContainsFunc(share.Holders, func(h wal.Holder) bool { return ownerOf(h.Repo) == ownerOf(repo) }) {
+				own.spareHeld(share)
+			}
+		}
+		for o, err := range bucket.Objects(ctx, s.config.Bucket, repo.DataPrefix(), "") {
+			if err != nil {
+				return err
+			}
+			if !own.mayDelete(o.Key) {
+				continue
+			}
+			if i := slices.IndexFunc(plans, func(p sweepPlan) bool { return !p.mayDelete(o.Key) }); i >= 0 {
+				bytes[i] += o.Size
+			}
+		}
+		for i, share := range snap.Holds {
+			for _, h := range share.Holders {
+				kept[ownerOf(h.Repo)] += bytes[i] / int64(len(share.Holders))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		s.config.Log.Warn("cannot tell what is kept only for other owners' forks", "repo", repo, "error", err)
+		return nil
 	}
-	return slices.DeleteFunc(links, bucket.Link.IsZero)
+	return kept
 }
 
 // sweep carries out a plan.
-func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
-	j.progressf("Sweeping the bucket")
-	shouldDelete := func(o bucket.Info) bool { return plan.mayDelete(o.Key) }
-	if err := j.deleteWhere(ctx, j.pagesUnder(ctx, plan), shouldDelete, &j.report); err != nil {
+func (p *sweepPlan) sweep(ctx context.Context) error {
+	p.progressf("Sweeping the bucket")
+	shouldDelete := func(o bucket.Info) bool { return p.mayDelete(o.Key) }
+	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
 		return err
 	}
-	stale := func(o bucket.Info) bool { return plan.now.Sub(o.Modified) > staleMarkerAge }
-	if err := j.deleteWhere(ctx, pages(ctx, j.config.Bucket, j.repo.MarkerPrefix(), ""), stale, &j.report); err != nil {
+	isDead := func(u bucket.Upload) bool { return p.mayDelete(u.Key) }
+	return sweepUnlisted(ctx, p.env, p.repo.MarkerPrefix(), p.repo.DataPrefix(), p.now, isDead, &p.report)
+}
+
+// sweepUnlisted removes what no listing of data shows: old announcements, and unfinished uploads.
+func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.Time, isDead func(bucket.Upload) bool, r *Report) error {
+	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge }
+	if err := deleteWhere(ctx, e, bucket.Pages(ctx, e.config.Bucket, markers, ""), stale, r); err != nil {
 		return err
 	}
-	uploads, err := j.config.Bucket.Uploads(ctx, j.repo.DataPrefix())
+	uploads, err := e.config.Bucket.Uploads(ctx, data)
 	if err != nil {
 		return fmt.Errorf("list uploads: %w", err)
 	}
 	for _, upload := range uploads {
-		if !plan.mayDelete(upload.Key) {
+		if !isDead(upload) {
 			continue
 		}
-		j.report.AbortedUploads++
-		if j.report.DryRun {
+		r.AbortedUploads++
+		if r.DryRun {
 			continue
 		}
-		if err := j.config.Bucket.Abort(ctx, upload); err != nil {
+		if err := e.config.Bucket.Abort(ctx, upload); err != nil {
 			return fmt.Errorf("abort upload: %w", err)
 		}
 	}
@@ -149,17 +177,17 @@ func (j *job) sweep(ctx context.Context, plan *sweepPlan) error {
 
 // pagesUnder lists the repository's data, and checks after each page that the plan
 // is still valid. A restored log writes to generations that the plan takes for closed.
-func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucket.Info, error] {
+func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, error] {
 	stillValid := func(_ context.Context, snap *replica.Snapshot) error {
-		if !snap.Continues(plan.state) || snap.Head.Index.Contradicts(plan.index) {
+		if !snap.Continues(p.state) || snap.Head.Index.Contradicts(p.index) {
 			return errOvertaken
 		}
 		return nil
 	}
 	return func(yield func([]bucket.Info, error) bool) {
-		for page, err := range pages(ctx, j.config.Bucket, j.repo.DataPrefix(), "") {
+		for page, err := range bucket.Pages(ctx, p.config.Bucket, p.repo.DataPrefix(), "") {
 			if err == nil {
-				err = j.confirmed(ctx, stillValid)
+				err = p.confirmed(ctx, stillValid)
 			}
 			if !yield(page, err) {
 				return
@@ -168,7 +196,7 @@ func (j *job) pagesUnder(ctx context.Context, plan *sweepPlan) iter.Seq2[[]bucke
 	}
 }
 
-func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool, r *Report) error {
+func deleteWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool, r *Report) error {
 	for page, err := range listing {
 		if err != nil {
 			return err
@@ -181,30 +209,13 @@ func (s *Service) deleteWhere(ctx context.Context, listing iter.Seq2[[]bucket.In
 			}
 		}
 		if len(keys) > 0 && !r.DryRun {
-			if err := s.config.Bucket.Delete(ctx, keys...); err != nil {
+			if err := e.config.Bucket.Delete(ctx, keys...); err != nil {
 				return fmt.Errorf("delete %s and others: %w", keys[0], err)
 			}
-			s.metrics.deletedBytes.Add(float64(size))
+			e.metrics.deletedBytes.Add(float64(size))
 		}
 		r.DeletedKeys += len(keys)
 		r.DeletedBytes += size
 	}
 	return nil
-}
-
-// pages lists the keys under prefix that sort after the given one.
-func pages(ctx context.Context, b bucket.Bucket, prefix, after string) iter.Seq2[[]bucket.Info, error] {
-	return func(yield func([]bucket.Info, error) bool) {
-		for {
-			page, err := b.List(ctx, prefix, after, listKeys)
-			if err != nil {
-				yield(nil, fmt.Errorf("list %s: %w", prefix, err))
-				return
-			}
-			if !yield(page, nil) || len(page) < listKeys {
-				return
-			}
-			after = page[len(page)-1].Key
-		}
-	}
 }

@@ -89,7 +89,14 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 			return report, err
 		}
 	}
-	if err := s.sweepOrphans(ctx, now); err != nil {
+	isAbandoned := func(u bucket.Upload) bool {
+		if now.Sub(u.Begun) <= abandonedAfter {
+			return false
+		}
+		// Ceph can go on listing an upload that has become an object. Aborting it would destroy that.
+		return errors.Is(s.config.Bucket.ReadAt(ctx, u.Key, make([]byte, 1), 0), bucket.ErrNotFound)
+	}
+	if err := sweepUnlisted(ctx, s.env, wal.MarkerPrefix, wal.DataPrefix, now, isAbandoned, new(Report)); err != nil {
 		return report, err
 	}
 	_, err = s.saveCursor(ctx, "")
@@ -110,33 +117,23 @@ func (s *Service) saveCursor(ctx context.Context, after string) (time.Time, erro
 func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inventory, error] {
 	return func(yield func(inventory, error) bool) {
 		var inv inventory
-		for page, err := range pages(ctx, s.config.Bucket, wal.DataPrefix, after) {
+		for o, err := range bucket.Objects(ctx, s.config.Bucket, wal.DataPrefix, after) {
 			if err != nil {
 				yield(inventory{}, err)
 				return
 			}
-			for _, o := range page {
-				if repo := ownerOf(o.Key); repo != inv.repo {
-					if inv.repo != "" && !yield(inv, nil) {
-						return
-					}
-					inv = inventory{repo: repo}
+			if repo := wal.OwnerOf(o.Key); repo != inv.repo {
+				if inv.repo != "" && !yield(inv, nil) {
+					return
 				}
-				inv.add(o)
+				inv = inventory{repo: repo}
 			}
+			inv.add(o)
 		}
 		if inv.repo != "" {
 			yield(inv, nil)
 		}
 	}
-}
-
-// ownerOf returns the repository that a key of data belongs to, if any.
-func ownerOf(key string) wal.Repo {
-	owner, rest, _ := strings.Cut(strings.TrimPrefix(key, wal.DataPrefix), "/")
-	name, _, _ := strings.Cut(rest, "/")
-	repo, _ := wal.ParseRepo(owner + "/" + name)
-	return repo
 }
 
 func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, report *SweepReport) (collected bool, err error) {
@@ -150,9 +147,9 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, repor
 	if clean, err := s.nothingToCollect(ctx, head.Index, inv); clean || err != nil {
 		return false, err
 	}
-	j := s.newJob(inv.repo, requestedAttempts, func(string) {})
+	j := s.newJob(inv.repo, requestedAttempts, nil)
 	defer j.close()
-	if err := s.inHeavyLane(ctx, inv.repo, func() error { return j.gc(ctx) }); err != nil {
+	if err := s.lanes.runHeavy(ctx, inv.repo, func() error { return gc(ctx, j) }); err != nil {
 		return false, err
 	}
 	report.Collected++
@@ -178,36 +175,14 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if inv.lfsBorn != 0 && inv.lfsBorn < m.Facts.Born {
 		return false, nil
 	}
-	if len(m.Facts.Holds) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
+	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
 	named := 0
-	for _, key := range sharedKeys(m.Facts.Packs, checkpointLinks(ix.Checkpoint, m), nil) {
-		if ownerOf(key) == inv.repo {
+	for _, key := range append(sharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived)...) {
+		if wal.OwnerOf(key) == inv.repo {
 			named++
 		}
 	}
 	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && inv.keys == named, nil
-}
-
-// sweepOrphans removes what no listing of data shows: old announcements, and
-// unfinished uploads that were begun long ago.
-func (s *Service) sweepOrphans(ctx context.Context, now time.Time) error {
-	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge }
-	if err := s.deleteWhere(ctx, pages(ctx, s.config.Bucket, wal.MarkerPrefix, ""), stale, new(Report)); err != nil {
-		return err
-	}
-	uploads, err := s.config.Bucket.Uploads(ctx, wal.DataPrefix)
-	if err != nil {
-		return fmt.Errorf("list uploads: %w", err)
-	}
-	for _, upload := range uploads {
-		// Aborting can only fail an upload, and nothing links one that failed.
-		if now.Sub(upload.Begun) > abandonedAfter {
-			if err := s.config.Bucket.Abort(ctx, upload); err != nil {
-				return fmt.Errorf("abort upload: %w", err)
-			}
-		}
-	}
-	return nil
 }

@@ -3,18 +3,20 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -42,112 +44,140 @@ type Verification struct {
 
 // Verify checks a repository, and writes nothing. All that the index leads to
 // must be in the bucket and match its hash. Every stored object must match its
-// id, and every prefix of the packs must be closed and obey the depth rule. The
+// id, and every prefix of the packs must be closed and obey the order rule. The
 // events must lead to the present refs, and every retained value be stored. Every
-// LFS object must match its name.
+// LFS object must match its name, and a fork must hold all that it borrows.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
+	// The chunks that it reads, and later its cache of objects, take about this much.
+	if err := cost.Of(ctx).Reserve("verify", verifyReads*bucket.ChunkBytes); err != nil {
+		return v, err
+	}
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
 	err = j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Position == 0 {
 			return ErrNoRepository
 		}
-		v = Verification{Repo: repo, Position: snap.Position, Oldest: history.OldestReadable(snap.State), Packs: len(snap.Packs)}
-		if err := j.verifyFiles(ctx, snap, &v); err != nil {
-			return err
-		}
-		files, err := snap.Files(ctx, snap.Packs)
-		if err != nil {
-			return err
-		}
-		if err := j.verifyRefs(ctx, snap.State, pack.NewSet(nil, files...), &v); err != nil {
-			return err
-		}
-		if err := j.verifyPacks(ctx, snap.Packs, files, &v); err != nil {
-			return err
-		}
-		return j.verifyLFS(ctx, snap.State, &v)
+		checker := &verifier{job: j, snap: snap}
+		err := checker.verify(ctx)
+		v = checker.found
+		return err
 	})
+	if loss.Is(err) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	return v, err
 }
 
+// A verifier checks one snapshot.
+type verifier struct {
+	*job
+	snap  *replica.Snapshot
+	found Verification
+}
+
+func (v *verifier) verify(ctx context.Context) error {
+	s := v.snap.State
+	v.found = Verification{Repo: v.repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyHolds, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.verifyLFS} {
+		if err := check(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // verifyFiles reads from the bucket itself, since a replica's files prove nothing about it.
-func (j *job) verifyFiles(ctx context.Context, snap *replica.Snapshot, v *Verification) error {
-	links, err := j.links(ctx, snap)
+func (v *verifier) verifyFiles(ctx context.Context) error {
+	links, err := v.storedLinks(ctx, v.snap)
 	if err != nil {
 		return err
 	}
-	j.progressf("Reading %d files from the bucket", len(links))
+	v.progressf("Reading %d files from the bucket", len(links))
+	v.found.Files = len(links)
+	for _, link := range links {
+		v.found.Bytes += link.Size
+	}
+	return verifyLinks(ctx, v.job, links)
+}
+
+func verifyLinks(ctx context.Context, j *job, links []bucket.Link) error {
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
 	for _, link := range links {
-		v.Files, v.Bytes = v.Files+1, v.Bytes+link.Size
 		for i := range link.Sums {
-			group.Go(func() error { return j.verifyChunk(reading, link, i) })
+			group.Go(func() error { return verifyChunk(reading, j, link, i) })
 		}
 	}
 	return group.Wait()
 }
 
-func (j *job) verifyChunk(ctx context.Context, link bucket.Link, i int) error {
+func verifyChunk(ctx context.Context, j *job, link bucket.Link, i int) error {
 	start, end := link.Chunk(i)
-	switch err := bucket.ReadChunk(ctx, j.config.Bucket, link, i, make([]byte, end-start)); {
-	case errors.Is(err, bucket.ErrMismatch):
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	case !errors.Is(err, bucket.ErrNotFound):
+	err := j.replica.Judge(ctx, loss.ReadChunk(ctx, j.config.Bucket, link, i, make([]byte, end-start)))
+	if errors.Is(err, bucket.ErrNotFound) {
+		// If it has been superseded and swept since the snapshot, nothing is wrong.
+		if linked, unsure := loss.Linked(ctx, j.repo, j.replica, link); !linked {
+			return unsure
+		}
+	}
+	return err
+}
+
+func (v *verifier) verifyHolds(ctx context.Context) error {
+	unheld, err := borrower{v.job}.unheldKeys(ctx, v.snap)
+	if err != nil || len(unheld) == 0 {
 		return err
 	}
-	// It may have been superseded and swept since the snapshot.
-	return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		links, err := j.links(ctx, snap)
-		for _, named := range links {
-			if named.Key == link.Key {
-				return fmt.Errorf("%w: %s is not in the bucket", ErrDamaged, link.Key)
-			}
-		}
-		return err
-	})
+	return fmt.Errorf("%w: it has lost its hold on %s, which a sweep of %s may delete; to copy what it borrows, run: kedge repo gc %s",
+		ErrDamaged, unheld[0], wal.OwnerOf(unheld[0]), v.repo)
 }
 
 // verifyRefs replays the events. It holds a value for each ref that they change.
-func (j *job) verifyRefs(ctx context.Context, s *wal.State, objects *pack.Set, v *Verification) error {
-	j.progressf("Checking %d refs and their history", s.RefCount)
+func (v *verifier) verifyRefs(ctx context.Context) error {
+	s := v.snap.State
+	files, err := v.snap.Files(ctx, s.Packs)
+	if err != nil {
+		return err
+	}
+	objects := pack.NewSet(nil, files...)
+	v.progressf("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
-	for event, err := range history.After(ctx, s, j.replica.ReadFile, history.Oldest(s)) {
+	for event, err := range history.After(ctx, s, v.replica.ReadFile, history.Oldest(s)) {
 		if err != nil {
 			return err
 		}
-		v.Events++
+		v.found.Events++
 		for _, u := range event.Updates {
 			if last, known := values[u.Name]; known && last != u.Old {
 				return fmt.Errorf("%w: the history of %s has a gap before position %d", ErrDamaged, u.Name, event.Position)
 			}
-			if err := stored(objects, u.Name, u.Old); err != nil {
+			if err := cmp.Or(stored(objects, u.Name, u.Old), cost.Check(ctx)); err != nil {
 				return err
 			}
 			values[u.Name] = u.New
 		}
 	}
-	for ref, err := range s.Refs.Scan("", "") {
+	for ref, err := range cost.Each(ctx, s.Refs.Scan("", "")) {
 		if err == nil {
 			err = stored(objects, ref.Name, ref.ID)
 		}
 		if err != nil {
 			return err
 		}
-		v.Refs++
+		v.found.Refs++
 	}
 	for name, last := range values {
 		ref, _, err := s.Refs.Get(name)
-		if err != nil {
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 			return err
 		}
 		if ref.ID != last {
 			return fmt.Errorf("%w: %s is %v, but its history ends at %v", ErrDamaged, name, ref.ID, last)
 		}
 	}
-	if v.Refs != s.RefCount {
-		return fmt.Errorf("%w: there are %d refs, but the log counts %d", ErrDamaged, v.Refs, s.RefCount)
+	if v.found.Refs != s.RefCount {
+		return fmt.Errorf("%w: there are %d refs, but the log counts %d", ErrDamaged, v.found.Refs, s.RefCount)
 	}
 	return nil
 }
@@ -161,26 +191,33 @@ func stored(objects *pack.Set, name string, id git.ID) error {
 }
 
 // verifyPacks checks each pack against no more than the packs up to it.
-func (j *job) verifyPacks(ctx context.Context, packs []*wal.Pack, files []*pack.File, v *Verification) error {
-	j.progressf("Checking the objects of %d packs", len(packs))
+func (v *verifier) verifyPacks(ctx context.Context) error {
+	packs := v.snap.Packs
+	files, err := v.snap.Files(ctx, packs)
+	if err != nil {
+		return err
+	}
+	v.progressf("Checking the objects of %d packs", len(packs))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	growing := pack.NewSet(pack.NewCache(walkCacheBytes))
+	workers := max(1, min(len(files), runtime.GOMAXPROCS(0)/2))
+	group.SetLimit(workers)
+	cost.Of(ctx).Widen(workers)
+	defer cost.Of(ctx).Widen(1)
+	growing := v.newSource(nil)
 	for i, f := range files {
-		growing = growing.With(f)
-		prefix := growing
-		v.Objects += f.Len()
+		before, prefix := growing, growing.With(f)
+		growing = prefix
+		v.found.Objects += f.Len()
 		group.Go(func() error {
-			for o, err := range f.All() {
-				if err == nil {
-					err = verifyObject(prefix, o)
-				}
-				if errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected) {
-					err = fmt.Errorf("%w: %v needs a %w", ErrDamaged, o.ID, err)
-				}
-				if err := cmp.Or(err, ctx.Err()); err != nil {
-					return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
-				}
+			err := before.Verify(ctx, before, f, nil)
+			if err == nil {
+				err = verifyClosed(ctx, prefix, f)
+			}
+			if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
+				err = fmt.Errorf("%w: %w", ErrDamaged, err)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
 			}
 			return nil
 		})
@@ -188,45 +225,62 @@ func (j *job) verifyPacks(ctx context.Context, packs []*wal.Pack, files []*pack.
 	return group.Wait()
 }
 
-func verifyObject(prefix *pack.Set, o pack.Object) error {
+// verifyClosed checks that prefix, which ends with f, holds all that f's objects name.
+func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
+	for o, err := range f.All() {
+		if err == nil && o.Type != git.TypeBlob {
+			err = verifyNamed(prefix, o)
+		}
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+			return fmt.Errorf("%v: %w", o.ID, err)
+		}
+	}
+	return nil
+}
+
+func verifyNamed(prefix *pack.Set, o pack.Object) error {
 	e, err := o.Entry()
+	var base []byte
+	if err == nil && e.IsDelta() && o.Type == git.TypeTree {
+		_, base, err = prefix.Read(e.BaseID) // The base's entries are checked in its own turn.
+	}
 	if err != nil {
 		return err
-	}
-	var base []byte
-	if e.IsDelta() {
-		form, err := prefix.Base(o, e)
-		if err == nil && o.Type == git.TypeTree {
-			base, err = prefix.Body(form) // The base's entries are checked with its own pack.
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if o.Type == git.TypeBlob {
-		hash := sha1.New()
-		hash.Write(git.AppendHeader(nil, o.Type, o.Size))
-		if err := prefix.Stream(hash, o); err != nil {
-			return err
-		}
-		return matches(o, git.ID(hash.Sum(nil)))
 	}
 	body, err := prefix.Body(o)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(matches(o, git.Hash(o.Type, body)), prune.Links(o.Type, base, body, func(id git.ID) error {
+	return prune.Links(o.Type, base, body, func(id git.ID) error {
 		named, err := prefix.Get(id)
 		if err == nil && o.Type == git.TypeCommit && named.Level >= o.Level {
-			return fmt.Errorf("%w: commit %v is not above its parent", ErrDamaged, o.ID)
+			return fmt.Errorf("%w: the commit is not above its parent", ErrDamaged)
 		}
 		return err
-	}))
+	})
 }
 
-func matches(o pack.Object, hash git.ID) error {
-	if hash != o.ID {
-		return fmt.Errorf("%w: %v is stored as %v", ErrDamaged, hash, o.ID)
+// verifyDerived checks every derived file that the log still names afterwards.
+func (v *verifier) verifyDerived(ctx context.Context) error {
+	for _, d := range v.snap.Derived {
+		v.progressf("Checking %s", d.Link.Key)
+		v.found.Files++
+		v.found.Bytes += d.Link.Size
+		err := deriver{job: v.job, snap: v.snap}.isRight(ctx, d)
+		if isBadFile(err) {
+			fault := err
+			err = v.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+				if !slices.Contains(wal.DerivedKeys(now.Derived), d.Link.Key) {
+					return nil
+				}
+				return fmt.Errorf("%w: the derived file %s is missing or wrong (%s); nothing is lost; "+
+					"to have it made again, delete that key from the bucket and run: kedge repo gc %s",
+					ErrDamaged, d.Link.Key, fault.Error(), v.repo)
+			})
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -6,52 +6,77 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// verifyLFS checks that each LFS object which the repository would serve has the
-// hash in its key. The log names none of them, so it cannot tell that one is lost.
-func (j *job) verifyLFS(ctx context.Context, s *wal.State, v *Verification) error {
-	j.progressf("Checking LFS objects")
-	// Of several keys with one oid, only the first is ever served.
-	seen := make(map[string]bool)
-	for _, a := range s.Lineage() {
-		for page, err := range pages(ctx, j.config.Bucket, a.LFSPrefix(), "") {
-			group, reading := errgroup.WithContext(ctx)
-			group.SetLimit(verifyReads)
-			for _, object := range page {
-				key, ok := a.Repo.ParseLFSKey(object.Key)
-				if !ok || key.Damaged || key.Stamp > a.Through || seen[key.OID] {
+// An lfsObject is a stored LFS object.
+type lfsObject struct {
+	wal.LFSKey
+	size int64
+}
+
+// servedLFS yields the LFS objects that a repository would serve, its ancestors' included.
+func servedLFS(ctx context.Context, b bucket.Bucket, s *wal.State) iter.Seq2[lfsObject, error] {
+	return func(yield func(lfsObject, error) bool) {
+		// Of several keys with one oid, only the first is ever served.
+		seen := make(map[string]bool)
+		for _, a := range s.Lineage() {
+			for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
+				if err != nil {
+					yield(lfsObject{}, err)
+					return
+				}
+				key, ok := a.Has(object.Key)
+				if !ok || seen[key.OID] {
 					continue
 				}
 				seen[key.OID] = true
-				group.Go(func() error { return j.verifyLFSObject(reading, object, key.OID) })
+				if !yield(lfsObject{key, object.Size}, nil) {
+					return
+				}
 			}
-			if err := cmp.Or(err, group.Wait()); err != nil {
-				return err
-			}
-			v.LFSObjects = len(seen)
 		}
+	}
+}
+
+func readLFS(ctx context.Context, b bucket.Bucket, object lfsObject, w io.Writer) error {
+	if _, err := io.Copy(w, bucket.Stream(ctx, b, bucket.Info{Key: object.String(), Size: object.size})); err != nil {
+		return fmt.Errorf("read %s: %w", object, err)
 	}
 	return nil
 }
 
-func (j *job) verifyLFSObject(ctx context.Context, object bucket.Info, oid string) error {
-	hash, buffer := sha256.New(), make([]byte, min(bucket.ChunkBytes, object.Size))
-	for at := int64(0); at < object.Size; at += bucket.ChunkBytes {
-		chunk := buffer[:min(bucket.ChunkBytes, object.Size-at)]
-		if err := j.config.Bucket.ReadAt(ctx, object.Key, chunk, at); err != nil {
-			return fmt.Errorf("read %s: %w", object.Key, err)
+// verifyLFS checks that each LFS object which the repository would serve has the
+// hash in its key. The log names none of them, so it cannot tell that one is lost.
+func (v *verifier) verifyLFS(ctx context.Context) error {
+	v.progressf("Checking LFS objects")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(verifyReads)
+	for object, err := range servedLFS(ctx, v.config.Bucket, v.snap.State) {
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
 		}
-		hash.Write(chunk)
+		v.found.LFSObjects++
+		group.Go(func() error { return verifyLFSObject(ctx, v.config.Bucket, object) })
 	}
-	if sum := hex.EncodeToString(hash.Sum(nil)); sum != oid {
+	return group.Wait()
+}
+
+func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {
+	hash := sha256.New()
+	if err := readLFS(ctx, b, object, cost.Writer(ctx, hash)); err != nil {
+		return err
+	}
+	if sum := hex.EncodeToString(hash.Sum(nil)); sum != object.OID {
 		return fmt.Errorf("%w: %s has the SHA-256 %s; to repair it, run: git lfs push --object-id origin %s",
-			ErrDamaged, object.Key, sum, oid)
+			ErrDamaged, object, sum, object.OID)
 	}
 	return nil
 }

@@ -75,7 +75,8 @@ func (w *world) start() *server { return w.startWith(func(*server, *replica.Conf
 // startTending returns a server that maintains by itself.
 func (w *world) startTending() *server {
 	return w.startWith(func(s *server, c *replica.Config) {
-		c.OnCommit = func(repo wal.Repo, head commit.Head, n int64) { s.OnCommit(repo, head, n) }
+		c.OnCommit = func(repo wal.Repo, head commit.Head, n commit.Added) { s.OnCommit(repo, head, n) }
+		c.OnUnprepared = func(repo wal.Repo) { s.OnUnprepared(repo) }
 	})
 }
 
@@ -312,6 +313,7 @@ func adding(file object, parents ...git.ID) change {
 
 func packOf(objects []object) []byte {
 	out := bytes.NewBuffer(pack.AppendPackHeader(nil, len(objects)))
+	stream := must(zlib.NewWriterLevel(out, zlib.NoCompression)) // One for all: it takes a megabyte.
 	for _, o := range objects {
 		h, data := pack.Header{Kind: pack.Kind(o.kind)}, o.body
 		if o.base != nil {
@@ -319,7 +321,7 @@ func packOf(objects []object) []byte {
 		}
 		h.Size = int64(len(data))
 		out.Write(h.Append(nil))
-		stream := must(zlib.NewWriterLevel(out, zlib.NoCompression))
+		stream.Reset(out)
 		must(stream.Write(data))
 		must(0, stream.Close())
 	}

@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -23,13 +24,9 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
-	tips := make([]git.ID, len(p.Updates))
-	for i, u := range p.Updates {
-		tips[i] = u.New
-	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.snapshot.Live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: tips,
-		TempDir: p.replica.TempDir(), Disk: p.Disk, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
+		Live: p.snapshot.Live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
+		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
 			if !again {
@@ -43,7 +40,14 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 	for {
 		err = p.describeUpdates(ctx)
-		if repaired := p.repair(ctx, err); !repaired {
+		if p.repair(ctx, err) {
+			continue
+		}
+		if !errors.Is(err, pack.ErrMissing) || p.repairs > maxRepairs {
+			return err
+		}
+		// The push was checked against an object that has since been collected.
+		if err := p.recheck(ctx); err != nil {
 			return err
 		}
 	}
@@ -106,20 +110,14 @@ func effectiveLimits(limits ingest.Limits, settings wal.Settings) ingest.Limits 
 	return limits
 }
 
-func (p *pusher) renewSnapshot(ctx context.Context) error {
-	snapshot, err := p.replica.Recent(ctx)
-	if err == nil {
-		p.snapshot.Release()
-		p.snapshot = snapshot
-	}
-	return err
-}
-
 // recheck checks the push against the present generation.
 func (p *pusher) recheck(ctx context.Context) error {
-	if err := p.renewSnapshot(ctx); err != nil {
+	snapshot, err := p.replica.Recent(ctx)
+	if err != nil {
 		return err
 	}
+	p.snapshot.Release()
+	p.snapshot = snapshot
 	if err := p.advanceSince(); err != nil {
 		p.replica.Repair(err)
 		return err
@@ -138,12 +136,10 @@ func (p *pusher) advanceSince() error {
 	if p.snapshot.Deleted > p.Since {
 		return ErrDeleted
 	}
-	for i := 0; p.Untouched && i < len(p.Updates); i++ {
-		changed, err := p.snapshot.ChangedSince(p.Since, p.Updates[i].Name)
-		if err != nil {
+	if p.Untouched {
+		if i, err := p.snapshot.FirstChanged(p.Since, p.Updates); err != nil {
 			return err
-		}
-		if changed {
+		} else if i >= 0 {
 			return refuse(i, "%v", wal.Moved)
 		}
 	}

@@ -15,12 +15,6 @@ import (
 
 // begin takes the first snapshot, and sets Since.
 func (p *pusher) begin(ctx context.Context) (err error) {
-	if p.ID != (wal.EntryID{}) {
-		// The server that chose the id confirmed its stamp, which may be ahead of this replica.
-		p.Since, p.Untouched = p.ID.Stamp, true
-		p.snapshot, err = p.replica.Confirm(ctx)
-		return err
-	}
 	p.snapshot, p.confirm, err = p.replica.ConfirmOptimistically(ctx)
 	if err == nil && p.Since == 0 {
 		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil

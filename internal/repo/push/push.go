@@ -4,15 +4,16 @@
 //  1. Take a snapshot, and check the pack against it (receive, in check.go).
 //  2. Put a small pack in the entry, or upload a larger one (propose).
 //  3. Have the replica submit the entry, and wait for its verdict (logEntry). The push
-//     is durable when package commit has swapped the index. Until it is submitted it
+//     is durable when package commit has written its record and swapped the index. Until it is submitted it
 //     can be refused; afterwards a failure means that the outcome is unknown.
 //  4. If the verdict is that the entry is stale, check the push against a newer
 //     snapshot (recheck), and go back to step 2.
 //
-// Two things overlap these steps in a busy repository, to save round trips. Step 1 uses
-// the replica as it is, while a read of the index confirms it; that read must have
-// ended before the push is either refused or submitted (confirm.go). And the entry's
-// record is prewritten during the upload, which is why step 2 hands the upload to step 3.
+// [Restore] replaces all the refs with a backup's, and checks its objects in the same way.
+//
+// In a busy repository step 1 uses the replica as it is, to save a round trip, while a read
+// of the index confirms it. That read must have ended before the push is either refused or
+// submitted (confirm.go).
 package push
 
 import (
@@ -22,7 +23,10 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
@@ -33,25 +37,34 @@ const (
 	// A pack of intentBytes or more is uploaded under an intent: a log entry that
 	// protects its key from a sweep. So is one that has lost a race with a collection.
 	intentBytes = 32 << 20
-	// A pack of bulkBytes or more gets no partial pack. It is likely to be history
-	// that every reader needs, so every replica downloads it whole.
-	bulkBytes = 16 << 20
-	// maxAttempts bounds the collections that may overtake one push.
-	maxAttempts = 8
 	// maxRepairs bounds the damaged files that one push will wait for.
 	maxRepairs = 8
 )
 
-var errLimitsChanged = refuse(AllUpdates, "the repository's size limits changed during the push; push again")
+var (
+	errLimitsChanged = refuse(AllUpdates, "the repository's size limits changed during the push; push again")
+	// errKeptLosing is not [replica.ErrOvertaken], so that a caller's loop does not multiply the attempts.
+	errKeptLosing = errors.New("other changes kept overtaking the push")
+)
+
+// A Target is a repository that takes a push. The methods are those of [replica.Replica].
+// A client's push gets one from package access, which checks every snapshot and entry.
+type Target interface {
+	Repo() wal.Repo
+	TempDir() string
+	Confirm(context.Context) (*replica.Snapshot, error)
+	ConfirmOptimistically(context.Context) (*replica.Snapshot, replica.Pending, error)
+	Recent(context.Context) (*replica.Snapshot, error)
+	WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error
+	ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error)
+	Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error
+	Withdraw(keys []string)
+	Repair(error) bool
+}
 
 // A Request is a push.
 type Request struct {
-	// ID, unless zero, lets several servers be given the same push. It applies at
-	// most once, and all that get a verdict from the log get the same one.
-	ID wal.EntryID
-	// Repeated says that another server may have been given the push already.
-	Repeated bool
-	Actor    string
+	Actor string
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
@@ -60,20 +73,19 @@ type Request struct {
 	// Once and Revision may be zero. They are as in a [wal.Push].
 	Once     *wal.Once
 	Revision wal.Position
+	// Stack, unless nil, is the landings that the push answers.
+	Stack *wal.Stack
 	// Since, unless zero, is the confirmed position from which the caller worked the
 	// push out. Otherwise it is the position at which the call begins. The push is
 	// refused if the repository has been deleted since.
 	Since wal.Position
 	// Untouched also refuses it if one of its refs has changed since, even back to
 	// the old value, where otherwise it is proposed again.
-	// A push with an ID is always so, as its client may be gone.
 	Untouched bool
 	Rights    wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
-	// Disk is charged for the temporary files.
-	Disk scratch.Account
 	// Progress, if set, is given lines for a person who is waiting.
 	Progress func(string)
 }
@@ -83,80 +95,70 @@ type Request struct {
 // If the error wraps [replica.ErrUnknown], the push may have been applied, or
 // may yet be. After any other error it has not been and never will be. A
 // [*Refusal] is the client's fault, and any other error is the server's.
-func Do(ctx context.Context, c *replica.Replica, r Request) (wal.Position, error) {
+func Do(ctx context.Context, c Target, r Request) (wal.Position, error) {
 	if err := checkForm(r); err != nil {
 		return 0, err
 	}
 	p := &pusher{Request: r, replica: c}
+	for _, u := range r.Updates {
+		p.tips = append(p.tips, u.New)
+	}
 	defer p.close()
-	if r.ID != (wal.EntryID{}) {
-		p.shared = &sharedID{r.ID}
-	}
-	position, err := p.do(ctx)
-	mayBeElsewhere := r.Repeated && p.shared != nil
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Verdict.Position == 0 && mayBeElsewhere {
-		return p.commitRefusal(ctx, refusal)
-	}
-	return position, err
-}
-
-func (p *pusher) do(ctx context.Context) (wal.Position, error) {
-	if err := p.shared.followDuring(ctx, p.replica, func() error { return p.receive(ctx) }); err != nil {
+	if err := p.receive(ctx); err != nil {
 		return 0, explain(err)
 	}
-	for attempt := range maxAttempts {
-		verdict, err := p.propose(ctx, attempt > 0)
-		switch {
-		case err != nil:
-			return 0, explain(err)
-		case verdict.Code == wal.Accepted:
-			return verdict.Position, nil
-		case verdict.Code != wal.Stale:
-			return 0, refusalOf(verdict)
-		}
-		if err := p.recheck(ctx); err != nil {
-			return 0, explain(err)
-		}
-	}
-	return 0, errors.New("collections kept overtaking the push")
+	return p.log(ctx)
 }
 
-// commitRefusal makes this server's refusal final for any other server that has the push, by
-// using up the shared id on an entry that cannot apply. If the other server's entry
-// came first, its verdict stands. A stale verdict decides nothing, so then the next
-// id must be used up too.
-func (p *pusher) commitRefusal(ctx context.Context, refusal *Refusal) (_ wal.Position, err error) {
-	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
-		var verdict wal.Verdict
-		p.Since = p.snapshot.Position
-		verdict, err = p.logEntry(ctx, wal.Entry{Actor: p.Actor, Push: &wal.Push{Updates: Impossible(p.Updates[0].Name)}}, nil)
-		switch {
-		case err != nil:
-		case verdict.Code == wal.Stale:
-			err = p.renewSnapshot(ctx)
-		case verdict.Code == wal.Accepted:
-			return verdict.Position, nil
-		default:
-			refusal.Verdict.Position = verdict.Position
-			return 0, refusal
-		}
+// log has the log accept a push that has been checked.
+func (p *pusher) log(ctx context.Context) (wal.Position, error) {
+	verdict, err := p.untilDecided(ctx)
+	switch {
+	case err != nil:
+		return 0, explain(err)
+	case verdict.Code != wal.Accepted:
+		return 0, refusalOf(verdict)
 	}
-	return 0, fmt.Errorf("%w: another server has the push", replica.ErrUnknown)
+	return verdict.Position, nil
+}
+
+// untilDecided proposes the push, and after each stale verdict checks it and proposes it again.
+func (p *pusher) untilDecided(ctx context.Context) (verdict wal.Verdict, err error) {
+	take := func(ctx context.Context) (*replica.Snapshot, error) {
+		if verdict.Code == wal.Stale {
+			p.overtaken = true
+			if err := p.recheck(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return p.snapshot.Clone(), nil
+	}
+	err = p.replica.WithSnapshot(ctx, take, func() bool { return verdict.Code != wal.Stale }, func(*replica.Snapshot) (err error) {
+		verdict, err = p.propose(ctx)
+		if err == nil && verdict.Code == wal.Stale {
+			return replica.ErrOvertaken
+		}
+		return err
+	})
+	if errors.Is(err, replica.ErrOvertaken) {
+		err = errKeptLosing
+	}
+	return verdict, err
 }
 
 // A pusher is one push in progress.
 type pusher struct {
 	Request
-	replica *replica.Replica
-	// shared is nil unless the request has an id.
-	shared *sharedID
+	replica Target
+	// tips is the objects that the push must leave whole.
+	tips []git.ID
 	// result has been checked against snapshot.
 	snapshot *replica.Snapshot
 	result   *ingest.Result
 	// limits are those under which it was read.
 	limits ingest.Limits
 	// confirm, unless nil, waits for the snapshot that is to replace an unconfirmed one.
-	confirm replica.Confirmation
+	confirm replica.Pending
 	// sinceUnconfirmed says that Since is the unconfirmed snapshot's position.
 	sinceUnconfirmed bool
 	// uploaded is the result's pack, if that is in the bucket.
@@ -164,6 +166,8 @@ type pusher struct {
 	// intended is the keys for which an intent may have been logged.
 	intended []string
 	repairs  int
+	// overtaken says that the push has had a stale verdict.
+	overtaken bool
 }
 
 func (p *pusher) close() {
@@ -178,9 +182,9 @@ func (p *pusher) close() {
 	}
 }
 
-func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, error) {
+func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{
-		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, Rights: p.Rights,
+		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
 	data := p.result.Bytes()
 	switch {
@@ -192,26 +196,25 @@ func (p *pusher) propose(ctx context.Context, overtaken bool) (wal.Verdict, erro
 		return p.logEntry(ctx, e, nil)
 	}
 	key := p.replica.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
-	if overtaken || len(data) >= intentBytes {
+	if p.overtaken || len(data) >= intentBytes {
 		if stale, err := p.intend(ctx, key); stale || err != nil {
 			return wal.Verdict{Code: wal.Stale}, err
 		}
 	}
 	stored := p.result.Stored()
-	link, err := bucket.LinkOf(key, stored, stored.Len())
-	if err != nil {
+	link := bucket.Link{Key: key, Size: stored.Len()}
+	e.Push.Pack = &wal.Pack{Link: link}
+	if err := e.AttachTail(e.Push.Pack, p.result.File, stored); err != nil {
 		return wal.Verdict{}, err
 	}
-	e.Push.Pack = &wal.Pack{Link: link}
-	if len(data) < bulkBytes {
-		partial, err := p.result.File.Partial(wal.MaxInlinePackBytes)
-		if err != nil {
-			return wal.Verdict{}, scratch.ErrDamaged
-		}
-		e.AttachPartial(e.Push.Pack, partial)
-	}
 	return p.logEntry(ctx, e, func() error {
-		if err := p.replica.Store(ctx, link, stored); err != nil {
+		// The upload does not need the link's sums, so it does not wait for them.
+		var summing errgroup.Group
+		summing.Go(func() (err error) {
+			e.Push.Pack.Link, err = wal.LinkOf(key, stored, link.Size)
+			return err
+		})
+		if err := cmp.Or(p.replica.Store(ctx, link, stored), summing.Wait()); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.uploaded = e.Push.Pack
@@ -225,20 +228,18 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 		return false, err
 	}
 	p.intended = append(p.intended, key)
-	verdict, err := p.replica.Propose(ctx, p.snapshot.State, wal.Entry{Actor: p.Actor, Intend: &wal.Intend{Key: key}})
-	if err != nil {
+	intent := wal.Entry{Actor: p.Actor, Since: p.snapshot.Position, Intend: &wal.Intend{Key: key}}
+	verdict, err := p.replica.ProposeAfter(ctx, p.snapshot.State, intent, nil)
+	if errors.Is(err, replica.ErrUnknown) {
 		// Only the intent's outcome is unknown, so this must not wrap.
 		return false, replica.ErrUnconfirmed
 	}
-	return verdict.Code == wal.Stale, nil
+	return verdict.Code == wal.Stale, err
 }
 
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since = p.Since
-	if p.shared != nil {
-		return p.logShared(ctx, e, upload)
-	}
 	prepare := upload
 	if p.confirm != nil {
 		prepare = func() (err error) {

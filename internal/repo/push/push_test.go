@@ -53,49 +53,6 @@ func (do interlude) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-func TestRefusalOfARepeatedPushBindsTheServerThatHadItFirst(t *testing.T) {
-	for name, closings := range map[string]int{"in one generation": 0, "across collections": 2} {
-		t.Run(name, func(t *testing.T) {
-			c, id := openCopy(t), wal.EntryID{Nonce: wal.NewNonce()}
-			if _, err := push.Do(t.Context(), c, tagging(t, "first")); err != nil {
-				t.Fatal(err)
-			}
-			closeGenerations := func() {
-				for range closings {
-					if _, err := c.Propose(t.Context(), wal.NewState(c.Repo()), wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
-						t.Error(err)
-					}
-				}
-			}
-			second := tagging(t, "x")
-			second.ID, second.Repeated = id, true
-			second.Pack = io.MultiReader(interlude(closeGenerations), tagging(t, "not what it names").Pack)
-			_, err := push.Do(t.Context(), c, second)
-			if refusal, ok := errors.AsType[*push.Refusal](err); !ok || !refusal.BadPack || refusal.Verdict.Position == 0 {
-				t.Fatalf("the second server says %v", err)
-			}
-			first := tagging(t, "x")
-			first.ID = id
-			if _, err := push.Do(t.Context(), c, first); err == nil {
-				t.Error("the first server applied a push that the client was told is refused")
-			}
-		})
-	}
-}
-
-func TestRepeatedPushThatHasLandedIsNotRefused(t *testing.T) {
-	c, first, second := openCopy(t), tagging(t, "x"), tagging(t, "x")
-	first.ID = wal.EntryID{Nonce: wal.NewNonce()}
-	want, err := push.Do(t.Context(), c, first)
-	if err != nil {
-		t.Fatal(err)
-	}
-	second.ID, second.Repeated, second.Pack = first.ID, true, bytes.NewReader([]byte("PACK, but damaged"))
-	if got, err := push.Do(t.Context(), c, second); got != want || err != nil {
-		t.Errorf("got position %d and %v, want %d", got, err, want)
-	}
-}
-
 // The replica of a busy repository checks a push before it has been confirmed.
 func TestPushIsRefusedIfItsRepositoryIsDeletedWhileItArrives(t *testing.T) {
 	for name, earlierPushes := range map[string]int{"quiet": 1, "busy": 20} {
@@ -124,14 +81,5 @@ func TestPushIsRefusedIfItsRepositoryIsDeletedWhileItArrives(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestRepeatedPushIsRefusedForItsOptions(t *testing.T) {
-	r := tagging(t, "x")
-	r.ID, r.Repeated, r.Options = wal.EntryID{Nonce: wal.NewNonce()}, true, []string{push.AdmitOption + "anything"}
-	_, err := push.Do(t.Context(), openCopy(t), r)
-	if refusal, ok := errors.AsType[*push.Refusal](err); !ok || refusal.Verdict.Position == 0 {
-		t.Errorf("got %v", err)
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
@@ -33,18 +35,26 @@ func Impossible(name string) []wal.Update {
 	return []wal.Update{u}
 }
 
+// CheckOptions refuses more push options than may be logged.
+func CheckOptions(options []string) error {
+	if len(options) > MaxOptions {
+		return refuse(AllUpdates, "more than %d push options", MaxOptions)
+	}
+	for _, option := range options {
+		if len(option) > maxOptionBytes {
+			return refuse(AllUpdates, "a push option is longer than %d bytes", maxOptionBytes)
+		}
+	}
+	return nil
+}
+
 // checkForm refuses what can be seen to be wrong without the repository.
 func checkForm(r Request) error {
 	if len(r.Updates) == 0 {
 		return refuse(AllUpdates, "the push changes no ref")
 	}
-	if len(r.Options) > MaxOptions {
-		return refuse(AllUpdates, "more than %d push options", MaxOptions)
-	}
-	for _, option := range r.Options {
-		if len(option) > maxOptionBytes {
-			return refuse(AllUpdates, "a push option is longer than %d bytes", maxOptionBytes)
-		}
+	if err := CheckOptions(r.Options); err != nil {
+		return err
 	}
 	seen, nameBytes := make(map[string]bool, len(r.Updates)), 0
 	for i, u := range r.Updates {
@@ -66,33 +76,50 @@ func checkForm(r Request) error {
 // describeUpdates works out the facts that need objects, so that applying the
 // entry needs refs only.
 func (p *pusher) describeUpdates(ctx context.Context) error {
-	objects := p.snapshot.Objects(ctx)
-	if p.result.File != nil {
-		objects = pack.NewSet(objects.Cache(), p.result.File).Or(objects)
-	}
+	objects := withPack(p.snapshot.Objects(ctx), p.result)
 	for i := range p.Updates {
 		u := &p.Updates[i]
 		u.Peeled, u.Forced = git.ID{}, false
 		if u.New.IsZero() {
 			continue
 		}
-		target, kind, err := walk.Peel(objects, u.New)
-		if errors.Is(err, walk.ErrTagChain) {
-			return refuse(i, "%v", err)
-		} else if err := cmp.Or(err, ctx.Err()); err != nil {
+		var err error
+		u.Peeled, err = peel(objects, i, u.Name, u.New)
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 			return err
-		}
-		if target != u.New {
-			u.Peeled, kind = target, git.TypeTag
-		}
-		if kind != git.TypeCommit && strings.HasPrefix(u.Name, "refs/heads/") {
-			return refuse(i, "a branch must point at a commit, and %s is a %s", u.New, kind)
 		}
 		if u.Forced, err = isForced(objects, *u); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// withPack returns objects and those that a result has brought.
+func withPack(objects *pack.Set, result *ingest.Result) *pack.Set {
+	if result.File == nil {
+		return objects
+	}
+	return pack.NewSet(objects.Cache(), result.File).Or(objects)
+}
+
+// peel returns what a ref's value leads to, or the zero ID unless that is a tag. It refuses
+// the given update if the ref may not have the value.
+func peel(objects *pack.Set, update int, name string, id git.ID) (peeled git.ID, _ error) {
+	target, kind, err := walk.Peel(objects, id)
+	if errors.Is(err, walk.ErrTagChain) {
+		return peeled, refuse(update, "%v", err)
+	} else if err != nil {
+		return peeled, err
+	}
+	if target != id {
+		peeled = target
+		kind = git.TypeTag
+	}
+	if kind != git.TypeCommit && strings.HasPrefix(name, "refs/heads/") {
+		return peeled, refuse(update, "a branch must point at a commit, and %s is a %s", id, kind)
+	}
+	return peeled, nil
 }
 
 func isForced(objects *pack.Set, u wal.Update) (bool, error) {

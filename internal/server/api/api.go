@@ -14,31 +14,30 @@ import (
 	"net/http"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/maintain"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/revocation"
 )
 
 // Prefix is what the path of every route starts with.
 const Prefix = "/api/v1/"
 
-// maxWatchers bounds the long polls and event streams of one server, which could
-// otherwise use up its limit on open requests.
-const maxWatchers = 1024
-
 // Config is what a Handler depends on.
 type Config struct {
 	Gate        *access.Gate
-	Lanes       *admit.Lanes
 	Bucket      bucket.Bucket
 	Maintain    *maintain.Service
 	Revocations *revocation.List
 	Limits      ingest.Limits
 	Now         func() time.Time
 	Log         *slog.Logger
+	// DataKey seals the secrets of webhooks.
+	DataKey auth.Sealer
+	// AsUpkeep returns a context whose work takes turns as the server's own upkeep does.
+	AsUpkeep func(context.Context) context.Context
 	// Peers is nil outside a cluster.
 	Peers Peers
 }
@@ -46,9 +45,8 @@ type Config struct {
 // A Handler serves the paths under [Prefix].
 type Handler struct {
 	Config
-	mux             *http.ServeMux
-	watchers, forks *admit.Lane
-	origins         http.CrossOriginProtection
+	mux     *http.ServeMux
+	origins http.CrossOriginProtection
 
 	// watching ends when the server drains.
 	watching     context.Context
@@ -57,8 +55,7 @@ type Handler struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	h := &Handler{Config: config, mux: http.NewServeMux(), watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers * 3 / 4})}
-	h.forks = admit.NewLane(admit.Limits{Running: maxForks, Share: maxForks * 3 / 4, Waiting: maxForks, MaxWait: time.Minute})
+	h := &Handler{Config: config, mux: http.NewServeMux()}
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
@@ -69,10 +66,13 @@ func New(config Config) *Handler {
 		h.newExchange(w, r).fail(problem(http.StatusNotFound, "no route for %.16s %.200s; see %sopenapi.json",
 			r.Method, r.URL.Path, Prefix))
 	})
+	if h.Peers != nil {
+		h.Peers.HandleStream(collectCall, h.collectForPeer)
+	}
 	return h
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
 
-// StopWatching ends long polls and event streams, so that the server can drain.
+// StopWatching ends long polls, event streams and jobs, so that the server can drain.
 func (h *Handler) StopWatching() { h.stopWatching() }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,10 +10,9 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 const (
@@ -25,22 +25,22 @@ const (
 	// maxValues bounds the values in such a body, since "{}" takes thirty times its
 	// length once it is parsed. It allows for [push.MaxUpdates] updates.
 	maxValues = 3*push.MaxUpdates + 1000
+	// valueBytes is the memory that one takes, in a slice that grows.
+	valueBytes = 200
 )
 
 // body reads the request's body, whatever its Content-Type says.
 func (x *exchange) body(limit int64) ([]byte, error) {
-	x.seat.Identify(access.AccountOf(x.grant))
-	cost := admit.Cost{FreeBytes: maxSmallBodyBytes, Factor: bodyMemoryFactor, MaxBytes: bodyMemoryFactor * limit}
-	data, err := io.ReadAll(x.seat.Reserving(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), cost))
+	data, err := io.ReadAll(cost.Reader(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor, bodyMemoryFactor*limit))
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:
 		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
-	case errors.Is(err, admit.ErrBusy), errors.Is(err, bucket.ErrUnavailable):
+	case errors.Is(err, cost.ErrBusy), errors.Is(err, bucket.ErrUnavailable):
 		return nil, err
 	case err != nil:
 		return nil, invalid("cannot read the body: %v", err)
 	}
-	return data, nil
+	return data, x.Gate.Recheck(x.ctx, x.grant) // For the routes that have no caller to do it.
 }
 
 func (x *exchange) decode(v any) error {
@@ -74,11 +74,12 @@ func (x *exchange) decodeChange(v any) error {
 	if err != nil {
 		return err
 	}
-	if err := x.enter(x.Lanes.Light); err != nil {
-		return err
-	}
-	if countValues(data) > maxValues {
+	values, meter := int64(countValues(data)), cost.Of(x.ctx)
+	if values > maxValues {
 		return problem(http.StatusRequestEntityTooLarge, "the body has over %d values", maxValues)
+	}
+	if err := cmp.Or(meter.Reserve("values", values*valueBytes), meter.Work(values*valueBytes+bodyMemoryFactor*int64(len(data)))); err != nil {
+		return err
 	}
 	return parse(data, v)
 }

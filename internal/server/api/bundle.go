@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -28,11 +30,8 @@ func (x *exchange) bundle() error {
 	if err != nil {
 		return err
 	}
-	if x.grant != nil && x.grant.View != "" {
+	if x.grant.ShownPrefix() != "" {
 		return problem(http.StatusForbidden, "a bundle holds all refs, and the token is limited to a view")
-	}
-	if err := x.enter(x.Lanes.Bulk); err != nil {
-		return err
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
 		return x.sendBundle(s, cmp.Or(at, s.Position))
@@ -55,11 +54,15 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
 	x.w.Stream("application/x-git-bundle")
 	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
-	tips, err := writeBundleRefs(out, history.Refs(s.State, undone), s.Facts.DefaultBranch)
+	// The refs' values are kept, in a slice that grows.
+	if err := cost.Of(x.ctx).Reserve("tips", 2*git.IDBytes*s.RefCount); err != nil {
+		return err
+	}
+	tips, err := writeBundleRefs(out, cost.Each(x.ctx, history.Refs(s.State, undone)), s.Facts.DefaultBranch)
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), tips, x.seat); err != nil {
+	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), s.GraphLayers(x.ctx), tips); err != nil {
 		return err
 	}
 	return out.Flush()
@@ -67,7 +70,7 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 
 // writeBundleRefs returns the distinct values of the refs.
 func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], defaultBranch string) (tips []git.ID, err error) {
-	fmt.Fprintln(out, "# v2 git bundle")
+	fmt.Fprint(out, push.BundleSignature)
 	for ref, err := range refs {
 		if err != nil {
 			return nil, err
@@ -78,7 +81,9 @@ func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], defaultB
 		if _, err := fmt.Fprintln(out, ref.ID, ref.Name); err != nil {
 			return nil, err
 		}
-		tips = append(tips, ref.ID)
+		if len(tips) == 0 || ref.ID != tips[len(tips)-1] {
+			tips = append(tips, ref.ID)
+		}
 	}
 	_, err = fmt.Fprintln(out)
 	slices.SortFunc(tips, git.ID.Compare)

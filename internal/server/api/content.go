@@ -7,13 +7,11 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/browse"
 )
-
-// maxLightFileBytes is the largest file that is not bulk work to send.
-const maxLightFileBytes = 1 << 20
 
 // An Entry is one name in a folder.
 type Entry struct {
@@ -50,12 +48,16 @@ func (x *exchange) locate(r *browse.Repository) (browse.Commit, browse.Entry, er
 }
 
 func (x *exchange) listTree() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		c, folder, err := x.locate(r)
 		if err != nil {
 			return err
 		}
-		entries, more, err := r.List(folder, x.after(), x.limit())
+		list := r.List
+		if x.flag("recursive") {
+			list = r.ListAll
+		}
+		entries, more, err := list(folder, x.after(), x.limit())
 		if err != nil {
 			return err
 		}
@@ -67,13 +69,47 @@ func (x *exchange) listTree() error {
 	})
 }
 
+// Matches is a page of a search.
+type Matches struct {
+	Page
+	Commit  git.ID         `json:"commit"`
+	Matches []browse.Match `json:"matches"`
+}
+
+func (x *exchange) grep() (err error) {
+	q := browse.GrepQuery{Path: x.query.Get("path"), Limit: x.limit()}
+	if q.Pattern, err = browse.ParsePattern(x.query.Get("pattern"), x.flag("fixed"), x.flag("ignore_case")); err != nil {
+		return invalid("%v", err)
+	}
+	if x.after() != "" {
+		line, path, found := strings.Cut(x.after(), ":")
+		q.After.Path = path
+		if q.After.Line, err = strconv.Atoi(line); err != nil || !found {
+			return errCursor
+		}
+	}
+	return x.browse(func(r *browse.Repository) error {
+		c, err := r.Resolve(x.query.Get("ref"))
+		if err != nil {
+			return err
+		}
+		q.Tree = c.Tree
+		matches, next, err := r.Grep(q)
+		if err != nil {
+			return err
+		}
+		answer := Matches{Page{Position: r.Position}, c.ID, list(matches)}
+		if next.Path != "" {
+			answer.Next = cursorOf(fmt.Sprint(next.Line, ":", next.Path))
+		}
+		return x.reply(http.StatusOK, answer)
+	})
+}
+
 // getFile never sends a file's real content type, so that no browser runs it.
 func (x *exchange) getFile() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		c, file, err := x.locate(r)
-		if err == nil && file.Size > maxLightFileBytes {
-			err = x.enter(x.Lanes.Bulk)
-		}
 		if err != nil {
 			return err
 		}
@@ -93,7 +129,7 @@ func (x *exchange) archive() error {
 	if archiveTypes[format] == "" {
 		return invalid("format must be %s or %s", browse.TarGz, browse.Zip)
 	}
-	return x.browse(x.Lanes.Bulk, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		c, err := r.Resolve(x.query.Get("ref"))
 		if err != nil {
 			return err
@@ -104,6 +140,6 @@ func (x *exchange) archive() error {
 		header.Set("Content-Disposition",
 			mime.FormatMediaType("attachment", map[string]string{"filename": folder + "." + string(format)}))
 		header.Set("Kedge-Commit", c.ID.String())
-		return r.Archive(x.w, c, folder, format, x.seat.Charge)
+		return r.Archive(x.w, c, folder, format)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -210,4 +211,25 @@ func TestRefsAreReadAtEveryRetainedPosition(t *testing.T) {
 	check()
 	equal(t, "prefix", allRefs(a, "prefix=agent/"), gitRefs(r, "refs/heads/agent"))
 	equal(t, "search", allRefs(a, "search=t/4"), gitRefs(r, "refs/heads/agent/4"))
+}
+
+func TestTheHistoryOfAPathComesInFullPagesWithOrWithoutFilters(t *testing.T) {
+	c, admins := start(t, 2)
+	r := c.Init(t)
+	r.Grow(1, 300, 600)
+	r.Git("push", c.Servers[0].Remote("acme/web"), "main", "side")
+	check := func() {
+		for _, path := range []string{"src/d1/e1/file1.go", "src/d5/e2", "vendor/module", "src/d1/e1/file1.go/x", "none"} {
+			got := all(admins[1], "commits?path=/"+path, func(p Commits) (Page, []string) {
+				if (len(p.Commits) < 3 && p.Next != "") || (len(p.Commits) == 0 && r.Git("rev-list", "main", "--", path) != "") {
+					t.Errorf("%s: a page has %d commits, and the next is %q", path, len(p.Commits), p.Next)
+				}
+				return p.Page, each(p.Commits, func(c browse.Commit) string { return c.ID.String() })
+			})
+			equal(t, path, sorted(got), sorted(r.Git("rev-list", "main", "--", path)))
+		}
+	}
+	check()
+	admins[0].ok("POST "+web+"/gc", "")
+	check()
 }

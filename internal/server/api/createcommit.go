@@ -9,7 +9,9 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -32,11 +34,13 @@ type NewCommit struct {
 	Base    string `json:"base,omitempty"`
 	Message string `json:"message"`
 	// Author defaults to the token's subject, and Committer to the author.
-	Author         *browse.Person `json:"author,omitempty"`
-	Committer      *browse.Person `json:"committer,omitempty"`
-	Files          []FileEdit     `json:"files"`
-	Options        []string       `json:"options,omitempty"`
-	IdempotencyKey string         `json:"idempotency_key,omitempty"`
+	Author    *browse.Person `json:"author,omitempty"`
+	Committer *browse.Person `json:"committer,omitempty"`
+	Files     []FileEdit     `json:"files,omitempty"`
+	// Patch is the output of git diff, against Base if there is one, and otherwise against the parent.
+	Patch          string   `json:"patch,omitempty"`
+	Options        []string `json:"options,omitempty"`
+	IdempotencyKey string   `json:"idempotency_key,omitempty"`
 }
 
 // A FileEdit has one of Content, Base64 and Delete.
@@ -90,61 +94,110 @@ func (x *exchange) createCommit() (err error) {
 	}
 	key := request.IdempotencyKey
 	request.Branch, request.IdempotencyKey = git.FullRefName(request.Branch), ""
-	receipt, err := x.change(change{
-		refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil,
-		prepare: func(r *browse.Repository) (push.Request, error) { return x.compose(r, request, edits) },
-	})
+	c := change{refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil}
+	lostRace := false
+	c.apply = func(r *browse.Repository, once *wal.Once) (*wal.Receipt, error) {
+		landing, parent, err := x.draftCommit(r, request, edits)
+		switch {
+		case errors.Is(err, errOldIsGone):
+			// No commit can be made, but the refusal must still be the log's, to be remembered under the key.
+			return x.push(c, r, push.Request{Updates: push.Impossible(request.Branch), Once: once})
+		case err != nil:
+			return nil, err
+		}
+		landing.Once = once
+		old := *landing.Old
+		contended := c.anyOld && (lostRace || land.Contended(r.Now.State, request.Branch, x.Now()))
+		landingsOnly := r.Now.Settings.Permit(wal.Update{Name: request.Branch, Old: old, New: old}, x.caller.Actor()) == wal.ProtectedFromPush
+		if !old.IsZero() && land.IsBranch(request.Branch) && (contended || landingsOnly) {
+			landing.Old = request.Old
+			result, err := x.caller.Land(x.ctx, landing)
+			return accepted(result.Position, result.ID), c.explain(err)
+		}
+		receipt, err := x.pushCommit(c, r, landing, parent)
+		lostRace = errors.Is(err, replica.ErrOvertaken)
+		return receipt, err
+	}
+	receipt, err := x.change(c)
 	if err != nil {
 		return err
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Branch, receipt.New})
 }
 
-func (x *exchange) compose(r *browse.Repository, request NewCommit, edits []compose.Edit) (p push.Request, err error) {
+// draftCommit describes a commit as a landing on the branch's expected value, and returns its parent.
+func (x *exchange) draftCommit(r *browse.Repository, request NewCommit, edits []compose.Edit) (l land.Request, parent browse.Commit, err error) {
 	old, parent, err := request.start(r)
-	if errors.Is(err, errOldIsGone) {
-		// No commit can be made, but the refusal must still be the log's, to be
-		// remembered under the key.
-		return push.Request{Updates: push.Impossible(request.Branch)}, nil
-	}
 	if err != nil {
-		return p, err
+		return l, parent, err
+	}
+	l.Change = land.Change{Branch: request.Branch, Strategy: land.Edit, Old: &old, Message: request.Message}
+	l.Options = request.Options
+	if l.Edits, err = x.withPatch(r, request, parent, edits); err != nil {
+		return l, parent, err
 	}
 	if request.Base != "" && !old.IsZero() {
-		if err := request.checkBase(r, parent, edits); err != nil {
-			return p, err
-		}
+		l.Base, err = request.checkBase(r, parent, l.Edits)
+	} else if request.Patch != "" {
+		l.Base = parent.Tree
 	}
-	c := git.Commit{Message: []byte(request.Message)}
-	if !parent.ID.IsZero() {
-		c.Parents = []git.ID{parent.ID}
+	if err == nil {
+		l.Author, err = x.ident(request.Author)
 	}
-	if c.Author, err = x.ident(request.Author); err != nil {
-		return p, err
+	if err == nil {
+		l.Committer, err = x.ident(cmp.Or(request.Committer, request.Author))
 	}
-	if c.Committer, err = x.ident(cmp.Or(request.Committer, request.Author)); err != nil {
-		return p, err
-	}
-	var objects compose.Pack
-	if c.Tree, err = objects.Tree(r.Objects(), parent.Tree, edits); err != nil {
-		return p, err
-	}
-	id, err := objects.Commit(c)
-	return push.Request{
-		Updates: []wal.Update{{Name: request.Branch, Old: old, New: id, ForwardOnly: true}},
-		Options: request.Options, Pack: bytes.NewReader(objects.Bytes()),
-	}, err
+	return l, parent, err
 }
 
-// checkBase refuses edits that would overwrite what their author has not seen.
-func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits []compose.Edit) error {
+// pushCommit makes the commit here, which is quicker than landing it unless others are changing the branch.
+func (x *exchange) pushCommit(c change, r *browse.Repository, l land.Request, parent browse.Commit) (_ *wal.Receipt, err error) {
+	commit := git.Commit{Author: l.Author, Committer: l.Committer, Message: []byte(l.Message)}
+	if !parent.ID.IsZero() {
+		commit.Parents = []git.ID{parent.ID}
+	}
+	var objects compose.Pack
+	if commit.Tree, err = objects.Tree(r.Objects(), parent.Tree, l.Edits); err != nil {
+		return nil, err
+	}
+	id, err := objects.Commit(commit)
+	if err != nil {
+		return nil, err
+	}
+	return x.push(c, r, push.Request{
+		Updates: []wal.Update{{Name: l.Branch, Old: *l.Old, New: id, ForwardOnly: true}},
+		Options: l.Options, Once: l.Once, Pack: bytes.NewReader(objects.Bytes()),
+	})
+}
+
+// withPatch adds the edits that a request's patch makes.
+func (x *exchange) withPatch(r *browse.Repository, request NewCommit, against browse.Commit, edits []compose.Edit) ([]compose.Edit, error) {
+	if request.Patch == "" {
+		return edits, nil
+	}
+	patch, err := compose.ParsePatch(x.ctx, request.Patch)
+	if err == nil && len(patch) > maxFileEdits {
+		err = invalid("a commit may change up to %d files", maxFileEdits)
+	}
+	if err == nil && request.Base != "" {
+		against, err = r.Resolve(request.Base)
+	}
+	if err != nil {
+		return nil, err
+	}
+	patched, err := patch.Edits(x.ctx, r.Objects(), against.Tree)
+	return append(patched, edits...), err
+}
+
+// checkBase refuses edits that would overwrite what their author has not seen. It returns the base's tree.
+func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits []compose.Edit) (git.ID, error) {
 	base, err := r.Resolve(n.Base)
 	if err != nil {
-		return err
+		return git.ID{}, err
 	}
 	paths, err := compose.Conflicts(r.Objects(), base.Tree, parent.Tree, edits)
 	if err != nil || len(paths) == 0 {
-		return err
+		return base.Tree, err
 	}
 	e := problem(http.StatusConflict, "%d of the edited paths changed between the base %s and the branch's %s, first %.200q",
 		len(paths), base.ID, parent.ID, paths[0])
@@ -157,7 +210,7 @@ func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits [
 		}
 		e.Paths = append(e.Paths, path)
 	}
-	return e
+	return git.ID{}, e
 }
 
 var errOldIsGone = errors.New("the expected value is not stored")

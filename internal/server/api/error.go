@@ -5,45 +5,45 @@ import (
 	"fmt"
 	"net/http"
 
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/maintain"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 // CodeUnknown is the one error after which a change may have been made.
 const CodeUnknown = "unknown_outcome"
 
-// An Error is why a request failed.
-type Error struct {
-	Status  int    `json:"status"`
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	// Ref is the ref at fault, if there is one.
-	Ref string `json:"ref,omitempty"`
-	// Paths are those in conflict, or the first of them if they are many.
-	Paths []string `json:"paths,omitempty"`
-	// Position is where the log refused the change, if it did.
-	Position wal.Position `json:"position,omitempty"`
-}
+// codeForbidden means that the token may not make the request.
+const codeForbidden = "forbidden"
 
-func (e *Error) Error() string { return e.Message }
+// CodeConflict means that another change came first.
+const CodeConflict = "conflict"
+
+// CodeDamaged means that the bucket cannot give back what was stored. Waiting does not help.
+const CodeDamaged = "damaged"
+
+// CodeOverLimit means that one of the operator's limits refused the request.
+const CodeOverLimit = "over_limit"
+
+// An Error is why a request failed.
+type Error = client.Error
 
 // A Failure is the body of every answer that is not a success.
-type Failure struct {
-	Error *Error `json:"error"`
-}
+type Failure = client.Failure
 
 var statusCodes = map[int]string{
 	http.StatusBadRequest:            "invalid",
 	http.StatusUnauthorized:          "unauthenticated",
-	http.StatusForbidden:             "forbidden",
+	http.StatusForbidden:             codeForbidden,
 	http.StatusNotFound:              "not_found",
-	http.StatusConflict:              "conflict",
+	http.StatusConflict:              CodeConflict,
 	http.StatusGone:                  "expired",
 	http.StatusRequestEntityTooLarge: "too_large",
 	http.StatusUnprocessableEntity:   "refused",
@@ -76,14 +76,16 @@ func refusal(v wal.Verdict) *Error {
 		status = http.StatusTooManyRequests
 	case wal.Full:
 		code = "full"
-	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.DeletesDefault:
+	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.ProtectedFromPush, wal.DeletesDefault:
 		status, code = http.StatusForbidden, "protected"
-	case wal.Void, wal.Stale:
+	case wal.Unlandable:
+		status = http.StatusUnprocessableEntity
+	case wal.Void, wal.Stale, wal.Withdrawn:
 		status = http.StatusServiceUnavailable
 	default:
 	}
 	e := problem(status, "%s", v.Code)
-	e.Position = v.Position
+	e.Position = uint64(v.Position)
 	if code != "" {
 		e.Code = code
 	}
@@ -96,21 +98,27 @@ func (x *exchange) explain(err error) *Error {
 		return e
 	}
 	if denial, ok := errors.AsType[*access.Denial](err); ok {
-		return problem(denial.Status, "%s", denial.Reason)
+		e := problem(denial.Status, "%s", denial.Reason)
+		if denial.Limit != nil {
+			e.Code = CodeOverLimit
+		}
+		return e
 	}
 	switch {
-	case errors.Is(err, browse.ErrNotFound), errors.Is(err, maintain.ErrNoRepository):
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, maintain.ErrNoRepository), errors.Is(err, maintain.ErrNotRecoverable):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
 	case errors.Is(err, history.ErrExpired):
 		return problem(http.StatusGone, "%v", err)
+	case errors.Is(err, compose.ErrPatch):
+		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, compose.ErrEdit):
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, maintain.ErrTooManyForks):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
-	case errors.Is(err, admit.ErrBusy):
-		return problem(http.StatusServiceUnavailable, "%v", admit.ErrBusy)
+	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):
+		return problem(http.StatusServiceUnavailable, "%v", cost.ErrBusy)
 	}
 	if x.ctx.Err() == nil {
 		x.Log.WarnContext(x.ctx, "request failed", "route", x.r.Pattern, "path", x.r.URL.Path, "error", err)
@@ -119,6 +127,9 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
 			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
 			"is answered. A read that does not show the change proves nothing")
+	}
+	if loss.Is(err) {
+		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: replica.Explain(err)}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
 }
@@ -134,8 +145,9 @@ func (x *exchange) fail(err error) {
 	case http.StatusTooManyRequests:
 		x.w.Header().Set("Retry-After", "60")
 	}
+	access.SetRetryAfter(x.w.Header(), err)
 	if e.Position > 0 {
-		x.setPosition(e.Position)
+		x.setPosition(wal.Position(e.Position))
 	}
-	_ = x.reply(e.Status, Failure{e}) // There is nobody left to tell.
+	_ = x.reply(e.Status, Failure{Error: e}) // There is nobody left to tell.
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,8 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 const (
@@ -48,9 +51,6 @@ func (x *exchange) events() error {
 		return x.streamEvents(q)
 	}
 	page, err := x.readEvents(q)
-	if err == nil && wait > 0 && len(page.Events) == 0 {
-		err = x.enter(x.watchers)
-	}
 	ctx, cancel := context.WithTimeout(x.ctx, wait)
 	defer cancel()
 	for err == nil && wait > 0 && len(page.Events) == 0 && ctx.Err() == nil && x.watching.Err() == nil {
@@ -97,9 +97,6 @@ func (x *exchange) waitTime() (time.Duration, error) {
 
 // readEvents answers from a fresh snapshot.
 func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
-	if err := x.enter(x.Lanes.Light); err != nil {
-		return page, err
-	}
 	err = browse.Read(x.ctx, x.caller, 0, page.filler(q))
 	return page, err
 }
@@ -122,19 +119,16 @@ func (page *Events) filler(q browse.EventQuery) func(*browse.Repository) error {
 }
 
 // awaitEvents reads the events after a page once there may be some, or the waiting
-// context has ended. It checks the token again, which may have expired or been revoked.
+// context has ended.
 func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, last Events) (page Events, err error) {
 	q.After = last.Cursor
 	if !last.More {
-		time.Sleep(pageGap)
+		clock.Sleep(x.ctx, pageGap)
 	}
 	waiting, cancel := context.WithCancel(waiting)
 	defer cancel()
 	defer context.AfterFunc(x.watching, cancel)()
 	if err := x.caller.AwaitChange(waiting, q.After); err != nil {
-		return Events{}, err
-	}
-	if err := x.Gate.Reauthorize(x.r, x.caller.Repo()); err != nil {
 		return Events{}, err
 	}
 	err = browse.Follow(x.ctx, x.caller, page.filler(q))
@@ -146,28 +140,40 @@ func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, las
 // matches nothing for a long time can still resume from a retained position.
 func (x *exchange) streamEvents(q browse.EventQuery) error {
 	page, err := x.readEvents(q)
-	if err == nil {
-		err = x.enter(x.watchers)
-	}
 	if err != nil {
 		return err
 	}
 	x.setPosition(page.Position)
 	x.w.Stream("text/event-stream")
 	for err == nil {
-		var part []byte
-		for _, event := range page.Events {
-			data, _ := json.Marshal(event)
-			part = fmt.Appendf(part, "id: %d\ndata: %s\n\n", event.Position, data)
-		}
-		if err := x.w.Send(fmt.Appendf(part, "id: %d\n\n", page.Cursor)); err != nil || x.watching.Err() != nil {
+		if err := x.sendEvents(&page); err != nil || x.watching.Err() != nil {
 			return nil
 		}
 		waiting, cancel := context.WithTimeout(x.ctx, keepAliveGap)
 		page, err = x.awaitEvents(waiting, q, page)
 		cancel()
 	}
-	data, _ := json.Marshal(Failure{x.explain(err)})
+	data, _ := json.Marshal(Failure{Error: x.explain(err)})
 	_ = x.w.Send(fmt.Appendf(nil, "event: error\ndata: %s\n\n", data))
 	return nil
+}
+
+// sendEvents sends a page as one part of a stream, and then lets go of its events.
+func (x *exchange) sendEvents(page *Events) error {
+	err := x.w.Gather(func(out *bufio.Writer) error {
+		for _, event := range page.Events {
+			fmt.Fprintf(out, "id: %d\ndata: ", event.Position)
+			if err := reply.WriteJSON(out, event); err != nil {
+				return err
+			}
+			fmt.Fprintln(out)
+		}
+		return nil
+	})
+	page.Events = nil
+	browse.ReleasePage(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.w.Send(fmt.Appendf(nil, "id: %d\n\n", page.Cursor))
 }

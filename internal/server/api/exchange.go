@@ -2,16 +2,16 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -31,40 +31,25 @@ type exchange struct {
 	// grant is nil for a caller with no token, and caller outside a repository.
 	grant  *auth.Grant
 	caller *access.Caller
-	seat   *admit.Seat
 }
 
 func (h *Handler) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return &exchange{Handler: h, ctx: r.Context(), r: r, w: reply.NewWriter(w), seat: admit.SeatOf(r.Context())}
+	return &exchange{Handler: h, ctx: r.Context(), r: r, w: reply.NewWriter(w)}
 }
 
 func (x *exchange) close() {
-	x.seat.Leave()
 	if x.caller != nil {
 		x.caller.Close()
 	}
 }
 
-// enter moves the request into a lane, until it ends or moves again.
-func (x *exchange) enter(lane *admit.Lane) error {
-	x.seat.Identify(access.AccountOf(x.grant))
-	return x.seat.Take(x.ctx, lane)
-}
-
-// browse answers from the position that the request asks for. An earlier one
-// means reading the events since, which makes any request bulk work.
-func (x *exchange) browse(lane *admit.Lane, answer func(*browse.Repository) error) error {
+// browse answers from the position that the request asks for.
+func (x *exchange) browse(answer func(*browse.Repository) error) error {
 	at, err := x.position("at")
 	if err != nil {
-		return err
-	}
-	if at > 0 {
-		lane = x.Lanes.Bulk
-	}
-	if err := x.enter(lane); err != nil {
 		return err
 	}
 	return browse.Read(x.ctx, x.caller, at, func(r *browse.Repository) error {
@@ -90,12 +75,6 @@ func (x *exchange) position(name string) (wal.Position, error) {
 }
 
 func (x *exchange) reply(status int, v any) error {
-	data, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	x.w.Header().Set("Content-Type", "application/json")
-	x.w.WriteHeader(status)
-	_, err = x.w.Write(append(data, '\n'))
-	return err
+	cost.Of(x.ctx).Release(pack.HeldBodies) // The answer has copies of what it needs.
+	return x.w.JSON(status, "application/json", v)
 }

@@ -4,13 +4,12 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/maintain"
 )
 
-// maxForks bounds the forks under way on one server. They have a lane of their
-// own, since one may wait for seconds for a busy parent's checkpoint.
-const maxForks = 128
+// forkBytes is the memory for the lists of a parent's files, and for its manifest.
+const forkBytes = 1 << 20
 
 // A NewFork names the repository that a fork is to be.
 type NewFork struct {
@@ -46,15 +45,10 @@ func (x *exchange) fork() error {
 	if err := x.requireAllRefs(); err != nil {
 		return err
 	}
-	if err := x.enter(x.forks); err != nil {
+	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}
-	parent, err := x.caller.Read(x.ctx)
-	if err != nil {
-		return err
-	}
-	parent.Release()
-	result, err := x.Maintain.Fork(x.ctx, maintain.ForkRequest{Parent: parent.Repo, Born: parent.Born, Child: name, Actor: child.Actor()})
+	result, err := x.Maintain.Fork(x.ctx, x.caller, child)
 	if err != nil {
 		return err
 	}
@@ -62,5 +56,5 @@ func (x *exchange) fork() error {
 		return refusal(result.Verdict)
 	}
 	x.setPosition(result.Verdict.Position)
-	return x.reply(http.StatusCreated, Fork{name, result.Verdict.Position, parent.Repo, result.From})
+	return x.reply(http.StatusCreated, Fork{name, result.Verdict.Position, x.caller.Repo(), result.From})
 }

@@ -22,11 +22,8 @@ type CommitAt struct {
 }
 
 func (x *exchange) listCommits() error {
-	lane, file := x.Lanes.Light, x.query.Get("path")
-	if file != "" {
-		lane = x.Lanes.Bulk
-	}
-	return x.browse(lane, func(r *browse.Repository) error {
+	file := x.query.Get("path")
+	return x.browse(func(r *browse.Repository) error {
 		from, err := x.logStart(r)
 		if err != nil {
 			return err
@@ -47,11 +44,11 @@ func (x *exchange) logStart(r *browse.Repository) (browse.LogCursor, error) {
 	if from, ok := browse.ParseLogCursor(x.after()); ok {
 		return from, nil
 	}
-	return nil, invalid(`after must be the "next" of an earlier page`)
+	return nil, errCursor
 }
 
 func (x *exchange) getCommit() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		c, err := r.Resolve(x.r.PathValue("ref"))
 		if err != nil {
 			return err
@@ -63,6 +60,7 @@ func (x *exchange) getCommit() error {
 // A Change is one path that differs between two commits.
 type Change struct {
 	Path      string `json:"path"`
+	OldPath   string `json:"old_path,omitempty"`
 	Status    string `json:"status"`
 	Old       Entry  `json:"old,omitzero"`
 	New       Entry  `json:"new,omitzero"`
@@ -78,10 +76,12 @@ type Diff struct {
 	From  git.ID   `json:"from"`
 	To    git.ID   `json:"to"`
 	Files []Change `json:"files"`
+	// MissesRenames says that some may be shown as a deletion and an addition.
+	MissesRenames bool `json:"renames_incomplete,omitempty"`
 }
 
 func (x *exchange) diff() error {
-	return x.browse(x.Lanes.Bulk, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		to, err := r.Resolve(cmp.Or(x.query.Get("to"), x.query.Get("ref")))
 		if err != nil {
 			return err
@@ -90,19 +90,27 @@ func (x *exchange) diff() error {
 		if err != nil {
 			return err
 		}
-		changes, more, err := r.Diff(from.Tree, to.Tree, x.after(), x.limit())
+		answer, err := x.diffPage(r, from, to, x.flag("renames"))
 		if err != nil {
 			return err
 		}
-		answer := Diff{pageOf(r, changes, more, func(c browse.Change) string { return c.Path }), from.ID, to.ID, []Change{}}
-		for _, c := range changes {
-			answer.Files = append(answer.Files, Change{
-				Path: c.Path, Status: c.Status(), Old: entryOf(c.Old), New: entryOf(c.New),
-				Additions: c.Additions, Deletions: c.Deletions, Patch: c.Patch, Omitted: c.Omitted,
-			})
-		}
 		return x.reply(http.StatusOK, answer)
 	})
+}
+
+func (x *exchange) diffPage(r *browse.Repository, from, to browse.Commit, renames bool) (Diff, error) {
+	d, err := r.Diff(browse.DiffQuery{From: from.Tree, To: to.Tree, Renames: renames, After: x.after(), Limit: x.limit()})
+	if err != nil {
+		return Diff{}, err
+	}
+	answer := Diff{pageOf(r, d.Changes, d.More, func(c browse.Change) string { return c.Path }), from.ID, to.ID, []Change{}, d.MissesRenames}
+	for _, c := range d.Changes {
+		answer.Files = append(answer.Files, Change{
+			Path: c.Path, OldPath: c.OldPath, Status: c.Status(), Old: entryOf(c.Old), New: entryOf(c.New),
+			Additions: c.Additions, Deletions: c.Deletions, Patch: c.Patch, Omitted: c.Omitted,
+		})
+	}
+	return answer, nil
 }
 
 func (x *exchange) diffStart(r *browse.Repository, to browse.Commit) (browse.Commit, error) {
@@ -112,7 +120,11 @@ func (x *exchange) diffStart(r *browse.Repository, to browse.Commit) (browse.Com
 		if err != nil || !x.flag("merge_base") {
 			return from, err
 		}
-		return r.MergeBase(from, to)
+		c, err := r.Compare(from, to, 0)
+		if err == nil && len(c.Bases) == 0 {
+			err = problem(http.StatusNotFound, "common ancestor not found")
+		}
+		return c.Base, err
 	case len(to.Parents) > 0:
 		return r.Resolve(to.Parents[0].String())
 	}

@@ -73,6 +73,8 @@ func (x *exchange) createHook() error {
 	if err != nil {
 		return err
 	}
+	secret := hook.Secret
+	hook.Secret = x.DataKey.Seal(secret)
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (_ wal.Entry, err error) {
 		if len(s.Hooks) >= wal.MaxHooks {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
@@ -84,11 +86,11 @@ func (x *exchange) createHook() error {
 		return err
 	}
 	created := Hook{ID: hook.ID, URL: hook.URL, Ref: hook.Pattern, Cursor: verdict.Position}
-	return x.reply(http.StatusCreated, CreatedHook{verdict.Position, created, hook.Secret})
+	return x.reply(http.StatusCreated, CreatedHook{verdict.Position, created, secret})
 }
 
 func (x *exchange) listHooks() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		answer := Hooks{r.Now.Position, []Hook{}}
 		for _, h := range r.Now.Hooks {
 			answer.Hooks = append(answer.Hooks, Hook{h.ID, h.URL, h.Pattern, h.Cursor, h.Cursor < r.Now.Changed})

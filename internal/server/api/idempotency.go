@@ -3,16 +3,16 @@ package api
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // maxKeyBytes bounds an idempotency key.
@@ -33,7 +33,7 @@ func (x *exchange) once(c change) (*wal.Once, error) {
 	request, err := json.Marshal(c.request)
 	return &wal.Once{
 		Key: digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key)), Request: digest(request),
-		AnyOld: c.anyOld, Accounts: accountsOf(x.grant),
+		AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant),
 	}, err
 }
 
@@ -42,36 +42,19 @@ func digest(data []byte) wal.Digest {
 	return wal.Digest(sum[:])
 }
 
-// accountsOf charges a key to the subject, to each token in the grant's lineage, and
-// to the token's own use, as opposed to its descendants'. Minting tokens thus gains no quota.
-func accountsOf(g *auth.Grant) (accounts []wal.Account) {
-	var sum wal.Digest
-	for _, name := range slices.Concat([]string{g.Subject}, g.Lineage(), []string{""}) {
-		sum = digest(append(sum[:], name...))
-		accounts = append(accounts, wal.Account(binary.BigEndian.Uint64(sum[:])))
-	}
-	return accounts
-}
-
-// replay returns the first answer to a key, or nil if there has been none. own is the
-// position of this request's last entry, if any: an answer from there is not a replay.
-func (x *exchange) replay(s *wal.State, once *wal.Once, own wal.Position) (*wal.Receipt, error) {
-	if once == nil {
-		return nil, nil
-	}
-	receipt, ok := s.Receipt(once.Key)
-	switch {
-	case !ok:
-		return nil, nil
-	case receipt.Request != once.Request:
-		return nil, &Error{
-			Status: http.StatusUnprocessableEntity, Code: "key_reused", Position: receipt.Verdict.Position,
+// replay accepts a key's first answer as this request's. own is the position of this
+// request's last entry, if any: an answer from there is not a replay.
+func (x *exchange) replay(first *wal.Receipt, once *wal.Once, own wal.Position) error {
+	if first.Request != once.Request {
+		return &Error{
+			Status: http.StatusUnprocessableEntity, Code: "key_reused", Position: uint64(first.Verdict.Position),
 			Message: "the idempotency key has been used for a different request",
 		}
-	case receipt.Verdict.Position != own:
+	}
+	if first.Verdict.Position != own {
 		x.w.Header().Set("Idempotent-Replayed", "true")
 	}
-	return receipt, nil
+	return nil
 }
 
 // logRefusal returns the answer to a key whose request has just been refused. If the key
@@ -84,27 +67,15 @@ func (x *exchange) logRefusal(once *wal.Once, refused Error) (*wal.Receipt, erro
 	if err != nil {
 		return nil, err
 	}
-	own := refused.Position
-	for range maxProposals {
-		snapshot, err := x.caller.ReadRecentToWrite(x.ctx)
-		if err != nil {
-			// The key's answer may be another attempt's acceptance.
-			return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
-		}
-		receipt, err := x.replay(snapshot.State, once, own)
-		if receipt != nil || err != nil {
-			snapshot.Release()
-			return receipt, err
-		}
-		verdict, err := x.caller.Propose(x.ctx, snapshot.State, wal.Entry{Refuse: &wal.Refuse{Once: *once, Answer: answer}})
-		snapshot.Release()
-		if err != nil {
-			return nil, err
-		}
-		if verdict.Code == wal.NoRoomForKey {
-			return nil, refusal(verdict)
-		}
-		own = verdict.Position
+	receipt, own, err := x.caller.Refuse(x.ctx, &wal.Refuse{Once: *once, Answer: answer})
+	if _, denied := errors.AsType[*access.Denial](err); denied {
+		return nil, err
+	} else if err != nil {
+		// The key's answer may be another attempt's acceptance.
+		return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
-	return nil, problem(http.StatusServiceUnavailable, "other changes kept coming first; try again")
+	if receipt.Verdict.Code == wal.NoRoomForKey {
+		return nil, refusal(receipt.Verdict)
+	}
+	return receipt, x.replay(receipt, once, cmp.Or(own, wal.Position(refused.Position)))
 }

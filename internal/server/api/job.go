@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -19,8 +21,28 @@ type JobLine[Report any] struct {
 	Error    *Error  `json:"error,omitempty"`
 }
 
+var errStopping = problem(http.StatusServiceUnavailable, "the server is stopping, so the work may be unfinished: run it again")
+
+// untilDrain returns the context of a job. Jobs can take hours, and a draining server
+// has handed over committing, so it might never win a swap from its busy successor.
+func (x *exchange) untilDrain() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(x.ctx)
+	stop := context.AfterFunc(x.watching, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+type job[Report any] = func(ctx context.Context, progress func(string)) (Report, error)
+
 // runJob answers with the progress of some work, and then its result.
-func runJob[Report any](x *exchange, work func(progress func(string)) (Report, error)) {
+func runJob[Report any](x *exchange, work job[Report]) {
+	x.w.Stream(jobLinesType)
+	streamJob(x, work, func(line []byte) { _ = x.w.Send(line) }) // If the client has gone, the context ends.
+}
+
+func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)) {
 	var (
 		sending sync.Mutex
 		ticking sync.WaitGroup
@@ -29,9 +51,8 @@ func runJob[Report any](x *exchange, work func(progress func(string)) (Report, e
 		sending.Lock()
 		defer sending.Unlock()
 		data, _ := json.Marshal(line)
-		_ = x.w.Send(append(data, '\n')) // If the client has gone, the context ends.
+		send(append(data, '\n'))
 	}
-	x.w.Stream(jobLinesType)
 	say(JobLine[Report]{})
 	done := make(chan struct{})
 	ticking.Go(func() {
@@ -44,7 +65,12 @@ func runJob[Report any](x *exchange, work func(progress func(string)) (Report, e
 			}
 		}
 	})
-	report, err := work(func(text string) { say(JobLine[Report]{Progress: text}) })
+	ctx, cancel := x.untilDrain()
+	defer cancel()
+	report, err := work(ctx, func(text string) { say(JobLine[Report]{Progress: text}) })
+	if err != nil && x.watching.Err() != nil {
+		err = errStopping
+	}
 	close(done)
 	ticking.Wait()
 	if err != nil {

@@ -14,9 +14,6 @@ type Repos struct {
 }
 
 func (x *exchange) listRepos() error {
-	if err := x.enter(x.Lanes.Bulk); err != nil {
-		return err
-	}
 	prefix := x.query.Get("prefix")
 	if owner := x.query.Get("owner"); owner != "" {
 		prefix = owner + "/" + prefix

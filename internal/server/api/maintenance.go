@@ -3,32 +3,40 @@ package api
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
+	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
-// primaryTimeout is how long the primary has to accept a relayed collection.
-const primaryTimeout = 3 * time.Second
+const (
+	// collectCall asks the primary to collect. The client's token has been checked, and does not travel.
+	collectCall = "collect"
+	// primaryTimeout is how long the primary has to accept that.
+	primaryTimeout = 3 * time.Second
+)
 
 // Peers is what the API needs of a [cluster.Cluster].
 type Peers interface {
 	Self() cluster.Member
 	Rank(repo string) []cluster.Member
-	Forward(cluster.Member) http.RoundTripper
+	Stream(ctx context.Context, member cluster.Member, name string, body []byte) (io.ReadCloser, error)
+	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
 }
 
 type gcOptions struct {
 	DryRun bool `json:"dry_run"`
 }
 
-// collect takes no lane, since maintenance has its own.
 func (x *exchange) collect() error {
 	var request gcOptions
 	if err := x.decode(&request); err != nil {
@@ -37,13 +45,36 @@ func (x *exchange) collect() error {
 	if err := x.requireLog(); err != nil {
 		return err
 	}
-	options := maintain.Options{DryRun: request.DryRun || x.flag("dry_run")}
-	if relayed, err := x.relayToPrimary(fmt.Sprintf("dry_run=%t", options.DryRun)); relayed {
+	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run")}
+	if relayed, err := x.relayToPrimary(c); relayed {
 		return err
 	}
-	runJob(x, func(progress func(string)) (maintain.Report, error) {
-		return x.Maintain.GC(x.ctx, x.caller.Repo(), options, progress)
-	})
+	runJob(x, x.collector(c))
+	return nil
+}
+
+// A collection is the body of a collectCall.
+type collection struct {
+	Repo   wal.Repo
+	DryRun bool
+}
+
+func (h *Handler) collector(c collection) job[maintain.Report] {
+	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
+		return h.Maintain.GC(ctx, c.Repo, maintain.Options{DryRun: c.DryRun}, progress)
+	}
+}
+
+// collectForPeer answers with the lines that the peer's client is to get.
+func (h *Handler) collectForPeer(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
+	var c collection
+	if err := json.Unmarshal(body, &c); err != nil {
+		return err
+	}
+	ctx = h.AsUpkeep(ctx)
+	defer cost.Of(ctx).Pause()
+	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: collectCall, URL: &url.URL{Path: string(c.Repo)}}}
+	streamJob(x, h.collector(c), func(line []byte) { _, _ = w.Write(line) }) // If the peer has gone, the context ends.
 	return nil
 }
 
@@ -59,37 +90,35 @@ func (x *exchange) requireLog() error {
 // relayToPrimary has the first-ranked server run a job, where no background
 // repack can race with it, and reports whether that server accepted it. A job that
 // runs in both places only wastes work.
-func (x *exchange) relayToPrimary(query string) (bool, error) {
-	if x.Peers == nil || cluster.Relayed(x.r) {
+func (x *exchange) relayToPrimary(c collection) (bool, error) {
+	if x.Peers == nil {
 		return false, nil
 	}
 	primary := x.Peers.Rank(string(x.caller.Repo()))[0]
 	if primary == x.Peers.Self() {
 		return false, nil
 	}
-	ctx, cancel := context.WithCancel(x.ctx)
+	ctx, cancel := x.untilDrain()
 	defer cancel()
 	watchdog := time.AfterFunc(primaryTimeout, cancel)
 	defer watchdog.Stop()
-	request, err := http.NewRequestWithContext(ctx, x.r.Method, primary.URL+x.r.URL.Path+"?"+query, http.NoBody)
-	if err != nil {
-		return true, err
-	}
-	request.Header.Set("Authorization", x.r.Header.Get("Authorization"))
-	answer, err := x.Peers.Forward(primary).RoundTrip(request)
+	body, _ := json.Marshal(c) // It has only a string and a flag.
+	cost.Of(ctx).Pause()
+	answer, err := x.Peers.Stream(ctx, primary, collectCall, body)
 	if err != nil {
 		return false, nil
 	}
-	defer answer.Body.Close()
-	if answer.StatusCode != http.StatusOK {
-		return false, nil
-	}
+	defer answer.Close()
 	x.w.Stream(jobLinesType)
-	lines := bufio.NewScanner(answer.Body)
+	lines := bufio.NewScanner(answer)
 	for watchdog.Reset(3 * keepAliveGap); lines.Scan(); watchdog.Reset(3 * keepAliveGap) {
 		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil {
 			return true, err
 		}
+	}
+	if lines.Err() != nil && x.watching.Err() != nil {
+		last, _ := json.Marshal(JobLine[struct{}]{Error: errStopping})
+		return true, x.w.Send(append(last, '\n'))
 	}
 	return true, lines.Err()
 }
@@ -98,13 +127,10 @@ func (x *exchange) verify() error {
 	if err := x.requireLog(); err != nil {
 		return err
 	}
-	if err := x.enter(x.Lanes.Bulk); err != nil {
-		return err
-	}
-	runJob(x, func(progress func(string)) (maintain.Verification, error) {
-		v, err := x.Maintain.Verify(x.ctx, x.caller.Repo(), progress)
+	runJob(x, func(ctx context.Context, progress func(string)) (maintain.Verification, error) {
+		v, err := x.Maintain.Verify(ctx, x.caller.Repo(), progress)
 		if errors.Is(err, maintain.ErrDamaged) {
-			err = &Error{Status: http.StatusInternalServerError, Code: "damaged", Message: err.Error()}
+			err = &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: err.Error()}
 		}
 		return v, err
 	})
@@ -125,8 +151,8 @@ func (x *exchange) sweep() error {
 			return invalid("rate must be a positive number of repositories a second")
 		}
 	}
-	runJob(x, func(progress func(string)) (maintain.SweepReport, error) {
-		return x.Maintain.SweepAll(x.ctx, float64(rate), progress)
+	runJob(x, func(ctx context.Context, progress func(string)) (maintain.SweepReport, error) {
+		return x.Maintain.SweepAll(ctx, float64(rate), progress)
 	})
 	return nil
 }

@@ -20,6 +20,9 @@ type schema struct {
 	Items      *schema
 	Properties map[string]schema
 	Required   []string
+	// Values describes a map's. One that may be null has its type first in OneOf.
+	Values *schema `json:"additionalProperties"`
+	OneOf  []schema
 }
 
 type document struct {
@@ -96,11 +99,13 @@ func TestOpenAPIHasEveryParameterAndNoOther(t *testing.T) {
 var bodies = map[string]any{
 	"Failure": Failure{}, "Logged": Logged{}, "Repo": Repo{}, "NewRepo": NewRepo{}, "Repos": Repos{},
 	"SettingsAt": SettingsAt{}, "Refs": Refs{}, "RefAt": RefAt{}, "Commits": Commits{}, "CommitAt": CommitAt{},
-	"Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
+	"Comparison": Comparison{}, "Matches": Matches{}, "Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
+	"NewMerge": NewMerge{}, "Mergeable": Mergeable{},
 	"Committed": Committed{}, "NewFork": NewFork{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[maintain.Verification]{},
+	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{},
 }
 
@@ -127,6 +132,9 @@ func (c schemaCheck) compare(where string, s schema, t reflect.Type) {
 		name := strings.TrimPrefix(s.Ref, "#/components/schemas/")
 		s, c.reached[name] = c.schemas[name], true
 	}
+	if len(s.OneOf) > 0 {
+		s = s.OneOf[0]
+	}
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
@@ -135,6 +143,8 @@ func (c schemaCheck) compare(where string, s schema, t reflect.Type) {
 		c.Errorf("%s has the type %s, and is described as %q", where, kind, s.Type)
 	case kind == "array":
 		c.compare(where+"[]", *s.Items, t.Elem())
+	case t.Kind() == reflect.Map:
+		c.compare(where+"{}", *s.Values, t.Elem())
 	case kind == "object":
 		left := maps.Clone(s.Properties)
 		for _, field := range reflect.VisibleFields(t) {
@@ -160,7 +170,7 @@ func jsonKind(t reflect.Type) string {
 		return "boolean"
 	case t.Kind() == reflect.Slice:
 		return "array"
-	case t.Kind() == reflect.Struct:
+	case t.Kind() == reflect.Struct, t.Kind() == reflect.Map:
 		return "object"
 	}
 	return "integer"

@@ -35,6 +35,8 @@ func cursorOf(name string) string {
 	return name
 }
 
+var errCursor = invalid(`after must be the "next" of an earlier page`)
+
 // after is the inverse of cursorOf.
 func (x *exchange) after() string {
 	cursor := x.query.Get("after")

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,13 +9,11 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
-
-// maxRebuilds bounds how often a commit with no old value is rebuilt after losing a race.
-const maxRebuilds = 64
 
 // A RefUpdate changes one ref. The zero ID, null or nothing means "absent".
 type RefUpdate struct {
@@ -51,8 +48,9 @@ func (x *exchange) updateRefs() error {
 		c.refs = append(c.refs, updates[i].Name)
 	}
 	request.IdempotencyKey = ""
-	c.request, c.prepare = request, func(*browse.Repository) (push.Request, error) {
-		return push.Request{Updates: updates, Options: request.Options}, nil
+	c.request = request
+	c.apply = func(r *browse.Repository, once *wal.Once) (*wal.Receipt, error) {
+		return x.push(c, r, push.Request{Updates: updates, Options: request.Options, Once: once})
 	}
 	receipt, err := x.change(c)
 	if err != nil {
@@ -61,18 +59,19 @@ func (x *exchange) updateRefs() error {
 	return x.reply(http.StatusOK, Logged{receipt.Verdict.Position})
 }
 
-// A change is a request that becomes a push.
+// A change is a request that becomes a push or a landing.
 type change struct {
 	refs []string
 	// key is the idempotency key in the body, and request is the rest of the body.
 	key     string
 	request any
-	// anyOld says that prepare uses the refs' current values as the old ones.
-	anyOld  bool
-	prepare func(*browse.Repository) (push.Request, error)
+	// anyOld says that apply uses the refs' current values as the old ones.
+	anyOld bool
+	// apply returns a receipt only for an acceptance.
+	apply func(*browse.Repository, *wal.Once) (*wal.Receipt, error)
 }
 
-// change applies a change, or returns the first answer to its idempotency key.
+// change is answer for a token that may write the change's refs.
 func (x *exchange) change(c change) (*wal.Receipt, error) {
 	for _, name := range c.refs {
 		if !x.grant.MayWrite(name) {
@@ -82,16 +81,22 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 			return nil, e
 		}
 	}
+	return x.answer(c)
+}
+
+// answer applies a change, or returns the first answer to its idempotency key.
+func (x *exchange) answer(c change) (*wal.Receipt, error) {
 	once, err := x.once(c)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := x.pushOrReplay(c, once)
+	receipt, err := x.applyOrReplay(c, once)
 	if err != nil && once != nil {
 		// A transient error answers only this attempt. Any other is logged as the key's answer.
 		e := x.explain(err)
-		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests {
-			return nil, e
+		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests || e.Status == http.StatusUnauthorized ||
+			e.Code == CodeOverLimit || e.Code == codeForbidden {
+			return nil, errors.Join(e, err)
 		}
 		receipt, err = x.logRefusal(once, *e)
 	}
@@ -102,61 +107,73 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 		x.setPosition(receipt.Verdict.Position)
 		return receipt, nil
 	case receipt.Verdict.Code != wal.Refused:
-		return nil, c.refusal(receipt.Verdict)
+		return nil, c.landingRefusal(land.RefusalOf(receipt))
 	}
 	e := new(Error)
 	if err := json.Unmarshal(receipt.Refusal, e); err != nil {
 		return nil, fmt.Errorf("read the key's answer: %w", err)
 	}
-	e.Position = receipt.Verdict.Position
+	e.Position = uint64(receipt.Verdict.Position)
 	return nil, e
 }
 
-// pushOrReplay makes the push and returns its receipt, or else the key's first answer.
+// applyOrReplay makes the change and returns its receipt, or else the key's first answer.
 // The key is looked up before anything is prepared, since once a request has been
 // applied, preparing it again may fail.
-func (x *exchange) pushOrReplay(c change, once *wal.Once) (*wal.Receipt, error) {
-	var first *wal.State
-	for range maxRebuilds {
-		var (
-			request push.Request
-			receipt *wal.Receipt
-		)
-		err := browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) (err error) {
-			first = cmp.Or(first, r.Now.State)
-			if receipt, err = x.replay(r.Now.State, once, 0); receipt != nil || err != nil {
-				return err
+func (x *exchange) applyOrReplay(c change, once *wal.Once) (receipt *wal.Receipt, err error) {
+	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
+		if once != nil {
+			if first, ok := r.Now.Receipt(once.Key); ok {
+				receipt = first
+				return x.replay(first, once, 0)
 			}
-			if r.Now.Deleted > first.Position {
-				return access.ErrNotFound
+			if !r.Now.HasRoomForKey() {
+				return refusal(wal.Verdict{Code: wal.NoRoomForKey})
 			}
-			request, err = c.prepare(r)
-			request.Since = r.Now.Position
-			return err
-		})
-		if receipt != nil || err != nil {
-			return receipt, err
 		}
-		request.Limits, request.Once = x.Limits, once
-		position, err := x.caller.Push(x.ctx, request)
-		refused, isRefusal := errors.AsType[*push.Refusal](err)
-		switch {
-		case err == nil:
-			return &wal.Receipt{Verdict: wal.Verdict{Position: position}, New: request.Updates[0].New}, nil
-		case !isRefusal:
-			return nil, err
-		case refused.Verdict.Code == wal.Moved && c.anyOld:
-			continue
-		case refused.Verdict.Position > 0 || errors.Is(err, push.ErrDeleted):
-			return nil, c.refusal(refused.Verdict)
-		}
-		e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
-		if refused.Update != push.AllUpdates {
-			e.Ref = c.refs[refused.Update]
-		}
-		return nil, e
+		receipt, err = c.apply(r, once)
+		return err
+	})
+	return receipt, err
+}
+
+func accepted(position wal.Position, id git.ID) *wal.Receipt {
+	return &wal.Receipt{Verdict: wal.Verdict{Position: position}, New: id}
+}
+
+// push makes a push that was worked out from r.
+func (x *exchange) push(c change, r *browse.Repository, request push.Request) (*wal.Receipt, error) {
+	request.Since = r.Now.Position
+	request.Limits = x.Limits
+	position, err := x.caller.Push(x.ctx, request)
+	if err != nil {
+		return nil, c.explain(err)
 	}
-	return nil, problem(http.StatusServiceUnavailable, "other pushes to the branch kept coming first; try again")
+	return accepted(position, request.Updates[0].New), nil
+}
+
+// explain returns the API's form of the error of a push or a landing.
+func (c change) explain(err error) error {
+	if refused, ok := errors.AsType[*land.Refusal](err); ok {
+		if refused.Verdict.Code == wal.Repeated {
+			return replica.ErrOvertaken // The next snapshot has the key's answer.
+		}
+		return c.landingRefusal(refused)
+	}
+	refused, isRefusal := errors.AsType[*push.Refusal](err)
+	switch {
+	case !isRefusal:
+		return err
+	case refused.Verdict.Code == wal.Moved && c.anyOld:
+		return replica.ErrOvertaken
+	case refused.Verdict.Position > 0 || errors.Is(err, push.ErrDeleted):
+		return c.refusal(refused.Verdict)
+	}
+	e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
+	if refused.Update != push.AllUpdates {
+		e.Ref = c.refs[refused.Update]
+	}
+	return e
 }
 
 func (c change) refusal(v wal.Verdict) *Error {

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -333,9 +334,38 @@ func TestKeysAreRefusedRatherThanForgotten(t *testing.T) {
 	team.fails("conflict", commits, body, keyHeader, "last")
 }
 
+func TestOneOwnersKeysTakeOnlyAShareOfAServersMemory(t *testing.T) {
+	_, admins := start(t, 1, "--memory=256MiB")
+	a, commits, small := admins[0], "POST "+web+"/commits", commitBody("main", "a", "1")
+	files := make([]string, 40)
+	for i := range files {
+		files[i] = fmt.Sprintf(`{"path": "%d%s", "content": ""}`, i, strings.Repeat("&", 200))
+	}
+	base := a.create()
+	large := fmt.Sprintf(`{"branch": "main", "base": "%s", "message": "m", "files": [%s]}`, base.ID, strings.Join(files, ","))
+	a.watch("", base.Position) // An idle replica of this weight would be dropped, and its room be free.
+	a.ok("PUT repos/acme/other", "")
+	a.ok("PUT repos/acme2/web", "")
+	first := a.ok(commits, large, keyHeader, "first")
+	for i, status := 0, http.StatusConflict; status == http.StatusConflict; i++ {
+		if i == 1000 {
+			t.Fatal("there is no end to the room for keys")
+		}
+		status, _ = a.try(commits, large, keyHeader, fmt.Sprint(i))
+	}
+	for _, repo := range []string{"repos/acme/other", "repos/acme/missing", web} {
+		refused := a.fails("too_many_keys", "POST "+repo+"/commits", small, keyHeader, "last")
+		equal(t, "the position of the refusal in "+repo, refused.Position, 0)
+	}
+	equal(t, "the first key's answer", a.ok(commits, large, keyHeader, "first"), first)
+	a.fails("conflict", commits, large, keyHeader, "0")
+	a.ok(commits, small)
+	a.ok("POST repos/acme2/web/commits", small, keyHeader, "last")
+}
+
 func TestMintingGainsNoRoomForKeys(t *testing.T) {
 	of := func(subject string, line ...string) []wal.Account {
-		return accountsOf(&auth.Grant{Subject: subject, Parents: line[:len(line)-1], ID: line[len(line)-1]})
+		return access.AccountsOf(&auth.Grant{Subject: subject, Parents: line[:len(line)-1], ID: line[len(line)-1]})
 	}
 	agent := of("platform", "root", "agent")
 	for shared, other := range [][]wal.Account{

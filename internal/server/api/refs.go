@@ -44,11 +44,7 @@ func (x *exchange) listRefs() error {
 	if !strings.HasPrefix("refs/", q.Prefix) {
 		q.Prefix = git.FullRefName(q.Prefix)
 	}
-	lane := x.Lanes.Light
-	if q.Search != "" {
-		lane = x.Lanes.Bulk
-	}
-	return x.browse(lane, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		found, more, err := r.Refs(q)
 		if err != nil {
 			return err
@@ -62,7 +58,7 @@ func (x *exchange) listRefs() error {
 }
 
 func (x *exchange) getRef() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		ref, err := r.Ref(x.r.PathValue("ref"))
 		if err != nil {
 			return err

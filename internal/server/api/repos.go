@@ -23,6 +23,8 @@ type Repo struct {
 	Packs         int      `json:"packs"`
 	Bytes         int64    `json:"bytes"`
 	Settings      Settings `json:"settings"`
+	// Advice says what an owner should do, if lists of refs have grown long.
+	Advice string `json:"advice,omitempty"`
 }
 
 // A NewRepo asks for an empty repository.
@@ -37,14 +39,14 @@ type Logged struct {
 }
 
 func (x *exchange) describeRepo() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
-			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings),
+			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
 		}
 		// The parent's name is shown only to those who may read the parent.
-		if parents := r.Now.Ancestors; len(parents) > 0 && x.grant != nil && x.grant.Allows(string(parents[0].Repo), auth.Read) {
-			repo.Parent = parents[0].Repo
+		if parent, forked := r.Now.Parent(); forked && x.grant != nil && x.grant.Allows(string(parent), auth.Read) {
+			repo.Parent = parent
 		}
 		return x.reply(http.StatusOK, repo)
 	})
@@ -105,7 +107,17 @@ func (x *exchange) create(request NewRepo) (err error) {
 }
 
 func (x *exchange) deleteRepo() error {
-	verdict, err := x.propose(ifAlive(func(*wal.State) (wal.Entry, error) { return wal.Entry{Delete: &wal.Delete{}}, nil }))
+	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
+		return err
+	}
+	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+		if !s.RoomForDeletion() {
+			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
+			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
+			return wal.Entry{}, full
+		}
+		return wal.Entry{Delete: &wal.Delete{}}, nil
+	}))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/revocation"
 )
 
 // A need is who may use a route: anyone, the holder of any valid token, or one
@@ -40,6 +42,8 @@ var routes = []route{
 	{"PUT", repoPath, write, (*exchange).createRepo, ""},
 	{"GET", repoPath, read, (*exchange).describeRepo, ""},
 	{"DELETE", repoPath, admin, (*exchange).deleteRepo, ""},
+	{"GET", repoPath + "/deletions", admin, (*exchange).listDeletions, ""},
+	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, ""},
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, ""},
 	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run"},
@@ -50,16 +54,20 @@ var routes = []route{
 	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef, "at"},
 	{"GET", repoPath + "/commits", read, (*exchange).listCommits, "ref path at after limit"},
 	{"GET", repoPath + "/commits/{ref...}", read, (*exchange).getCommit, "at"},
-	{"GET", repoPath + "/tree", read, (*exchange).listTree, "ref path at after limit"},
-	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree, "ref at after limit"},
+	{"GET", repoPath + "/tree", read, (*exchange).listTree, "ref path recursive at after limit"},
+	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree, "ref recursive at after limit"},
 	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile, "ref at"},
-	{"GET", repoPath + "/diff", read, (*exchange).diff, "to ref from merge_base at after limit"},
+	{"GET", repoPath + "/diff", read, (*exchange).diff, "to ref from merge_base renames at after limit"},
+	{"GET", repoPath + "/compare", read, (*exchange).compare, "source source_repo target at after limit"},
+	{"GET", repoPath + "/grep", read, (*exchange).grep, "pattern fixed ignore_case ref path at after limit"},
 	{"GET", repoPath + "/archive", read, (*exchange).archive, "ref format at"},
 	{"GET", repoPath + "/bundle", read, (*exchange).bundle, "at"},
 	{"GET", repoPath + "/events", read, (*exchange).events, "after wait stream ref order before limit"},
 
 	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, keyHeader},
 	{"POST", repoPath + "/commits", write, (*exchange).createCommit, keyHeader},
+	{"POST", repoPath + "/merges", write, (*exchange).merge, keyHeader},
+	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since"},
 	{"POST", repoPath + "/forks", read, (*exchange).fork, ""},
 
 	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
@@ -69,12 +77,23 @@ var routes = []route{
 	{"POST", "tokens", anyToken, (*exchange).mintToken, ""},
 	{"GET", "tokens/self", anyToken, (*exchange).describeToken, ""},
 	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken, ""},
+
+	{"GET", "limits", anyToken, (*exchange).listLimits, ""},
+	{"PATCH", "limits", anyToken, (*exchange).changeLimits, ""},
+}
+
+// Routes returns the method and pattern of every route.
+func Routes() (patterns []string) {
+	for _, r := range routes {
+		patterns = append(patterns, r.method+" "+Prefix+r.path)
+	}
+	return patterns
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 	x := h.newExchange(w, r)
 	defer x.close()
-	err := x.admit(route.need)
+	err := x.admit(route)
 	if err == nil {
 		err = x.readParameters(strings.Fields(route.parameters))
 	}
@@ -86,19 +105,26 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 	}
 }
 
-func (x *exchange) admit(need need) (err error) {
+func (x *exchange) admit(route route) (err error) {
 	// A browser that has been given a token as a password sends it for any site.
 	if x.origins.Check(x.r) != nil {
 		return problem(http.StatusForbidden, "changes from another site's page are refused")
 	}
-	switch need {
+	if route.path == repoPath+"/refs" && route.need == write {
+		x.r = access.MayDelete(x.r)
+	}
+	switch route.need {
 	case anyone:
 		return nil
 	case anyToken:
 		x.grant, err = x.Gate.Identify(x.r)
-		return err
+		// No limit refuses a revocation, or the operator who would lift it.
+		if err != nil || route.path == "tokens/revoke" || (route.path == "limits" && revocation.Unlimited(x.grant)) {
+			return err
+		}
+		return x.Gate.CountRequest(x.grant)
 	}
-	return x.admitTo(x.r.PathValue("owner")+"/"+x.r.PathValue("name"), need)
+	return x.admitTo(x.r.PathValue("owner")+"/"+x.r.PathValue("name"), route.need)
 }
 
 func (x *exchange) admitTo(name string, need need) error {
@@ -118,7 +144,7 @@ func (x *exchange) admitTo(name string, need need) error {
 
 // requireAllRefs is for what can change or reveal any ref of a repository.
 func (x *exchange) requireAllRefs() error {
-	if len(x.grant.RefPrefixes) > 0 || x.grant.View != "" {
+	if !x.grant.CoversAllRefs() {
 		return problem(http.StatusForbidden, "this needs a token that is not limited to some refs, or to a view")
 	}
 	return nil

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -117,7 +118,8 @@ func TestPublicRepositoryCanOnlyBeRead(t *testing.T) {
 		if r.need != anyone && (r.need != read || r.method != http.MethodGet) {
 			stranger.fails("unauthenticated", r.request("acme/web"), "")
 		} else if !strings.Contains(r.path, "tree/") {
-			stranger.ok(r.request("acme/web"), "")
+			required := map[string]string{"compare": "?source=main", "grep": "?pattern=a"}
+			stranger.ok(r.request("acme/web")+required[path.Base(r.path)], "")
 		}
 	}
 	root.ok("PATCH "+web+"/settings", `{"public_read": false}`)

@@ -31,6 +31,10 @@ type Settings struct {
 	MaxObjectBytes int64        `json:"max_object_bytes"`
 	Protections    []Protection `json:"protections"`
 	Expiries       []Expiry     `json:"expiries"`
+	// ActiveByDefault gives the active view to clients that have chosen no view.
+	ActiveByDefault bool `json:"active_by_default"`
+	// Pinned is patterns of the refs that the active view always lists.
+	Pinned []string `json:"pinned"`
 }
 
 // An Expiry deletes the branches under a prefix that have had no push for a time.
@@ -53,6 +57,8 @@ type Protection struct {
 	NoForce  bool     `json:"no_force"`
 	NoDelete bool     `json:"no_delete"`
 	Writers  []string `json:"writers,omitempty"`
+	// LandingsOnly refuses pushes to the refs once they exist.
+	LandingsOnly bool `json:"landings_only"`
 }
 
 // SettingsAt is settings as of a position.
@@ -65,6 +71,7 @@ func settingsOf(s wal.Settings) Settings {
 	out := Settings{
 		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
+		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...),
 	}
 	for _, e := range s.Expiries {
 		out.Expiries = append(out.Expiries, Expiry(e))
@@ -88,11 +95,32 @@ func checkPattern(pattern string) (string, error) {
 	return full, nil
 }
 
+// checkPinned returns patterns in their full form. A short one, such as v*, is of branches and of tags.
+func checkPinned(patterns []string) (pinned []string, err error) {
+	for _, pattern := range patterns {
+		full, err := checkPattern(pattern)
+		if err != nil {
+			return nil, err
+		}
+		pinned = append(pinned, full)
+		if full != pattern {
+			pinned = append(pinned, "refs/tags/"+pattern)
+		}
+	}
+	if len(pinned) > maxRules {
+		return nil, invalid("more than %d pinned patterns; one that does not start with refs/ counts twice", maxRules)
+	}
+	return pinned, nil
+}
+
 // check returns the settings as they are logged.
 func (s Settings) check() (out wal.Settings, err error) {
 	out = wal.Settings{
 		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
-		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes,
+		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, ActiveByDefault: s.ActiveByDefault,
+	}
+	if out.Pinned, err = checkPinned(s.Pinned); err != nil {
+		return out, err
 	}
 	if s.DefaultBranch != "" {
 		out.DefaultBranch = git.FullRefName(s.DefaultBranch)
@@ -170,7 +198,7 @@ func awaitPublic(settings wal.Settings) {
 }
 
 func (x *exchange) getSettings() error {
-	return x.browse(x.Lanes.Light, func(r *browse.Repository) error {
+	return x.browse(func(r *browse.Repository) error {
 		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
 	})
 }

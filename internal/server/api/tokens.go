@@ -1,14 +1,13 @@
 package api
 
 import (
-	"cmp"
 	"errors"
 	"net/http"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/revocation"
 )
 
@@ -113,10 +112,11 @@ func (x *exchange) revokeToken() error {
 	default:
 		r.Under = x.grant.ID
 	}
-	if err := x.awaitTurnToRevoke(r); err != nil {
+	ownToken := r.ID == x.grant.ID && r.Under == parentOf(x.grant)
+	if err := flow.TicketOf(x.ctx).AwaitTurnToRevoke(ownToken); err != nil {
 		return err
 	}
-	if err := x.enter(x.Lanes.Light); err != nil {
+	if err := x.Gate.Recheck(x.ctx, x.grant); err != nil {
 		return err
 	}
 	result, err := x.Revocations.Revoke(x.ctx, r)
@@ -132,16 +132,4 @@ func parentOf(g *auth.Grant) string {
 		return ""
 	}
 	return g.Parents[len(g.Parents)-1]
-}
-
-// awaitTurnToRevoke counts as waiting, so that a flood does not use up the share of open
-// requests that its sender's relatives need too.
-func (x *exchange) awaitTurnToRevoke(r revocation.Request) (err error) {
-	await := x.Revocations.AwaitTurn
-	if r.ID == x.grant.ID && r.Under == parentOf(x.grant) {
-		await = x.Revocations.AwaitTurnForSelf
-	}
-	x.seat.Identify(access.AccountOf(x.grant))
-	errSeat := x.seat.Await(func() { err = await(x.ctx, x.grant) })
-	return cmp.Or(err, errSeat)
 }

@@ -1,6 +1,10 @@
 package console
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
 
 // cluster shows an empty page, which static/cluster.js fills from reports.
 func (v *visit) cluster() error {
@@ -8,9 +12,7 @@ func (v *visit) cluster() error {
 }
 
 func (v *visit) clusterReport() error {
-	if err := v.enter(v.watchers); err != nil {
-		return err
-	}
+	cost.Of(v.ctx).Pause() // It waits for peers.
 	v.w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(v.w).Encode(v.Surveyor.Report())
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"strings"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -22,12 +23,9 @@ type commitsPage struct {
 }
 
 func (v *visit) commits() error {
-	page, lane := commitsPage{Path: v.path()}, v.Lanes.Light
-	if page.Path != "" {
-		lane = v.Lanes.Bulk
-	}
+	page := commitsPage{Path: v.path()}
 	var next browse.LogCursor
-	err := v.read(lane, func(r *browse.Repository) error {
+	err := v.read(func(r *browse.Repository) error {
 		from, err := v.startOfHistory(r)
 		if err == nil {
 			page.Commits, next, err = r.Log(from, page.Path, pageCommits)
@@ -60,11 +58,17 @@ func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 
 type commitPage struct {
 	browse.Commit
+	Diff diffPage
+}
+
+type diffPage struct {
 	Patches              []patch
 	Additions, Deletions int
-	// Partial says that other pages have more of the commit's changes.
+	// Partial says that other pages have more of the changes.
 	Partial bool
 	Next    string
+	// To is where the new files can be seen.
+	To location
 }
 
 // Body returns the message without its subject.
@@ -74,30 +78,41 @@ func (p *commitPage) Body() string {
 }
 
 func (v *visit) commit() error {
-	page, after := &commitPage{}, v.query.Get("after")
-	var changes []browse.Change
-	var more bool
-	err := v.read(v.Lanes.Bulk, func(r *browse.Repository) (err error) {
+	page := &commitPage{}
+	err := v.read(func(r *browse.Repository) (err error) {
 		if page.Commit, err = r.Resolve(v.r.PathValue("id")); err != nil {
 			return err
 		}
 		base, err := r.ParentTree(page.Commit)
 		if err == nil {
-			changes, more, err = r.Diff(base, page.Tree, after, pageChanges)
+			page.Diff, err = v.diff(r, base, page.Commit, "commits/"+page.ID.String())
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	return v.show("commit", frame{Title: page.Subject(), Tab: "commits"}, page)
+}
+
+// diff lays out a page of changes. The next one is at the given page, with the given parameters.
+func (v *visit) diff(r *browse.Repository, from git.ID, to browse.Commit, next string, parameters ...string) (diffPage, error) {
+	page, after := diffPage{To: location{Repo: v.location.Repo, Ref: to.ID.String()}}, v.query.Get("after")
+	d, err := r.Diff(browse.DiffQuery{From: from, To: to.Tree, Renames: true, After: after, Limit: pageChanges})
+	if err != nil {
+		return page, err
+	}
+	changes := d.Changes
 	for lines := 0; len(changes) > 0 && lines < pageDiffLines; changes = changes[1:] {
 		p := parsePatch(changes[0])
-		page.Patches, lines = append(page.Patches, p), lines+len(p.Lines)
-		page.Additions, page.Deletions = page.Additions+p.Additions, page.Deletions+p.Deletions
+		page.Patches = append(page.Patches, p)
+		lines += len(p.Lines)
+		page.Additions += p.Additions
+		page.Deletions += p.Deletions
 	}
-	if more || len(changes) > 0 {
-		page.Next = v.location.URL("commits/"+page.ID.String(), "after", page.Patches[len(page.Patches)-1].Path)
+	if d.More || len(changes) > 0 {
+		page.Next = v.location.URL(next, append(parameters, "after", page.Patches[len(page.Patches)-1].Path)...)
 	}
 	page.Partial = after != "" || page.Next != ""
-	return v.show("commit", frame{Title: page.Subject(), Tab: "commits"}, page)
+	return page, nil
 }

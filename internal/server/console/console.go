@@ -20,16 +20,11 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/console/survey"
 )
 
 // Prefix is what every path of the console starts with.
 const Prefix = "/-/"
-
-// maxWatchers bounds one server's live timelines and requests for a cluster report.
-// They have their own lane, so that the report works when the others are full.
-const maxWatchers = 256
 
 const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
@@ -40,7 +35,6 @@ var files embed.FS
 // Config is what a Handler depends on.
 type Config struct {
 	Gate     *access.Gate
-	Lanes    *admit.Lanes
 	Bucket   bucket.Bucket
 	Surveyor *survey.Surveyor
 	Log      *slog.Logger
@@ -49,9 +43,8 @@ type Config struct {
 // A Handler serves the paths under [Prefix].
 type Handler struct {
 	Config
-	mux      *http.ServeMux
-	origins  http.CrossOriginProtection
-	watchers *admit.Lane
+	mux     *http.ServeMux
+	origins http.CrossOriginProtection
 
 	// watching ends when the server drains.
 	watching     context.Context
@@ -75,19 +68,28 @@ var routes = []struct {
 	{"GET", "repos/{owner}/{name}/tags", (*visit).requireReader, (*visit).tags},
 	{"GET", "repos/{owner}/{name}/commits", (*visit).requireReader, (*visit).commits},
 	{"GET", "repos/{owner}/{name}/commits/{id}", (*visit).requireReader, (*visit).commit},
+	{"GET", "repos/{owner}/{name}/compare", (*visit).requireReader, (*visit).compare},
 	{"GET", "repos/{owner}/{name}/log", (*visit).requireReader, (*visit).timeline},
 	{"GET", "repos/{owner}/{name}/log/live", (*visit).requireReader, (*visit).liveTimeline},
 	{"GET", "", (*visit).allowAnyone, func(*visit) error { return errNoPage }},
 }
 
+const staticRoute = "GET " + Prefix + "static/{file}"
+
+// Routes returns the method and pattern of every route.
+func Routes() []string {
+	patterns := []string{staticRoute}
+	for _, r := range routes {
+		patterns = append(patterns, r.method+" "+Prefix+r.path)
+	}
+	return patterns
+}
+
 // New returns a Handler.
 func New(config Config) *Handler {
-	h := &Handler{
-		Config: config, mux: http.NewServeMux(),
-		watchers: admit.NewLane(admit.Limits{Running: maxWatchers, Share: maxWatchers / 2}),
-	}
+	h := &Handler{Config: config, mux: http.NewServeMux()}
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
-	h.mux.HandleFunc("GET "+Prefix+"static/{file}", serveStatic)
+	h.mux.HandleFunc(staticRoute, serveStatic)
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
 			h.serve(w, r, route.authorize, route.serve)

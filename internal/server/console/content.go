@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/console/markup"
 )
@@ -20,6 +22,8 @@ const (
 	maxShownLines = 20_000
 	// maxImageBytes bounds a file that is shown as a picture.
 	maxImageBytes = 8 << 20
+	// markupFactor is how many times its length a text takes once it is HTML.
+	markupFactor = 16
 	// markupTimeout is how long a page waits before it falls back to plain text.
 	markupTimeout = 2 * time.Second
 )
@@ -66,7 +70,7 @@ func readFile(r *browse.Repository, entry browse.Entry, path string) (*file, err
 
 func (f *file) setContent(content []byte) {
 	switch text := string(content); {
-	case browse.IsBinary(content):
+	case git.IsBinary(content):
 		f.Message = "This file is binary."
 	case f.Kind() == "symlink":
 		f.Message = "This is a symbolic link to " + clip(maxNameBytes, text)
@@ -83,9 +87,9 @@ func (f *file) IsMarkdown() bool {
 }
 
 // render does the slow part of showing a file, which needs no snapshot.
-func (f *file) render(ctx context.Context, at location, asSource bool) {
-	if f.text == "" {
-		return
+func (f *file) render(ctx context.Context, at location, asSource bool) error {
+	if err := cost.Of(ctx).Reserve("markup", markupFactor*int64(len(f.text))); err != nil || f.text == "" {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, markupTimeout)
 	defer cancel()
@@ -95,6 +99,7 @@ func (f *file) render(ctx context.Context, at location, asSource bool) {
 	if f.Document == "" {
 		f.Lines = markup.Code(ctx, clip(maxNameBytes, f.Name), f.text)
 	}
+	return nil
 }
 
 // links keeps a document's paths inside its repository, at its revision.
@@ -118,7 +123,7 @@ func (f *file) links(at location) markup.Links {
 
 // raw sends a file of any size as a download, which no browser renders as a page.
 func (v *visit) raw() error {
-	return v.read(v.Lanes.Bulk, func(r *browse.Repository) error {
+	return v.read(func(r *browse.Repository) error {
 		commit, err := r.Resolve(v.location.Ref)
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -26,6 +27,8 @@ var readmeNames = []string{"README.md", "readme.md", "Readme.md", "README.markdo
 type filesPage struct {
 	Path     string
 	CloneURL string
+	// Advice is for the repository's administrators.
+	Advice string
 	// Commit is nil if the default branch does not exist.
 	Commit  *browse.Commit
 	Entries []listedEntry
@@ -45,8 +48,11 @@ func (v *visit) path() string { return path.Clean("/" + v.query.Get("path"))[1:]
 
 func (v *visit) files() error {
 	var page *filesPage
-	err := v.read(v.Lanes.Light, func(r *browse.Repository) error {
+	err := v.read(func(r *browse.Repository) error {
 		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.location.Repo) + ".git"}
+		if page.Path == "" && v.grant != nil && v.grant.Allows(string(v.location.Repo), auth.Admin) {
+			page.Advice = r.Advice()
+		}
 		commit, err := r.Resolve(v.location.Ref)
 		if v.isUnborn(err) {
 			return nil
@@ -69,7 +75,9 @@ func (v *visit) files() error {
 		return err
 	}
 	if page.File != nil {
-		page.File.render(v.ctx, v.location, v.query.Has("source"))
+		if err := page.File.render(v.ctx, v.location, v.query.Has("source")); err != nil {
+			return err
+		}
 	}
 	return v.show("files", frame{Title: page.Path, Tab: "files"}, page)
 }

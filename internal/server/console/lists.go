@@ -23,9 +23,6 @@ type listPage[T any] struct {
 }
 
 func (v *visit) repos() error {
-	if err := v.enter(v.Lanes.Bulk); err != nil {
-		return err
-	}
 	prefix := strings.TrimSpace(v.query.Get("prefix"))
 	repos, after, err := browse.Repos(v.ctx, v.Bucket, v.grant, prefix, v.query.Get("after"), pageRepos)
 	if err != nil {
@@ -47,7 +44,7 @@ func (v *visit) refs(title, namespace string) error {
 	tab := strings.ToLower(title)
 	page := listPage[refs.Ref]{Prefix: strings.TrimSpace(v.query.Get("prefix"))}
 	var more bool
-	err := v.read(v.Lanes.Light, func(r *browse.Repository) (err error) {
+	err := v.read(func(r *browse.Repository) (err error) {
 		page.Items, more, err = r.Refs(browse.RefQuery{Prefix: namespace + page.Prefix, After: v.query.Get("after"), Limit: pageRefs})
 		return err
 	})

@@ -1,10 +1,12 @@
 package console
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"html/template"
+	"io"
 	"io/fs"
 	"net/http"
 	"path"
@@ -14,6 +16,8 @@ import (
 	"unicode/utf8"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
 // A frame is what the layout shows around a page.
@@ -48,30 +52,30 @@ func (v *visit) show(name string, f frame, page any) error {
 
 func (v *visit) render(status int, name string, f frame, page any) error {
 	f.Grant, f.Operator, f.Here, f.At, f.Page = v.grant, isOperator(v.grant), v.r.URL.RequestURI(), v.location, page
-	html, err := execute(name, "layout", f)
-	if err != nil {
-		return err
-	}
+	cost.Of(v.ctx).Release(pack.HeldBodies) // The page has copies of what it needs.
 	v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	v.w.WriteHeader(status)
-	_, err = v.w.Write(html)
-	return err
+	return v.w.Gather(func(out *bufio.Writer) error { return execute(out, name, "layout", f) })
 }
 
-// execute returns valid UTF-8, in which the characters that reorder text are
+func execute(w io.Writer, name, part string, f frame) error {
+	return templates()[name].ExecuteTemplate(safeText{w}, part, f)
+}
+
+// A safeText writes valid UTF-8, in which the characters that reorder text are
 // replaced: they can make code, or a name, read as something that it is not.
-func execute(name, part string, f frame) ([]byte, error) {
-	var html bytes.Buffer
-	if err := templates()[name].ExecuteTemplate(&html, part, f); err != nil {
-		return nil, err
-	}
-	return bytes.Map(func(c rune) rune {
+// A template writes each value whole, so no character is split.
+type safeText struct{ w io.Writer }
+
+func (s safeText) Write(p []byte) (int, error) {
+	_, err := s.w.Write(bytes.Map(func(c rune) rune {
 		isOverride, isIsolate := '\u202a' <= c && c <= '\u202e', '\u2066' <= c && c <= '\u2069'
 		if isOverride || isIsolate {
 			return utf8.RuneError
 		}
 		return c
-	}, html.Bytes()), nil
+	}, p))
+	return len(p), err
 }
 
 func serveStatic(w http.ResponseWriter, r *http.Request) {

@@ -20,6 +20,14 @@ const (
 	maxFormBytes    = 64 << 10
 )
 
+// TokenOf returns the token of a request for a page.
+func TokenOf(r *http.Request) string {
+	if cookie, err := r.Cookie(cookieName); err == nil {
+		return cookie.Value
+	}
+	return auth.FromRequest(r)
+}
+
 // withSession returns the request as the gate expects it.
 func withSession(r *http.Request) *http.Request {
 	cookie, err := r.Cookie(cookieName)
@@ -44,8 +52,10 @@ func (v *visit) allowAnyone() error {
 }
 
 func (v *visit) requireToken() (err error) {
-	v.grant, err = v.Gate.Identify(v.r)
-	return err
+	if v.grant, err = v.Gate.Identify(v.r); err != nil {
+		return err
+	}
+	return v.Gate.CountRequest(v.grant)
 }
 
 func (v *visit) requireOperator() error {

@@ -3,13 +3,15 @@ package console
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 const (
@@ -23,16 +25,10 @@ const (
 )
 
 type timelinePage struct {
-	Events []event
+	Events []browse.Event
 	// Live is the stream of later events, for the page that has the newest.
 	Live string
 	Next string
-}
-
-type event struct {
-	browse.Event
-	// Others counts the updates that are left out.
-	Others int
 }
 
 func parsePosition(text string) wal.Position {
@@ -42,18 +38,14 @@ func parsePosition(text string) wal.Position {
 
 // readEvents returns the newest events between two positions.
 func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err error) {
-	err = v.read(v.Lanes.Light, func(r *browse.Repository) error {
+	err = v.read(func(r *browse.Repository) error {
 		// Nothing is shown of an earlier repository of the same name.
 		after := max(after, max(r.Now.Born, 1)-1)
-		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents})
+		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents, Shown: maxShownUpdates})
 		if err != nil {
 			return err
 		}
-		for _, e := range found.Events {
-			others := max(0, len(e.Updates)-maxShownUpdates)
-			e.Updates = e.Updates[:len(e.Updates)-others]
-			page.Events = append(page.Events, event{e, others})
-		}
+		page.Events = found.Events
 		if found.Full() {
 			page.Next = v.location.URL("log", "before", fmt.Sprint(found.Through))
 		}
@@ -105,16 +97,17 @@ func (v *visit) sendEvents(after wal.Position) error {
 	if err != nil {
 		return err
 	}
-	rows, err := execute("timeline", "events", frame{At: v.location, Page: page})
-	if err != nil {
-		return err
-	}
-	data, err := json.Marshal(timelinePart{v.location.Position, string(rows), page.Next != ""})
-	if err := cmp.Or(err, v.Gate.Reauthorize(v.r, v.location.Repo), v.enter(v.watchers)); err != nil {
+	defer browse.ReleasePage(v.ctx)
+	var rows strings.Builder
+	if err := execute(&rows, "timeline", "events", frame{At: v.location, Page: page}); err != nil {
 		return err
 	}
 	v.w.Stream("text/event-stream")
-	return v.w.Send(fmt.Appendf(nil, "id: %d\ndata: %s\n\n", v.location.Position, data))
+	fmt.Fprintf(v.w, "id: %d\ndata: ", v.location.Position)
+	if err := reply.WriteJSON(v.w, timelinePart{v.location.Position, rows.String(), page.Next != ""}); err != nil {
+		return err
+	}
+	return v.w.Send([]byte("\n"))
 }
 
 // awaitEvents returns when it is time for the next part.
@@ -122,6 +115,6 @@ func (v *visit) awaitEvents() error {
 	waiting, cancel := context.WithTimeout(v.ctx, keepAliveGap)
 	defer cancel()
 	defer context.AfterFunc(v.watching, cancel)()
-	time.Sleep(partGap)
+	clock.Sleep(waiting, partGap)
 	return v.caller.AwaitChange(waiting, v.location.Position)
 }

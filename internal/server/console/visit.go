@@ -7,11 +7,11 @@ import (
 	"net/url"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -29,13 +29,11 @@ type visit struct {
 	grant    *auth.Grant
 	caller   *access.Caller
 	location location
-	seat     *admit.Seat
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
-	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w), seat: admit.SeatOf(r.Context())}
+	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w)}
 	defer func() {
-		v.seat.Leave()
 		if v.caller != nil {
 			v.caller.Close()
 		}
@@ -48,17 +46,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*v
 	}
 }
 
-// enter moves the visit into a lane, until it ends or moves again.
-func (v *visit) enter(lane *admit.Lane) error {
-	v.seat.Identify(access.AccountOf(v.grant))
-	return v.seat.Take(v.ctx, lane)
-}
-
 // read calls fn, perhaps more than once, with the repository at its latest position.
-func (v *visit) read(lane *admit.Lane, fn func(*browse.Repository) error) error {
-	if err := v.enter(lane); err != nil {
-		return err
-	}
+func (v *visit) read(fn func(*browse.Repository) error) error {
 	return browse.Read(v.ctx, v.caller, 0, func(r *browse.Repository) error {
 		v.location.describe(r)
 		return fn(r)
@@ -77,8 +66,8 @@ func (v *visit) explain(err error) (status int, reason string) {
 		return http.StatusRequestEntityTooLarge, err.Error()
 	case errors.Is(err, history.ErrExpired):
 		return http.StatusGone, err.Error()
-	case errors.Is(err, admit.ErrBusy):
-		return http.StatusServiceUnavailable, admit.ErrBusy.Error()
+	case errors.Is(err, cost.ErrBusy):
+		return http.StatusServiceUnavailable, cost.ErrBusy.Error()
 	}
 	if v.ctx.Err() == nil {
 		v.Log.WarnContext(v.ctx, "page failed", "path", v.r.URL.Path, "error", err)
@@ -94,6 +83,7 @@ type errorPage struct {
 func (v *visit) fail(err error) {
 	v.w.Retract()
 	v.w.Header().Set("Content-Security-Policy", contentPolicy)
+	access.SetRetryAfter(v.w.Header(), err)
 	// If this fails too, there is nobody left to tell.
 	if status, reason := v.explain(err); status == http.StatusUnauthorized {
 		_ = v.askForToken(reason)

@@ -12,7 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -20,6 +21,10 @@ const (
 	// Stock clients ask about 100 objects at a time.
 	maxBatchObjects = 1000
 	maxBatchBytes   = 256 << 10
+	// A batch and its answer take batchFactor times its length in memory.
+	batchFactor = 16
+	// maxHostBytes is the longest domain name, with a port. Each link of an answer repeats it.
+	maxHostBytes = 260
 	// batchLookups bounds the storage requests that one batch makes at once.
 	batchLookups = 16
 	// batchChecks bounds the objects that one batch reads at once.
@@ -53,8 +58,8 @@ type objectAnswer struct {
 }
 
 type action struct {
-	Href   string            `json:"href"`
-	Header map[string]string `json:"header,omitempty"`
+	Href   string                         `json:"href"`
+	Header struct{ Authorization string } `json:"header,omitzero"`
 }
 
 type objectError struct {
@@ -79,26 +84,14 @@ func readBatch(body io.Reader) (*batchRequest, error) {
 	return b, nil
 }
 
-// admitBatch needs the body to know what access to ask for. It first requires read
-// access, so that the wait for the body is charged to a known account.
-func (x *exchange) admitBatch() (*batchRequest, error) {
-	if err := x.admit(auth.Read); err != nil {
-		return nil, err
-	}
-	request, err := readBatch(requestBody{x})
-	if err != nil || request.Operation != "upload" {
-		return request, err
-	}
-	reader := x.caller
-	defer reader.Close()
-	return request, x.admit(auth.Write)
-}
-
 func (x *exchange) batch() error {
 	if kind, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type")); kind != mediaType {
 		return refuse(http.StatusUnsupportedMediaType, "the Content-Type must be %s", mediaType)
 	}
-	request, err := x.admitBatch()
+	if len(x.r.Host) > maxHostBytes {
+		return refuse(http.StatusBadRequest, "the Host header is too long")
+	}
+	request, err := readBatch(cost.Reader(x.r.Context(), requestBody{x}, batchFactor, batchFactor*maxBatchBytes))
 	if err != nil {
 		return err
 	}
@@ -110,10 +103,18 @@ func (x *exchange) batch() error {
 		return err
 	}
 	answer := batchAnswer{Transfer: "basic", Objects: make([]objectAnswer, len(objects))}
+	growth := limit.Amounts{}
 	for i, p := range request.Objects {
 		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], maxBytes)
+		if _, wanted := answer.Objects[i].Actions["upload"]; wanted {
+			growth[limit.Bytes] += p.Size
+		}
 	}
-	x.reply(http.StatusOK, answer)
+	// The client shows the refusal of a batch, and would only retry that of an upload.
+	if err := x.caller.CheckRoom(x.r.Context(), growth); err != nil {
+		return err
+	}
+	_ = x.w.JSON(http.StatusOK, mediaType, answer) // A client that has gone needs no answer.
 	return nil
 }
 
@@ -124,30 +125,16 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, maxBytes in
 	if request.Operation == "upload" {
 		take = x.storeToWrite
 	}
-	lane := x.Lanes.Light
-	if len(request.Objects) > 1 {
-		lane = x.Lanes.Lookup
-	}
-	if err := x.seat.Take(x.r.Context(), lane); err != nil {
-		return nil, 0, err
-	}
-	defer x.seat.Leave()
 	store, err := take(x.r.Context())
 	if err != nil {
 		return nil, 0, err
 	}
-	objects = make([]*object, len(request.Objects))
-	group, ctx := errgroup.WithContext(x.r.Context())
-	group.SetLimit(batchLookups)
+	oids := make([]string, len(request.Objects))
 	for i, p := range request.Objects {
-		if validOID(p.OID) {
-			group.Go(func() (err error) {
-				objects[i], err = store.find(ctx, p.OID)
-				return err
-			})
-		}
+		oids[i] = p.OID
 	}
-	return objects, store.maxBytes, group.Wait()
+	objects, err = store.findAll(x.r.Context(), oids)
+	return objects, store.maxBytes, err
 }
 
 // verify reads up to maxCheckBytes of the objects, and marks those that are damaged,
@@ -164,15 +151,11 @@ func (x *exchange) verify(objects []*object) error {
 	if len(chosen) == 0 {
 		return nil
 	}
-	if err := x.seat.Take(x.r.Context(), x.Lanes.Upload); err != nil {
-		return err
-	}
-	defer x.seat.Leave()
 	group, ctx := errgroup.WithContext(x.r.Context())
 	group.SetLimit(batchChecks)
 	for _, o := range chosen {
 		group.Go(func() error {
-			if err := o.copyTo(ctx, io.Discard, 0); !errors.Is(err, errDamaged) {
+			if err := o.check(ctx); !errors.Is(err, errDamaged) {
 				return err
 			}
 			return nil
@@ -194,10 +177,10 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, maxByt
 	case upload && p.Size > maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", maxBytes)
 	case !upload && stored == nil:
-		return refused(http.StatusNotFound, "the object was never uploaded; its owner can run: git lfs push --all")
+		return refused(http.StatusNotFound, "the object was never uploaded; its owner can run: git lfs push --all origin")
 	case !upload && stored.size != p.Size:
 		return refused(http.StatusUnprocessableEntity,
-			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all", stored.size, p.Size)
+			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all origin", stored.size, p.Size)
 	}
 	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}
 }
@@ -206,8 +189,6 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, maxByt
 func (x *exchange) actionFor(oid string) action {
 	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
 	a := action{Href: href.String()}
-	if credentials := x.r.Header.Get("Authorization"); credentials != "" {
-		a.Header = map[string]string{"Authorization": credentials}
-	}
+	a.Header.Authorization = x.r.Header.Get("Authorization")
 	return a
 }

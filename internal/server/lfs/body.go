@@ -25,7 +25,6 @@ func (b requestBody) Read(p []byte) (int, error) {
 // This is done only for clients that have a token.
 func (x *exchange) drain() {
 	if x.caller != nil && x.caller.Grant != nil {
-		x.seat.Leave()
 		_, _ = io.CopyN(io.Discard, requestBody{x}, maxDrainBytes)
 	}
 }

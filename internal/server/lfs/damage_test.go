@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -124,7 +125,13 @@ func TestStockClientRepairsDamagedObjects(t *testing.T) {
 		if _, err := c.Kedge("verify", repaired, "--server", s.URL, "--token", c.Token); err == nil {
 			t.Errorf("verify finds no damage in %s", repaired)
 		}
-		work.Git("lfs", "push", "--all", s.Remote(pushed))
+		work.Git("config", "remote.origin.url", s.Remote(pushed))
+		_, said := s.Do("GET", pathOf(repaired, changed), c.Token, nil)
+		advice := regexp.MustCompile(`git (lfs [\w -]+)`).FindStringSubmatch(said)
+		if advice == nil {
+			t.Fatalf("want advice, got %.200q", said)
+		}
+		work.Git(strings.Fields(advice[1])...)
 		get(t, s, c.Token, repaired, changed, http.StatusOK)
 		get(t, s, c.Token, repaired, cut, http.StatusOK)
 		admin(t, c, "verify", repaired)

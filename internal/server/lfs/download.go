@@ -5,43 +5,32 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-
-	"kedge.dev/kedge/internal/auth"
 )
 
-// maxLightBytes is the largest download that counts as light work.
-const maxLightBytes = 256 << 10
-
-func (x *exchange) download(oid string) error {
-	if err := x.admit(auth.Read); err != nil {
-		return err
-	}
+func (x *exchange) download() error {
 	ctx := x.r.Context()
 	store, err := x.storeToRead(ctx)
 	if err != nil {
 		return err
 	}
-	object, err := store.find(ctx, oid)
+	object, err := store.find(ctx, x.oid)
 	if err != nil {
 		return err
 	}
 	if object == nil {
 		return refuse(http.StatusNotFound, "no such object")
 	}
-	if object.size > maxLightBytes && x.r.Method == http.MethodGet {
-		// A long download mostly waits for the bucket or the client, so it takes memory but no lane.
-		err = x.seat.Reserve(ctx, min(readBytes, object.size))
-	} else {
-		err = x.seat.Take(ctx, x.Lanes.Light)
-	}
-	if err != nil {
-		return err
-	}
 
 	body := &answerBody{x: x, from: resumesAt(x.r.Header.Get("Range"), object.size), size: object.size}
 	if x.r.Method == http.MethodHead {
 		x.writeHeader(body.from, body.size)
 		return nil
+	}
+	if object.marked {
+		// Only before its answer begins can a client be told how to repair it.
+		if err := object.check(ctx); err != nil {
+			return err
+		}
 	}
 	if err = object.copyTo(ctx, body, body.from); err != nil && body.begun {
 		// The client will ask for the rest, and is then told why it cannot have it.
@@ -84,7 +73,6 @@ func (x *exchange) writeHeader(from, size int64) {
 	header, status := x.w.Header(), http.StatusOK
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
 	header.Set("Content-Length", strconv.FormatInt(size-from, 10))
 	if from > 0 {
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, size-1, size))

@@ -24,12 +24,11 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/server/admit"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -43,7 +42,6 @@ const (
 // A Handler serves the requests that [Match] accepts.
 type Handler struct {
 	Gate   *access.Gate
-	Lanes  *admit.Lanes
 	Bucket bucket.Bucket
 	// MaxObjectBytes bounds one object, unless it is zero. A repository's limit
 	// on pushes lowers it.
@@ -55,7 +53,7 @@ type Handler struct {
 type Route struct{ repo, endpoint string }
 
 // Match reports whether a request is for LFS: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX, and then /info/lfs/. A view limits
+// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, and then /info/lfs/. A view limits
 // only listings of refs, so it makes no difference here.
 func Match(r *http.Request) (Route, bool) {
 	at := strings.LastIndex(r.URL.Path, rootPath)
@@ -63,7 +61,8 @@ func Match(r *http.Request) (Route, bool) {
 		return Route{}, false
 	}
 	parts := strings.SplitN(strings.TrimPrefix(r.URL.Path[:at], "/"), "/", 4)
-	if len(parts) != 2 && (len(parts) != 4 || parts[2] != "only") {
+	hasView := (len(parts) == 4 && parts[2] == "only") || (len(parts) == 3 && parts[2] == auth.ActiveView)
+	if len(parts) != 2 && !hasView {
 		return Route{}, false
 	}
 	return Route{
@@ -77,22 +76,23 @@ type exchange struct {
 	*Handler
 	w    *reply.Writer
 	r    *http.Request
-	seat *admit.Seat
 	repo wal.Repo
-	// caller is set by admit.
+	// oid is empty in a batch, and caller until the request has been let in.
+	oid    string
 	caller *access.Caller
 }
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, w: reply.NewWriter(w), r: r, seat: admit.SeatOf(r.Context())}
+	w.Header().Set("Cache-Control", "no-store")
+	x := &exchange{Handler: h, w: reply.NewWriter(w), r: r}
 	defer func() {
 		if x.caller != nil {
 			x.caller.Close()
 		}
 	}()
 	err := x.serve(route)
-	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, scratch.ErrFull)
+	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, cost.ErrDiskFull)
 	switch {
 	case interrupted && r.Method == http.MethodPut:
 		// Answer first, since the rest of an upload may take long to arrive.
@@ -117,32 +117,50 @@ func linger(body io.Reader) {
 	}
 }
 
+// routes lists the endpoints, and the access that a request for each needs to begin.
+var routes = []struct {
+	method, path string
+	need         auth.Access
+	serve        func(*exchange) error
+}{
+	{http.MethodPost, "objects/batch", auth.Read, (*exchange).batch},
+	{http.MethodPut, "objects/{oid}", auth.Write, (*exchange).upload},
+	{http.MethodGet, "objects/{oid}", auth.Read, (*exchange).download},
+	{http.MethodHead, "objects/{oid}", auth.Read, (*exchange).download},
+}
+
+// Routes returns the method and pattern of every route.
+func Routes() (patterns []string) {
+	for _, r := range routes {
+		patterns = append(patterns, r.method+" /{owner}/{name}.git"+rootPath+r.path)
+	}
+	return patterns
+}
+
 func (x *exchange) serve(route Route) (err error) {
 	if x.repo, err = wal.ParseRepo(route.repo); err != nil {
 		return refuse(http.StatusBadRequest, "%v", err)
 	}
-	kind, rest, _ := strings.Cut(route.endpoint, "/")
-	switch method := x.r.Method; {
+	path := route.endpoint
+	switch kind, rest, _ := strings.Cut(path, "/"); {
 	case kind == "locks":
 		return refuse(http.StatusNotImplemented, "Kedge does not support LFS locks")
 	case kind != "objects" || (rest != "batch" && !validOID(rest)):
 		return refuse(http.StatusNotFound, "no such LFS endpoint")
-	case rest == "batch" && method == http.MethodPost:
-		return x.batch()
-	case rest != "batch" && method == http.MethodPut:
-		return x.upload(rest)
-	case rest != "batch" && (method == http.MethodGet || method == http.MethodHead):
-		return x.download(rest)
+	case rest != "batch":
+		path = "objects/{oid}"
+		x.oid = rest
+	}
+	for _, r := range routes {
+		if r.method != x.r.Method || r.path != path {
+			continue
+		}
+		if x.caller, err = x.Gate.Authorize(x.r, x.repo, r.need); err != nil {
+			return err
+		}
+		return r.serve(x)
 	}
 	return refuse(http.StatusMethodNotAllowed, "wrong method for this path")
-}
-
-func (x *exchange) admit(need auth.Access) (err error) {
-	x.caller, err = x.Gate.Authorize(x.r, x.repo, need)
-	if err == nil {
-		x.seat.Identify(x.caller.Account())
-	}
-	return err
 }
 
 func refuse(status int, format string, args ...any) error {
@@ -156,9 +174,9 @@ func (x *exchange) fail(err error) {
 	case errors.Is(err, errDamaged):
 		x.warn(err)
 		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() +
-			"; anyone who has it can repair it with: git lfs push --all"}
-	case errors.Is(err, admit.ErrBusy):
-		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: admit.ErrBusy.Error()}
+			"; anyone who has it can repair it with: git lfs push --all origin"}
+	case errors.Is(err, cost.ErrBusy):
+		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: cost.ErrBusy.Error()}
 	default:
 		x.warn(err)
 		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}
@@ -167,20 +185,21 @@ func (x *exchange) fail(err error) {
 		// Unlike WWW-Authenticate, this does not make a browser ask for a password.
 		x.w.Header().Set("Lfs-Authenticate", `Basic realm="Kedge"`)
 	}
-	x.reply(denial.Status, map[string]string{"message": denial.Reason})
+	access.SetRetryAfter(x.w.Header(), err)
+	body := map[string]string{"message": denial.Reason}
+	if errors.Is(err, errDamaged) {
+		body["code"] = "damaged" // As in the API, so that an export can carry on without the object.
+	}
+	// With its length, the answer is whole even while the rest of an upload is being read.
+	text, _ := json.Marshal(body) // It is made of strings.
+	x.w.Header().Set("Content-Type", mediaType)
+	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	x.w.WriteHeader(denial.Status)
+	_, _ = x.w.Write(text) // A client that has gone needs no answer.
 }
 
 func (x *exchange) warn(err error) {
 	if ctx := x.r.Context(); ctx.Err() == nil {
 		x.Log.WarnContext(ctx, "request failed", "kind", "lfs", "repo", x.repo, "error", err)
 	}
-}
-
-func (x *exchange) reply(status int, body any) {
-	x.w.Header().Set("Content-Type", mediaType)
-	x.w.Header().Set("Cache-Control", "no-store")
-	text, _ := json.Marshal(body) // It is made of strings and numbers.
-	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
-	x.w.WriteHeader(status)
-	_, _ = x.w.Write(text) // A client that has gone needs no answer.
 }

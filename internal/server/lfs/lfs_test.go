@@ -131,3 +131,18 @@ func TestScope(t *testing.T) {
 	put(t, s, stranger, "rival/web", "something else", http.StatusOK)
 	get(t, s, stranger, "rival/web", content, http.StatusNotFound)
 }
+
+func TestResumedDownloadReadsOnlyWhatItSends(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, content := c.Servers[0], noise(1, 4<<20)
+	put(t, s, c.Token, "acme/web", content, http.StatusOK)
+	received := func() float64 { return s.Metric("kedge_storage_bytes_total", `direction="received"`) }
+	before, last := received(), len(content)-1
+	if status, body := s.Do("GET", pathOf("acme/web", content), c.Token, nil, "Range", fmt.Sprintf("bytes=%d-", last)); body != content[last:] {
+		t.Fatalf("got %d %.80q; want the last byte", status, body)
+	}
+	if read := received() - before; read > 1<<20 {
+		t.Errorf("one byte took %v from the bucket", read)
+	}
+}

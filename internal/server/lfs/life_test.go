@@ -58,7 +58,7 @@ func TestObjectsLastAsLongAsTheirRepository(t *testing.T) {
 
 func TestUploadAgainstDeletion(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
 	s := c.Servers[0]
 	admin(t, c, "repo", "create", "acme/web")
 	held, answered := c.Fault("hold,ops=put,key=/lfs/"), make(chan int, 1)
@@ -70,7 +70,7 @@ func TestUploadAgainstDeletion(t *testing.T) {
 	admin(t, c, "repo", "delete", "acme/web")
 	admin(t, c, "repo", "create", "acme/web")
 	held.End()
-	if status := <-answered; status != http.StatusConflict {
+	if status := <-answered; status != http.StatusNotFound {
 		t.Errorf("an upload to a deleted repository was answered with %d", status)
 	}
 	get(t, s, c.Token, "acme/web", "late", http.StatusNotFound)
@@ -95,7 +95,14 @@ func TestForksKeepTheirAncestorsObjects(t *testing.T) {
 		admin(t, c, "repo", "gc", repo)
 		get(t, s, c.Token, repo, "shared", http.StatusNotFound)
 	}
-	admin(t, c, "repo", "gc", "acme/web")
+	for _, repo := range []string{"ann/web", "acme/web"} {
+		testcluster.Eventually(t, "the deletion of "+repo+" to be forgotten", func() bool {
+			admin(t, c, "repo", "gc", repo)
+			_, deletions := s.Do("GET", "/api/v1/repos/"+repo+"/deletions", c.Token, nil)
+			return strings.Contains(deletions, "[]")
+		})
+		admin(t, c, "repo", "gc", repo) // It may have been forgotten only after the last sweep.
+	}
 	get(t, s, c.Token, "bob/web", "shared", http.StatusOK)
 
 	admin(t, c, "repo", "delete", "bob/web")

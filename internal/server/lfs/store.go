@@ -8,8 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -18,8 +23,11 @@ import (
 const (
 	oidDigits       = 64
 	defaultMaxBytes = 64 << 30
-	// readBytes is the size of one read of the bucket, and so of a reader's memory.
-	readBytes = 8 << 20
+	// These bound one read of the bucket, and so a reader's memory. Reads grow until
+	// the client takes clientShare times as long over a piece as the bucket does.
+	minReadBytes = 128 << 10
+	maxReadBytes = 8 << 20
+	clientShare  = 4
 	// maxCheckBytes bounds what one request reads only to verify it. A client receives
 	// nothing meanwhile, and gives up after 30 s.
 	maxCheckBytes = 256 << 20
@@ -37,7 +45,6 @@ type store struct {
 	bucket bucket.Bucket
 	// lineage is where to look. It is empty if the repository does not exist.
 	lineage  []wal.Ancestor
-	position wal.Position
 	maxBytes int64
 }
 
@@ -57,7 +64,7 @@ func (x *exchange) emptyStore() store {
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
 	found := x.emptyStore()
-	found.lineage, found.position = s.Lineage(), s.Position
+	found.lineage = s.Lineage()
 	if limit := s.Settings.MaxPushBytes; limit > 0 {
 		found.maxBytes = min(found.maxBytes, limit)
 	}
@@ -85,9 +92,30 @@ func (x *exchange) storeToWrite(ctx context.Context) (store, error) {
 	return x.storeOf(s), nil
 }
 
-func (s store) exists() bool { return len(s.lineage) > 0 }
+// FirstMissing returns the first of some oids that a repository with that lineage does not serve, or "".
+func FirstMissing(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, oids []string) (string, error) {
+	objects, err := store{bucket: b, lineage: lineage}.findAll(ctx, oids)
+	if i := slices.Index(objects, nil); i >= 0 && err == nil {
+		return oids[i], nil
+	}
+	return "", err
+}
 
-func (s store) owner() wal.Incarnation { return s.lineage[0].Incarnation }
+// findAll returns the object for each oid, or nil.
+func (s store) findAll(ctx context.Context, oids []string) ([]*object, error) {
+	objects := make([]*object, len(oids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchLookups)
+	for i, oid := range oids {
+		if validOID(oid) {
+			group.Go(func() (err error) {
+				objects[i], err = s.find(ctx, oid)
+				return err
+			})
+		}
+	}
+	return objects, group.Wait()
+}
 
 // find returns the object that the repository serves under an oid, or nil.
 func (s store) find(ctx context.Context, oid string) (*object, error) {
@@ -101,17 +129,15 @@ func (s store) find(ctx context.Context, oid string) (*object, error) {
 
 // findIn takes the key with the earliest position. Uploads that race can leave later ones too.
 func (s store) findIn(ctx context.Context, a wal.Ancestor, oid string) (found *object, err error) {
-	const enough = 4 // The object and its marker, after markers of objects that were lost.
-	listed, err := s.bucket.List(ctx, a.LFSPrefix()+oid, "", enough)
+	listed, err := bucket.ListAll(ctx, s.bucket, a.LFSPrefix()+oid)
 	if err != nil {
 		return nil, fmt.Errorf("look up %s: %w", oid, err)
 	}
 	for _, info := range listed {
-		switch key, ok := a.Repo.ParseLFSKey(info.Key); {
-		case !ok || key.Stamp > a.Through:
-		case found == nil && !key.Damaged:
+		switch key, ok := a.Has(info.Key); {
+		case found == nil && ok:
 			found = &object{bucket: s.bucket, key: key, size: info.Size}
-		case found != nil && key == found.markKey():
+		case found != nil && info.Key == found.markKey().String():
 			found.marked = true
 		}
 	}
@@ -126,13 +152,13 @@ func (o *object) markKey() wal.LFSKey {
 
 // put stores content whose hash has been checked. If the repository itself has the
 // object already it takes the same key, which repairs the object for its forks too.
-func (s store) put(ctx context.Context, oid string, content io.ReaderAt, size int64) error {
+func (s store) put(ctx context.Context, oid string, stamp wal.Position, content io.ReaderAt, size int64) error {
 	o, err := s.findIn(ctx, s.lineage[0], oid)
 	if err != nil {
 		return err
 	}
 	if o == nil {
-		o = &object{bucket: s.bucket, key: wal.LFSKey{Incarnation: s.owner(), OID: oid, Stamp: s.position}}
+		o = &object{bucket: s.bucket, key: wal.LFSKey{Incarnation: s.lineage[0].Incarnation, OID: oid, Stamp: stamp}}
 	}
 	if err := s.bucket.Put(ctx, o.key.String(), content, size); err != nil {
 		return fmt.Errorf("store %s: %w", oid, err)
@@ -153,21 +179,30 @@ func (o *object) setMark(ctx context.Context, damaged bool) {
 	o.marked = damaged
 }
 
+// check reads the whole object, and returns errDamaged unless it has its hash.
+func (o *object) check(ctx context.Context) error { return o.copyTo(ctx, io.Discard, 0) }
+
 // copyTo writes an object to w from an offset on. It writes the last piece only if
 // the whole object has its hash, and otherwise returns errDamaged. The exception is a
-// download that resumes far into an unmarked object: the client must check that.
+// download that resumes past the first piece: the client must check that.
 func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
-	at, checked := int64(0), from <= maxCheckBytes || o.marked
+	at, checked := int64(0), from < minReadBytes
 	if !checked {
 		at = from
 	}
-	hash, buffer := sha256.New(), make([]byte, min(readBytes, o.size-at))
+	defer cost.Of(ctx).Release(o.key.OID)
+	hash, pieceBytes := sha256.New(), int64(minReadBytes)
+	var piece []byte
 	for last := false; !last; {
-		piece := buffer[:min(readBytes, o.size-at)]
-		if err := o.bucket.ReadAt(ctx, o.key.String(), piece, at); err != nil {
-			return fmt.Errorf("read %s: %w", o.key, err)
+		begun := time.Now()
+		var err error
+		if piece, err = o.read(ctx, piece, at, min(pieceBytes, o.size-at)); err != nil {
+			return err
 		}
-		hash.Write(piece)
+		reading := time.Since(begun)
+		if _, err := cost.Writer(ctx, hash).Write(piece); err != nil {
+			return err
+		}
 		end := at + int64(len(piece))
 		last = end == o.size
 		if last && checked {
@@ -177,12 +212,33 @@ func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
 				return fmt.Errorf("%w: %s", errDamaged, o.key)
 			}
 		}
-		if end > from || last {
-			if _, err := w.Write(piece[max(from-at, 0):]); err != nil {
-				return err
-			}
+		begun = time.Now()
+		if _, err := w.Write(piece[max(from-at, 0):]); err != nil {
+			return err
 		}
 		at = end
+		// Large reads are only for a client that would otherwise wait for the bucket.
+		if time.Since(begun) < clientShare*reading {
+			pieceBytes = min(2*pieceBytes, maxReadBytes)
+		} else {
+			pieceBytes = max(pieceBytes/2, minReadBytes)
+		}
 	}
 	return nil
+}
+
+// read returns some bytes of the object, in the last piece's buffer if that has their size.
+func (o *object) read(ctx context.Context, piece []byte, at, size int64) ([]byte, error) {
+	if int64(len(piece)) != size {
+		// The purpose is the object's own, since a batch reads several at once.
+		cost.Of(ctx).Release(o.key.OID)
+		if err := cost.Of(ctx).Reserve(o.key.OID, size); err != nil {
+			return nil, err
+		}
+		piece = make([]byte, size)
+	}
+	if err := o.bucket.ReadAt(ctx, o.key.String(), piece, at); err != nil {
+		return nil, fmt.Errorf("read %s: %w", o.key, err)
+	}
+	return piece, nil
 }

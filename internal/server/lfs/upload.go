@@ -7,38 +7,44 @@ import (
 	"io"
 	"net/http"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // upload stores an object. It passes through the disk, because nothing may
 // reach its key before all of it has been hashed.
-func (x *exchange) upload(oid string) error {
-	if err := x.admit(auth.Write); err != nil {
-		return err
-	}
+func (x *exchange) upload() error {
 	ctx := x.r.Context()
-	if err := x.seat.Take(ctx, x.Lanes.Upload); err != nil {
+	if err := x.caller.BeginUpload(ctx); err != nil {
 		return err
 	}
 	store, err := x.storeToWrite(ctx)
 	if err != nil {
 		return err
 	}
-	space := x.caller.Disk().NewSpace(x.caller.TempDir(), store.maxBytes+1)
+	space := scratch.NewSpaceFor(ctx, x.caller.TempDir(), store.maxBytes+1)
 	defer space.Close()
 	spool := space.Spool()
-	if err := x.receive(spool, oid, store.maxBytes); err != nil {
+	if err := x.receive(spool, x.oid, store.maxBytes); err != nil {
 		return err
 	}
-	if store, err = x.createIfAbsent(ctx); err != nil {
+	var stamp wal.Position
+	err = x.caller.StoreOutsideLog(ctx, spool.Len(), func() (err error) {
+		if store, stamp, err = x.begin(ctx); err != nil {
+			return err
+		}
+		return store.put(ctx, x.oid, stamp, spool, spool.Len())
+	})
+	if err != nil {
 		return err
 	}
-	if err := store.put(ctx, oid, spool, spool.Len()); err != nil {
-		return err
-	}
-	return x.confirmOwner(ctx, store.owner())
+	_, err = x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
+		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}}, nil
+	})
+	return err
 }
 
 func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
@@ -67,35 +73,31 @@ type untilDone struct{ ctx context.Context }
 
 func (u untilDone) Write(p []byte) (int, error) { return len(p), context.Cause(u.ctx) }
 
-// createIfAbsent returns the repository that has the name. Git uploads its LFS
-// objects before it pushes, so it is an upload that creates a new repository.
-func (x *exchange) createIfAbsent(ctx context.Context) (store, error) {
-	before, err := x.caller.ReadToWrite(ctx)
-	if err != nil {
-		return store{}, err
+// begin logs the start of an upload. Git uploads its LFS objects before it pushes,
+// so it is an upload that creates a new repository.
+func (x *exchange) begin(ctx context.Context) (found store, stamp wal.Position, err error) {
+	for err == nil && found.lineage == nil {
+		stamp, err = x.change(ctx, func(s *replica.Snapshot) (wal.Entry, error) {
+			if s.Life != wal.Alive {
+				return wal.Entry{Create: &wal.Create{}}, nil // It does not matter if a rival's comes first.
+			}
+			found = x.storeOf(s)
+			return wal.Entry{BeginUpload: &wal.BeginUpload{}}, nil
+		})
 	}
-	defer before.Release()
-	if before.Life == wal.Alive {
-		return x.storeOf(before), nil
-	}
-	// It does not matter whether this entry creates it or a concurrent one does.
-	if _, err := x.caller.Propose(ctx, before.State, wal.Entry{Create: &wal.Create{}}); err != nil {
-		return store{}, err
-	}
-	after, err := x.caller.Read(ctx)
-	if err != nil {
-		return store{}, err
-	}
-	defer after.Release()
-	return x.storeOf(after), nil
+	return found, stamp, err
 }
 
-// confirmOwner fails if the repository was deleted while an object was being
-// stored for it. Otherwise no sweep can have touched the object's key.
-func (x *exchange) confirmOwner(ctx context.Context, owner wal.Incarnation) error {
-	store, err := x.storeToWrite(ctx)
-	if err == nil && (!store.exists() || store.owner() != owner) {
-		return refuse(http.StatusConflict, "the repository was deleted during the upload")
+// change logs an entry of an upload, and returns its position.
+func (x *exchange) change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (wal.Position, error) {
+	verdict, err := x.caller.Change(ctx, draft)
+	switch {
+	case err != nil:
+		return 0, err
+	case verdict.Code == wal.NoRepository:
+		return 0, access.ErrDeleted
+	case verdict.Code == wal.Void:
+		return 0, replica.ErrOvertaken
 	}
-	return err
+	return verdict.Position, nil
 }

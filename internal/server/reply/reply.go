@@ -1,7 +1,11 @@
 // Package reply writes the answers of the API, the console and LFS.
 package reply
 
-import "net/http"
+import (
+	"bufio"
+	"net/http"
+	"sync"
+)
 
 // ChunkBytes is how much of a long answer is worth gathering for one write.
 const ChunkBytes = 64 << 10
@@ -24,6 +28,24 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
+// gatherBytes fills a TLS record.
+const gatherBytes = 16 << 10
+
+var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, gatherBytes) }}
+
+// Gather sends what write produces in small pieces, as it is produced. So the answer is never
+// whole in memory, and other requests get their turns between the pieces.
+func (w *Writer) Gather(write func(out *bufio.Writer) error) error {
+	out := gatherers.Get().(*bufio.Writer)
+	defer gatherers.Put(out)
+	defer out.Reset(nil)
+	out.Reset(w)
+	if err := write(out); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
 // Begun reports whether the answer can no longer become an error.
 func (w *Writer) Begun() bool { return w.begun }
 
@@ -33,7 +55,7 @@ func (w *Writer) Stream(contentType string) {
 	w.Header().Set("X-Accel-Buffering", "no")
 }
 
-// Send writes one part of a stream, and flushes it.
+// Send writes one part of a stream, or the end of one, and flushes it.
 func (w *Writer) Send(part []byte) error {
 	if _, err := w.Write(part); err != nil {
 		return err

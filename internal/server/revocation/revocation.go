@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
@@ -67,7 +68,6 @@ type List struct {
 	refreshing atomic.Bool
 	recent     recent
 	notifying  notifying
-	limiter    limiter
 	pruning    pruning
 
 	ctx  context.Context
@@ -172,7 +172,9 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 }
 
 func (l *List) withReadLock(ctx context.Context, read func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	// Everyone may be waiting for this read, so it does not wait for one request's turns.
+	cost.Of(ctx).Pause()
+	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), readTimeout)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
 	err := l.readLock.Acquire(ctx, 1)

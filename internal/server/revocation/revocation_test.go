@@ -20,7 +20,6 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 var token = &auth.Grant{ID: "token", Parents: []string{"grandparent", "parent"}}
@@ -288,105 +287,6 @@ func TestPruningReadsOnlyWhatExpires(t *testing.T) {
 	if updates, _, err := dropExpired(s, next); len(updates) != 2 || err != nil {
 		t.Errorf("a second later: %d updates, %v", len(updates), err)
 	}
-}
-
-func TestFloodOfRevocationsHarmsOnlyItsSender(t *testing.T) {
-	floods := map[string]func(id string) *auth.Grant{
-		"by id":            func(string) *auth.Grant { return of("root", "team", "evil") },
-		"of children":      func(id string) *auth.Grant { return of("root", "team", "evil", id) },
-		"of grandchildren": func(id string) *auth.Grant { return of("root", "team", "evil", id, id) },
-		"in pairs":         func(id string) *auth.Grant { return of("root", "team", "evil", id[:len(id)-1], id) },
-	}
-	for name, flood := range floods {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				const floodTime = 12 * time.Second
-				l := start(t, buckettest.NewMemory())
-				ctx, stop := context.WithTimeout(t.Context(), floodTime)
-				defer stop()
-				var (
-					flooders      sync.WaitGroup
-					taken, denied atomic.Int64
-				)
-				for i := range 1000 {
-					flooders.Go(func() {
-						for ctx.Err() == nil {
-							if err := l.AwaitTurn(ctx, flood(fmt.Sprintf("%012b", i))); err == nil {
-								taken.Add(1)
-							} else if errors.Is(err, admit.ErrBusy) {
-								denied.Add(1)
-								time.Sleep(time.Second)
-							}
-						}
-					})
-				}
-				time.Sleep(time.Second)
-				for _, c := range []struct {
-					caller *auth.Grant
-					turns  int
-				}{
-					{of("root"), 3}, {of("root", "team"), 3}, {of("root", "team", "sibling"), 3}, {of("root", "uncle"), 3},
-					{of("other root"), 3}, {&auth.Grant{Subject: "other", ID: "root"}, 0},
-				} {
-					before := time.Now()
-					if err := l.AwaitTurn(t.Context(), c.caller); err != nil || time.Since(before) > time.Duration(c.turns)*time.Second/subjectRate {
-						t.Errorf("%q waited %v: %v", c.caller.Lineage(), time.Since(before), err)
-					}
-				}
-				flooders.Wait()
-				if most := int64(subjectBurst + subjectRate*floodTime/time.Second); taken.Load() > most || denied.Load() == 0 {
-					t.Errorf("%d were taken of at most %d, and %d refused", taken.Load(), most, denied.Load())
-				}
-				time.Sleep(refillTime)
-				synctest.Wait()
-				if n := len(l.limiter.queues); n > 0 {
-					t.Errorf("%d queues are left", n)
-				}
-			})
-		})
-	}
-}
-
-func TestThiefsFloodDoesNotKeepATokenFromRevokingItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := start(t, buckettest.NewMemory())
-		ctx, stop := context.WithCancel(t.Context())
-		var thieves sync.WaitGroup
-		defer thieves.Wait()
-		defer stop()
-		for i := range 3000 {
-			thieves.Go(func() {
-				time.Sleep(time.Duration(i) * maxTurnWait / 3000)
-				for ctx.Err() == nil {
-					if l.AwaitTurn(ctx, token) != nil {
-						time.Sleep(time.Second)
-					}
-				}
-			})
-		}
-		time.Sleep(4 * maxTurnWait)
-		for range 10 {
-			before := time.Now()
-			if err := l.AwaitTurnForSelf(ctx, token); err != nil || time.Since(before) > 3*time.Second/subjectRate {
-				t.Errorf("it waited %v: %v", time.Since(before), err)
-			}
-			time.Sleep(137 * time.Millisecond)
-		}
-	})
-}
-
-func TestRateBindsRequestsThatComeOneAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, before := start(t, buckettest.NewMemory()), time.Now()
-		for range subjectBurst + 2*subjectRate {
-			if err := l.AwaitTurn(t.Context(), token); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if took := time.Since(before).Round(time.Second); took != 2*time.Second {
-			t.Errorf("they took %v", took)
-		}
-	})
 }
 
 func TestRacingRevocationsAreAllLogged(t *testing.T) {

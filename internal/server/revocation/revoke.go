@@ -14,9 +14,6 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// maxAttempts bounds the retries of a change that loses races with other changes.
-const maxAttempts = 8
-
 // refValue is the value of every ref of the list: the empty blob.
 var refValue = git.Hash(git.TypeBlob, nil)
 
@@ -40,11 +37,10 @@ type Result struct {
 
 // Unlimited reports whether a grant may do everything, and so revoke any token.
 func Unlimited(g *auth.Grant) bool {
-	return g.Allows("*", auth.Admin) && len(g.RefPrefixes) == 0 && g.View == ""
+	return g.Allows("*", auth.Admin) && g.CoversAllRefs()
 }
 
-// Revoke logs a revocation, and tells every server. It may be repeated. A client's
-// request must first pass [List.AwaitTurn].
+// Revoke logs a revocation, and tells every server. It may be repeated.
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
@@ -70,19 +66,16 @@ func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wa
 	if _, err := objects.Add(git.TypeBlob, nil); err != nil {
 		return 0, err
 	}
-	for range maxAttempts {
-		var updates []wal.Update
-		err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
-			position = s.Position
-			updates, err = plan(s.State)
-			return err
-		})
+	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
+		position = s.Position
+		updates, err := plan(s.State)
 		if err == nil && len(updates) > 0 {
 			position, err = push.Do(ctx, c, push.Request{Actor: actor, Updates: updates, Pack: bytes.NewReader(objects.Bytes())})
 		}
-		if _, overtaken := errors.AsType[*push.Refusal](err); !overtaken {
-			break
+		if _, refused := errors.AsType[*push.Refusal](err); refused {
+			return replica.ErrOvertaken
 		}
-	}
+		return err
+	})
 	return position, err
 }

@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/klauspost/compress/gzip"
-
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/repo/access"
 )
@@ -86,22 +84,6 @@ func (b *requestBody) Read(p []byte) (n int, err error) {
 		}
 	}
 	return n, b.err
-}
-
-// decode undoes the request's Content-Encoding.
-func (x *exchange) decode(body io.Reader) (io.Reader, error) {
-	switch encoding := x.r.Header.Get("Content-Encoding"); encoding {
-	case "", "identity":
-		return body, nil
-	case "gzip", "x-gzip":
-		decoded, err := gzip.NewReader(body)
-		if err != nil {
-			return nil, badRequest("the body is not gzip: %v", err)
-		}
-		return decoded, nil
-	default:
-		return nil, badRequest("unknown Content-Encoding %.40q", encoding)
-	}
 }
 
 func badRequest(format string, args ...any) error {

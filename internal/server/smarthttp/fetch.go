@@ -1,24 +1,38 @@
 package smarthttp
 
 import (
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
-// maxLightCloneBytes is the size of the largest repository whose clone counts as
-// light work.
-const maxLightCloneBytes = 4 << 20
+// The lines of a request are kept in memory, and a few kilobytes of gzip can inflate to a million. So
+// they are counted once inflated, at a factor of their length. No request keeps over longRequestBytes.
+const (
+	fetchFactor      = 2
+	commandsFactor   = 8
+	longRequestBytes = 80 << 20
+)
 
-func (x *exchange) version() int {
-	if slices.Contains(strings.Split(x.r.Header.Get("Git-Protocol"), ":"), "version=2") {
+func (x *exchange) version() int { return versionOf(x.r) }
+
+func versionOf(r *http.Request) int {
+	if slices.Contains(strings.Split(r.Header.Get("Git-Protocol"), ":"), "version=2") {
 		return 2
 	}
 	return 0
+}
+
+// IsKnock reports whether a request, if it has no token, gets only a refusal or a list of capabilities.
+func IsKnock(r *http.Request) bool {
+	route, ok := Match(r)
+	return ok && route.listing && (route.service == receivePack || versionOf(r) == 2)
 }
 
 // listForFetch answers GET info/refs?service=git-upload-pack, the first request of a fetch.
@@ -32,8 +46,9 @@ func (x *exchange) listForFetch() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
+		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
 		repo := x.viewOf(s)
-		return x.inLane(x.listingLane(repo, ""), func() error { return upload.AdvertiseV0(x.w, repo) })
+		return x.list(repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
 	})
 }
 
@@ -63,34 +78,27 @@ func (x *exchange) fetch() error {
 	if err != nil {
 		return err
 	}
-	request, err := upload.ReadRequest(x.seat.Reserving(x.ctx, body, fetchCost), x.version())
+	request, err := upload.ReadRequest(cost.Reader(x.ctx, body, fetchFactor, longRequestBytes), x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil
 	}
-	request.Account = x.seat
 	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
-		repo := x.viewOf(s)
-		return x.inLane(x.fetchLane(repo, request), func() error {
-			// This seldom has anything to log, but then it waits for a commit.
-			if err := x.logFetchedRefs(s, request); err != nil {
-				return err
-			}
-			return x.UploadPack.Serve(x.ctx, x.uploadWriter(), repo, request, s.UploadCache())
-		})
+		// This seldom has anything to log, but then it waits for a commit.
+		if err := x.logFetchedRefs(s, request); err != nil {
+			return err
+		}
+		defer x.logBases(s, request)()
+		var repo upload.Repository = x.viewOf(s)
+		serve := func(w io.Writer) error { return x.UploadPack.Serve(x.ctx, w, repo, request, s.UploadCache()) }
+		if request.Command != upload.CommandListRefs {
+			return serve(x.w)
+		}
+		if x.shortens(s.State) {
+			repo = activeView(x.viewOf(s), request.Prefixes)
+		}
+		return x.list(repo, serve)
 	})
-}
-
-func (x *exchange) fetchLane(repo viewedRepo, request *upload.Request) *admit.Lane {
-	switch {
-	case request.Command == upload.CommandListRefs && request.Prefixes == nil:
-		return x.listingLane(repo, "")
-	case request.Command == upload.CommandListRefs:
-		return x.listingLane(repo, request.Prefixes...)
-	case repo.snapshot.Exceeds(maxLightCloneBytes) && request.Heavy(repo.Objects()):
-		return x.Lanes.Bulk
-	}
-	return x.Lanes.Light
 }

@@ -11,14 +11,11 @@
 // A push begins in push.go, which parses its commands (pushcommands.go), has package
 // repo/push check the pack and commit it to the log, and reports the result
 // (pushreport.go). A fetch begins in fetch.go, which takes a confirmed snapshot from
-// the replica, filters its refs (view.go), and has package git/upload negotiate and
-// send the pack. In a repository with too many refs to list for a push, a writer's
-// fetch by name first logs those names, so that its next push is shown them (touch.go).
+// the replica, filters its refs (view.go, active.go), and has package git/upload negotiate and
+// send the pack. A writer's fetch may log the names or the commits that it asks for, so
+// that its next push is shown them (touch.go).
 //
-// Each request stands alone, so each may go to a different server. A server whose
-// replica is cold relays the request to one that has it warm (relay*.go). That
-// changes no answer. Its only trace in push.go is that a relayed push comes with an id
-// (pushID in relaypush.go), so that it applies once however many servers get it.
+// Each request stands alone, so each may go to a different server.
 package smarthttp
 
 import (
@@ -26,16 +23,16 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
+	"slices"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 const (
@@ -43,21 +40,12 @@ const (
 	receivePack = "git-receive-pack"
 )
 
-// Peers is what relaying needs of a [cluster.Cluster].
-type Peers interface {
-	Forward(cluster.Member) http.RoundTripper
-}
-
 // A Handler serves the requests that [Match] accepts.
 type Handler struct {
 	Gate       *access.Gate
-	Lanes      *admit.Lanes
 	UploadPack *upload.Server
-	Peers      Peers
 	Limits     ingest.Limits
 	Log        *slog.Logger
-
-	bufferBlocks atomic.Int64
 }
 
 // An exchange is one request and its answer.
@@ -67,25 +55,53 @@ type exchange struct {
 	ctx    context.Context
 	r      *http.Request
 	w      *answer
-	seat   *admit.Seat
 	caller *access.Caller
 	view   view
 }
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route), seat: admit.SeatOf(r.Context())}
+	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
 	if err := x.serve(); err != nil {
 		x.fail(err)
 	}
 }
 
+// An endpoint is one of Git's four requests.
+type endpoint struct {
+	service string
+	listing bool
+	need    auth.Access
+	serve   func(*exchange) error
+}
+
+var endpoints = []endpoint{
+	{receivePack, true, auth.Write, (*exchange).listForPush},
+	{receivePack, false, auth.Write, (*exchange).receivePush},
+	{uploadPack, true, auth.Read, (*exchange).listForFetch},
+	{uploadPack, false, auth.Read, (*exchange).fetch},
+}
+
+// Routes returns the method and pattern of every route.
+func Routes() (patterns []string) {
+	for _, e := range endpoints {
+		if e.listing {
+			patterns = append(patterns, "GET /{owner}/{name}.git/info/refs?service="+e.service)
+		} else {
+			patterns = append(patterns, "POST /{owner}/{name}.git/"+e.service)
+		}
+	}
+	// Under a view the routes are the same, but this one has an answer of its own.
+	return append(patterns, "POST /{owner}/{name}.git/active/"+uploadPack)
+}
+
 func (x *exchange) serve() error {
 	repo, err := wal.ParseRepo(x.repo)
+	i := slices.IndexFunc(endpoints, func(e endpoint) bool { return e.service == x.service && e.listing == x.listing })
 	switch {
 	case err != nil:
 		return &access.Denial{Status: http.StatusBadRequest, Reason: err.Error()}
-	case x.service != uploadPack && x.service != receivePack:
+	case i < 0:
 		return &access.Denial{Status: http.StatusForbidden, Reason: "only Git's smart HTTP protocol is served"}
 	case x.listing && x.r.Method != http.MethodGet, !x.listing && x.r.Method != http.MethodPost:
 		return &access.Denial{Status: http.StatusMethodNotAllowed, Reason: "wrong method for this path"}
@@ -93,45 +109,33 @@ func (x *exchange) serve() error {
 		// No web page can send this type to another site, with its user's password.
 		return &access.Denial{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
 	}
-	need := auth.Read
+	asked := *x.r
 	if x.service == receivePack {
-		need = auth.Write
+		asked = *access.MayDelete(x.r)
 	}
-	if x.caller, err = x.Gate.Authorize(x.r, repo, need); err != nil {
+	if x.r.ContentLength == int64(len(pktline.Flush)) {
+		// Git tries its token with an empty request before a long one. That names no ref, so it needs no read.
+		asked.Method = http.MethodGet
+	}
+	if x.caller, err = x.Gate.Authorize(&asked, repo, endpoints[i].need); err != nil {
 		return err
 	}
 	defer x.caller.Close()
-	x.seat.Identify(x.caller.Account())
 	x.view = newView(x.Route.view, x.caller.Grant)
-
-	return x.relayOr(x.dispatch)
-}
-
-// dispatch answers the request on this server.
-func (x *exchange) dispatch() error {
-	switch {
-	case x.service == receivePack && x.listing:
-		return x.listForPush()
-	case x.service == receivePack:
-		return x.receivePush()
-	case x.listing:
-		return x.listForFetch()
-	}
-	return x.fetch()
+	return endpoints[i].serve(x)
 }
 
 // fail reports an error in a form that the client will show to its user.
 func (x *exchange) fail(err error) {
 	status, message := x.explain(err)
-	unavailable := status == http.StatusServiceUnavailable && !cluster.Relayed(x.r)
+	access.SetRetryAfter(x.w.Header(), err)
 	switch {
 	case x.w.begun:
 		// Abort the connection, so that the client cannot take a part for the whole.
 		x.w.Flush()
 		panic(http.ErrAbortHandler)
-	case x.Kind() == "fetch" && (status == http.StatusNotFound || unavailable):
-		// Git does not show the body of a failed POST. A server that relays needs
-		// the status, to know that it should ask elsewhere.
+	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
+		// Git does not show the body of a failed POST.
 		x.w.sendError(message)
 	default:
 		if status == http.StatusUnauthorized {
@@ -146,8 +150,8 @@ func (x *exchange) explain(err error) (status int, message string) {
 	if denial, ok := errors.AsType[*access.Denial](err); ok {
 		return denial.Status, denial.Reason
 	}
-	if errors.Is(err, admit.ErrBusy) {
-		return http.StatusServiceUnavailable, admit.ErrBusy.Error()
+	if errors.Is(err, cost.ErrBusy) {
+		return http.StatusServiceUnavailable, cost.ErrBusy.Error()
 	}
 	if x.ctx.Err() == nil {
 		x.Log.WarnContext(x.ctx, "request failed", "kind", x.Kind(), "repo", x.repo, "error", err)
@@ -158,21 +162,4 @@ func (x *exchange) explain(err error) (status int, message string) {
 // withSnapshot answers from a snapshot, and may start again until the answer has begun.
 func (x *exchange) withSnapshot(take replica.Source, answer func(*replica.Snapshot) error) error {
 	return x.caller.WithSnapshot(x.ctx, take, func() bool { return x.w.begun }, answer)
-}
-
-// listingLane returns the lane for a listing of the refs with the prefixes.
-func (x *exchange) listingLane(repo viewedRepo, prefixes ...string) *admit.Lane {
-	if repo.hasManyRefs(prefixes...) {
-		return x.Lanes.Listing
-	}
-	return x.Lanes.Light
-}
-
-// inLane runs work once the caller has a place in the lane.
-func (x *exchange) inLane(lane *admit.Lane, work func() error) error {
-	if err := x.seat.Take(x.ctx, lane); err != nil {
-		return err
-	}
-	defer x.seat.Leave()
-	return work()
 }

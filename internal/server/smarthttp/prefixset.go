@@ -36,6 +36,15 @@ func (c prefixSet) has(name string) bool {
 	return false
 }
 
+// from drops the prefixes whose names all sort before first.
+func (c prefixSet) from(first string) prefixSet {
+	i, _ := slices.BinarySearch(c, first)
+	if i > 0 && strings.HasPrefix(first, c[i-1]) {
+		i--
+	}
+	return c[i:]
+}
+
 // coveringPrefixes returns at most limit prefixes that cover the names, and few others.
 func coveringPrefixes(names []string, limit int) prefixSet {
 	ended := make([]string, len(names))

@@ -1,23 +1,19 @@
 package smarthttp
 
 import (
-	"bytes"
+	"bufio"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
 
-	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
-	// maxLightPushBytes is the largest push that is read whole before it enters
-	// a lane, so that a client which stalls while sending it takes no place.
-	maxLightPushBytes = 256 << 10
 	// maxDrainBytes is how much of a refused push is read, and thrown away. A
 	// client that is cut off while it sends never sees the reason.
 	maxDrainBytes = 1 << 30
@@ -35,17 +31,19 @@ func (x *exchange) receivePush() error {
 	if err != nil {
 		return x.refuseUnread(err, report)
 	}
-	c, err := x.push(body, report)
+	c, err := x.push(bufio.NewReader(body), report)
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
 	switch {
 	case err == nil:
 		return report.accept(c)
-	case !x.mayRefuse(err):
-		if !cluster.Relayed(x.r) {
-			report.say("Storage did not confirm the push in time. It may or may not have been applied,\n" +
-				"and may yet be until one of its refs next changes. Push again: a fetch that does not\n" +
-				"show it proves nothing.\n")
-		}
+	case errors.Is(err, replica.ErrUnknown) && c.lands():
+		report.say("Storage did not confirm the landing in time. It may or may not have landed, and may yet.\n" +
+			"Push again: what the branch already has is not landed twice.\n")
+		return err
+	case errors.Is(err, replica.ErrUnknown):
+		report.say("Storage did not confirm the push in time. It may or may not have been applied,\n" +
+			"and may yet be until one of its refs next changes. Push again: a fetch that does not\n" +
+			"show it proves nothing.\n")
 		return err
 	case len(c.updates) == 0:
 		return x.refuseUnread(err, report)
@@ -53,39 +51,19 @@ func (x *exchange) receivePush() error {
 	return report.refuse(c, x.refusal(c, err, report))
 }
 
-// push takes a place in a lane, parses the commands, and passes them and the pack to
+// push parses the commands, and passes them and the pack to
 // package push, which returns once the log has accepted or refused them.
 func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
-	start, err := io.ReadAll(io.LimitReader(body, maxLightPushBytes+1))
-	if err != nil {
-		return new(commands), badRequest("cannot read the push: %v", err)
-	}
-	lane, light := x.Lanes.Light, len(start) <= maxLightPushBytes
-	if light {
-		body = bytes.NewReader(start)
-	} else {
-		lane, body = x.Lanes.Upload, io.MultiReader(bytes.NewReader(start), body)
-	}
-	busy := x.seat.Take(x.ctx, lane)
-	defer x.seat.Leave()
-	if busy != nil {
-		body = bytes.NewReader(start)
-	}
-	c, err := readCommands(x.seat.Reserving(x.ctx, body, commandsCost))
+	c, err := readCommands(cost.Reader(x.ctx, body, commandsFactor, longRequestBytes))
 	report.sideband = c.wants("side-band-64k")
-	if busy != nil {
-		return c, busy
-	}
 	if err != nil || len(c.updates) == 0 {
 		return c, err
 	}
-	id, err := x.pushID(c.updates)
-	if err != nil {
-		return c, err
-	}
 	report.keepAlive()
+	if c.lands() {
+		return c, x.land(c, body, report)
+	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		ID: id, Repeated: x.r.Header.Get(repeatHeader) != "",
 		Updates: c.updates, Options: c.options,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
@@ -151,18 +129,4 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 		report.say("This repository has too many refs to list them all for a push, and some of\n" +
 			"yours exist already. They are listed from now on, for an hour, so push again.\n")
 	}
-}
-
-// mayRefuse reports whether err proves that the push was not applied, here or by
-// another server that it was relayed to, so that the client can be told so.
-func (x *exchange) mayRefuse(err error) bool {
-	refusal, byClient := errors.AsType[*push.Refusal](err)
-	switch {
-	case x.r.Header.Get(repeatHeader) != "":
-		return byClient && refusal.Verdict.Position > 0
-	case cluster.Relayed(x.r):
-		_, malformed := errors.AsType[*access.Denial](err)
-		return byClient || malformed
-	}
-	return !errors.Is(err, replica.ErrUnknown)
 }

@@ -5,27 +5,26 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/land"
 )
 
 // A client must be shown a ref's value before it can update it, but does not say which
-// refs it will push. A repository with more than maxOrdinaryRefs trims its listing to:
+// refs it will push. A repository with more than [wal.MaxOrdinaryRefs] trims its listing to
+// the active view (active.go), and:
 //
-//   - the default branch;
-//   - all branches and tags, unless there are more than maxOrdinaryRefs of those too;
+//   - all branches and tags, unless there are more than MaxOrdinaryRefs of those too;
 //   - the refs whose absence from the listing recently got the caller's push refused;
 //   - up to maxListedRefs that were recently used: the maxCommonRefs that anyone used
 //     last, and then older ones that the caller did.
 const (
-	maxOrdinaryRefs = 10_000
-	maxListedRefs   = wal.MaxRecentRefs / 2
-	maxCommonRefs   = maxListedRefs * 3 / 4
+	maxListedRefs = 2 * activeRefs
+	maxCommonRefs = maxListedRefs * 3 / 4
 )
 
 const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options " +
@@ -33,7 +32,7 @@ const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic o
 
 // trims reports whether the push listing is trimmed for this caller.
 func (x *exchange) trims(s *wal.State) bool {
-	return x.view == "" && s.RefCount > maxOrdinaryRefs && !s.Settings.ListAllOnPush
+	return x.view == "" && s.RefCount > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
 }
 
 // listForPush answers GET info/refs?service=git-receive-pack, the first request of a
@@ -42,128 +41,65 @@ func (x *exchange) listForPush() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
 		if s.Life != wal.Alive {
-			return writeListing(x.w, func(func(git.Ref, error) bool) {}, nil)
+			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(&replica.Snapshot{State: wal.NewState(s.Repo)}), s.UploadCache(), pushCapabilities, nil)
 		}
 		x.caller.Warmup().Preload()
-		repo := x.viewOf(s)
+		var repo upload.Repository = x.viewOf(s)
 		if x.trims(s.State) {
-			covered := x.alwaysListed(s.State)
-			refs := trimmedRefs(repo, covered, x.caller.Actor())
-			return x.inLane(x.listingLane(repo, covered...), func() error { return writeListing(x.w, refs, s.Recent.DefaultTips) })
+			repo = x.trimmed(x.viewOf(s))
 		}
-		return x.inLane(x.listingLane(repo, ""), func() error { return writeListing(x.w, repo.Refs("", ""), s.Recent.DefaultTips) })
+		haves := slices.Concat(x.storedBases(s), s.Recent.DefaultTips)
+		shown := repo
+		if x.view != "refs" {
+			shown = withoutLandings{repo}
+		}
+		return x.list(repo, func(w io.Writer) error {
+			return x.UploadPack.AdvertisePush(x.ctx, w, shown, s.UploadCache(), pushCapabilities, haves)
+		})
 	})
 }
 
 // listsBranchesAndTags reports whether even a trimmed listing has all of them.
-func listsBranchesAndTags(s *wal.State) bool { return s.BranchesAndTags <= maxOrdinaryRefs }
+func listsBranchesAndTags(s *wal.State) bool { return s.BranchesAndTags <= wal.MaxOrdinaryRefs }
 
-// alwaysListed returns the refs that the caller is shown, recent or not.
-func (x *exchange) alwaysListed(s *wal.State) prefixSet {
-	prefixes := s.Recent.Prefixes(x.caller.Actor(), time.Now())
+// trimmed returns what the caller's push is shown.
+func (x *exchange) trimmed(repo viewedRepo) shortList {
+	s, actor := repo.snapshot.State, x.caller.Actor()
+	prefixes := s.Recent.Prefixes(actor, time.Now())
 	if listsBranchesAndTags(s) {
 		prefixes = append(prefixes, "refs/heads/", "refs/tags/")
 	}
-	return newPrefixSet(prefixes)
+	common := s.Recent.Since(maxCommonRefs)
+	own, room := common, maxListedRefs
+	for ref := range s.Recent.Newest() {
+		if room == 0 || common == 0 {
+			break
+		}
+		if ref.Used >= common || ref.Actor == actor {
+			own = ref.Used
+			room--
+		}
+	}
+	return newShortList(repo, prefixes, func(ref *wal.RecentRef) bool {
+		return ref.Used >= common || (ref.Used >= own && ref.Actor == actor)
+	})
 }
 
-// trimmedRefs yields the default branch, the covered refs and the recent refs that fit.
-func trimmedRefs(repo viewedRepo, covered prefixSet, actor string) iter.Seq2[git.Ref, error] {
-	listed := newPrefixSet(append(slices.Clone(covered), repo.DefaultBranch()+endOfName))
-	recent := repo.snapshot.Recent
-	ownSince, othersSince := recentCutoffs(recent, actor)
+// withoutLandings leaves out the refs to which changes are pushed to be landed. Git would
+// refuse to land anything that does not descend from such a ref.
+type withoutLandings struct{ upload.Repository }
+
+func (r withoutLandings) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
-		for _, prefix := range listed {
-			for ref, err := range coveredRefs(repo, prefix) {
-				if !yield(ref, err) || err != nil {
-					return
-				}
-			}
-		}
-		for ref := range recent.ByName() {
-			fits := ref.Used >= othersSince || (ref.Used >= ownSince && ref.Actor == actor)
-			if !fits || listed.has(ref.Name) {
-				continue
-			}
-			if !yield(git.Ref{Name: ref.Name, ID: ref.ID}, nil) {
+		for ref, err := range r.Repository.Refs(prefix, first) {
+			if !strings.HasPrefix(ref.Name, land.RefPrefix) && !yield(ref, err) {
 				return
 			}
 		}
 	}
 }
 
-// coveredRefs yields the refs that match one prefix of a prefixSet.
-func coveredRefs(repo viewedRepo, prefix string) iter.Seq2[git.Ref, error] {
-	name, exact := strings.CutSuffix(prefix, endOfName)
-	if !exact {
-		return repo.Refs(prefix, "")
-	}
-	return func(yield func(git.Ref, error) bool) {
-		if ref, ok, err := repo.Ref(name); ok || err != nil {
-			yield(ref, err)
-		}
-	}
-}
-
-// recentCutoffs returns the positions since which refs must have been used.
-func recentCutoffs(recent wal.Recent, actor string) (own, others wal.Position) {
-	if recent.Len() <= maxListedRefs {
-		return 0, 0
-	}
-	listed := 0
-	for ref := range recent.Newest() {
-		switch {
-		case listed == maxListedRefs:
-			return own, others
-		case listed < maxCommonRefs:
-			own, others, listed = ref.Used, ref.Used, listed+1
-		case ref.Actor == actor:
-			own, listed = ref.Used, listed+1
-		}
-	}
-	return own, others
-}
-
-const listingBufferBytes = 64 << 10
-
-var listingBuffers = sync.Pool{New: func() any { return new([listingBufferBytes + 2048]byte) }}
-
-// writeListing writes refs, and then earlier values of the default branch. A
-// client that has none of the listed commits uploads all its history, and one
-// that is behind the default branch has only an earlier value of it.
-func writeListing(w io.Writer, refs iter.Seq2[git.Ref, error], earlierTips []git.ID) error {
-	buffer := listingBuffers.Get().(*[listingBufferBytes + 2048]byte)
-	defer listingBuffers.Put(buffer)
-	out, first := buffer[:0], true
-	line := func(id git.ID, name string) (err error) {
-		if len(out) >= listingBufferBytes {
-			_, err = w.Write(out)
-			out = out[:0]
-		}
-		start := len(out)
-		out = append(append(id.AppendHex(pktline.Begin(out)), ' '), name...)
-		if first {
-			out, first = append(append(out, 0), pushCapabilities...), false
-		}
-		out = pktline.End(append(out, '\n'), start)
-		return err
-	}
-	for ref, err := range refs {
-		if err == nil {
-			err = line(ref.ID, ref.Name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if first {
-		_ = line(git.ID{}, "capabilities^{}") // The buffer is empty, so nothing is written.
-	}
-	for _, id := range earlierTips {
-		if err := line(id, ".have"); err != nil {
-			return err
-		}
-	}
-	_, err := w.Write(append(out, pktline.Flush...))
-	return err
+func (r withoutLandings) RangeVersion(first, end string) ([]byte, bool, error) {
+	version, ok, err := r.Repository.RangeVersion(first, end)
+	return append([]byte(land.RefPrefix), version...), ok, err
 }

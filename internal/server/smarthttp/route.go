@@ -3,16 +3,18 @@ package smarthttp
 import (
 	"net/http"
 	"strings"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 // A Route is what a request's URL asks for.
 type Route struct {
 	repo, view, service string
-	listing             bool
+	listing, active     bool
 }
 
 // Match reports whether a request is for Git: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX, then one of Git's endpoints.
+// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then one of Git's endpoints.
 //
 // Any other path with such an ending may be that of a file, on some other route. It
 // matches only if the rest of the request shows that it is from Git, whose user may
@@ -29,8 +31,11 @@ func Match(r *http.Request) (route Route, ok bool) {
 		return route, false
 	}
 	route.repo = strings.TrimPrefix(path, "/")
-	if parts := strings.SplitN(route.repo, "/", 4); len(parts) == 4 && parts[2] == "only" {
+	switch parts := strings.SplitN(route.repo, "/", 4); {
+	case len(parts) == 4 && parts[2] == "only":
 		route.repo, route.view = parts[0]+"/"+parts[1], parts[3]
+	case len(parts) == 3 && parts[2] == auth.ActiveView:
+		route.repo, route.active = parts[0]+"/"+parts[1], true
 	}
 	route.repo, ok = strings.CutSuffix(route.repo, ".git")
 	wellFormed := ok && strings.Count(route.repo, "/") == 1

@@ -2,7 +2,10 @@ package smarthttp
 
 import (
 	"bytes"
+	"compress/gzip"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -73,8 +76,26 @@ func TestRememberedListingsAreCurrent(t *testing.T) {
 				if err := uploads.Serve(t.Context(), &got, repo, request, &cache); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 					t.Fatalf("round %d, view %q, prefix %q: %d bytes, want %d; error %v", round, v, prefix, got.Len(), want.Len(), err)
 				}
+				got.Reset()
+				compressed := upload.NewGzipWriter(&got, nil)
+				if err := errors.Join(uploads.Serve(t.Context(), compressed, repo, request, &cache), compressed.Close()); err != nil {
+					t.Fatal(err)
+				}
+				if inflated, err := gunzip(&got); err != nil || !bytes.Equal(inflated, want.Bytes()) {
+					t.Fatalf("round %d, view %q, prefix %q: inflates to %d bytes, want %d; error %v", round, v, prefix, len(inflated), want.Len(), err)
+				}
 			}
 		}
 		change(3)
 	}
+}
+
+// gunzip reads one member, as Git's HTTP library does.
+func gunzip(compressed io.Reader) ([]byte, error) {
+	r, err := gzip.NewReader(compressed)
+	if err != nil {
+		return nil, err
+	}
+	r.Multistream(false)
+	return io.ReadAll(r)
 }

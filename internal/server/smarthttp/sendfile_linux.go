@@ -1,17 +1,16 @@
 package smarthttp
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"fmt"
 	"io"
-	"net"
 	"runtime"
 	"syscall"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/memo"
-	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/flow"
 )
 
 // A fileSender is an answer that is also an [upload.PartWriter].
@@ -22,26 +21,20 @@ import (
 // so once package http has flushed its own, another can be put on the socket.
 type fileSender struct {
 	*answer
-	socket *net.TCPConn
-	raw    syscall.RawConn
-	client *admit.Client
+	conn  *flow.Conn
+	meter cost.Meter
 }
 
-func sendingFiles(a *answer, socket *net.TCPConn, client *admit.Client) io.Writer {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return a
-	}
-	return fileSender{a, socket, raw, client}
+func sendingFiles(ctx context.Context, a *answer) io.Writer {
+	return fileSender{a, flow.ConnOf(ctx), cost.Of(ctx)}
 }
 
 // WriteParts sends parts, which must not all be empty, as one chunk.
 func (s fileSender) WriteParts(parts []upload.Part) error {
-	s.cork(1)
-	defer s.cork(0)
 	if err := s.flush(); err != nil {
 		return err
 	}
+	s.conn.Cork()
 	size := 0
 	for _, part := range parts {
 		size += len(part.Bytes) + part.Value.Len()
@@ -56,46 +49,21 @@ func (s fileSender) WriteParts(parts []upload.Part) error {
 	return s.send(upload.Part{Bytes: []byte("\r\n")})
 }
 
-// cork makes the kernel fill its segments, or stop waiting to. That fails only
-// on a closed socket, which a write will report.
-func (s fileSender) cork(on int) {
-	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, on) })
-}
-
-// send moves one part, in steps that are short enough to show the client's rate.
-func (s fileSender) send(part upload.Part) (err error) {
-	for err == nil && len(part.Bytes)+part.Value.Len() > 0 {
-		var value memo.Value
-		data := part.Bytes[:min(len(part.Bytes), admit.StepBytes)]
-		part.Bytes = part.Bytes[len(data):]
-		value, part.Value = part.Value.Cut(admit.StepBytes - len(data))
-		_, err = s.client.Send(func() (_ int, err error) {
-			if len(data) > 0 {
-				_, err = s.socket.Write(data)
-			}
-			if err == nil && value.Len() > 0 {
-				err = s.sendFile(value)
-			}
-			return len(data) + value.Len(), err
+// send moves one part, in steps.
+func (s fileSender) send(part upload.Part) error {
+	defer runtime.KeepAlive(part.Value)
+	_, err := s.conn.Write(part.Bytes)
+	for rest := part.Value; err == nil && rest.Len() > 0; {
+		var step memo.Value
+		step, rest = rest.Cut(flow.StepBytes)
+		if err := s.meter.Work(0); err != nil {
+			return err
+		}
+		file, start := step.Place()
+		_, err = s.conn.Send(step.Len(), func(socket uintptr, sent int) (int, error) {
+			offset := start + int64(sent)
+			return syscall.Sendfile(int(socket), int(file.Fd()), &offset, step.Len()-sent)
 		})
 	}
 	return err
-}
-
-func (s fileSender) sendFile(v memo.Value) (err error) {
-	defer runtime.KeepAlive(v)
-	file, offset := v.Place()
-	end := offset + int64(v.Len())
-	errWait := s.raw.Write(func(socket uintptr) (done bool) {
-		for offset < end && err == nil {
-			switch n, errSend := syscall.Sendfile(int(socket), int(file.Fd()), &offset, int(end-offset)); {
-			case errors.Is(errSend, syscall.EAGAIN):
-				return false
-			case n <= 0 && !errors.Is(errSend, syscall.EINTR):
-				err = fmt.Errorf("sendfile: %w", cmp.Or(errSend, io.ErrUnexpectedEOF))
-			}
-		}
-		return true
-	})
-	return cmp.Or(errWait, err)
 }

@@ -10,7 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/memo"
-	"kedge.dev/kedge/internal/server/admit"
+	"kedge.dev/kedge/internal/server/flow"
 )
 
 // serveParts answers each request with write, and returns how to make one.
@@ -21,8 +21,9 @@ func serveParts(t *testing.T, write func(io.Writer, upload.PartWriter) error) (g
 			panic(http.ErrAbortHandler)
 		}
 	}))
-	server.Config.ConnContext = WithSocket
-	admit.NewRoom(admit.DefaultCapacity).Guard(server.Config)
+	control := flow.New(flow.Config{MemoryBytes: 1 << 30})
+	control.Guard(server.Config, func(*http.Request) ([]string, flow.Stage) { return nil, flow.Continues })
+	server.Listener = control.Listener(server.Listener)
 	server.Start()
 	t.Cleanup(server.Close)
 	return func() ([]byte, error) {

@@ -3,10 +3,8 @@
 package smarthttp
 
 import (
+	"context"
 	"io"
-	"net"
-
-	"kedge.dev/kedge/internal/server/admit"
 )
 
-func sendingFiles(a *answer, _ *net.TCPConn, _ *admit.Client) io.Writer { return a }
+func sendingFiles(_ context.Context, a *answer) io.Writer { return a }

@@ -1,23 +1,25 @@
 package smarthttp
 
 import (
-	"iter"
+	"context"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // A touch is a log entry that counts refs as recently used without changing them, so
-// that every server includes them in a trimmed push listing (see pushlisting.go).
+// that every server includes them in a trimmed push listing (see pushlisting.go). It can
+// also name a writer's bases: the commits of its shallow clone.
 const (
-	// The maxFreshRefs that were used last are listed for everyone, are far from
-	// dropping out, and so need no touch.
-	maxFreshRefs = maxListedRefs / 2
 	// maxTouchedRefs bounds the refs that one request brings into the listing.
 	maxTouchedRefs = 32
 	// A clone of at most maxCloneWants commits is taken to be of one branch.
@@ -25,29 +27,33 @@ const (
 	// freshDefaultTips is how many earlier values of the default branch a clone
 	// may want without being taken for a clone of some other branch.
 	freshDefaultTips = 64
+	// All of a repository of under minBytesForBases costs less to upload than a touch does to log.
+	minBytesForBases = 64 << 10
+	// baseGrace is how long a fetch that has sent its pack waits for a log that is stuck.
+	baseGrace = 3 * time.Second
 )
 
 // logFetchedRefs gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
 func (x *exchange) logFetchedRefs(s *replica.Snapshot, request *upload.Request) error {
-	if !x.trims(s.State) || x.caller.Grant == nil || !x.caller.Grant.Allows(x.repo, auth.Write) {
+	if !x.trims(s.State) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
 	names := request.Prefixes
-	if x.version() == 0 || request.Heavy(s.Objects(x.ctx)) {
+	if x.version() == 0 {
 		var err error
-		if names, err = clonedBranches(s.State, request.Wants()); err != nil {
+		if names, err = clonedBranches(x.ctx, s.State, request.Wants()); err != nil {
 			return err
 		}
 	}
 	return x.touch(s.State, names)
 }
 
-// clonedBranches finds the branches that a clone may be of. A clone lists every
-// branch and then asks for a commit, so it never names the one it wants, and
-// nor does any fetch in protocol v0. The search costs less than that listing did.
-func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
+// clonedBranches finds the branches that a fetch in protocol v0 may be of. It lists every
+// ref and then asks for a commit, so it never names the one it wants. The search costs less
+// than that listing did.
+func clonedBranches(ctx context.Context, s *wal.State, wants []git.ID) (names []string, err error) {
 	if len(wants) > maxCloneWants || listsBranchesAndTags(s) {
 		return nil, nil
 	}
@@ -56,8 +62,9 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return slices.Contains(earlierTips, id) })
 	tip, _, err := s.Refs.Get(s.DefaultBranch)
 	wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == tip.ID })
-	for ref := range freshRefs(s) {
-		if len(wants) == 0 {
+	since := s.Recent.Since(activeRefs)
+	for ref := range s.Recent.Newest() {
+		if len(wants) == 0 || ref.Used < since {
 			break
 		}
 		wants = slices.DeleteFunc(wants, func(id git.ID) bool { return id == ref.ID })
@@ -65,7 +72,7 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	if len(wants) == 0 || err != nil {
 		return nil, err
 	}
-	for ref, err := range s.Refs.Scan("refs/heads/", "") {
+	for ref, err := range cost.Each(ctx, s.Refs.Scan("refs/heads/", "")) {
 		if err != nil {
 			return nil, err
 		}
@@ -76,33 +83,13 @@ func clonedBranches(s *wal.State, wants []git.ID) (names []string, err error) {
 	return names, nil
 }
 
-// freshRefs yields the refs that need no touch. They are counted in refs, as the
-// listing is, and not in positions, since one push may bring in hundreds.
-func freshRefs(s *wal.State) iter.Seq[*wal.RecentRef] {
-	return func(yield func(*wal.RecentRef) bool) {
-		count := 0
-		for ref := range s.Recent.Newest() {
-			count++
-			if count > maxFreshRefs || !yield(ref) {
-				return
-			}
-		}
-	}
-}
-
 // isListedForAll reports whether everyone is shown a ref, and it is far from dropping out.
 func isListedForAll(s *wal.State, name string) bool {
 	if name == s.DefaultBranch || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
 		return true
 	}
-	if wanted, ok := s.Recent.Get(name); ok {
-		for ref := range freshRefs(s) {
-			if ref == wanted {
-				return true
-			}
-		}
-	}
-	return false
+	ref, ok := s.Recent.Get(name)
+	return ok && ref.Used >= s.Recent.Since(activeRefs)
 }
 
 // touch logs a touch of those names that are existing refs, that the caller may write,
@@ -158,4 +145,81 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened boo
 	touch := &wal.Touch{Prefixes: coveringPrefixes(names, wal.MaxTouchedPrefixes)}
 	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Touch: touch})
 	return err == nil, err
+}
+
+// writer names the caller, if it has a token, for its bases.
+func (x *exchange) writer() wal.Writer {
+	return wal.NewWriter(x.caller.Grant.Holder(), string(x.view), x.caller.Grant.ID)
+}
+
+// logBases remembers the commits of a writer's shallow fetch. Its next push uploads the whole tree
+// unless it is shown one of them, however far their branch has moved by then. The touch is logged
+// while the pack is sent, and the caller must not be used again until wait has returned.
+func (x *exchange) logBases(s *replica.Snapshot, request *upload.Request) (wait func()) {
+	concerned := request.IsShallow() || request.FromShallowClone()
+	if !concerned || x.caller.Require(auth.Write) != nil || s.Bytes() < minBytesForBases {
+		return func() {}
+	}
+	touch := &wal.Touch{Writer: x.writer()}
+	if touch.Bases = newBases(s.State, touch.Writer, request); len(touch.Bases) == 0 {
+		return func() {}
+	}
+	var logging sync.WaitGroup
+	// The request's own context has its turn at a processor, which two goroutines cannot share.
+	ctx, cancel := context.WithCancel(context.Background())
+	logging.Go(func() {
+		defer cancel()
+		defer context.AfterFunc(x.ctx, cancel)()
+		if _, err := x.caller.Propose(ctx, s.State, wal.Entry{Touch: touch}); err != nil {
+			// The worst that follows is a large push.
+			x.Log.DebugContext(x.ctx, "cannot log a base", "repo", x.repo, "error", err)
+		}
+	})
+	return func() {
+		if x.w.begun {
+			x.w.Flush()
+		}
+		defer time.AfterFunc(baseGrace, cancel).Stop()
+		logging.Wait()
+	}
+}
+
+// newBases returns the wants that are worth remembering. Of many, that is the default branch's. So it is of a
+// shallow clone's later fetch, or its push would upload again much of what that fetch has brought.
+func newBases(s *wal.State, writer wal.Writer, request *upload.Request) (bases []git.ID) {
+	wants := request.Wants()
+	candidates := wants
+	if len(wants) > maxCloneWants || !request.IsShallow() {
+		tip, _, _ := s.Refs.Get(s.DefaultBranch) // The fetch itself reports any damage.
+		candidates = append(slices.Clip(s.Recent.DefaultTips), tip.ID)
+	}
+	for _, id := range candidates {
+		if _, wanted := slices.BinarySearchFunc(wants, id, git.ID.Compare); wanted && !s.Recent.HasBase(writer, id) {
+			bases = append(bases, id)
+		}
+	}
+	return bases[max(0, len(bases)-maxCloneWants):]
+}
+
+// storedBases returns the caller's bases, but for those that have been collected. A push
+// that counted on one of those would be refused every time.
+func (x *exchange) storedBases(s *replica.Snapshot) []git.ID {
+	if bases := s.Recent.Bases(x.writer()); len(bases) > 0 {
+		return storedOf(s.Objects(x.ctx), bases)
+	}
+	return nil
+}
+
+func storedOf(objects *pack.Set, bases []git.ID) (stored []git.ID) {
+	for _, id := range bases {
+		_, found, err := objects.Find(id)
+		if err != nil {
+			// In an outage each further search would wait again. Without a base, a push is only larger.
+			break
+		}
+		if found {
+			stored = append(stored, id)
+		}
+	}
+	return stored
 }

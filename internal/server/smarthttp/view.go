@@ -8,8 +8,12 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload/packer"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -22,14 +26,10 @@ const defaultBranchOnly view = "\x00"
 
 // newView combines the view in a URL with the one in a token.
 func newView(inURL string, grant *auth.Grant) view {
-	var a, b string
 	if inURL != "" {
-		a = auth.ViewPrefix(inURL)
+		inURL = auth.ViewPrefix(inURL)
 	}
-	if grant != nil && grant.View != "" {
-		b = auth.ViewPrefix(grant.View)
-	}
-	if prefix, ok := overlap(a, b); ok {
+	if prefix, ok := overlap(inURL, grant.ShownPrefix()); ok {
 		return view(prefix)
 	}
 	return defaultBranchOnly
@@ -52,6 +52,15 @@ type viewedRepo struct {
 
 func (x *exchange) viewOf(s *replica.Snapshot) viewedRepo { return viewedRepo{x.ctx, s, x.view} }
 
+func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
+	for _, d := range s.snapshot.DerivedOf(wal.KindSnapshot) {
+		if file, err := s.snapshot.ReadDerived(s.ctx, d); err == nil {
+			return packer.SnapshotFile(file)
+		}
+	}
+	return packer.SnapshotFile{}
+}
+
 func (s viewedRepo) DefaultBranch() string {
 	if s.snapshot.Facts.DefaultBranch == "" {
 		return "refs/heads/main"
@@ -60,6 +69,8 @@ func (s viewedRepo) DefaultBranch() string {
 }
 
 func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
+
+func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
 
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 	if name != s.DefaultBranch() && !strings.HasPrefix(name, string(s.view)) {
@@ -86,7 +97,7 @@ func (s viewedRepo) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 			return
 		}
 		if some {
-			for ref, err := range s.snapshot.Refs.From(both, first) {
+			for ref, err := range cost.Each(s.ctx, s.snapshot.Refs.From(both, first)) {
 				if !yield(ref.Ref, err) || err != nil {
 					return
 				}
@@ -110,28 +121,4 @@ func (s viewedRepo) TagsVersion() uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(prefix))
 	return hash.Sum64()<<1 + 1 + s.snapshot.TagsVersion<<1
-}
-
-// maxLightRefs is the longest listing that counts as light work.
-const maxLightRefs = 2000
-
-// hasManyRefs reports whether listing the prefixes is more than light work. It is
-// cheap, because it stops counting at maxLightRefs.
-func (s viewedRepo) hasManyRefs(prefixes ...string) bool {
-	if s.snapshot.RefCount <= maxLightRefs {
-		return false
-	}
-	count := 0
-	for _, prefix := range prefixes {
-		for _, err := range s.Refs(prefix, "") {
-			if err != nil {
-				return false // The listing will meet it too.
-			}
-			count++
-			if count > maxLightRefs {
-				return true
-			}
-		}
-	}
-	return false
 }

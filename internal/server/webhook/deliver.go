@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -24,6 +25,9 @@ const (
 	SignatureHeader = "Kedge-Signature"
 
 	maxDeliveryEvents = 100
+	// A sender that is behind posts for cursorGap before it logs its cursor, which
+	// takes longer than most posts. If it dies, the next one repeats those.
+	cursorGap = 500 * time.Millisecond
 	// maxAnswerBytes is how much of an answer is read, to keep its connection.
 	maxAnswerBytes = 16 << 10
 	actor          = "kedge"
@@ -54,40 +58,67 @@ func Sign(secret string, unix int64, body []byte) string {
 func (s *Service) sender(repo wal.Repo, id string) func() error {
 	tried := false
 	return func() (err error) {
-		for more := true; more && err == nil; tried = true {
+		for n, more := 0, true; more && err == nil; n, tried = n+1, true {
 			if tried && s.handOver(repo) {
 				return nil
 			}
-			more, err = s.deliverNext(repo, id)
+			if more, err = s.deliverNext(repo, id); err != nil && (n > 0 || more) {
+				err = fmt.Errorf("%w, %w", err, errAfterProgress)
+			}
 		}
 		return err
 	}
 }
 
-// deliverNext sends one delivery and logs that, and reports whether there was one.
-func (s *Service) deliverNext(repo wal.Repo, id string) (sent bool, err error) {
+// deliverNext sends some deliveries, and reports whether it has logged any.
+func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error) {
 	owner, _, _ := strings.Cut(string(repo), "/")
-	leave, err := s.posts.Enter(s.ctx, owner)
+	leave, err := s.posts.enter(s.ctx, owner)
 	if err != nil {
 		return false, err
 	}
 	defer leave()
-	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) error {
+	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) (failure error) {
 		hook, ok := state.Hook(id)
-		sent = ok && hook.Cursor < state.Changed
-		if !sent {
+		if !ok {
 			return nil
 		}
-		d, err := collect(s.ctx, state, c.ReadFile, hook)
-		if err == nil && (len(d.Events) > 0 || d.Missed) {
-			err = s.post(hook, d)
+		from := hook.Cursor
+		for begun := time.Now(); failure == nil && hook.Cursor < state.Changed && time.Since(begun) < cursorGap; {
+			failure = s.deliver(state, c.ReadFile, &hook)
 		}
-		if err == nil {
-			_, err = c.Propose(s.ctx, state, wal.Entry{Actor: actor, Acknowledge: &wal.Acknowledge{ID: id, Through: d.Through}})
+		if hook.Cursor == from {
+			return failure
 		}
-		return err
+		_, err := c.Propose(s.ctx, state, wal.Entry{Actor: actor, Acknowledge: &wal.Acknowledge{ID: id, Through: hook.Cursor}})
+		logged = err == nil
+		return errors.Join(failure, err)
 	})
-	return sent, err
+	return logged, err
+}
+
+// deliver posts the events that follow a hook's cursor, and moves it past them.
+func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) error {
+	var through wal.Position
+	body, release, err := s.memory.build(s.ctx, func(ctx context.Context) ([]byte, error) {
+		d, err := collect(ctx, state, fetch, *hook)
+		through = d.Through
+		if err != nil || (len(d.Events) == 0 && !d.Missed) {
+			return nil, err
+		}
+		return json.Marshal(d)
+	})
+	if err != nil {
+		return err
+	}
+	defer release()
+	if body != nil {
+		err = s.post(*hook, body)
+	}
+	if err == nil {
+		hook.Cursor = through
+	}
+	return err
 }
 
 func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {
@@ -103,7 +134,9 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 		if err != nil {
 			return d, err
 		}
-		page.Offer(event)
+		if err := page.Offer(ctx, event); err != nil {
+			return d, err
+		}
 		if page.Full() {
 			d.Through = page.Through
 			break
@@ -113,7 +146,7 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 	return d, nil
 }
 
-func (s *Service) post(hook wal.Hook, d Delivery) (err error) {
+func (s *Service) post(hook wal.Hook, body []byte) (err error) {
 	defer func() {
 		result := "ok"
 		if err != nil {
@@ -121,9 +154,9 @@ func (s *Service) post(hook wal.Hook, d Delivery) (err error) {
 		}
 		s.sent.WithLabelValues(result).Inc()
 	}()
-	body, err := json.Marshal(d)
+	secret, err := s.config.DataKey.Open(hook.Secret)
 	if err != nil {
-		return err
+		return fmt.Errorf("the hook must be made again, since its secret is %w", err)
 	}
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, hook.URL, bytes.NewReader(body))
 	if err != nil {
@@ -131,7 +164,7 @@ func (s *Service) post(hook wal.Hook, d Delivery) (err error) {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Kedge")
-	request.Header.Set(SignatureHeader, Sign(hook.Secret, s.config.Now().Unix(), body))
+	request.Header.Set(SignatureHeader, Sign(secret, s.config.Now().Unix(), body))
 	response, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err // The URL may hold a secret, and errors are logged.

@@ -13,6 +13,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -21,14 +22,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/server/admit"
 )
 
 const (
@@ -59,6 +61,8 @@ type Peers interface {
 
 // Config is what a Service depends on.
 type Config struct {
+	// DataKey opens the hooks' secrets.
+	DataKey  auth.Sealer
 	Bucket   bucket.Bucket
 	Replicas *replica.Set
 	Peers    Peers
@@ -73,7 +77,8 @@ type Config struct {
 type Service struct {
 	config Config
 	client *http.Client
-	posts  *admit.Lane
+	posts  posts
+	memory memory
 	sent   *prometheus.CounterVec
 	// overflowed says that some work was dropped at maxTasks, and must be found again.
 	overflowed atomic.Bool
@@ -100,7 +105,8 @@ type task struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
-		posts: admit.NewLane(admit.Limits{Running: maxPosts, Share: maxOwnerPosts, Waiting: maxTasks, MaxWait: maxPause}),
+		memory: newMemory(),
+		posts:  posts{all: semaphore.NewWeighted(maxPosts), byOwner: map[string]*ownerPosts{}},
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
 		}, []string{"result"}),
@@ -207,11 +213,18 @@ func (s *Service) takeNext(t task) func() error {
 	return nil
 }
 
+// errAfterProgress starts the pauses afresh. A busy repository's sender may never catch up, so
+// an endpoint's rare failures would otherwise add up to the longest pause.
+var errAfterProgress = errors.New("after other deliveries succeeded")
+
 func (s *Service) retry(t task, run func() error) {
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		err := run()
 		if err == nil || s.ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errAfterProgress) {
+			pause = firstPause
 		}
 		s.config.Log.Warn("webhook delivery failed, and will be retried", "repo", t.repo, "hook", t.hook, "pause", pause, "error", err)
 		if !clock.Sleep(s.ctx, pause) {

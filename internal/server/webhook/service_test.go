@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -19,9 +20,14 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+var dataKey = auth.Sealer{make([]byte, 32)}
+
 const (
 	promptURL = "http://prompt.example"
 	slowURL   = "http://slow.example"
+	// flakyURL fails every other post, and downURL all of them.
+	flakyURL = "http://flaky.example"
+	downURL  = "http://down.example"
 )
 
 // A server is a Service, with its peers and its receivers.
@@ -31,6 +37,7 @@ type server struct {
 	self      cluster.Member
 	first     *server
 	wake      func(context.Context, cluster.Member, []byte) ([]byte, error)
+	posted    atomic.Int64
 	delivered atomic.Int64
 }
 
@@ -51,6 +58,9 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
+	if n := s.posted.Add(1); r.URL.String() == downURL || (r.URL.String() == flakyURL && n%2 == 1) {
+		return &http.Response{StatusCode: http.StatusInternalServerError, Body: http.NoBody}, nil
+	}
 	s.delivered.Add(1)
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
@@ -61,7 +71,7 @@ func (s *server) run(b *buckettest.Memory) {
 		s.t.Fatal(err)
 	}
 	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
-	s.Service = New(Config{Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
+	s.Service = New(Config{DataKey: dataKey, Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
 	s.client.Transport = s
 	s.t.Cleanup(func() {
 		s.Close()
@@ -71,25 +81,30 @@ func (s *server) run(b *buckettest.Memory) {
 	})
 }
 
-// fallBehind gives a repository hooks, and an event for them to deliver.
-func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
+func (s *server) log(repo wal.Repo, e wal.Entry) {
 	c := s.config.Replicas.Open(repo)
 	defer c.Close()
-	log := func(e wal.Entry) {
-		base, err := c.Confirm(s.t.Context())
-		if err != nil {
-			s.t.Fatal(err)
-		}
-		defer base.Release()
-		if v, err := c.Propose(s.t.Context(), base.State, e); err != nil || v.Code != wal.Accepted {
-			s.t.Fatal(v, err)
-		}
+	base, err := c.Confirm(s.t.Context())
+	if err != nil {
+		s.t.Fatal(err)
 	}
-	log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/a", New: git.ID{1}}}}})
+	defer base.Release()
+	if v, err := c.Propose(s.t.Context(), base.State, e); err != nil || v.Code != wal.Accepted {
+		s.t.Fatal(v, err)
+	}
+}
+
+func (s *server) push(repo wal.Repo, branch string) {
+	s.log(repo, wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/" + branch, New: git.ID{1}}}}})
+}
+
+// fallBehind gives a repository hooks, and an event for them to deliver.
+func (s *server) fallBehind(repo wal.Repo, url string, hooks int) {
+	s.push(repo, "a")
 	for i := range hooks {
-		log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: fmt.Sprint(i), URL: url}}})
+		s.log(repo, wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: fmt.Sprint(i), URL: url, Secret: dataKey.Seal("secret")}}})
 	}
-	log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/b", New: git.ID{1}}}}})
+	s.push(repo, "b")
 }
 
 func (s *server) committed(repo wal.Repo) {
@@ -130,6 +145,52 @@ func TestSlowHooksDoNotHoldUpAnotherOwner(t *testing.T) {
 		time.Sleep(time.Second)
 		if s.delivered.Load() != 1 {
 			t.Error("the delivery waits behind another owner's")
+		}
+	})
+}
+
+func TestPauseGrowsOnlyWhileNothingIsDelivered(t *testing.T) {
+	const batches = 8
+	// Pauses that double from firstPause leave time for six posts.
+	for url, want := range map[string]int64{flakyURL: 2 * batches, downURL: 6} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &server{t: t}
+			s.first = s
+			s.run(buckettest.NewMemory())
+			s.fallBehind("team/app", url, 1)
+			for i := range (batches - 1) * maxDeliveryEvents {
+				s.push("team/app", fmt.Sprint(i))
+			}
+			s.committed("team/app")
+			time.Sleep(48 * firstPause)
+			if got := s.posted.Load(); got != want {
+				t.Errorf("%s got %d posts, want %d", url, got, want)
+			}
+		})
+	}
+}
+
+func TestPostsDoNotEachWaitForTheLog(t *testing.T) {
+	const batches = 20
+	synctest.Test(t, func(t *testing.T) {
+		s, store := &server{t: t}, buckettest.NewMemory()
+		s.first = s
+		s.run(store)
+		s.fallBehind("team/app", promptURL, 1)
+		for i := range (batches - 1) * maxDeliveryEvents {
+			s.push("team/app", fmt.Sprint(i))
+		}
+		var swaps atomic.Int64
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap {
+				swaps.Add(1)
+			}
+			return apply()
+		})
+		s.committed("team/app")
+		time.Sleep(time.Minute)
+		if s.delivered.Load() != batches || swaps.Load() != 1 {
+			t.Errorf("%d posts took %d swaps, want %d to take one", s.delivered.Load(), swaps.Load(), batches)
 		}
 	})
 }

@@ -3,7 +3,8 @@
 // flags, its cache folder and signals.
 //
 // Everything that it starts ends with the test, and a test that fails is shown
-// the servers' logs.
+// the servers' logs. With KEDGE_TEST_BUCKET set, the stand-in only adds its faults, and
+// passes every request on to that bucket.
 package testcluster
 
 import (
@@ -56,7 +57,7 @@ func Start(t testing.TB, config Config) *Cluster {
 	Program(t)
 	c := &Cluster{Config: config, Secret: auth.NewSecret(), t: t, trust: newTrust(t, config.TLS)}
 	if c.Bucket == "" {
-		c.Bucket, c.Store = buckettest.StartStandin(t)
+		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
 	}
 	c.Token = c.Mint(auth.Grant{Subject: "admin", Access: auth.Admin})
 	for range cmp.Or(config.Servers, 1) {

@@ -1,21 +1,19 @@
 package testcluster
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"kedge.dev/kedge/internal/base/child"
 )
 
 // maxShownLogBytes is how much of each server's log a failed test is shown.
@@ -30,16 +28,13 @@ type Server struct {
 
 	cluster *Cluster
 	logPath string
-	process *os.Process
-	// exited is closed when the process has ended, with exit as its result.
-	exited chan struct{}
-	exit   error
+	process *child.Process
 }
 
 func newServer(c *Cluster, flags []string) *Server {
 	dir := c.t.TempDir()
 	s := &Server{
-		Name: "s" + strconv.Itoa(len(c.Servers)), Address: freeAddress(), Cache: filepath.Join(dir, "cache"),
+		Name: "s" + strconv.Itoa(len(c.Servers)), Address: child.FreeAddress(), Cache: filepath.Join(dir, "cache"),
 		Flags: flags, cluster: c, logPath: filepath.Join(dir, "log"),
 	}
 	s.URL = c.trust.scheme + "://" + s.Address
@@ -55,53 +50,22 @@ func newServer(c *Cluster, flags []string) *Server {
 	return s
 }
 
-// Ports are taken in turn from below those that the system gives to outgoing
-// connections, so that none of those takes the port of a server that is down.
-const firstPort, ports = 12000, 20000
-
-var (
-	portOffset = rand.IntN(ports)
-	portsTried atomic.Int64
-)
-
-func freeAddress() string {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+int(portsTried.Add(1)))%ports)
-		// A listener would linger in any child that is being forked just then.
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			return address
-		}
-		conn.Close()
-	}
-}
-
 // Start starts a server that is down, and waits until it is ready.
 func (s *Server) Start() {
 	c := s.cluster
 	c.t.Helper()
-	log, err := os.OpenFile(s.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	must(c.t, err)
-	defer log.Close()
-	cmd := exec.Command(Program(c.t), slices.Concat([]string{
-		"serve", "--dev", "--name", s.Name, "--listen", s.Address, "--cache", s.Cache, "--bucket", c.Bucket, "--secret", c.Secret,
-	}, c.trust.flags, c.Flags, s.Flags)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = c.environment(), log, log
-	dieWithParent(cmd)
-	must(c.t, cmd.Start())
-	s.process, s.exited = cmd.Process, make(chan struct{})
-	go func() {
-		s.exit = cmd.Wait()
-		close(s.exited)
-	}()
-	Eventually(c.t, s.Name+" is ready", func() bool {
-		select {
-		case <-s.exited:
-			c.t.Fatalf("%s did not start: %v", s.Name, s.exit)
-		default:
-		}
-		return s.Ready()
-	})
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	process, err := child.Command{
+		Argv: slices.Concat([]string{
+			Program(c.t), "serve", "--dev", "--name", s.Name, "--listen", s.Address, "--cache", s.Cache, "--bucket", c.Bucket, "--secret", c.Secret,
+		}, c.trust.flags, c.Flags, s.Flags),
+		Env: c.environment(), Log: s.logPath, Ready: func(context.Context) bool { return s.Ready() },
+	}.Start(ctx)
+	if err != nil {
+		c.t.Fatalf("%s did not start: %v", s.Name, err)
+	}
+	s.process = process
 }
 
 // Signal sends a signal, such as SIGSTOP, to a server that is up.
@@ -113,8 +77,11 @@ func (s *Server) Signal(signal syscall.Signal) {
 // Wait returns the result of the process, once it has ended.
 func (s *Server) Wait() error {
 	select {
-	case <-s.exited:
-		return s.exit
+	case <-s.process.Exited():
+		if state := s.process.Wait(); !state.Success() {
+			return errors.New(state.String())
+		}
+		return nil
 	case <-time.After(waitTimeout):
 		return errors.New(s.Name + " is still running")
 	}
@@ -130,8 +97,7 @@ func (s *Server) Stop() {
 // Kill ends the server, if it is up, as a crash would.
 func (s *Server) Kill() {
 	if s.process != nil {
-		_ = s.process.Kill() // It fails only if the process has ended.
-		<-s.exited
+		s.process.Stop(syscall.SIGKILL, waitTimeout)
 	}
 }
 

@@ -101,7 +101,7 @@ func Run(events []*history.Event, opts Options) *Report {
 			report.add(disagreements...)
 			report.add(checkLog(repo, report)...)
 			values := indexValues(repo)
-			report.add(checkAnswers(repo, values, opts.Retain)...)
+			report.add(checkAnswers(repo, branch, values, opts.Retain)...)
 			report.add(checkOrder(repo, values)...)
 			families = append(families, splitFamilies(repo)...)
 		}

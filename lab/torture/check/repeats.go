@@ -32,8 +32,7 @@ func mergeRepeats(repo []*history.Event) (merged []*history.Event, found []Viola
 			found = append(found, violation(SameAnswer, "one key got two answers", first, all[i]))
 		}
 		// Each attempt that was told of a missing object is held to the rule whole by itself.
-		// That is too strict if the object came back after the refusal's position, but a
-		// history has no commit's parents, and so cannot show which push brought it back.
+		// The one excuse is in revival.go.
 		if first.Outcome == history.Missing {
 			continue
 		}

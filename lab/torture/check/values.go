@@ -43,8 +43,9 @@ func (v values) soleWriter(r history.Ref) *history.Event {
 	return nil
 }
 
-// checkAnswers applies the rules that need no order among operations.
-func checkAnswers(repo []*history.Event, v values, retain time.Duration) []Violation {
+// checkAnswers applies the rules that need no order among operations. Unmerged is repo
+// with every attempt of each key.
+func checkAnswers(repo, unmerged []*history.Event, v values, retain time.Duration) []Violation {
 	var found []Violation
 	reported := map[history.Ref]bool{}
 	for _, e := range repo {
@@ -54,7 +55,7 @@ func checkAnswers(repo []*history.Event, v values, retain time.Duration) []Viola
 			found = append(found, violation(WellFormed, "an answer claimed success and was wrong", e))
 		case e.Outcome == history.Missing && e.Kind == history.Push && e.Seen == 0:
 			found = append(found, violation(Whole, "objects were missing from a push that carried them all", e))
-		case e.Outcome == history.Missing && e.End.Sub(e.Seen) < retain:
+		case e.Outcome == history.Missing && e.End.Sub(e.Seen) < retain && !outlastsItsReason(e, unmerged, retain):
 			sentence := fmt.Sprintf("objects were missing %v after a ref named them", e.End.Sub(e.Seen))
 			found = append(found, violation(Whole, sentence, e))
 		case e.Kind == history.Fetch && e.Outcome == history.OK && !v.stored[e.Want]:

@@ -103,7 +103,9 @@ const (
 	Deepens       Promise = "deepens"
 	ForkedLFS     Promise = "forked-lfs"
 	Collected     Promise = "collected"
+	Exact         Promise = "exact"
 	Revoked       Promise = "revoked"
+	Landed        Promise = "landed"
 )
 
 // Span is the time in which something happened.
@@ -172,6 +174,10 @@ type Event struct {
 	// known to be a ref's value. They are promised for the retention from then.
 	// It is zero for a push that carries all that it needs.
 	Seen Time `json:"seen,omitempty"`
+	// Needs are the stored commits that a push relies on.
+	Needs []string `json:"needs,omitempty"`
+	// Parents has the parent of each commit that a push names or carries, or "" for a root.
+	Parents map[string]string `json:"parents,omitempty"`
 
 	// Position is the place in the log that an answer of the API named.
 	Position uint64 `json:"position,omitempty"`

@@ -122,6 +122,17 @@ func (c *commit) since(ancestor *commit) []object {
 // snapshot returns what a clone of depth 1 needs.
 func (c *commit) snapshot() []object { return slices.Concat(c.objects, c.shared) }
 
+// recordParent adds c, which may be nil, to a push's event.
+func (c *commit) recordParent(e *history.Event) {
+	switch {
+	case c == nil:
+	case c.parent == nil:
+		e.Parents[c.id.String()] = ""
+	default:
+		e.Parents[c.id.String()] = c.parent.id.String()
+	}
+}
+
 // markSeen notes that a ref reached c at or after t.
 func (c *commit) markSeen(t history.Time) {
 	for ; c != nil; c = c.parent {

@@ -97,15 +97,20 @@ func (p *proposal) pack() []byte {
 }
 
 func (p *proposal) event() *history.Event {
-	e := &history.Event{Kind: history.Push, How: p.how}
+	e := &history.Event{Kind: history.Push, How: p.how, Parents: map[string]string{}}
 	if len(p.updates) > 1 {
 		e.How = "several-refs"
 	}
 	for _, u := range p.updates {
 		e.Updates = append(e.Updates, history.Update{Ref: u.Ref, Old: formatID(u.Old), New: formatID(u.New)})
+		p.family.commit(u.New).recordParent(e)
+	}
+	for _, c := range p.fresh {
+		c.recordParent(e)
 	}
 	for _, c := range p.needs {
 		e.Seen = min(cmp.Or(e.Seen, c.lastSeen()), c.lastSeen())
+		e.Needs = append(e.Needs, c.id.String())
 	}
 	return e
 }

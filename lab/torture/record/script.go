@@ -26,6 +26,11 @@ type Cluster interface {
 	BackUpIndex(ctx context.Context, repo string) (restore func() error, err error)
 	BackUpBucket(ctx context.Context) (restore func() error, err error)
 	DamageLFS(ctx context.Context, repo string) error
+	DamageDerived(ctx context.Context, repo string, seed uint64) error
+	WatchDerivedUses(ctx context.Context) error
+	SpoilBlocks(ctx context.Context) error
+	CountOutlastedSweeps(ctx context.Context) error
+	Collect(ctx context.Context, repo string) error
 	SkewClocks(ctx context.Context, skews ...time.Duration) error
 	Mint(ctx context.Context, subject, repos string) (string, error)
 }

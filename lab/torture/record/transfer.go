@@ -88,8 +88,8 @@ func (s *script) transferPack() {
 }
 
 // transferLongLists pushes thousands of tags through servers that have no copy
-// of a busy repository, and so keep the commands while they relay them. That
-// is too much for a history, so the script judges the listings itself.
+// of a busy repository. That is too much for a history,
+// so the script judges the listings itself.
 func (s *script) transferLongLists() {
 	c := s.newCommit(nil, nil, 0)
 	push := func(to route, updates []client.Update, pause time.Duration) error {

@@ -107,11 +107,11 @@ func (k *strike) flipBit(file *os.File, size int64) error {
 // its files. That needs no privilege, but is skipped on systems without prlimit.
 func fillDisk(k *strike, s *server) error {
 	prlimit, err := exec.LookPath("prlimit")
-	if err != nil || s.life.over() {
+	if err != nil || !s.life.Running() {
 		return nil
 	}
 	limit := func(bytes string) func() error {
-		return exec.Command(prlimit, "--pid", strconv.Itoa(s.life.process.Pid), "--fsize="+bytes+":").Run
+		return exec.Command(prlimit, "--pid", strconv.Itoa(s.life.Pid), "--fsize="+bytes+":").Run
 	}
 	return k.during(s, history.Impaired, k.brief(), limit(oneOf(k, "0", "4000", "200000")), limit("unlimited"))
 }

@@ -21,6 +21,8 @@ type network struct {
 	// calls counts connections, and named the requests whose caller was
 	// recognised. Without names, cuts by caller would do nothing.
 	calls, named atomic.Int64
+	// spoiler, unless nil, is given a chunk from the middle of each answer with blocks.
+	spoiler atomic.Pointer[spoiler]
 
 	mu   sync.Mutex
 	cuts []*cut
@@ -107,17 +109,29 @@ func (n *network) relay(in net.Conn, callee, address string) {
 	n.calls.Add(1)
 	var caller atomic.Value
 	caller.Store("")
+	// untilSpoiled counts down the answer to a request for blocks.
+	var untilSpoiled atomic.Int64
 	go func() {
 		defer out.Close()
 		pump(out, in, func(chunk []byte) bool {
 			if match := callerHeader.FindSubmatch(chunk); match != nil {
 				caller.Store(string(match[1]))
 				n.named.Add(1)
+				untilSpoiled.Store(0)
+				if blocksRequest.Match(chunk) {
+					untilSpoiled.Store(midAnswerBytes)
+				}
 			}
 			return n.pass(flow{caller.Load().(string), callee, false})
 		})
 	}()
-	pump(in, out, func([]byte) bool { return n.pass(flow{caller.Load().(string), callee, true}) })
+	pump(in, out, func(chunk []byte) bool {
+		left, spoil := untilSpoiled.Add(-int64(len(chunk))), n.spoiler.Load()
+		if isDue := left <= 0 && left > -int64(len(chunk)); isDue && spoil != nil && !(*spoil)(chunk) {
+			return false
+		}
+		return n.pass(flow{caller.Load().(string), callee, true})
+	})
 }
 
 // pump copies each chunk that admit lets through.

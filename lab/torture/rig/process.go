@@ -3,17 +3,16 @@ package rig
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/lab/torture/history"
 )
 
@@ -22,7 +21,8 @@ const (
 	startTimeout = 2 * time.Minute
 	// drainTimeout is how long a process has to obey SIGTERM.
 	drainTimeout = 45 * time.Second
-	pollInterval = 25 * time.Millisecond
+	// leastWait gives a wait whose deadline has passed one short try.
+	leastWait = 25 * time.Millisecond
 
 	// Ports come from below the range that systems give to outgoing
 	// connections, which could take one while its process is down.
@@ -37,7 +37,7 @@ var prober = &http.Client{Timeout: time.Second}
 type process struct {
 	name, url, readyPath string
 	program, log         string
-	args                 []string
+	args, env            []string
 	fail                 func(error)
 
 	life *life
@@ -45,8 +45,7 @@ type process struct {
 
 // life is one run of a process.
 type life struct {
-	process *os.Process
-	exited  chan struct{}
+	*child.Process
 	// serving is set from readiness until the rig stops the process. An exit
 	// in between is a crash.
 	serving atomic.Bool
@@ -85,11 +84,9 @@ func (p *process) start(ctx context.Context, flags ...string) error {
 		if err := p.spawn(slices.Concat(p.args, flags)); err != nil {
 			return fmt.Errorf("start %s: %w", p.name, err)
 		}
-		for ; ctx.Err() == nil && !p.life.over(); sleep(ctx, pollInterval) {
-			if p.ready() {
-				p.life.serving.Store(true)
-				return nil
-			}
+		if p.life.AwaitReady(ctx) == nil {
+			p.life.serving.Store(true)
+			return nil
 		}
 	}
 	return fmt.Errorf("%s did not get ready, see %s: %w", p.name, p.log, ctx.Err())
@@ -101,36 +98,23 @@ func (p *process) spawn(args []string) error {
 		return err
 	}
 	fmt.Fprintf(log, "--- %v %q\n", history.Now(), args)
-	cmd := exec.Command(p.program, args...)
-	// Hiding the file's type gives the process a pipe, so that it can still log when its disk is full.
-	cmd.Stdout = struct{ io.Writer }{log}
-	cmd.Stderr = cmd.Stdout
-	// Credentials would replace the name by which the store tells servers apart.
-	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_PROFILE=")
-	if err := cmd.Start(); err != nil {
-		log.Close()
-		return err
+	log.Close()
+	l := new(life)
+	l.Process, err = child.Command{
+		Argv: append([]string{p.program}, args...),
+		Env:  append(os.Environ(), p.env...),
+		Log:  p.log, Piped: true, // so that it can still log when its disk is full
+		Ready: child.Answers(prober, p.url+p.readyPath),
+		OnExit: func(state *os.ProcessState) {
+			if l.serving.Load() {
+				p.fail(fmt.Errorf("%s died at %v, see %s: %v", p.name, history.Now(), p.log, state))
+			}
+		},
+	}.Spawn()
+	if err == nil {
+		p.life = l
 	}
-	l := &life{process: cmd.Process, exited: make(chan struct{})}
-	p.life = l
-	go func() {
-		defer close(l.exited)
-		defer log.Close()
-		_ = cmd.Wait() // Any exit while serving is a crash, and ProcessState says how.
-		if l.serving.Load() {
-			p.fail(fmt.Errorf("%s died at %v, see %s: %v", p.name, history.Now(), p.log, cmd.ProcessState))
-		}
-	}()
-	return nil
-}
-
-func (p *process) ready() bool {
-	resp, err := prober.Get(p.url + p.readyPath)
-	if err != nil {
-		return false
-	}
-	resp.Body.Close()
-	return resp.StatusCode == http.StatusOK
+	return err
 }
 
 // stop returns when the process is gone.
@@ -139,25 +123,11 @@ func (p *process) stop(signal syscall.Signal) {
 		return
 	}
 	p.life.serving.Store(false)
-	p.signal(signal)
-	select {
-	case <-p.life.exited:
-	case <-time.After(drainTimeout):
+	if !p.life.Stop(signal, drainTimeout) {
 		p.fail(fmt.Errorf("%s ignored %q for %v", p.name, signal, drainTimeout))
-		p.signal(syscall.SIGKILL)
-		<-p.life.exited
 	}
 }
 
 func (p *process) signal(signal syscall.Signal) {
-	_ = p.life.process.Signal(signal) // It fails only after a crash, which is reported already.
-}
-
-func (l *life) over() bool {
-	select {
-	case <-l.exited:
-		return true
-	default:
-		return false
-	}
+	_ = p.life.Signal(signal) // It fails only after a crash, which is reported already.
 }

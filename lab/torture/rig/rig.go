@@ -32,11 +32,16 @@ type Config struct {
 	// Dir takes the store's data, the caches, the logs and faults.jsonl.
 	Dir     string
 	Servers int
+	// Bucket, unless empty, is the URL of a real bucket. The store then only adds latency and
+	// faults, and keeps the objects there, under a new prefix.
+	Bucket string
 	// Tier is the store's latency tier.
 	Tier   string
 	Retain time.Duration
 	// Port is the first to try for the store and the servers. Zero is any.
 	Port int
+	// DirectReads, unless zero, is the servers' --direct-reads.
+	DirectReads int
 }
 
 // Rig is a running cluster.
@@ -95,6 +100,9 @@ func (r *Rig) start(ctx context.Context) (err error) {
 	if r.store, err = r.newProcess("store", control.Root+"health", "store", "--dir", r.data("store"), "--tier", r.config.Tier); err != nil {
 		return err
 	}
+	if r.config.Bucket != "" {
+		r.store.args = append(r.store.args, "--upstream", r.config.Bucket+"/torture-"+rand.Text())
+	}
 	if err := r.store.start(ctx); err != nil {
 		return err
 	}
@@ -113,6 +121,11 @@ func (r *Rig) addServer(name string) (err error) {
 		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s")
 	if err != nil {
 		return err
+	}
+	// Credentials would replace the name by which the store tells servers apart.
+	s.env = []string{"AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_PROFILE="}
+	if r.config.DirectReads != 0 {
+		s.args = append(s.args, fmt.Sprint("--direct-reads=", r.config.DirectReads))
 	}
 	r.servers = append(r.servers, s)
 	advertised, err := r.network.proxy(name, strings.TrimPrefix(s.url, "http://"))

@@ -73,6 +73,8 @@ var named = []kind{
 	{"freeze-store", 1, freezeStore},
 	{"hold-all", 1, outageOf(control.Hold)},
 	{"reset-all", 1, outageOf(control.Cut)},
+	{"errors-for-losers", 1, errorsForLosers},
+	{"full-store", 1, fullStore},
 }
 
 // Schedule says which faults strike when. The seed fixes their kinds, order,

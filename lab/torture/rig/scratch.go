@@ -21,7 +21,7 @@ const scratchPoll = 2 * time.Millisecond
 func damageScratch(k *strike, s *server) error {
 	ctx, cancel := context.WithTimeout(k.run, k.brief())
 	defer cancel()
-	descriptors := fmt.Sprintf("/proc/%d/fd/*", s.life.process.Pid)
+	descriptors := fmt.Sprintf("/proc/%d/fd/*", s.life.Pid)
 	seen := map[string]bool{}
 	for ; ctx.Err() == nil; sleep(ctx, scratchPoll) {
 		links, _ := filepath.Glob(descriptors) // The pattern is well formed.

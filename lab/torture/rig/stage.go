@@ -76,7 +76,7 @@ func (k *strike) addFaults(repos []string, fault control.Fault) (ids []control.F
 func (k *strike) awaitFaults(ids []control.FaultID) (struck []control.FaultID) {
 	deadline := time.Now().Add(announceTimeout)
 	for _, id := range ids {
-		ctx, cancel := context.WithTimeout(k.lasting, max(time.Until(deadline), pollInterval))
+		ctx, cancel := context.WithTimeout(k.lasting, max(time.Until(deadline), leastWait))
 		if _, err := k.control.AwaitFault(ctx, id, 1); err == nil {
 			struck = append(struck, id)
 		}
@@ -139,7 +139,7 @@ func askStore(method, url string, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNoContent {
 		return nil, fmt.Errorf("%s %s: %s", method, url, resp.Status)
 	}
 	return io.ReadAll(resp.Body)
@@ -148,6 +148,9 @@ func askStore(method, url string, body []byte) ([]byte, error) {
 // BackUpBucket returns a function that puts the whole bucket back as it is now.
 // The store is stopped for both. The servers run on.
 func (r *Rig) BackUpBucket(ctx context.Context) (restore func() error, err error) {
+	if r.config.Bucket != "" {
+		return nil, errors.New("only the stand-in's own folder can be put back whole")
+	}
 	live, saved := r.data("store"), r.data("store.backup")
 	whileStopped := func(k *strike, effect history.Effect, change func() error) error {
 		k.storage.Lock()

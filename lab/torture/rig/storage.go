@@ -72,6 +72,20 @@ func flakyForAll(k *strike) error {
 	return flaky(oneOf(k, control.LoseReply, control.Late, control.Conflict, control.Throttle, control.Error))(k, nil)
 }
 
+// errorsForLosers leaves the loser of a race in doubt, as Ceph does. That excuses no server.
+func errorsForLosers(k *strike) error {
+	k.storage.RLock()
+	defer k.storage.RUnlock()
+	return k.disturb(nil, history.Harmless, k.long, control.Fault{Kind: control.LoserError})
+}
+
+// fullStore holds or refuses all writes, as a full Ceph does, while reads go on.
+func fullStore(k *strike) error {
+	k.storage.RLock()
+	defer k.storage.RUnlock()
+	return k.disturb(nil, history.Impaired, k.long, control.Fault{Kind: oneOf(k, control.Hold, control.Quota), Ops: control.Writes})
+}
+
 // delayOne keeps one write, or its reply, for longer than a collection takes.
 func delayOne(k *strike, s *server) error {
 	k.storage.RLock()

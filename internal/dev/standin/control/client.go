@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // Root is the path under which the API is served. No bucket can have this name.
@@ -73,6 +74,11 @@ func (c *Client) ClearFaults(ctx context.Context) error {
 // Stats returns the traffic so far.
 func (c *Client) Stats(ctx context.Context) (Stats, error) {
 	return fetch[Stats](ctx, c, "stats")
+}
+
+// SlowWrites returns the slowest write of each second since a time, oldest first.
+func (c *Client) SlowWrites(ctx context.Context, since time.Time) ([]Write, error) {
+	return fetch[[]Write](ctx, c, fmt.Sprint("slow-writes?since=", since.Unix()))
 }
 
 // Watch starts counting, from zero, the traffic for keys with the prefix.

@@ -52,7 +52,15 @@ const (
 	HoldReply Kind = "hold-reply" // it takes effect; its reply waits for the removal
 )
 
-var kinds = []Kind{Error, Throttle, Conflict, Cut, Hang, Slow, LoseReply, Late, Hold, HoldReply}
+// These kinds are what Ceph was seen to do. When it is full, it does Hold to writes.
+const (
+	BareTags   Kind = "bare-tags"   // 412 for an If-Match that has quotes
+	LoserError Kind = "loser-error" // 500 in place of a swap's 412
+	Quota      Kind = "quota"       // 403 QuotaExceeded for whatever would store bytes
+	KeepUpload Kind = "keep-upload" // a completed upload stays listed, and aborting it destroys the object
+)
+
+var kinds = []Kind{Error, Throttle, Conflict, Cut, Hang, Slow, LoseReply, Late, Hold, HoldReply, BareTags, LoserError, Quota, KeepUpload}
 
 // A Fault strikes the requests that match all of its non-zero conditions. A
 // request is struck by one fault at most: the oldest that matches.

@@ -1,5 +1,7 @@
 package control
 
+import "time"
+
 // Counts measure traffic. Bytes are those of request and response bodies.
 type Counts struct {
 	Requests int64 `json:"requests"`
@@ -34,4 +36,16 @@ type Usage struct {
 	Bytes   int64 `json:"bytes"`
 	// Uploads counts unfinished multipart uploads. Bytes leaves them out.
 	Uploads int64 `json:"uploads"`
+}
+
+// A Write is one request that changed the store, or tried to.
+type Write struct {
+	Began time.Time `json:"began"`
+	Op    Op        `json:"op"`
+	Key   string    `json:"key"`
+	Bytes int64     `json:"bytes"`
+	// Took leaves out the wait for the request's body. Disk is the part of it that
+	// went on storing, which includes waiting for an earlier write of the same key.
+	Took Duration `json:"took"`
+	Disk Duration `json:"disk"`
 }

@@ -1,10 +1,6 @@
 package history
 
-import (
-	"container/heap"
-
-	"kedge.dev/kedge/internal/git"
-)
+import "kedge.dev/kedge/internal/git"
 
 // A frontier holds the commits that a walk has reached and not yet taken, each
 // with what the walk has learnt of it, and gives them out highest first. Its
@@ -12,12 +8,11 @@ import (
 type frontier[State any] struct {
 	graph *Graph
 	byID  map[git.ID]*node[State]
-	order byLevel[State]
+	order byLevel[*node[State]]
 }
 
 type node[State any] struct {
-	id    git.ID
-	level uint32
+	id git.ID
 	// commit is nil for an octopus merge, which is read again when it is taken.
 	commit *Commit
 	state  State
@@ -35,12 +30,12 @@ func (f *frontier[State]) reach(id git.ID) (*State, error) {
 		if err != nil {
 			return nil, err
 		}
-		n = &node[State]{id: id, level: commit.Level}
+		n = &node[State]{id: id}
 		if len(commit.Parents) <= 2 {
 			n.commit = commit
 		}
 		f.byID[id] = n
-		heap.Push(&f.order, n)
+		f.order.push(commit.Level, n)
 	}
 	return &n.state, nil
 }
@@ -60,7 +55,7 @@ func (f *frontier[State]) update(ids []git.ID, change func(*State)) error {
 func (f *frontier[State]) empty() bool { return len(f.order) == 0 }
 
 func (f *frontier[State]) take() (commit *Commit, state State, err error) {
-	n := heap.Pop(&f.order).(*node[State])
+	n := f.order.pop()
 	delete(f.byID, n.id)
 	commit = n.commit
 	if commit == nil {
@@ -69,16 +64,34 @@ func (f *frontier[State]) take() (commit *Commit, state State, err error) {
 	return commit, n.state, err
 }
 
-type byLevel[State any] []*node[State]
+// byLevel is a heap, highest first. That of container/heap would allocate each element.
+type byLevel[T any] []leveled[T]
 
-func (h byLevel[State]) Len() int           { return len(h) }
-func (h byLevel[State]) Less(i, j int) bool { return h[i].level > h[j].level }
-func (h byLevel[State]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byLevel[State]) Push(n any)        { *h = append(*h, n.(*node[State])) }
+type leveled[T any] struct {
+	level uint32
+	value T
+}
 
-func (h *byLevel[State]) Pop() any {
-	last := len(*h) - 1
-	n := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return n
+func (p *byLevel[T]) push(level uint32, value T) {
+	h := append(*p, leveled[T]{level, value})
+	for i := len(h) - 1; i > 0 && h[(i-1)/2].level < level; i = (i - 1) / 2 {
+		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
+	}
+	*p = h
+}
+
+func (p *byLevel[T]) pop() T {
+	h, top := (*p)[:len(*p)-1], (*p)[0].value
+	(*p)[0] = (*p)[len(h)]
+	for i, child := 0, 1; child < len(h); i, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].level > h[child].level {
+			child++
+		}
+		if h[i].level >= h[child].level {
+			break
+		}
+		h[i], h[child] = h[child], h[i]
+	}
+	*p = h
+	return top
 }

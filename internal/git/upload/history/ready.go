@@ -10,9 +10,9 @@ const (
 	// maxSmallCommits is the size of a pack that is cheaper to send than to
 	// try to shrink with another round of negotiation.
 	maxSmallCommits = 32
-	// maxSearchCommits bounds the parents followed to a common commit behind each want.
-	// When it gives up, the client ends the negotiation itself.
-	maxSearchCommits = 20_000
+	// maxSearchCommits bounds the parents followed to a common commit behind each want. When it gives up, the
+	// client ends the negotiation itself. For a fetch from further behind, that round costs less than the search.
+	maxSearchCommits = 2048
 )
 
 // Ready reports whether more "have" lines would do little good: either the span
@@ -32,7 +32,9 @@ func (g *Graph) Ready(span Span) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		s.reaches[id], s.floor = true, min(s.floor, commit.Level)
+		s.reaches[id] = true
+		s.floor = min(s.floor, commit.Level)
+		s.ceiling = max(s.ceiling, commit.Level+maxSearchCommits)
 	}
 	for _, id := range span.Wants {
 		if found, err := s.from(id); err != nil || !found {
@@ -63,6 +65,7 @@ func (g *Graph) isSmall(span Span) (bool, error) {
 type search struct {
 	graph   *Graph
 	floor   uint32          // the lowest level of a have
+	ceiling uint32          // above this, all haves are too far
 	reaches map[git.ID]bool // whether each commit searched so far leads to a have
 	steps   int
 }
@@ -72,7 +75,7 @@ func (s *search) from(id git.ID) (bool, error) {
 		return found, nil
 	}
 	commit, err := s.graph.Commit(id)
-	if err != nil || commit.Level <= s.floor {
+	if err != nil || commit.Level <= s.floor || commit.Level > s.ceiling {
 		return false, err
 	}
 	s.steps += len(commit.Parents)

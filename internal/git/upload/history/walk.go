@@ -24,8 +24,6 @@ func (s Span) IsRoot(commit *Commit) bool {
 // A Step is one commit of a walk.
 type Step struct {
 	*Commit
-	// ChildTree is the tree of a child that was visited earlier; zero for a want.
-	ChildTree git.ID
 	// ClientHas means that the client has the commit: it is an edge of the span.
 	ClientHas bool
 }
@@ -37,15 +35,12 @@ var (
 	ErrStop        = errors.New("stop the walk")
 )
 
-type walkState struct {
-	wanted, clientHas bool
-	childTree         git.ID
-}
+type walkState struct{ wanted, clientHas bool }
 
 // Walk visits each commit of span, and each edge, once, children first.
 func (g *Graph) Walk(span Span, visit func(Step) error) error {
 	w := walk{frontier: newFrontier[walkState](g), span: span}
-	err := errors.Join(w.want(span.Wants, git.ID{}), w.have(span.Haves))
+	err := errors.Join(w.want(span.Wants), w.have(span.Haves))
 	for err == nil && !w.empty() {
 		err = w.step(visit)
 	}
@@ -67,7 +62,7 @@ func (w *walk) step(visit func(Step) error) error {
 		return err
 	}
 	if p.wanted {
-		err = visit(Step{commit, p.childTree, p.clientHas})
+		err = visit(Step{commit, p.clientHas})
 	}
 	skip := errors.Is(err, ErrSkipParents)
 	switch {
@@ -76,7 +71,7 @@ func (w *walk) step(visit func(Step) error) error {
 	case !p.clientHas:
 		w.missing--
 		if !skip && !w.span.IsRoot(commit) {
-			return w.want(commit.Parents, commit.Tree)
+			return w.want(commit.Parents)
 		}
 	case w.missing > 0 && !w.span.Shallow[commit.ID]:
 		return w.have(commit.Parents)
@@ -84,12 +79,12 @@ func (w *walk) step(visit func(Step) error) error {
 	return nil
 }
 
-func (w *walk) want(ids []git.ID, childTree git.ID) error {
+func (w *walk) want(ids []git.ID) error {
 	return w.update(ids, func(p *walkState) {
 		if !p.wanted && !p.clientHas {
 			w.missing++
 		}
-		p.wanted, p.childTree = true, childTree
+		p.wanted = true
 	})
 }
 
@@ -100,17 +95,4 @@ func (w *walk) have(ids []git.ID) error {
 		}
 		p.clientHas = true
 	})
-}
-
-// Reaches reports whether target is tip or one of its ancestors. target may be
-// a commit that the repository no longer holds.
-func (g *Graph) Reaches(tip git.ID, target *Commit) (found bool, err error) {
-	err = g.Walk(Span{Wants: []git.ID{tip}}, func(s Step) error {
-		found = s.ID == target.ID
-		if found || s.Level < target.Level {
-			return ErrStop
-		}
-		return nil
-	})
-	return found, err
 }

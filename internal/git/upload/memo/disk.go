@@ -1,3 +1,10 @@
+// Package memo remembers the results of pure functions on disk, within a budget of bytes.
+// A key always has the same value, so nothing is ever invalidated, and forgetting only costs time.
+//
+// A Disk has two halves. Results go into the young half, and a result
+// found in the old half is copied there. When the young half is full it becomes
+// the old one, and the old one is dropped whole. That keeps what is in use, as
+// an LRU list would, without writing anything on the common kind of hit.
 package memo
 
 import (

@@ -9,26 +9,14 @@ import (
 	"testing"
 )
 
-func TestMapKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
-	const limitBytes, valueBytes = 100_000, 1000
-	m := NewMap[int](limitBytes, func(int) int { return valueBytes })
-	m.Put(0, 42)
-	for key := 1; key < 1000; key++ {
-		m.Put(key, key)
-		if value, _ := m.Get(0); value != 42 {
-			t.Fatalf("forgot a key in use after %d others", key)
-		}
-	}
-	if held := (len(m.young) + len(m.old)) * valueBytes; held > limitBytes {
-		t.Errorf("holds %d bytes", held)
-	}
-}
-
 func read(d *Disk, key Key) (string, bool) {
 	var text strings.Builder
 	value, ok := d.Get(key)
-	ok = ok && value.Send(&text) == nil
-	return text.String(), ok
+	if !ok {
+		return "", false
+	}
+	_, err := value.WriteTo(&text)
+	return text.String(), err == nil
 }
 
 func TestDiskKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
@@ -84,7 +72,7 @@ func TestDiskSurvivesAFileCutShort(t *testing.T) {
 	if err := d.young.file.file.Truncate(0); err != nil {
 		t.Fatal(err)
 	}
-	if err := value.Send(new(bytes.Buffer)); err == nil {
+	if _, err := value.WriteTo(new(bytes.Buffer)); err == nil {
 		t.Error("sent a value that is gone")
 	}
 	if value, ok := read(d, Key{}); ok {
@@ -100,7 +88,7 @@ func TestValueOutlastsItsDisk(t *testing.T) {
 	for range 10 {
 		runtime.GC()
 		var text strings.Builder
-		if err := value.Send(&text); err != nil || text.String() != "value" {
+		if _, err := value.WriteTo(&text); err != nil || text.String() != "value" {
 			t.Fatalf("got %q, %v", &text, err)
 		}
 	}

@@ -92,21 +92,3 @@ func recoverFault(wasSet bool, err *error) {
 		panic(cause)
 	}
 }
-
-// A Writer has a cheaper way to take a Value than to copy it.
-type Writer interface {
-	io.Writer
-	WriteValue(Value) error
-}
-
-// minUncopiedBytes is the size below which a copy costs less than a system call.
-const minUncopiedBytes = 8 << 10
-
-// Send writes the bytes to w in the cheapest way.
-func (v Value) Send(w io.Writer) error {
-	if w, ok := w.(Writer); ok && v.length >= minUncopiedBytes {
-		return w.WriteValue(v)
-	}
-	_, err := v.WriteTo(w)
-	return err
-}

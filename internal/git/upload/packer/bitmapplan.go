@@ -1,108 +1,258 @@
 package packer
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-// A bitmapPlan is the objects to send, as a bitmap over the stored packs.
-type bitmapPlan struct {
-	*job
-	packs     *packList
-	send      bitmap
-	clientHas bitmap // trees and blobs that the client has; disjoint from send
+type place = history.Place
+
+// A bitmapPlanner chooses the objects of a bitmapPlan. Each commit of the span adds
+// its changes. That leaves out only what its parents have, and they are sent too or are on the
+// client. Only a commit whose parents are left out needs its whole tree.
+type bitmapPlanner struct {
+	*lister
+	send, clientHas history.Bitmap
+	// replaced is what the changes replace. The client has it, unless it is sent.
+	replaced history.Bitmap
+	// known is the changes of the client's commits. A marker would take its trees for marked in full.
+	known    history.Bitmap
+	versions versions
+	// commits counts those that are sent, and effort those of the client's that have been marked.
+	commits, effort int
+	// flood has the commits that are not yet marked: those of the span, and then the client's.
+	flood *history.Flood
+	// wholeTrees is those that must be marked in full, and edges the trees of the client's
+	// commits that are next to the span.
+	wholeTrees, edges []git.ID
 }
 
 func (j *job) bitmapPlan() (*bitmapPlan, error) {
-	var err error
-	if j.Objects, err = j.Objects.Complete(); err != nil {
-		return nil, err
-	}
-	packs := newPackList(j.Objects)
-	s := &bitmapPlan{job: j, packs: packs, send: packs.newBitmap(), clientHas: packs.newBitmap()}
-	edges, err := s.markWanted()
+	places, err := j.Graph.Places()
 	if err != nil {
 		return nil, err
 	}
-	if err := s.markClientTrees(edges); err != nil {
+	n := places.Len()
+	p := &bitmapPlanner{lister: j.newLister(places, n)}
+	defer cost.Of(j.ctx).Release(planning)
+	if err := p.reserve(); err != nil {
 		return nil, err
 	}
-	s.send.subtract(s.clientHas)
-	if err := s.applyFilter(); err != nil {
-		return nil, err
+	for _, m := range []*history.Bitmap{&p.send, &p.clientHas, &p.replaced, &p.known} {
+		*m = history.NewBitmap(n)
 	}
-	return s, s.addNamed()
-}
-
-func (s *bitmapPlan) marker(into bitmap) *marker {
-	return &marker{job: s.job, packs: s.packs, bitmap: into, skipTrees: !s.Filter.needsTrees()}
-}
-
-func (s *bitmapPlan) markWanted() (edges []git.ID, err error) {
-	m := s.marker(s.send)
-	if s.Filter.depth > 0 {
-		m.depthLimit, m.depths = int(min(s.Filter.depth, math.MaxInt32)), map[git.ID]int{}
-	}
-	if s.isFullClone() && m.depthLimit == 0 && !m.skipTrees {
-		if err := s.BitmapCache.markHistory(m); err != nil {
+	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.addNamed} {
+		if err := stage(); err != nil {
 			return nil, err
 		}
 	}
-	if edges, err = m.markSpan(s.Span); err != nil {
-		return nil, err
-	}
-	for _, object := range s.Named {
-		if object.Type != git.TypeTree || m.skipTrees {
-			continue
-		}
-		// As in Git, depth is counted from the entries of a named tree.
-		if err := m.descend(comparison{tree: object.ID}, -1); err != nil {
-			return nil, err
-		}
-	}
-	return edges, nil
+	plan := &bitmapPlan{job: j, places: places, scanner: j.Objects.Scan(), send: roaring.FromDense(p.send, true)}
+	plan.send.RunOptimize()
+	return plan, p.chooseBases(plan)
 }
 
-// markClientTrees marks the trees of the client's commits that are next to the span.
-// Where the span is cut off from them, the haves' trees are used too.
-func (s *bitmapPlan) markClientTrees(edges []git.ID) error {
-	if len(s.Span.Shallow)+len(s.Span.Cut) > 0 {
-		for _, id := range s.Span.Haves {
-			commit, err := s.Graph.Commit(id)
+// unstoredEffort is how many times dearer a commit is to read if no layer has it.
+const unstoredEffort = 64
+
+// planning is the purpose of the memory that is given back before the pack is written.
+const planning = "planning"
+
+// reserve covers the planner's bitmaps and lists, with room for those to double.
+func (p *bitmapPlanner) reserve() error {
+	const step = 64 << 10
+	bytes := p.places.Len()*6/8 + 2*git.IDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes()
+	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
+}
+
+// eachChange reports false if the commit has too many changes to list.
+func (p *bitmapPlanner) eachChange(commit *history.Commit, visit func(history.Change)) (listed bool, err error) {
+	changes := commit.Changes()
+	if _, stored := commit.Stored(); !stored {
+		found, listed, err := p.list(commit)
+		if !listed {
+			return false, err
+		}
+		changes = slices.Values(found)
+	}
+	if changes == nil {
+		return false, nil
+	}
+	for change := range changes {
+		visit(change)
+	}
+	return true, nil
+}
+
+func (p *bitmapPlanner) markSpan() (err error) {
+	p.flood, err = p.Graph.Flood(p.Span, p.send, p.clientHas)
+	for err == nil && p.flood.InSpan() {
+		err = p.markNext()
+	}
+	return err
+}
+
+// markNext marks the changes of the next commit, in send or in clientHas.
+func (p *bitmapPlanner) markNext() error {
+	s, isEdge, err := p.flood.Next()
+	if err = cmp.Or(err, p.step(0)); err != nil {
+		return err
+	}
+	if !s.ClientHas {
+		return p.addCommit(s.Commit)
+	}
+	if isEdge {
+		p.edges = append(p.edges, s.Tree)
+	}
+	p.effort++
+	_, stored := s.Stored()
+	switch {
+	case !p.Filter.needsTrees():
+	case p.Backfills && p.Span.Shallow[s.ID]:
+		_, err = p.eachChange(s.Commit, p.versions.add)
+	case stored:
+		_, err = p.eachChange(s.Commit, func(c history.Change) { p.known.Set(c.At) })
+	default:
+		p.effort += unstoredEffort
+	}
+	return err
+}
+
+func (p *bitmapPlanner) addCommit(commit *history.Commit) (err error) {
+	p.commits++
+	if !p.Filter.needsTrees() {
+		return nil
+	}
+	listed := false
+	if cut := len(commit.Parents) > 0 && p.Span.IsRoot(commit); !cut && p.Filter.depth == 0 {
+		listed, err = p.eachChange(commit, p.addChange)
+	}
+	if !listed && commit.Tree.IsZero() {
+		commit, err = p.Graph.Commit(commit.ID)
+	}
+	if !listed && err == nil {
+		p.wholeTrees = append(p.wholeTrees, commit.Tree)
+	}
+	if err == nil && p.commits%256 == 0 {
+		err = p.reserve()
+	}
+	return err
+}
+
+func (p *bitmapPlanner) addChange(c history.Change) {
+	p.send.Set(c.At)
+	if c.Previous != history.Nowhere && !p.isFullClone() {
+		p.replaced.Set(c.Previous)
+		p.versions.add(c)
+	}
+}
+
+// markWholeTrees marks those that the span needs, and those that are wanted by id. It first marks
+// the nearest trees of the client, which are likely to have most of the same.
+func (p *bitmapPlanner) markWholeTrees() error {
+	if !p.Filter.needsTrees() {
+		return nil
+	}
+	m := &marker{job: p.job, places: p.places, bitmap: p.clientHas}
+	trees, err := p.clientTrees()
+	for i := 0; i < len(trees) && err == nil; i++ {
+		err = m.markTree(trees[i])
+	}
+	m.bitmap = slices.Clone(p.clientHas)
+	if p.Filter.depth > 0 {
+		m.depthLimit, m.depths = int(min(p.Filter.depth, math.MaxInt32)), map[git.ID]int{}
+	} else if !p.isFullClone() {
+		m.marked = p.addVersion
+	}
+	for i := 0; i < len(p.wholeTrees) && err == nil; i++ {
+		err = m.markTree(p.wholeTrees[i])
+	}
+	for _, object := range p.Named {
+		if object.Type == git.TypeTree && err == nil {
+			err = m.descend(comparison{tree: object.ID}, -1) // As in Git, depth is counted from its entries.
+		}
+	}
+	p.send.Add(m.bitmap)
+	return err
+}
+
+func (p *bitmapPlanner) addVersion(at place, like git.ID) error {
+	if like.IsZero() {
+		return nil
+	}
+	other, err := p.places.Find(like)
+	p.versions.add(history.Change{At: other, Previous: at})
+	return err
+}
+
+// clientTrees returns those that are worth marking. Where the span is cut off from the
+// client's commits it has no edges, so the haves' trees are used too.
+func (p *bitmapPlanner) clientTrees() ([]git.ID, error) {
+	if len(p.wholeTrees) == 0 && !p.Backfills {
+		return nil, nil
+	}
+	trees := p.edges
+	if len(p.Span.Shallow)+len(p.Span.Cut) > 0 {
+		for _, id := range p.Span.Haves {
+			commit, err := p.Graph.Commit(id)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			edges = append(edges, commit.Tree)
+			trees = append(trees, commit.Tree)
 		}
 	}
-	m := s.marker(s.clientHas)
-	var last git.ID
-	for _, tree := range edges {
-		if err := m.markTree(tree, last); err != nil {
-			return err
-		}
-		last = tree
+	return trees, nil
+}
+
+// markClientHistory adds to clientHas, and takes it out of send. It goes through at least as many of the client's
+// commits as it is sent. What lies further back may be sent again.
+func (p *bitmapPlanner) markClientHistory() (err error) {
+	for err == nil && p.effort < p.commits && !p.flood.Done() {
+		err = p.markNext()
 	}
-	return nil
+	p.clientHas.Add(p.known)
+	p.known = p.clientHas
+	p.send.Subtract(p.clientHas)
+	p.replaced.Subtract(p.send)
+	p.clientHas.Add(p.replaced)
+	return err
+}
+
+// seek goes further back for a base that the client may have, for about as long as it would take to make its delta anew.
+func (p *bitmapPlanner) seek(base place, delta pack.Object) (err error) {
+	limit := p.effort + commitsPerRebuild + int(delta.Size*int64(delta.Depth)/rebuiltBytesPerCommit)
+	for err == nil && p.effort < limit && !p.flood.Done() && !p.clientHas.Has(base) {
+		err = p.markNext()
+	}
+	return err
 }
 
 // applyFilter unmarks what the filter leaves out, wanted commits aside.
-func (s *bitmapPlan) applyFilter() error {
-	if s.Filter.omitted == 0 && s.Filter.blobBytes == 0 {
+func (p *bitmapPlanner) applyFilter() error {
+	if p.Filter.omitted == 0 && p.Filter.blobBytes == 0 {
 		return nil
 	}
 	var wants idList
-	for _, id := range s.Span.Wants {
+	for _, id := range p.Span.Wants {
 		wants.add(id)
 	}
-	for at := range s.send.all() {
-		object, err := s.packs.at(at)
+	for at := range p.send.All() {
+		object, err := p.places.At(at)
+		if err == nil {
+			err = p.step(0)
+		}
 		if err != nil {
 			return err
 		}
-		if !s.Filter.passes(object.Type, object.Size) && (object.Type != git.TypeCommit || !wants.has(object.ID)) {
-			s.send.clear(at)
+		if !p.Filter.passes(object.Type, object.Size) && (object.Type != git.TypeCommit || !wants.has(object.ID)) {
+			p.send.Clear(at)
 		}
 	}
 	return nil
@@ -110,24 +260,24 @@ func (s *bitmapPlan) applyFilter() error {
 
 // addNamed adds what is sent whatever the filter says: the objects wanted by id,
 // and the tags that point into the pack.
-func (s *bitmapPlan) addNamed() error {
+func (p *bitmapPlanner) addNamed() error {
 	add := func(id git.ID) error {
-		at, err := s.packs.find(id)
+		at, err := p.places.Find(id)
 		if err == nil {
-			s.send.set(at)
-			s.clientHas.clear(at)
+			p.send.Set(at)
+			p.clientHas.Clear(at)
 		}
 		return err
 	}
-	for _, object := range s.Named {
+	for _, object := range p.Named {
 		if err := add(object.ID); err != nil {
 			return err
 		}
 	}
-	for _, tag := range s.Tags {
-		at, err := s.packs.find(tag.Target)
-		if err == nil && s.send.has(at) {
-			err = s.followTag(tag.ID, add)
+	for _, tag := range p.Tags {
+		at, err := p.places.Find(tag.Target)
+		if err == nil && p.send.Has(at) {
+			err = p.followTag(tag.ID, add)
 		}
 		if err != nil {
 			return err

@@ -14,27 +14,18 @@ type change struct {
 	kind     git.Type
 }
 
-const changeBytes = 2*git.IDBytes + 1
-
 // changesOf returns at least every object under c.tree that is not under one of
-// c.olds. The caller must not change the result.
+// c.olds.
 func (j *job) changesOf(c comparison) ([]change, error) {
 	if c.unchanged() {
 		return nil, nil
-	}
-	if changes, ok := j.changes.Get(c); ok {
-		return changes, nil
 	}
 	d := &differ{job: j}
 	if err := d.descend(git.TypeTree, c, 0); err != nil {
 		return nil, err
 	}
-	if err := d.dropMoved(); err != nil {
-		return nil, err
-	}
-	changes := slices.Clone(d.found)
-	j.changes.Put(c, changes)
-	return changes, nil
+	err := d.dropMoved()
+	return d.found, err
 }
 
 type differ struct {
@@ -48,7 +39,7 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 	if !d.seen.add(c.tree) {
 		return nil
 	}
-	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries || depth > maxPlanDepth {
+	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries || depth > maxPlanDepth || d.pathBytes > maxPathBytes {
 		return errTooLarge
 	}
 	previous := c.olds[0]
@@ -70,7 +61,7 @@ func (d *differ) dropMoved() error {
 	if len(d.removed) == 0 || !slices.ContainsFunc(d.found, func(c change) bool { return c.previous.IsZero() }) {
 		return nil
 	}
-	gone := treeAdder{job: d.job, idList: &idList{}}
+	gone := treeAdder{job: d.job, idList: &idList{}, limit: maxPlanObjects}
 	for _, object := range d.removed {
 		if object.Type == git.TypeBlob {
 			gone.add(object.ID)

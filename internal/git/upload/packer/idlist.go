@@ -11,7 +11,7 @@ import (
 // salt keeps anyone from choosing ids that collide in an idList.
 var salt = rand.Uint64() | 1
 
-// An idList is a list of distinct ids that can say where one is. A snapshot
+// An idList is a list of distinct ids that can say where one is. A plan
 // adds every id of a tree to one, which a Go map makes several times slower.
 type idList struct {
 	ids []git.ID
@@ -22,12 +22,15 @@ type idList struct {
 
 // slot returns where id is in the table, or where it would go.
 func (l *idList) slot(id *git.ID) *int32 {
-	mask := uint64(len(l.slots) - 1)
-	for i := binary.LittleEndian.Uint64(id[:]) * salt >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
+	for i := firstSlot(id, salt, len(l.slots)); ; i = (i + 1) & (len(l.slots) - 1) {
 		if slot := &l.slots[i]; *slot == 0 || l.ids[*slot-1] == *id {
 			return slot
 		}
 	}
+}
+
+func firstSlot(id *git.ID, salt uint64, slots int) int {
+	return int(binary.LittleEndian.Uint64(id[:]) * salt >> bits.LeadingZeros64(uint64(slots-1)))
 }
 
 // index returns the place of id in the list, or -1.

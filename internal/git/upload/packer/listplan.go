@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
@@ -15,17 +16,20 @@ const (
 	maxPlanObjects = 1 << 20
 )
 
+// maxStoredCommits is how many commits of the stored graph make a bitmapPlan the cheaper one.
+const maxStoredCommits = 64
+
 var errTooLarge = errors.New("too large for a plan")
 
 // A listPlan lists the objects of a pack: first the snapshot, if there is one, and
 // then each commit, oldest first, followed by what it changed.
 type listPlan struct {
 	*job
-	// kept is the part of the snapshot that an object list has, and idList is the rest.
+	// kept is the part of the snapshot that the snapshot pack has, and idList is the rest.
 	kept *selection
 	idList
 	snapshotLen int // of the list
-	// previous holds, for each id of the list, the object that it replaced or
+	// previous holds, for each later id of the list, the object that it replaced or
 	// zero. Each is under a commit that the client has or is sent.
 	previous []git.ID
 }
@@ -36,10 +40,29 @@ func (j *job) listPlan() (*listPlan, error) {
 		return nil, err
 	}
 	p := &listPlan{job: j}
-	if err := p.addSnapshot(commits); err != nil {
-		return nil, err
+	var file SnapshotFile
+	if j.startsWithSnapshot(commits) && j.Snapshot != nil {
+		file = j.Snapshot()
+		p.kept = newSelection(file, j.Filter)
 	}
-	p.reserve(min(16*len(commits), maxPlanChanges))
+	if err = p.fill(commits); !p.kept.isSound() {
+		p = &listPlan{job: j}
+		err = p.fill(commits)
+	}
+	if err == nil && file.Used != nil && p.kept.len() > 0 {
+		file.Used()
+	}
+	return p, err
+}
+
+func (j *job) startsWithSnapshot(commits []*history.Commit) bool {
+	return len(commits) > 0 && len(j.Span.Haves) == 0 && j.Filter.needsTrees()
+}
+
+func (p *listPlan) fill(commits []*history.Commit) error {
+	if err := p.addSnapshot(commits); err != nil {
+		return err
+	}
 	var lastRoot git.ID // the tree of the last commit that had no parent to go by
 	for _, commit := range commits {
 		olds, err := p.oldTrees(commit, lastRoot)
@@ -47,35 +70,37 @@ func (j *job) listPlan() (*listPlan, error) {
 			err = p.addCommit(commit, olds)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if j.Span.IsRoot(commit) {
+		if p.Span.IsRoot(commit) {
 			lastRoot = commit.Tree
 		}
 	}
-	for _, object := range j.Named {
+	for _, object := range p.Named {
 		p.append(object.ID, git.ID{})
 	}
-	return p, p.addTags()
+	return p.addTags()
 }
 
-// heapBytes estimates what the plan holds while it is written. An object list is shared,
-// and is not counted.
+// heapBytes estimates what the plan holds while it is written.
 func (p *listPlan) heapBytes() int64 {
 	const listedBytes = 2*git.IDBytes + 24 // two ids, an offset and slots of a table
 	bytes := len(p.ids) * listedBytes
 	if p.kept != nil {
-		bytes += len(p.kept.chosen)
+		bytes += 8*len(p.kept.chosen) + checked.CopyBytes
 	}
 	return int64(bytes)
 }
 
 // spanCommits returns the commits to send, parents first.
 func (j *job) spanCommits() (commits []*history.Commit, err error) {
-	parents := 0
+	parents, stored := 0, 0
 	err = j.Graph.Walk(j.Span, func(s history.Step) error {
 		parents += len(s.Parents)
-		if len(commits) == maxPlanCommits || parents > maxPlanChanges {
+		if _, ok := s.Stored(); ok {
+			stored++
+		}
+		if len(commits) == maxPlanCommits || stored > maxStoredCommits || parents > maxPlanChanges {
 			return errTooLarge
 		}
 		if !s.ClientHas {
@@ -88,15 +113,9 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 }
 
 // addSnapshot adds the trees that there is nothing to compare with.
-func (p *listPlan) addSnapshot(commits []*history.Commit) (err error) {
-	s := treeAdder{job: p.job, idList: &p.idList}
-	if len(commits) > 0 && len(p.Span.Haves) == 0 && p.Filter.needsTrees() {
-		if p.Owner != 0 {
-			if p.kept, err = p.objectLists.selection(p.job, commits[0].Tree); err != nil {
-				return err
-			}
-			s.kept = p.kept
-		}
+func (p *listPlan) addSnapshot(commits []*history.Commit) error {
+	s := treeAdder{job: p.job, idList: &p.idList, kept: p.kept, limit: maxPlanObjects}
+	if p.startsWithSnapshot(commits) {
 		if err := s.addTree(commits[0].Tree, p.Filter); err != nil {
 			return err
 		}
@@ -109,10 +128,7 @@ func (p *listPlan) addSnapshot(commits []*history.Commit) (err error) {
 			return err
 		}
 	}
-	p.snapshotLen, p.previous = len(p.ids), make([]git.ID, len(p.ids))
-	if p.kept != nil {
-		p.kept.objectList.misses.Add(int64(p.snapshotLen))
-	}
+	p.snapshotLen = len(p.ids)
 	return nil
 }
 
@@ -120,14 +136,7 @@ func (p *listPlan) addSnapshot(commits []*history.Commit) (err error) {
 // are in the plan already.
 func (p *listPlan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID, err error) {
 	if !p.Span.IsRoot(commit) {
-		for i, id := range commit.Parents[:min(len(olds), len(commit.Parents))] {
-			parent, err := p.Graph.Commit(id)
-			if err != nil {
-				return olds, err
-			}
-			olds[i] = parent.Tree
-		}
-		return olds, nil
+		return p.parentTrees(commit)
 	}
 	if len(p.Span.Haves) == 0 && lastRoot.IsZero() {
 		return [2]git.ID{commit.Tree}, nil // It is the snapshot.
@@ -137,6 +146,19 @@ func (p *listPlan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]gi
 		olds[1] = lastRoot
 	}
 	return olds, err
+}
+
+// parentTrees returns the trees of a commit's first two parents.
+func (j *job) parentTrees(commit *history.Commit) (trees [2]git.ID, err error) {
+	for i, id := range commit.Parents[:min(len(trees), len(commit.Parents))] {
+		parent, err := j.Graph.Commit(id)
+		if err != nil {
+			return trees, err
+		}
+		j.rereads.Note(id, parent.ParsedBytes)
+		trees[i] = parent.Tree
+	}
+	return trees, nil
 }
 
 // nearestHaves returns the trees of the client's two commits that are nearest to
@@ -195,19 +217,15 @@ func (p *listPlan) append(id, previous git.ID) {
 
 func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
-// tagsInto returns those of tags that point into l, going through the list or the
-// tags, whichever is quicker.
-func tagsInto(l *idList, tags []Tag) (found []Tag) {
+// candidateTags returns at least the tags that point into the plan, going through
+// the list or the tags, whichever is quicker.
+func (p *listPlan) candidateTags() (found []Tag) {
 	const searchCost = 16 // of one binary search, in lookups in the list
-	if len(l.ids)*searchCost >= len(tags) {
-		for _, tag := range tags {
-			if l.has(tag.Target) {
-				found = append(found, tag)
-			}
-		}
-		return found
+	tags := p.Tags
+	if p.kept != nil || len(p.ids)*searchCost >= len(tags) {
+		return tags
 	}
-	for _, id := range l.ids {
+	for _, id := range p.ids {
 		i, _ := slices.BinarySearchFunc(tags, id, func(t Tag, id git.ID) int { return t.Target.Compare(id) })
 		for ; i < len(tags) && tags[i].Target == id; i++ {
 			found = append(found, tags[i])
@@ -218,11 +236,7 @@ func tagsInto(l *idList, tags []Tag) (found []Tag) {
 
 // addTags adds the tags that point into the plan.
 func (p *listPlan) addTags() error {
-	tags := tagsInto(&p.idList, p.Tags)
-	if p.kept != nil {
-		tags = append(tags, p.kept.objectList.tagsInto(p.Tags)...)
-	}
-	for _, tag := range tags {
+	for _, tag := range p.candidateTags() {
 		if !p.contains(tag.Target) || p.contains(tag.ID) {
 			continue
 		}
@@ -237,6 +251,6 @@ func (p *listPlan) write(out *stream) error {
 	if err := p.writeSelection(out, p.kept); err != nil {
 		return err
 	}
-	w := listWriter{listPlan: p, out: out, offsetDeltas: p.OffsetDeltas}
+	w := listWriter{listPlan: p, out: out}
 	return w.writeAll()
 }

@@ -12,9 +12,8 @@ const minRedeltaBytes = 256
 // A listWriter writes the list of a plan.
 type listWriter struct {
 	*listPlan
-	out          *stream
-	offsetDeltas bool
-	// offsets holds, for each entry of previous, where its object was written,
+	out *stream
+	// offsets holds, for each id of the list, where its object was written,
 	// or else unwritten or inProgress.
 	offsets []int64
 	// replaced is listPlan.previous as a set. It is made when first needed.
@@ -27,8 +26,8 @@ const (
 )
 
 func (w *listWriter) writeAll() error {
-	w.offsets = make([]int64, len(w.previous))
-	for i := range w.previous {
+	w.offsets = make([]int64, len(w.ids))
+	for i := range w.ids {
 		if err := w.writeOne(i); err != nil {
 			return err
 		}
@@ -46,11 +45,14 @@ func (w *listWriter) writeOne(i int) error {
 	if err != nil {
 		return err
 	}
-	entry, err := object.Entry()
+	entry, err := w.Objects.Entry(object)
 	if err != nil {
 		return err
 	}
-	previous := w.previous[i]
+	var previous git.ID
+	if i >= w.snapshotLen {
+		previous = w.previous[i-w.snapshotLen]
+	}
 	var from base
 	if entry.IsDelta() {
 		if at := w.index(entry.BaseID); at >= 0 {
@@ -62,7 +64,7 @@ func (w *listWriter) writeOne(i int) error {
 	}
 	offset := w.out.offset
 	if from.usable() {
-		err = w.out.writeDelta(from, entry.Size, entry.Data)
+		err = w.out.writeEntry(object.Type, from, entry.Size, entry.Data)
 	} else {
 		err = w.writeReencoded(object, entry, previous)
 	}
@@ -77,23 +79,20 @@ func isIncompressible(whole pack.Object) bool {
 	return whole.Size > 64<<10 && whole.Length > whole.Size-whole.Size/16
 }
 
+// mayShrink reports whether a whole object is worth the search for a delta.
+func mayShrink(whole pack.Object) bool {
+	return whole.Length >= minRedeltaBytes && !isIncompressible(whole)
+}
+
 // writeReencoded writes an object whose stored form is whole, or is a delta that
 // the client cannot apply, as a new delta on its previous version if that pays.
 func (w *listWriter) writeReencoded(object pack.Object, entry pack.Entry, previous git.ID) error {
 	// An object that is stored whole, and whose previous version is one of this pack's
 	// changes, was stored so to end a chain of deltas. It is left whole.
-	mayShrink := func() bool {
-		return object.Length >= minRedeltaBytes && !isIncompressible(object) && w.index(previous) < w.snapshotLen
-	}
-	if !previous.IsZero() && (entry.IsDelta() || mayShrink()) {
-		if from := w.base(previous, previous); from.usable() {
-			delta, err := w.makeDelta(object, previous)
-			if err != nil {
-				return err
-			}
-			if delta.stream != nil {
-				return w.out.writeDelta(from, delta.size, delta.stream)
-			}
+	wantsDelta := entry.IsDelta() || (mayShrink(object) && w.index(previous) < w.snapshotLen)
+	if !previous.IsZero() && wantsDelta && w.base(previous, previous).usable() {
+		if written, err := w.writeNew(w.out, object, w.base(previous, previous), !entry.IsDelta()); written || err != nil {
+			return err
 		}
 	}
 	return w.writeWhole(w.out, object, entry)
@@ -114,7 +113,7 @@ func (w *listWriter) base(id, previous git.ID) base {
 	switch offset := w.offsets[at]; {
 	case offset == unwritten || offset == inProgress:
 		return base{}
-	case w.offsetDeltas:
+	case w.OffsetDeltas:
 		return base{id, offset}
 	}
 	return base{id: id}

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 // A Mutex is a lock around work that requests share. A wait for it can be
@@ -14,22 +16,14 @@ type Mutex struct {
 	sem  *semaphore.Weighted
 }
 
-// Acquire waits for the lock. Any wait goes through the account, so a request holds
-// no processor while another does the work.
-func (l *Mutex) Acquire(ctx context.Context, account Account) error {
+// Acquire waits for the lock. A request holds no processor while another does the work.
+func (l *Mutex) Acquire(ctx context.Context) error {
 	l.once.Do(func() { l.sem = semaphore.NewWeighted(1) })
 	if l.sem.TryAcquire(1) {
 		return nil
 	}
-	acquired := false
-	err := account.Await(func() { acquired = l.sem.Acquire(ctx, 1) == nil })
-	if !acquired {
-		return ctx.Err()
-	}
-	if err != nil {
-		l.Release()
-	}
-	return err
+	cost.Of(ctx).Pause()
+	return l.sem.Acquire(ctx, 1)
 }
 
 // Release unlocks l.

@@ -1,35 +1,29 @@
 package packer
 
 import (
-	"errors"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
-// An awaiter is an Account that does something in place of giving back a processor.
-type awaiter struct {
-	Unmetered
-	before func()
-	err    error
+// A pauser is a Meter that does something in place of giving back a processor.
+type pauser struct {
+	cost.Free
+	pause func()
 }
 
-func (a awaiter) Await(wait func()) error {
-	a.before()
-	wait()
-	return a.err
-}
+func (p pauser) Pause() { p.pause() }
 
-func TestOnlyAWaitForTheLockGoesThroughTheAccount(t *testing.T) {
-	var lock Mutex
-	free := awaiter{before: func() { t.Fatal("waited for a free lock") }}
-	if err := lock.Acquire(t.Context(), free); err != nil {
-		t.Fatal(err)
-	}
-	// The lock is released only if the waiter says that it waits.
-	gone := errors.New("the request has ended")
-	if err := lock.Acquire(t.Context(), awaiter{before: lock.Release, err: gone}); !errors.Is(err, gone) {
-		t.Fatal(err)
-	}
-	if err := lock.Acquire(t.Context(), free); err != nil {
-		t.Fatal(err)
+func TestOnlyAWaitForTheLockGivesBackTheProcessor(t *testing.T) {
+	var l Mutex
+	pauses := 0
+	ctx := cost.With(t.Context(), pauser{pause: func() {
+		pauses++
+		l.Release()
+	}})
+	for want := range 2 {
+		if err := l.Acquire(ctx); err != nil || pauses != want {
+			t.Fatalf("got %v after %d pauses; want the lock after %d", err, pauses, want)
+		}
 	}
 }

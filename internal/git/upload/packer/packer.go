@@ -1,16 +1,15 @@
 // Package packer chooses the objects of a fetch and writes them as a pack,
 // copying compressed bytes from stored packs wherever the client can use them.
 //
-// Start at Memos.Write. It has two ways to choose.
+// Start at Write. It has two ways to choose.
 //
 // A listPlan is a list of ids: what each commit changed and, for a shallow clone,
-// one whole snapshot before that. Most of the snapshot is selected from a cached
-// objectList. Its cost is proportional to what is sent, and it is built from memos
-// keyed by content, so a repack invalidates none of them.
+// one whole snapshot before that. Most of the snapshot is copied in runs from the
+// repository's snapshot pack, if it has one. Its cost is proportional to what is sent.
 //
 // A bitmapPlan has one bit for each stored object, so it fits in memory whatever the
-// size of the history. It serves full clones, which start from the cached bitmap of
-// an earlier one, and anything too large for a listPlan.
+// size of the history. It serves full clones and long spans. It takes what each commit
+// changed from the stored commit graph, so it reads no tree but those at which history is cut.
 //
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and known to be on the client. So no pack has a cycle, and none
@@ -22,60 +21,31 @@ import (
 	"errors"
 	"io"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/memo"
 )
 
-// The heap given to each memo.
-const (
-	listingMemoBytes = 12 << 20
-	changeMemoBytes  = 4 << 20
-	deltaMemoBytes   = 4 << 20
-)
-
 // A Spec says what a pack must hold, and what the client can read.
 type Spec struct {
-	Objects     *pack.Set
-	Graph       *history.Graph
-	BitmapCache *BitmapCache
-	// Owner names the repository for which object lists are cached. Zero caches none.
-	Owner Owner
-	// Account must not be nil.
-	Account Account
+	Objects *pack.Set
+	Graph   *history.Graph
+	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
+	Snapshot func() SnapshotFile
+	// Made, unless nil, remembers the entries that had to be made, for all repositories.
+	Made *memo.Disk
 
 	Span  history.Span
 	Named []Named
-	// Tags, in order of Target, are sent if their targets are. They must never
-	// change, even after the pack is written.
+	// Tags, in order of Target, are sent if their targets are.
 	Tags   []Tag
 	Filter Filter
 	// Backfills means that the span holds ancestors of what the client has.
 	Backfills          bool
 	Thin, OffsetDeltas bool
 }
-
-// An Account is told what the making of a pack uses, so that a server can share
-// its processors and memory among many.
-type Account interface {
-	// Await runs wait, which blocks on the work of another request.
-	Await(wait func()) error
-	// Charge says roughly how much heap is in use until the pack has been written.
-	Charge(bytes int64)
-}
-
-// Unmetered is an Account that counts nothing.
-type Unmetered struct{}
-
-// Await only waits.
-func (Unmetered) Await(wait func()) error {
-	wait()
-	return nil
-}
-
-// Charge does nothing.
-func (Unmetered) Charge(int64) {}
 
 // A Named is a tag, tree or blob that is wanted by its id. What a tag points at
 // must be wanted too.
@@ -87,48 +57,27 @@ type Named struct {
 // A Tag is an annotated tag and what it finally points at.
 type Tag struct{ ID, Target git.ID }
 
-// Memos holds what is remembered between packs, for all repositories. The zero
-// Memos remembers nothing.
-type Memos struct {
-	parsedTrees *memo.Map[git.ID, *treeEntries]
-	changes     *memo.Map[comparison, []change]
-	deltas      *memo.Map[change, madeDelta]
-	disk        *memo.Disk // chunks, and objects that were made whole
-	objectLists objectLists
-}
-
-// NewMemos returns Memos that use up to diskLimitBytes under tempDir.
-func NewMemos(tempDir string, diskLimitBytes int64) *Memos {
-	return &Memos{
-		parsedTrees: memo.NewMap[git.ID](listingMemoBytes, (*treeEntries).size),
-		changes:     memo.NewMap[comparison](changeMemoBytes, func(c []change) int { return 64 + cap(c)*changeBytes }),
-		deltas:      memo.NewMap[change](deltaMemoBytes, func(d madeDelta) int { return 48 + cap(d.stream) }),
-		disk:        memo.NewDisk(tempDir, diskLimitBytes),
-	}
-}
-
-// Close frees the disk space.
-func (m *Memos) Close() { m.disk.Close() }
-
 // A job is the making of one pack.
 type job struct {
 	Spec
-	*Memos
 	ctx context.Context
 	// pathBytes is the size of the trees that a comparison is now inside.
 	pathBytes int
+	// rereads counts the trees that are read, once there is a lister.
+	rereads *pack.Rereads
+	// uncheckedBytes is how much it has gone through since step last asked for its turn.
+	uncheckedBytes int64
 }
 
 // Write writes the pack that spec asks for.
-func (m *Memos) Write(ctx context.Context, w io.Writer, spec Spec) error {
+func Write(ctx context.Context, w io.Writer, spec Spec) error {
 	// A filter means a partial client, which may lack any tree or blob.
 	spec.Thin = spec.Thin && spec.Filter == Filter{}
-	j := &job{Spec: spec, Memos: m, ctx: ctx}
+	j := &job{Spec: spec, ctx: ctx}
 	if j.suitsListPlan() {
 		p, err := j.listPlan()
 		if err == nil {
-			j.Account.Charge(p.heapBytes())
-			return writePack(w, p.kept.len()+len(p.ids), p.write)
+			return j.writePlan(w, p.heapBytes(), p.kept.len()+len(p.ids), p.write)
 		}
 		if !errors.Is(err, errTooLarge) {
 			return err
@@ -138,8 +87,17 @@ func (m *Memos) Write(ctx context.Context, w io.Writer, spec Spec) error {
 	if err != nil {
 		return err
 	}
-	j.Account.Charge(s.heapBytes())
-	return writePack(w, s.send.count(), s.write)
+	return j.writePlan(w, s.heapBytes(), s.count(), s.write)
+}
+
+// writePlan writes the count entries of a plan, which is all that is kept while the client reads.
+func (j *job) writePlan(w io.Writer, heapBytes int64, count int, write func(*stream) error) error {
+	meter := cost.Of(j.ctx)
+	meter.Release(pack.HeldBodies)
+	if err := meter.Reserve("plan", heapBytes); err != nil {
+		return err
+	}
+	return writePack(w, count, write)
 }
 
 // isFullClone reports whether the span is everything behind its wants.

@@ -2,8 +2,11 @@ package packer
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha1"
 	"errors"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pack"
@@ -25,75 +28,91 @@ func returnBuffer(buffer *[]byte) {
 	}
 }
 
-// writeWhole writes an object so that it needs no base. Compressing costs a
-// hundred times as much as copying, so the result is remembered.
-func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) error {
-	if !entry.IsDelta() {
-		_, err := out.Write(entry.Raw)
-		return err
+// writeWhole writes an object so that it needs no base.
+func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) (err error) {
+	if entry.IsDelta() {
+		_, err = j.writeNew(out, object, base{}, false)
+	} else {
+		err = j.Objects.WriteEntry(out, entry)
 	}
-	if whole, known := j.disk.Get(memo.Key(object.ID)); known {
-		return whole.Send(out)
+	return err
+}
+
+// A made entry is remembered as the length of its data, in sizeBytes, and then their zlib stream. It is
+// empty if no delta pays.
+const sizeBytes = 8
+
+// writeNew writes an object as a new delta on a base, or whole if that is zero. It reports false, and writes nothing,
+// if no delta pays, or if the stored form will do and is no longer. Making an entry costs a hundred times
+// as much as copying one, so it is remembered.
+func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo bool) (written bool, err error) {
+	pays := func(length int) bool {
+		return length > 0 && (!storedWillDo || int64(length+git.IDBytes) < object.Length)
 	}
-	body, err := j.Objects.Body(object)
+	key := memo.Key(sha1.Sum(append(object.ID[:], from.id[:]...)))
+	if made, known := j.Made.Get(key); known {
+		if !pays(made.Len()) {
+			return false, nil
+		}
+		var size bytes.Buffer
+		head, rest := made.Cut(sizeBytes)
+		if _, err = head.WriteTo(&size); err == nil {
+			err = out.writeHeader(object.Type, from, int64(le.Uint64(size.Bytes())))
+		}
+		if err == nil {
+			_, err = rest.WriteTo(out)
+		}
+		return true, err
+	}
+	data, ok, err := j.encode(object, from.id)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if len(body) > maxPooledBytes {
-		j.Account.Charge(2 * int64(len(body)))
+	size := int64(len(data))
+	if size > maxPooledBytes {
+		defer cost.Of(j.ctx).Release(pack.HeldBodies)
 	}
 	buffer := buffers.Get()
 	defer returnBuffer(buffer)
-	header := pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}
-	whole := bytes.NewBuffer(header.Append((*buffer)[:0]))
-	if err := pack.Deflate(whole, body); err != nil {
-		return err
+	made := bytes.NewBuffer((*buffer)[:0])
+	if ok {
+		made.Write(le.AppendUint64(made.AvailableBuffer(), uint64(size)))
+		if err := pack.Deflate(made, data); err != nil {
+			return false, err
+		}
 	}
-	*buffer = whole.Bytes()
-	j.disk.Put(memo.Key(object.ID), *buffer)
-	if _, err := out.Write(*buffer); err != nil {
-		return err
+	*buffer = made.Bytes()
+	j.Made.Put(key, *buffer)
+	if written = pays(made.Len()); written {
+		err = out.writeEntry(object.Type, from, size, (*buffer)[sizeBytes:])
 	}
-	return j.ctx.Err()
+	return written, cmp.Or(err, cost.Check(j.ctx))
 }
 
-// A madeDelta is a compressed delta. Its stream is nil if no delta saves enough.
-type madeDelta struct {
-	size   int64
-	stream []byte
-}
-
-// makeDelta returns a delta that builds object from previous.
-func (j *job) makeDelta(object pack.Object, previous git.ID) (madeDelta, error) {
-	key := change{object.ID, previous, object.Type}
-	made, known := j.deltas.Get(key)
-	if known || object.Size > maxRedeltaBytes {
-		return made, nil
+// encode returns an object's body, or unless base is zero a delta on that. It reports false if no delta pays.
+func (j *job) encode(object pack.Object, base git.ID) (data []byte, ok bool, err error) {
+	if base.IsZero() {
+		data, err = j.Objects.Body(object)
+		return data, true, err
 	}
-	old, err := j.Objects.Get(previous)
-	if err != nil || old.Size > maxRedeltaBytes {
-		return made, err
+	old, err := j.Objects.Get(base)
+	if max(old.Size, object.Size) > maxRedeltaBytes {
+		return nil, false, nil
 	}
-	from, err := j.Objects.Body(old)
-	if errors.Is(err, pack.ErrCollected) {
-		return made, nil // Only the client still has it.
+	var from []byte
+	if err == nil {
+		from, err = j.Objects.Body(old)
+	}
+	if errors.Is(err, pack.ErrMissing) {
+		return nil, false, nil // Only the client still has it.
 	}
 	if err != nil {
-		return made, err
+		return nil, false, err
 	}
 	to, err := j.Objects.Body(object)
 	if err != nil {
-		return made, err
+		return nil, false, err
 	}
-	if delta := pack.Delta(from, to); len(delta)+git.IDBytes < len(to)*3/4 {
-		var stream bytes.Buffer
-		if err := pack.Deflate(&stream, delta); err != nil {
-			return made, err
-		}
-		if object.Depth > 0 || int64(stream.Len()) < object.Length {
-			made = madeDelta{int64(len(delta)), stream.Bytes()}
-		}
-	}
-	j.deltas.Put(key, made)
-	return made, j.ctx.Err()
+	data = pack.Delta(from, to)
+	return data, len(data)+git.IDBytes < len(to)*3/4, nil
 }

@@ -3,8 +3,8 @@ package packer
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -13,47 +13,17 @@ import (
 // inside, and on the entries that it holds.
 const (
 	maxPlanDepth   = 4096
-	maxPathBytes   = 256 << 20
+	maxPathBytes   = 32 << 20
 	maxPlanEntries = 4 * maxPlanObjects
 )
 
-// A treeEntries is the ids that one tree names, submodules aside.
-type treeEntries struct{ trees, blobs []git.ID }
-
-func (l *treeEntries) size() int { return 48 + git.IDBytes*(len(l.trees)+len(l.blobs)) }
-
-func (j *job) treeEntries(tree git.ID) (*treeEntries, error) {
-	if l, ok := j.parsedTrees.Get(tree); ok {
-		return l, nil
-	}
-	body, err := j.readTree(tree)
-	if err != nil {
-		return nil, err
-	}
-	var trees, blobs []git.ID
-	it := git.IterTree(body)
-	for it.Next() {
-		if t := it.Entry.Mode.Type(); t == git.TypeTree {
-			trees = append(trees, it.Entry.ID)
-		} else if t == git.TypeBlob {
-			blobs = append(blobs, it.Entry.ID)
-		}
-	}
-	if it.Err() != nil {
-		return nil, fmt.Errorf("tree %s: %w", tree, it.Err())
-	}
-	ids := slices.Concat(trees, blobs)
-	l := &treeEntries{trees: ids[:len(trees)], blobs: ids[len(trees):]}
-	j.parsedTrees.Put(tree, l)
-	return l, nil
-}
-
 // readTree returns the body of a tree. The zero id reads as an empty one.
 func (j *job) readTree(id git.ID) ([]byte, error) {
-	if err := j.ctx.Err(); err != nil || id.IsZero() {
+	if err := cost.Check(j.ctx); err != nil || id.IsZero() {
 		return nil, err
 	}
 	_, body, err := j.Objects.Read(id)
+	j.rereads.Note(id, len(body))
 	return body, err
 }
 
@@ -84,10 +54,7 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 	treeBytes := len(body) + len(olds[0].rest) + len(olds[1].rest)
 	j.pathBytes += treeBytes
 	defer func() { j.pathBytes -= treeBytes }()
-	if j.pathBytes > maxPathBytes {
-		return errTooLarge
-	}
-	for it := (cursor{rest: body}); len(it.rest) > 0; {
+	for it := (cursor{rest: body}); it.skipSame(&olds); {
 		entry, raw := it.peek()
 		if raw == nil {
 			return fmt.Errorf("tree %s is malformed", c.tree)
@@ -118,6 +85,30 @@ func (c *cursor) peek() (git.TreeEntry, []byte) {
 		return git.TreeEntry{}, nil
 	}
 	return it.Entry, c.rest[:len(c.rest)-len(it.Rest())]
+}
+
+// skipSame moves all the cursors past the entries that they have next in common, and
+// reports whether c has any left. Nearly all entries go this way, unparsed.
+func (c *cursor) skipSame(olds *[2]cursor) bool {
+	const step = 32
+	agrees := func(old []byte, at int) bool {
+		return at+step <= min(len(c.rest), len(old)) && [step]byte(c.rest[at:]) == [step]byte(old[at:])
+	}
+	same := 0
+	for agrees(olds[0].rest, same) && (len(olds[1].rest) == 0 || agrees(olds[1].rest, same)) {
+		same += step
+	}
+	end := 0
+	for {
+		name := bytes.IndexByte(c.rest[end:same], 0)
+		if name < 0 || end+name+1+git.IDBytes > same {
+			break
+		}
+		end += name + 1 + git.IDBytes
+	}
+	c.rest, olds[0].rest = c.rest[end:], olds[0].rest[end:]
+	olds[1].rest = olds[1].rest[min(end, len(olds[1].rest)):]
+	return len(c.rest) > 0
 }
 
 // seek moves past the name of entry, whose bytes are raw, and returns the id of

@@ -1,72 +1,71 @@
 package packer
 
-import "kedge.dev/kedge/internal/git"
+import (
+	"fmt"
 
-// A treeAdder adds whole trees to a list, from their remembered entries.
+	"kedge.dev/kedge/internal/git"
+)
+
+// A treeAdder adds whole trees to a list.
 type treeAdder struct {
 	*job
 	*idList
-	// kept, unless nil, receives the objects that its object list has, and idList only
-	// the others. Its list must have been made with the filter that addTree is given.
+	// kept, unless nil, receives the objects that its snapshot pack has, and idList only
+	// the others. It must have the filter that addTree is given.
 	kept *selection
-
-	opened             []*treeEntries // of the trees that were just added, in order
-	blobCount, entries int            // of the same trees
+	// limit bounds the length of the list.
+	limit int
 }
 
-// addTree adds a tree and whatever under it passes filter: first the trees and
-// then the blobs, so that clones with and without blobs begin alike. A tree that
-// is in the list already is taken to have been added in this way.
-func (s *treeAdder) addTree(tree git.ID, filter Filter) error {
-	if !filter.needsTrees() {
-		s.add(tree)
+// addTree adds a tree and whatever under it passes filter. A tree that is in the
+// list already is taken to have been added in this way.
+func (s *treeAdder) addTree(root git.ID, filter Filter) error {
+	defer s.kept.expand()
+	if s.kept.choose(root) || !s.add(root) || !filter.needsTrees() {
 		return nil
 	}
-	s.opened, s.blobCount, s.entries = s.opened[:0], 0, 0
-	if err := s.descend(tree, 0); err != nil || filter.omits(git.TypeBlob) {
+	unread, entries := []git.ID{root}, 0
+	visit := func(id git.ID, t git.Type) (err error) {
+		entries++
+		if len(s.ids) > s.limit || entries > maxPlanEntries {
+			return errTooLarge
+		}
+		if filter.omits(t) || s.kept.choose(id) {
+			return nil
+		}
+		passes := true
+		if t == git.TypeBlob {
+			passes, err = s.passesBlob(id, filter)
+		}
+		if passes && s.add(id) && t == git.TypeTree {
+			unread = append(unread, id)
+		}
 		return err
 	}
-	if len(s.ids)+s.blobCount > maxPlanObjects {
-		return errTooLarge
-	}
-	if s.kept == nil {
-		s.reserve(s.blobCount)
-	}
-	for _, l := range s.opened {
-		for _, id := range l.blobs {
-			if s.kept.choose(id) {
-				continue
-			}
-			if passes, err := s.passesBlob(id, filter); err != nil {
-				return err
-			} else if passes {
-				s.add(id)
-			}
+	for i := 0; i < len(unread); i++ {
+		if err := s.eachEntry(unread[i], visit); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *treeAdder) descend(tree git.ID, depth int) error {
-	if s.kept.choose(tree) || !s.add(tree) {
-		return nil
-	}
-	if len(s.ids) > maxPlanObjects || depth > maxPlanDepth {
-		return errTooLarge
-	}
-	l, err := s.treeEntries(tree)
+// eachEntry visits the trees and blobs that a tree names.
+func (j *job) eachEntry(tree git.ID, visit func(git.ID, git.Type) error) error {
+	body, err := j.readTree(tree)
 	if err != nil {
 		return err
 	}
-	s.entries += len(l.trees) + len(l.blobs)
-	if s.entries > maxPlanEntries {
-		return errTooLarge
-	}
-	s.opened, s.blobCount = append(s.opened, l), s.blobCount+len(l.blobs)
-	for _, id := range l.trees {
-		if err := s.descend(id, depth+1); err != nil {
-			return err
+	it := git.IterTree(body)
+	for it.Next() {
+		if t := it.Entry.Mode.Type(); t != git.TypeCommit {
+			if err := visit(it.Entry.ID, t); err != nil {
+				return err
+			}
 		}
+	}
+	if it.Err() != nil {
+		return fmt.Errorf("tree %s: %w", tree, it.Err())
 	}
 	return nil
 }

@@ -1,70 +1,26 @@
-// Package client is a Go client for the JSON API. Start with [Client].
+// Package client adds the calls that only the administrative commands make to the public client. They use the server's own types.
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"net/url"
-	"strings"
 
+	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// maxFailureBytes bounds what is read of an answer that is not a success.
-const maxFailureBytes = 64 << 10
+// A Client calls one server.
+type Client client.Client
 
-// A Client calls one server. A refusal by the server is an [*api.Error]. After
-// any other error, as after [api.CodeUnknown], a change may have been made.
-type Client struct {
-	// Server is a URL with no path, such as http://127.0.0.1:7401.
-	Server string
-	Token  string
-}
-
-// Open sends a request to a path under [api.Prefix], with a body in JSON unless
-// it is nil, and returns a successful answer, which the caller must close.
+// Open is [client.Client.Open].
 func (c *Client) Open(ctx context.Context, method, path string, query url.Values, body any) (*http.Response, error) {
-	var data []byte
-	if body != nil {
-		var err error
-		if data, err = json.Marshal(body); err != nil {
-			return nil, err
-		}
-	}
-	target := url.URL{Path: api.Prefix + path, RawQuery: query.Encode()}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Server, "/")+target.String(), bytes.NewReader(data))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	if c.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil || response.StatusCode < http.StatusMultipleChoices {
-		return response, err
-	}
-	defer response.Body.Close()
-	var failure api.Failure
-	if json.NewDecoder(io.LimitReader(response.Body, maxFailureBytes)).Decode(&failure) != nil || failure.Error == nil {
-		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: fmt.Errorf("not the API's answer: %s", response.Status)}
-	}
-	return nil, failure.Error
+	return (*client.Client)(c).Open(ctx, method, path, query, body)
 }
 
-// Call is [Client.Open] for an answer in JSON.
-func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (answer T, err error) {
-	response, err := c.Open(ctx, method, path, query, body)
-	if err != nil {
-		return answer, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&answer)
-	return answer, err
+// Call is [client.Call].
+func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (T, error) {
+	return client.Call[T](ctx, (*client.Client)(c), method, path, query, body)
 }
 
 // Repos returns a page of repositories.
@@ -85,6 +41,16 @@ func (c *Client) Describe(ctx context.Context, repo string) (api.Repo, error) {
 // Delete deletes a repository.
 func (c *Client) Delete(ctx context.Context, repo string) (api.Logged, error) {
 	return Call[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, nil, nil)
+}
+
+// Deletions returns the deleted repositories of a name that can be undeleted.
+func (c *Client) Deletions(ctx context.Context, repo string) (api.Deletions, error) {
+	return Call[api.Deletions](ctx, c, http.MethodGet, "repos/"+repo+"/deletions", nil, nil)
+}
+
+// Undelete brings a deleted repository back.
+func (c *Client) Undelete(ctx context.Context, repo string, request api.Undelete) (api.Undeleted, error) {
+	return Call[api.Undeleted](ctx, c, http.MethodPost, "repos/"+repo+"/undelete", nil, request)
 }
 
 // Configure changes the settings that are given, by their names in JSON.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/alecthomas/chroma/v2"
 	"github.com/alecthomas/chroma/v2/lexers"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 // maxHighlightBytes bounds the text that a lexer is given.
@@ -36,7 +38,9 @@ func (b borrowed) SetRegistry(*chroma.LexerRegistry) chroma.Lexer { return b }
 // language, and that can be done before ctx ends.
 func Code(ctx context.Context, name, source string) []template.HTML {
 	if len(source) <= maxHighlightBytes {
-		lines, err := runIsolated(ctx, func() []template.HTML { return highlight(ctx, languages().Match(name), source) })
+		lines, err := runIsolated(ctx, func(ctx context.Context) []template.HTML {
+			return highlight(ctx, languages().Match(name), source)
+		})
 		if err == nil {
 			return lines
 		}
@@ -58,7 +62,7 @@ func highlight(ctx context.Context, lexer chroma.Lexer, source string) []templat
 	next, err := lexer.Tokenise(&chroma.TokeniseOptions{State: "root"}, source)
 	abandonIf(err)
 	for token := next(); token != chroma.EOF; token = next() {
-		abandonIf(ctx.Err())
+		abandonIf(cost.Check(ctx))
 		out.write(classOf(token.Type), token.Value)
 	}
 	return out.lines

@@ -9,6 +9,8 @@ import (
 	"github.com/yuin/goldmark/parser"
 	"github.com/yuin/goldmark/text"
 	"github.com/yuin/goldmark/util"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 const (
@@ -43,7 +45,7 @@ func (blockGuard) Trigger() []byte             { return []byte(">-+*#<`~01234567
 func (blockGuard) CanInterruptParagraph() bool { return true }
 
 func (g blockGuard) Open(parent ast.Node, _ text.Reader, _ parser.Context) (ast.Node, parser.State) {
-	abandonIf(g.ctx.Err())
+	abandonIf(cost.Check(g.ctx))
 	for depth := 0; parent != nil; parent = parent.Parent() {
 		depth++
 		if depth > maxNesting {
@@ -62,7 +64,7 @@ type inlineGuard struct {
 func (*inlineGuard) Trigger() []byte { return []byte("*_~[]`<(! ") }
 
 func (g *inlineGuard) Parse(block ast.Node, r text.Reader, _ parser.Context) ast.Node {
-	abandonIf(g.ctx.Err())
+	abandonIf(cost.Check(g.ctx))
 	if block != g.block {
 		g.block, g.delimiters = block, 0
 	}

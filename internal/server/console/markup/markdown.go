@@ -14,6 +14,8 @@ import (
 	"github.com/yuin/goldmark/extension"
 	"github.com/yuin/goldmark/renderer"
 	"github.com/yuin/goldmark/util"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 const (
@@ -41,7 +43,7 @@ func Markdown(ctx context.Context, source string, links Links) (template.HTML, e
 	if len(source) > maxMarkdownBytes {
 		return "", errTooLarge
 	}
-	return runIsolated(ctx, func() template.HTML {
+	return runIsolated(ctx, func(ctx context.Context) template.HTML {
 		d := &document{ctx: ctx, links: links}
 		abandonIf(goldmark.New(
 			goldmark.WithExtensions(
@@ -74,9 +76,9 @@ func (d *document) RegisterFuncs(r renderer.NodeRendererFuncRegisterer) {
 		r.Register(kind, func(w util.BufWriter, source []byte, n ast.Node, entering bool) (ast.WalkStatus, error) {
 			render(w, source, n, entering)
 			if kind == ast.KindImage {
-				return ast.WalkSkipChildren, d.ctx.Err()
+				return ast.WalkSkipChildren, cost.Check(d.ctx)
 			}
-			return ast.WalkContinue, d.ctx.Err()
+			return ast.WalkContinue, cost.Check(d.ctx)
 		})
 	}
 	register(ast.KindLink, d.link)

@@ -2,51 +2,54 @@
 // lines ([Code]), and Markdown into a document ([Markdown]).
 //
 // Both parsers take far more than linear time on some inputs, and neither can be
-// cancelled. So each is given little input, is made to look at the context
-// between its steps, and runs in one of a few slots, which it keeps until it has
-// really stopped. A caller waits no longer than its context lasts, and then
-// shows plain text.
+// cancelled. So each is given little input, and is made to look at the context
+// between its steps. Those count as long ones, for which accounts take turns on a
+// few of the processors. Once its context has ended, a caller shows plain text.
 package markup
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
-	"golang.org/x/sync/semaphore"
+	"kedge.dev/kedge/internal/base/cost"
 )
 
-// maxWorkers bounds the cores that all rendering in a process can take.
-const maxWorkers = 2
-
-var workers = semaphore.NewWeighted(maxWorkers)
+const (
+	// longStepBytes is enough work to count as a long step.
+	longStepBytes = 4 << 20
+	// Steps that begin within stepTime of each other share a turn.
+	stepTime = 2 * time.Millisecond
+)
 
 var errTooLarge = errors.New("too large to render")
 
-// runIsolated runs work in a worker's slot. It fails if work panics or ctx ends first.
-func runIsolated[T any](ctx context.Context, work func() T) (T, error) {
-	var none T
-	if err := workers.Acquire(ctx, 1); err != nil {
-		return none, err
+// longSteps declares all work as long, since any step of a parser may be.
+type longSteps struct {
+	cost.Meter
+	turnBegan time.Time
+}
+
+func (m *longSteps) Work(int64) error {
+	if time.Since(m.turnBegan) < stepTime {
+		return nil
 	}
-	done, failed := make(chan T, 1), make(chan error, 1)
-	go func() {
-		defer func() {
-			workers.Release(1)
-			if reason := recover(); reason != nil {
-				failed <- fmt.Errorf("render: %v", reason)
-			}
-		}()
-		done <- work()
+	err := m.Meter.Work(longStepBytes)
+	m.turnBegan = time.Now()
+	return err
+}
+
+// runIsolated fails if work panics, as it does when its context ends.
+func runIsolated[T any](ctx context.Context, work func(context.Context) T) (_ T, err error) {
+	defer func() {
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("render: %v", reason)
+		}
 	}()
-	select {
-	case result := <-done:
-		return result, nil
-	case err := <-failed:
-		return none, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+	ctx = cost.With(ctx, &longSteps{Meter: cost.Of(ctx)})
+	abandonIf(cost.Check(ctx))
+	return work(ctx), nil
 }
 
 // abandonIf panics out to runIsolated, since the parsers cannot be cancelled.

@@ -6,6 +6,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"unicode/utf8"
 )
 
@@ -80,26 +83,44 @@ func TestImagesAreBounded(t *testing.T) {
 	}
 }
 
-func TestWorkKeepsItsSlotUntilItStops(t *testing.T) {
-	release := make(chan struct{})
-	for range maxWorkers {
-		ctx, cancel := context.WithCancel(t.Context())
-		if _, err := runIsolated(ctx, func() int { cancel(); <-release; return 0 }); err == nil {
-			t.Fatal("abandoned work gave a result")
+// A queued meter is a request whose account has to wait for its turn.
+type queued struct {
+	cost.Free
+	declared chan int64
+	turn     chan struct{}
+}
+
+func (q queued) Work(bytes int64) error {
+	q.declared <- bytes
+	<-q.turn
+	return cost.ErrBusy
+}
+
+func TestRequestsThatWaitForATurnKeepNobodyElseWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiting = 64
+		q := queued{declared: make(chan int64, waiting), turn: make(chan struct{})}
+		defer close(q.turn)
+		for range waiting {
+			go Code(cost.With(t.Context(), q), "a.txt", "a")
+			if bytes := <-q.declared; bytes < longStepBytes {
+				t.Fatalf("a step of %d bytes may take any processor", bytes)
+			}
 		}
-	}
-	if workers.TryAcquire(1) {
-		workers.Release(1)
-		t.Error("a slot is free while its work still runs")
-	}
+		if html, err := Markdown(t.Context(), "*a*", Links{}); err != nil || !strings.Contains(string(html), "<em>") {
+			t.Errorf("another account got %q, %v", html, err)
+		}
+	})
+}
+
+func TestCodeIsPlainOnceItsTimeIsUp(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	if lines := Code(ended, "a.go", "func <b>"); len(lines) != 1 || lines[0] != "func &lt;b&gt;" {
-		t.Errorf("with no slot: %q", lines)
+		t.Errorf("with no time: %q", lines)
 	}
-	close(release)
 	if lines := Code(t.Context(), "a.go", "/* a\nb */"); len(lines) != 2 || lines[1] != `<span class="comment">b */</span>` {
-		t.Errorf("with a slot: %q", lines)
+		t.Errorf("with time: %q", lines)
 	}
 }
 

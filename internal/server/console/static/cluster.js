@@ -7,7 +7,7 @@ import {Plot, element, formatBytes, formatRate, formatSeconds} from "./plot.js";
 const gapMillis = 2000, goneMillis = 300_000;
 // maxNamedReplicas bounds the servers that are named for one repository.
 const maxNamedReplicas = 8;
-const roles = ["primary", "follower", "relay", "resting"];
+const roles = ["primary", "follower", "resting"];
 
 const rate = name => changes => changes.reduce((sum, change) => sum + change.rate(name), 0);
 const latencies = name => ({p50: quantile(name, 0.5), p99: quantile(name, 0.99)});

@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"testing"
+
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestTheExampleRuns(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	example := exec.Command("go", "run", "./example")
+	example.Env = append(os.Environ(), "KEDGE_SERVER="+c.Servers[0].URL, "KEDGE_TOKEN="+c.Token)
+	example.Stderr = t.Output()
+	if out, err := example.Output(); err != nil || string(out) != "Hello\nfrom an agent\n" {
+		t.Errorf("got %q, %v; want the agent's change", out, err)
+	}
+}
+
+// losing loses the answer to its first request.
+type losing struct{ sent bool }
+
+func (l *losing) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := http.DefaultTransport.RoundTrip(r)
+	if err != nil || l.sent {
+		return answer, err
+	}
+	l.sent = true
+	return nil, errors.Join(errors.New("lost"), answer.Body.Close())
+}
+
+func TestALostAnswerIsAskedForAgain(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	k.HTTP = &http.Client{Transport: &losing{}}
+	done, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "once", Files: []client.File{{Path: "a", Content: []byte{}}}})
+	if got := c.Clone(t, c.Servers[0].Remote("acme/web")).Git("rev-list", "HEAD"); err != nil || got != done.ID {
+		t.Errorf("got %+v, %v, and the history %s; want one commit", done, err, got)
+	}
+	_, err = k.Land(t.Context(), "acme/web", client.Landing{Source: "none", Target: "main"})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_found" {
+		t.Errorf("got %v, want not_found", err)
+	}
+}
+
+func TestTextThatIsNotUTF8IsRefusedAndNotReplaced(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	for _, commit := range []client.Commit{
+		{Branch: "main", Message: "m", Patch: "diff --git a/a b/a\nnew file mode 100644\n--- /dev/null\n+++ b/a\n@@ -0,0 +1 @@\n+caf\xe9\n"},
+		{Branch: "main", Message: "m", Files: []client.File{{Path: "caf\xe9", Content: []byte{}}}},
+	} {
+		_, err := k.Commit(t.Context(), "acme/web", commit)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "invalid" {
+			t.Errorf("%+v: got %v, want invalid", commit, err)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"kedge.dev/kedge/token"
+)
+
+// A change is tried up to maxAttempts times, with pauses that double from firstPause.
+const (
+	maxAttempts = 8
+	firstPause  = 100 * time.Millisecond
+)
+
+// Create makes an empty repository, named OWNER/NAME.
+func (c *Client) Create(ctx context.Context, repo string) error {
+	return c.do(ctx, http.MethodPut, "repos/"+repo, nil)
+}
+
+// Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
+func (c *Client) Fork(ctx context.Context, parent, child string) error {
+	return c.do(ctx, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
+}
+
+// Delete deletes a repository. An administrator can undo that within the retention window.
+func (c *Client) Delete(ctx context.Context, repo string) error {
+	return c.do(ctx, http.MethodDelete, "repos/"+repo, nil)
+}
+
+func (c *Client) do(ctx context.Context, method, path string, body any) error {
+	_, err := Call[struct{}](ctx, c, method, path, nil, body)
+	return err
+}
+
+// Narrow returns a token that allows less than the client's own. What the scope leaves empty is inherited.
+func (c *Client) Narrow(ctx context.Context, scope token.Scope, life time.Duration) (string, error) {
+	request := struct {
+		token.Scope
+		Seconds int64 `json:"ttl_seconds"`
+	}{scope, max(1, int64(life.Seconds()))}
+	minted, err := Call[struct{ Token string }](ctx, c, http.MethodPost, "tokens", nil, request)
+	return minted.Token, err
+}
+
+// Revoke ends a token, and all that were narrowed from it.
+func (c *Client) Revoke(ctx context.Context, text string) error {
+	return c.do(ctx, http.MethodPost, "tokens/revoke", map[string]string{"token": text})
+}
+
+// File opens a file at a ref or a commit, and says which commit that is. The empty ref is the default branch.
+func (c *Client) File(ctx context.Context, repo, ref, path string) (content io.ReadCloser, commit string, err error) {
+	response, err := c.Open(ctx, http.MethodGet, "repos/"+repo+"/files/"+path, url.Values{"ref": {ref}}, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	return response.Body, response.Header.Get("Kedge-Commit"), nil
+}
+
+// A Commit asks for a commit on a branch, which is made if need be.
+type Commit struct {
+	Branch string `json:"branch"`
+	// Base is the commit that the files were read from. If it is empty, they overwrite whatever the branch has.
+	Base    string `json:"base,omitempty"`
+	Message string `json:"message"`
+	Files   []File `json:"files,omitempty"`
+	// Patch is the output of git diff. Like all the text here it must be UTF-8, so send other files as Files.
+	Patch string `json:"patch,omitempty"`
+	// Key makes it safe to repeat the call, for an hour. It defaults to a random one.
+	Key string `json:"idempotency_key"`
+}
+
+// A File is written, unless Delete is set. An empty one needs Content that is not nil.
+type File struct {
+	Path    string `json:"path"`
+	Content []byte `json:"content_base64,omitzero"`
+	Delete  bool   `json:"delete,omitempty"`
+	// Mode is "100644", "100755" or "120000". It defaults to the file's present one.
+	Mode string `json:"mode,omitempty"`
+}
+
+// A Landing asks for a source to be merged into a branch.
+type Landing struct {
+	// Source is a ref or a commit of SourceRepo, which defaults to the target's repository.
+	Source     string `json:"source"`
+	SourceRepo string `json:"source_repo,omitempty"`
+	Target     string `json:"target"`
+	// Strategy is "merge", which is the default, "rebase", "squash" or "fast-forward".
+	Strategy string `json:"strategy,omitempty"`
+	// Old, unless empty, is the commit that the target must be at.
+	Old     string `json:"old,omitempty"`
+	Message string `json:"message,omitempty"`
+	// Key is as for a [Commit].
+	Key string `json:"idempotency_key"`
+}
+
+// Committed is a branch's new value, and the position in the repository's log at which it got it.
+type Committed struct {
+	Position uint64 `json:"position"`
+	Ref      string `json:"ref"`
+	ID       string `json:"id"`
+}
+
+// Commit commits files. It tries again until it knows the outcome, for some seconds, and commits at most once.
+func (c *Client) Commit(ctx context.Context, repo string, commit Commit) (Committed, error) {
+	commit.Key = cmp.Or(commit.Key, rand.Text())
+	return c.change(ctx, "repos/"+repo+"/commits", commit)
+}
+
+// Land merges on the server, and tries again as Commit does. A conflict is an [*Error] that has the paths.
+func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Committed, error) {
+	landing.Key = cmp.Or(landing.Key, rand.Text())
+	return c.change(ctx, "repos/"+repo+"/merges", landing)
+}
+
+// change repeats a request that has a key until it is answered. Until then, any attempt may have applied.
+func (c *Client) change(ctx context.Context, path string, request any) (Committed, error) {
+	for attempt := 1; ; attempt++ {
+		done, err := Call[Committed](ctx, c, http.MethodPost, path, nil, request)
+		refusal, _ := errors.AsType[*Error](err)
+		if err == nil || (refusal != nil && refusal.isAnswer(attempt)) {
+			return done, err
+		}
+		unknown := &Error{Status: http.StatusGatewayTimeout, Code: "unknown_outcome", Message: "the change may or may not have been made: " + err.Error()}
+		if attempt == maxAttempts {
+			return done, unknown
+		}
+		select {
+		case <-time.After(firstPause << (attempt - 1)):
+		case <-ctx.Done():
+			return done, errors.Join(unknown, ctx.Err())
+		}
+	}
+}
+
+// isAnswer reports whether a refusal is the outcome of all the attempts so far. One that never reached the key says nothing of earlier ones.
+func (e *Error) isAnswer(attempts int) bool {
+	switch {
+	case e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests:
+		return false
+	case e.Code == "unauthenticated" || e.Code == "forbidden" || e.Code == "over_limit":
+		return attempts == 1
+	}
+	return true
+}

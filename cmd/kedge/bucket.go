@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/fitness"
+)
+
+type bucketCommand struct {
+	Check bucketCheckCommand `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
+}
+
+type bucketCheckCommand struct {
+	URL    string        `arg:"" help:"s3://NAME/PREFIX, or http(s)://HOST/NAME/PREFIX for another store."`
+	Within time.Duration `default:"35s" help:"Give up on the checks after this long. They upload 32 MiB, and download a little more."`
+}
+
+func (*bucketCheckCommand) Help() string {
+	return `It writes only under cluster/probe/, and removes what it wrote, so the bucket may be in use. Run it where the servers will run, with their credentials. Example:
+
+    kedge bucket check s3://acme-git`
+}
+
+func (c *bucketCheckCommand) Run(ctx context.Context) error {
+	store, err := openBucket(ctx, bucket.Config{URL: c.URL, Name: "admin"})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	checking, cancel := context.WithTimeoutCause(ctx, c.Within, errors.New("time ran out (see --within)"))
+	defer cancel()
+	failed := 0
+	for _, r := range fitness.Check(checking, store) {
+		if r.Err == nil {
+			fmt.Printf("passed  %s\n", r.Promise)
+			continue
+		}
+		failed++
+		fmt.Printf("FAILED  %s\n            %v\n", r.Promise, r.Err)
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d checks failed: do not use this bucket for Kedge until they pass", failed)
+	}
+	speed, err := fitness.Measure(ctx, store)
+	if err != nil {
+		return fmt.Errorf("the checks passed, but timing the store failed: %w", err)
+	}
+	row := func(name string, l fitness.Latencies) {
+		fmt.Printf("%-8s%8.1f%8.1f%8.1f\n", name, l.Percentile(50).Seconds()*1e3, l.Percentile(90).Seconds()*1e3, l.Percentile(100).Seconds()*1e3)
+	}
+	fmt.Printf("\n%-8s%8s%8s%8s\n", "ms", "median", "p90", "slowest")
+	row("read", speed.Read)
+	row("write", speed.Write)
+	row("swap", speed.Swap)
+	fmt.Printf("\nOne key takes %.0f swaps a second. Each commits all the pushes that wait for one repository.\n", speed.Swap.PerSecond())
+	fmt.Printf("The floor of a push and the fetch after it is %.0f ms: three reads, a write and a swap.\n", speed.Floor().Seconds()*1e3)
+	fmt.Println("\nThis store is fit for Kedge. No short check shows that it keeps its data when its own machines fail.")
+	return nil
+}

@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/maintain"
+)
+
+// Repair is [maintain.Service.Repair] for a tool that has the bucket, and an empty
+// folder to work in.
+func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from maintain.Source, dir string, progress func(string)) (maintain.Repaired, error) {
+	disk, err := cache.Open(dir, 0)
+	if err != nil {
+		return maintain.Repaired{}, err
+	}
+	defer disk.Close()
+	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	defer replicas.Close()
+	service := maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
+	defer service.Close()
+	return service.Repair(ctx, repo, from, disk.TempDir(), progress)
+}
+
+// A FolderSource is a server's cache, or a copy of the bucket with a file for each key.
+type FolderSource string
+
+// Copies implements [maintain.Source].
+func (dir FolderSource) Copies(_ context.Context, key string) iter.Seq2[io.Reader, error] {
+	return func(yield func(io.Reader, error) bool) {
+		for _, name := range append(cache.Find(string(dir), key), filepath.Join(string(dir), key)) {
+			file, err := os.Open(name)
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			more := yield(file, err)
+			_ = file.Close() // It was only read.
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// Keys implements [maintain.Source], for a prefix that is a folder of files.
+func (dir FolderSource) Keys(_ context.Context, prefix string) (keys []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(string(dir), prefix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		keys = append(keys, path.Join(prefix, entry.Name()))
+	}
+	return keys, err
+}
+
+// A BucketSource is a copy of the bucket in object storage.
+type BucketSource struct{ bucket.Bucket }
+
+// Copies implements [maintain.Source].
+func (b BucketSource) Copies(ctx context.Context, key string) iter.Seq2[io.Reader, error] {
+	return func(yield func(io.Reader, error) bool) {
+		if first, err := b.List(ctx, key, "", 1); err != nil {
+			yield(nil, err)
+		} else if len(first) > 0 && first[0].Key == key {
+			yield(bucket.Stream(ctx, b, first[0]), nil)
+		}
+	}
+}
+
+// Keys implements [maintain.Source].
+func (b BucketSource) Keys(ctx context.Context, prefix string) (keys []string, err error) {
+	objects, err := bucket.ListAll(ctx, b, prefix)
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys, err
+}

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/repo/rescue"
+)
+
+// LeftOut is what an export lacks because the bucket has lost files.
+type LeftOut struct {
+	LostFiles []string `json:"lost_files,omitempty"`
+	// Refs maps the names of those that lack an object to their values.
+	Refs map[string]string `json:"refs,omitempty"`
+	// Log has the lost parts of the log. Any ref that they changed is absent or has another value.
+	Log []string `json:"log,omitempty"`
+	// LFSObjects are damaged.
+	LFSObjects []string `json:"lfs_objects,omitempty"`
+}
+
+// Any reports whether the export lacks anything. A lost file may have held nothing that it needs.
+func (l *LeftOut) Any() bool { return l != nil && len(l.Refs)+len(l.Log)+len(l.LFSObjects) > 0 }
+
+// Rescue takes over from an export that met a lost file, and exports every ref that is whole.
+func Rescue(ctx context.Context, b bucket.Bucket, o ExportOptions, workDir string) (Exported, error) {
+	space := scratch.NewSpace(workDir, math.MaxInt64)
+	defer space.Close()
+	o.Progress("Reading what is left in the bucket")
+	remains, err := rescue.Read(ctx, b, o.Repo, space)
+	if err != nil {
+		return Exported{}, err
+	}
+	x := &exporter{ExportOptions: o, git: gitDir(o.Dir)}
+	if err := x.rescue(ctx, remains); err != nil {
+		x.erase()
+		return Exported{}, err
+	}
+	return x.done, nil
+}
+
+func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
+	at := cmp.Or(x.At, remains.Position)
+	whole, broken, err := remains.Sort(ctx, at)
+	if err != nil {
+		return err
+	}
+	leftOut := &LeftOut{LostFiles: remains.LostFiles(), Refs: map[string]string{}, Log: remains.Gaps}
+	for _, ref := range broken {
+		leftOut.Refs[ref.Name] = ref.ID.String()
+	}
+	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
+	if err := x.create(ctx, remains.Facts.DefaultBranch); err != nil {
+		return err
+	}
+	objects, w := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		err := remains.WritePack(ctx, w, whole)
+		w.CloseWithError(err)
+		written <- err
+	}()
+	err = x.git.run(ctx, &countedBody{exporter: x, r: objects}, io.Discard, "index-pack", "--stdin")
+	if err := errors.Join(err, objects.Close(), <-written); err != nil {
+		return err
+	}
+	err = x.saveLFSObjects(ctx, func(oid string) error {
+		content, err := remains.OpenLFS(ctx, oid)
+		if err != nil {
+			return err
+		}
+		return saveLFSObject(content, oid, x.Dir)
+	})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(x.Dir, "packed-refs"), packedRefs(whole), 0o600)
+}
+
+func packedRefs(refs []git.Ref) []byte {
+	var text bytes.Buffer
+	for _, ref := range refs {
+		fmt.Fprintln(&text, ref.ID, ref.Name)
+	}
+	return text.Bytes()
+}

@@ -1,0 +1,74 @@
+package blocks
+
+import (
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// MaxRecentBytes bounds the small files that are kept in memory.
+const MaxRecentBytes = 16 << 20
+
+// recentFiles holds small files that were just written or read, records above
+// all, for this server's replica and for peers that are a moment behind.
+type recentFiles struct {
+	mu    sync.Mutex
+	byKey map[string][]byte
+	order []recentFile
+	bytes int
+}
+
+type recentFile struct {
+	key   string
+	since time.Time
+}
+
+// put reports whether the file is new. Data must never change.
+func (r *recentFiles) put(key string, data []byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, ok := r.byKey[key]; ok || len(data) > MaxRecentBytes/2 {
+		return false
+	}
+	if r.byKey == nil {
+		r.byKey = map[string][]byte{}
+	}
+	r.byKey[key], r.order = data, append(r.order, recentFile{key, time.Now()})
+	for r.bytes += len(data); r.bytes > MaxRecentBytes; {
+		r.dropOldestLocked()
+	}
+	return true
+}
+
+// get returns what is held for a link, unchecked.
+func (r *recentFiles) get(link bucket.Link) ([]byte, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if data := r.byKey[link.Name()]; int64(len(data)) == link.Size {
+		return data, true
+	}
+	data := r.byKey[link.Key]
+	if link.Offset > int64(len(data)) || link.Size > int64(len(data))-link.Offset {
+		return nil, false
+	}
+	return data[link.Offset : link.Offset+link.Size], true
+}
+
+func (r *recentFiles) expire() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.order) > 0 && time.Since(r.order[0].since) > keepTime {
+		r.dropOldestLocked()
+	}
+	if len(r.order) == 0 {
+		r.byKey, r.order = nil, nil
+	}
+}
+
+func (r *recentFiles) dropOldestLocked() {
+	key := r.order[0].key
+	r.bytes -= len(r.byKey[key])
+	delete(r.byKey, key)
+	r.order = r.order[1:]
+}

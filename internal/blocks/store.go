@@ -1,0 +1,321 @@
+// Package blocks is the one way in which stored bytes reach a server. Start reading at [Store.fetch].
+//
+// Bytes come from the local cache, else from a peer, else from the bucket, and are checked against their
+// link wherever they came from. Nothing is read until something wants it.
+//
+//   - [Store.Read] returns a small file whole, such as a record. The last few stay in memory.
+//   - A [File] is a large one, which is read in blocks, and ahead of a scan. Those stay on the disk.
+//
+// Each part of a busy or large repository has an owner in each zone, which reads it from the bucket
+// once for everyone (peers.go). One limiter bounds all that a server asks of peers and the bucket.
+package blocks
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+)
+
+const (
+	// A stripe is the blocks that have one owner, and the most of a [File] that is asked for at once.
+	stripeBytes = bucket.StripeBytes
+	// maxStripes is how many of them one caller waits for at a time.
+	maxStripes = 16
+	// keepTime is how long bytes are kept that no replica names. It outlasts the gap between a busy
+	// repository's checkpoints, so owners have the records that a cold server must replay.
+	keepTime = 15 * time.Second
+)
+
+// A lane is a kind of read. Each has its own share of the limit, so none waits for a less urgent
+// one, and two servers that call each other cannot both be stuck.
+type lane int
+
+const (
+	forLog     lane = iota // a whole file, for which the replica may be waiting
+	forRequest             // blocks for which a request is waiting
+	forLater               // blocks that are read ahead
+	forGroup               // a peer's call, which may be passed on to the owner
+	forZone                // a peer's call to the owner
+	lanes
+)
+
+// Config is what a Store depends on. All but Metrics is required.
+type Config struct {
+	Bucket   *bucket.Monitor
+	Cache    *cache.Cache
+	Peers    Peers
+	Watchdog *cluster.Watchdog
+	// Neighbours is [cluster.Cluster.Neighbours].
+	Neighbours func() []cluster.Member
+	// MemoryBytes bounds the bytes that are on their way.
+	MemoryBytes int64
+	// MakeRoom releases some files, so that their pinned blocks go, and reports whether it could.
+	MakeRoom func() bool
+	Metrics  prometheus.Registerer
+}
+
+// A Store reads stored bytes for one server.
+type Store struct {
+	config Config
+	ctx    context.Context
+	work   sync.WaitGroup
+	recent recentFiles
+
+	limits    [lanes]*semaphore.Weighted
+	laneBytes int64
+	// No holder, or no owner, is asked until these times in Unix nanoseconds, since one was too slow.
+	holdersResume, ownersResume atomic.Int64
+	// slowOwners has the time at which each last was too slow, by name.
+	slowOwners sync.Map
+
+	fromPeers, fromBucket, inBlocks, repairs prometheus.Counter
+
+	mu      sync.Mutex
+	flights map[chunkID]*flight
+	stopped bool
+}
+
+// New returns a Store that works until ctx ends, and answers its peers' calls.
+func New(ctx context.Context, config Config) *Store {
+	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}}
+	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
+	for i := range s.limits {
+		s.limits[i] = semaphore.NewWeighted(s.laneBytes)
+	}
+	with := promauto.With(config.Metrics)
+	fetched := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "kedge_replica_fetched_bytes_total", Help: "Stored bytes that this server had to ask for, by source.",
+	}, []string{"source"})
+	s.fromPeers = fetched.WithLabelValues("peer")
+	s.fromBucket = fetched.WithLabelValues("bucket")
+	s.inBlocks = with.NewCounter(prometheus.CounterOpts{Name: "kedge_replica_range_read_bytes_total", Help: "Those of them that were blocks of large files."})
+	s.repairs = with.NewCounter(prometheus.CounterOpts{Name: "kedge_replica_repairs_total", Help: "Local files found to be damaged."})
+	config.Peers.HandleStream(blocksCall, s.serve)
+	return s
+}
+
+// Wait returns once the store's context has ended and its own work has too.
+func (s *Store) Wait() {
+	s.mu.Lock()
+	s.stopped = true
+	s.mu.Unlock()
+	s.work.Wait()
+}
+
+func (s *Store) spawn(work func()) (begun bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stopped {
+		s.work.Go(work)
+	}
+	return !s.stopped
+}
+
+// Tick must be called once a second.
+func (s *Store) Tick() {
+	s.recent.expire()
+	s.config.Cache.Tick()
+}
+
+// A Route says who may be asked for some bytes before the bucket.
+type Route struct {
+	// Holder, if it has a name, is likely to have them in memory. Nobody else is asked.
+	Holder cluster.Member
+	// Shared says that other servers will want them too, so their owner should read them.
+	Shared bool
+}
+
+// Remember keeps a small file that was just written, or sent ahead by a peer, and reports
+// whether it is new. It is checked when it is read. Data must never change.
+func (s *Store) Remember(key string, data []byte) bool { return s.recent.put(key, data) }
+
+// Read returns the linked bytes, checked. They must not be changed.
+func (s *Store) Read(ctx context.Context, link bucket.Link, via Route) ([]byte, error) {
+	if !link.Valid() {
+		return nil, fmt.Errorf("malformed link to %q", link.Key)
+	}
+	if len(link.Sums) == 1 {
+		return s.readPiece(ctx, link, forLog, via)
+	}
+	data := make([]byte, link.Size)
+	err := eachStripe(ctx, link, 0, 0, len(link.Sums), func(ctx context.Context, first, end int) error {
+		piece := link.Slice(first, end)
+		part, err := s.readPiece(ctx, piece, forRequest, via)
+		copy(data[piece.Offset-link.Offset:], part)
+		return err
+	})
+	return data, err
+}
+
+func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Route) ([]byte, error) {
+	for {
+		if data, ok := s.recent.get(piece); ok && piece.Check(data) == nil {
+			return data, nil
+		}
+		id := chunkID{key: piece.Key, offset: piece.Offset, wholeBytes: piece.Size}
+		f, err := s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, _ int) ([]byte, error) {
+			data, err := s.fetch(ctx, call{Piece: piece}, l, via)
+			if err == nil && (via.Shared || via.Holder.Name != "") {
+				s.recent.put(piece.Name(), data)
+			}
+			return data, err
+		})
+		if f != nil || err != nil {
+			return f.bytes(), err
+		}
+	}
+}
+
+// fetch is the one function that reads stored bytes from outside this server.
+func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, error) {
+	data := make([]byte, c.Piece.Size)
+	if s.askPeer(ctx, c, l, via, data) {
+		s.fromPeers.Add(float64(len(data)))
+		return data, nil
+	}
+	if via.Shared && l != forLater {
+		ctx = bucket.Hedge(ctx)
+	}
+	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset); err != nil {
+		return nil, err
+	}
+	s.fromBucket.Add(float64(len(data)))
+	return data, c.Piece.Check(data)
+}
+
+// eachStripe runs load, side by side, for the parts of a range of chunks that lie in one stripe.
+// The link's first chunk has the number base in its file.
+func eachStripe(ctx context.Context, link bucket.Link, base, first, end int, load func(ctx context.Context, first, end int) error) error {
+	step := max(1, int(stripeBytes/link.ChunkBytes()))
+	stop := func(i int) int { return min(end, i+step-(base+i)%step) }
+	// After its context has ended, a load can still succeed with what is here.
+	if stop(first) == end || ctx.Err() != nil {
+		return load(ctx, first, end)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStripes)
+	for i := first; i < end && ctx.Err() == nil; i = stop(i) {
+		group.Go(func() error { return load(ctx, i, stop(i)) })
+	}
+	cause := context.Cause(ctx)
+	return cmp.Or(group.Wait(), cause)
+}
+
+// A chunkID names a block of a [File], or with wholeBytes, a piece that is read into memory.
+type chunkID struct {
+	key                string
+	offset, wholeBytes int64
+}
+
+// A flight is a read of some chunks, for which others may wait. Its fields are set when done is closed.
+type flight struct {
+	done chan struct{}
+	// Data starts at this offset of the stored file.
+	offset int64
+	data   []byte
+	err    error
+	// abandoned says that the error was its own caller's.
+	abandoned bool
+}
+
+func (f *flight) bytes() []byte {
+	if f == nil {
+		return nil
+	}
+	return f.data
+}
+
+// fly returns a finished flight that has the first of some chunks, or nil if the caller should look again.
+// If none is on its way, it waits for room in a lane and then calls read, for as many of the chunks as
+// nobody else is reading. So nobody waits for a read that is still queued in a slower lane.
+func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, read func(ctx context.Context, count int) ([]byte, error)) (*flight, error) {
+	if err := cmp.Or(context.Cause(ctx), s.ctx.Err()); err != nil {
+		return nil, err
+	}
+	ctx, done := s.config.Bucket.Wait(ctx)
+	defer done()
+	defer context.AfterFunc(s.ctx, done)()
+
+	s.mu.Lock()
+	f := s.flights[ids[0]]
+	s.mu.Unlock()
+	if f == nil {
+		leave, err := s.awaitRoom(ctx, l, bytes)
+		if err != nil {
+			return nil, err
+		}
+		var claimed []chunkID
+		if f, claimed = s.claim(ids); len(claimed) > 0 {
+			f.data, f.err = read(cost.With(ctx, cost.Free{}), len(claimed))
+			f.abandoned = f.err != nil && ctx.Err() != nil
+			s.land(f, claimed)
+		}
+		leave()
+	}
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if f.abandoned {
+		return nil, context.Cause(ctx)
+	}
+	return f, f.err
+}
+
+// awaitRoom is the limiter. Tenants take turns first, so that one cannot fill a lane's queue.
+func (s *Store) awaitRoom(ctx context.Context, l lane, bytes int64) (leave func(), err error) {
+	endTurn, err := cost.Of(ctx).UseBucket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Even a tiny read takes a connection.
+	bytes = min(max(bytes, bucket.BlockBytes), s.laneBytes)
+	if s.limits[l].Acquire(ctx, bytes) != nil {
+		endTurn()
+		return nil, context.Cause(ctx)
+	}
+	return func() {
+		s.limits[l].Release(bytes)
+		endTurn()
+	}, nil
+}
+
+// claim returns the flight for the first chunk. If that is new, it also returns the chunks that it is for.
+func (s *Store) claim(ids []chunkID) (f *flight, claimed []chunkID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f = s.flights[ids[0]]; f != nil {
+		return f, nil
+	}
+	f = &flight{done: make(chan struct{}), offset: ids[0].offset}
+	for i, id := range ids {
+		if s.flights[id] != nil {
+			return f, ids[:i]
+		}
+		s.flights[id] = f
+	}
+	return f, ids
+}
+
+func (s *Store) land(f *flight, claimed []chunkID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range claimed {
+		delete(s.flights, id)
+	}
+	close(f.done)
+}

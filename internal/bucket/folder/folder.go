@@ -1,0 +1,297 @@
+// Package folder is a [bucket.Bucket] in a folder of one machine, with a file for each key.
+//
+// A write goes to a temporary file, which is synced and then renamed. A rename shows before it is
+// durable, and its writer may die in between. So whoever reads a file first syncs the folders above
+// it, as its writer does, and no answer rests on what a loss of power could undo.
+//
+// Several processes may share the folder: each key is changed under a file lock. Reads take none.
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	// No key's path starts with a dot.
+	tempDir = ".kedge/temp"
+	lockDir = ".kedge/locks"
+	// Keys share lockFiles locks.
+	lockFiles = 256
+	lockPause = time.Millisecond
+	// A temporary file that has not been written to for abandonedAfter has lost its writer.
+	abandonedAfter = time.Hour
+	// A version is a hash. But a listing does not read files of over maxHashedBytes, and gives them one that no swap matches.
+	maxHashedBytes = 1 << 20
+)
+
+// A Folder is safe for concurrent use.
+type Folder struct{ root *os.Root }
+
+var _ bucket.Bucket = (*Folder)(nil)
+
+// Open makes the folder if it does not exist. Its parent must, in case that is a disk that is not mounted.
+func Open(dir string) (*Folder, error) {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{root}
+	if parent, err := os.Open(filepath.Dir(filepath.Clean(dir))); err == nil {
+		_ = syncAndClose(parent) // It may be another file system's, which is not ours to sync.
+	}
+	left, _ := fs.ReadDir(root.FS(), tempDir) // There may be none yet.
+	for _, entry := range left {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = root.Remove(path.Join(tempDir, entry.Name())) // It only takes room.
+		}
+	}
+	return f, nil
+}
+
+// Close releases the folder.
+func (f *Folder) Close() { _ = f.root.Close() }
+
+// Address says where the bucket is.
+func (f *Folder) Address() string { return "file://" + f.root.Name() }
+
+// open returns a key's file and its description, but for the version. It may not be durable yet.
+func (f *Folder) open(key string) (*os.File, bucket.Info, error) {
+	file, err := f.root.Open(pathOf(key))
+	if isAbsent(err) {
+		return nil, bucket.Info{}, bucket.ErrNotFound
+	} else if err != nil {
+		return nil, bucket.Info{}, err
+	}
+	stat, err := file.Stat()
+	if err != nil || stat.IsDir() {
+		return nil, bucket.Info{}, cmp.Or(err, file.Close(), bucket.ErrNotFound)
+	}
+	return file, bucket.Info{Key: key, Size: stat.Size(), Modified: stat.ModTime()}, nil
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// read describes an object, and returns its bytes if they are few or wanted.
+func (f *Folder) read(key string, wanted bool) (body []byte, info bucket.Info, err error) {
+	file, info, err := f.open(key)
+	if err != nil {
+		return nil, info, err
+	}
+	defer file.Close()
+	if wanted || info.Size <= maxHashedBytes {
+		body = make([]byte, info.Size)
+		_, err = io.ReadFull(file, body)
+		info.Version = versionOf(body)
+	} else {
+		info.Version = bucket.Version(fmt.Sprintf("%d-%d", info.Size, info.Modified.UnixNano()))
+	}
+	info.Modified = info.Modified.Truncate(time.Second)
+	return body, info, err
+}
+
+func versionOf(body []byte) bucket.Version {
+	sum := sha256.Sum256(body)
+	return bucket.Version(fmt.Sprintf("%x", sum[:16]))
+}
+
+// Get implements Bucket.
+func (f *Folder) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+	body, info, err := f.read(key, true)
+	if err == nil && info.Version == known {
+		// Whoever learned that version made it durable.
+		return nil, bucket.Info{}, describe("get", key, cmp.Or(ctx.Err(), bucket.ErrUnchanged))
+	}
+	return body, info, describe("get", key, cmp.Or(ctx.Err(), f.syncAbove(pathOf(key)), err))
+}
+
+// ReadAt implements Bucket.
+func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	file, _, err := f.open(key)
+	if err == nil {
+		defer file.Close()
+		if _, err = file.ReadAt(dst, offset); errors.Is(err, io.EOF) {
+			err = bucket.ErrMismatch
+		}
+	}
+	return describe("read", key, cmp.Or(ctx.Err(), f.syncAbove(pathOf(key)), err))
+}
+
+// Put implements Bucket.
+func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }))
+}
+
+// Swap implements Bucket.
+func (f *Folder) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+	err := f.write(ctx, key, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), func() error {
+		_, info, err := f.read(key, true)
+		switch {
+		case err != nil && !errors.Is(err, bucket.ErrNotFound):
+			return err
+		case info.Version != old:
+			return bucket.ErrConflict
+		}
+		return nil
+	})
+	if err != nil {
+		return bucket.Absent, describe("swap", key, err)
+	}
+	return versionOf(body), nil
+}
+
+// write stores body if check passes. Nobody else changes the key between the two.
+func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, check func() error) error {
+	temp, name := path.Join(tempDir, rand.Text()), pathOf(key)
+	file, err := f.create(temp, os.O_EXCL)
+	if err != nil {
+		return err
+	}
+	defer f.root.Remove(temp) //nolint:errcheck // It is gone if all went well.
+	for left := body.Size(); left > 0 && err == nil; left -= maxHashedBytes {
+		_, err = io.CopyN(file, body, min(left, maxHashedBytes))
+		err = cmp.Or(err, ctx.Err())
+	}
+	if err := cmp.Or(err, syncAndClose(file)); err != nil {
+		return err
+	}
+	err = f.locked(ctx, key, func() error {
+		if err := check(); err != nil {
+			return err
+		}
+		// A deletion removes the folders that it empties, perhaps between these two steps.
+		for {
+			err := f.root.MkdirAll(path.Dir(name), 0o700)
+			if err == nil {
+				err = f.root.Rename(temp, name)
+			}
+			if _, errTemp := f.root.Stat(temp); !errors.Is(err, fs.ErrNotExist) || errTemp != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return f.syncAbove(name)
+}
+
+func (f *Folder) create(name string, flags int) (*os.File, error) {
+	file, err := f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = f.root.MkdirAll(path.Dir(name), 0o700); err == nil {
+			file, err = f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
+		}
+	}
+	return file, err
+}
+
+// locked calls change while no other goroutine or process can change the key. A lock ends with its process.
+func (f *Folder) locked(ctx context.Context, key string, change func() error) error {
+	lock, err := f.create(fmt.Sprint(lockDir, "/", crc32.ChecksumIEEE([]byte(key))%lockFiles), 0)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for ctx.Err() == nil {
+		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			// A child process that is being started shares the lock, so closing the file may not end it.
+			defer syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) //nolint:errcheck // Closing follows.
+			return change()
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		clock.Sleep(ctx, lockPause)
+	}
+	return context.Cause(ctx)
+}
+
+// syncAbove makes durable whatever has been seen at a path, be that a file or its absence.
+func (f *Folder) syncAbove(name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		if err := f.sync(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Folder) sync(dir string) error {
+	file, err := f.root.Open(dir)
+	if isAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncAndClose(file)
+}
+
+func syncAndClose(file *os.File) error { return errors.Join(file.Sync(), file.Close()) }
+
+// Delete implements Bucket.
+func (f *Folder) Delete(ctx context.Context, keys ...string) error {
+	lastIn := make(map[string]string)
+	for _, key := range keys {
+		name := pathOf(key)
+		err := f.locked(ctx, key, func() error {
+			if stat, err := f.root.Lstat(name); err != nil || stat.IsDir() {
+				return err
+			}
+			return f.root.Remove(name)
+		})
+		if err != nil && !isAbsent(err) {
+			return describe("delete", key, err)
+		}
+		lastIn[path.Dir(name)] = name
+	}
+	for dir, name := range lastIn {
+		if err := f.syncAbove(name); err != nil {
+			return describe("delete", name, err)
+		}
+		// The slash keeps a file of that name from going instead.
+		for dir != "." && f.root.Remove(dir+"/") == nil {
+			dir = path.Dir(dir)
+		}
+	}
+	return nil
+}
+
+// Uploads implements Bucket. A folder has none, and [Open] removes what a dead writer left.
+func (f *Folder) Uploads(context.Context, string) ([]bucket.Upload, error) { return nil, nil }
+
+// Abort implements Bucket.
+func (f *Folder) Abort(context.Context, bucket.Upload) error { return nil }
+
+func describe(verb, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = fmt.Errorf("%w: %w", bucket.ErrNoWrites, err)
+	}
+	return fmt.Errorf("%s %s: %w", verb, key, err)
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package cache
-
-import "os"
-
-func startWriteBack(*os.File, int64, int64) {}

@@ -1,0 +1,268 @@
+// Package merge merges trees three ways, by entry and then by line. Start at [Trees].
+//
+// It has one rule: a clean result is the tree that git merge-tree --write-tree gives.
+// Git follows renames and this package does not, so wherever a rename could change
+// Git's answer, it reports a conflict.
+package merge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// One merge reads at most maxReadBytes of trees and files, and merges no file
+	// of over maxFileBytes by line.
+	maxReadBytes = 64 << 20
+	maxFileBytes = 4 << 20
+	// maxConflicts bounds the paths that are reported.
+	maxConflicts = 100
+)
+
+// ErrTooLarge is fit to show to a client.
+var ErrTooLarge = errors.New("too much has changed on both sides to be merged on the server; merge it with Git, and push the result")
+
+// Objects is where a merge reads its inputs and puts its results.
+type Objects interface {
+	// Size returns the length of a blob.
+	Size(id git.ID) (int64, error)
+	Read(id git.ID) (git.Type, []byte, error)
+	Add(t git.Type, body []byte) (git.ID, error)
+}
+
+// A Conflict is the error of a merge that is not clean, or not certain to be.
+type Conflict struct {
+	// Paths are in order. There may be more conflicts than these.
+	Paths []string
+}
+
+func (c *Conflict) Error() string { return fmt.Sprintf("conflict in %.200q", c.Paths) }
+
+// Trees returns the tree that has both our changes to base and theirs. The zero ID is
+// an empty tree. It reads only what both have changed, unless both deleted a file.
+// The error of an unclean merge is a [*Conflict], and objects may have been added by then.
+//
+// The result needs the checks of any push: two harmless .gitmodules can merge into a hostile one.
+func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git.ID, error) {
+	m := &merger{ctx: ctx, objects: objects}
+	defer cost.Of(ctx).Release(purpose)
+	root := versions{folder(base), folder(ours), folder(theirs)}
+	merged := root.ours
+	var err error
+	if ours != theirs {
+		merged, err = m.entry("", root, nil)
+	}
+	if err == nil && len(m.deletedByBoth) > 0 {
+		err = m.doubtDeletions(root)
+	}
+	switch {
+	case err != nil:
+		return git.ID{}, err
+	case len(m.conflicts) > 0:
+		slices.Sort(m.conflicts)
+		return git.ID{}, &Conflict{Paths: m.conflicts[:min(len(m.conflicts), maxConflicts)]}
+	case merged.id.IsZero():
+		return objects.Add(git.TypeTree, nil)
+	}
+	return merged.id, nil
+}
+
+// A version is what one tree has at a path. It is zero if that is nothing.
+type version struct {
+	mode git.Mode
+	id   git.ID
+}
+
+func folder(id git.ID) version {
+	if id.IsZero() {
+		return version{}
+	}
+	return version{git.ModeTree, id}
+}
+
+func (v version) absent() bool    { return v.id.IsZero() }
+func (v version) isFolder() bool  { return v.mode == git.ModeTree }
+func (v version) isNotFile() bool { return v.absent() || v.isFolder() }
+func (v version) isRegular() bool { return v.mode == git.ModeFile || v.mode == git.ModeExecutable }
+
+type versions struct{ base, ours, theirs version }
+
+func (v versions) all(is func(version) bool) bool { return is(v.base) && is(v.ours) && is(v.theirs) }
+
+// purpose names a merge's memory.
+const purpose = "merge"
+
+type merger struct {
+	ctx       context.Context
+	objects   Objects
+	readBytes int64
+	steps     int
+
+	conflicts []string
+	// deletedByBoth is the files that are clean only if neither side renamed them.
+	deletedByBoth []string
+}
+
+func (m *merger) conflict(path string) (version, error) {
+	m.conflicts = append(m.conflicts, strings.TrimSuffix(path, "/"))
+	return version{}, nil
+}
+
+// entry merges one path. Attributes is the versions of .gitattributes in the folders above.
+func (m *merger) entry(path string, v versions, attributes []version) (version, error) {
+	switch {
+	case v.ours == v.base:
+		return v.theirs, nil
+	case v.theirs == v.base:
+		return v.ours, nil
+	case len(m.conflicts) >= maxConflicts:
+		return version{}, nil
+	case len(path) > git.MaxPathBytes:
+		return version{}, ErrTooLarge
+	case v.ours == v.theirs && v.base.absent():
+		return v.ours, nil
+	case v.all(version.isNotFile):
+		return m.folder(path, v, attributes)
+	case v.base.isFolder() || v.ours.isFolder() || v.theirs.isFolder():
+		return m.conflict(path)
+	case v.ours.absent() && v.theirs.absent():
+		m.deletedByBoth = append(m.deletedByBoth, path)
+		return version{}, nil
+	case v.ours == v.theirs:
+		return v.ours, nil
+	case v.all(version.isRegular):
+		return m.file(path, v, attributes)
+	}
+	return m.conflict(path)
+}
+
+// folder merges a folder that both sides have changed. It returns zero for an empty one.
+func (m *merger) folder(path string, v versions, attributes []version) (version, error) {
+	names, children, err := m.children(v)
+	if err != nil {
+		return version{}, err
+	}
+	if own, ok := children[".gitattributes"]; ok {
+		attributes = append(slices.Clip(attributes), own.base, own.ours, own.theirs)
+	}
+	if path != "" {
+		path += "/"
+	}
+	// A folder that one side removed may have been renamed, and then Git moves the other's additions too.
+	removed := path != "" && !v.base.absent() && (v.ours.absent() || v.theirs.absent())
+	entries := make([]git.TreeEntry, 0, len(names))
+	for _, name := range names {
+		child := children[name]
+		merged := child.ours
+		if removed && child.base.absent() {
+			merged, err = m.conflict(path + name)
+		} else if child.theirs != child.base {
+			merged, err = m.entry(path+name, *child, attributes)
+		}
+		if err != nil {
+			return version{}, err
+		}
+		if !merged.absent() {
+			entries = append(entries, git.TreeEntry{Mode: merged.mode, Name: []byte(name), ID: merged.id})
+		}
+	}
+	if len(entries) == 0 || len(m.conflicts) > 0 {
+		return version{}, nil
+	}
+	slices.SortFunc(entries, git.TreeEntry.Compare)
+	var body []byte
+	for _, e := range entries {
+		body = e.Append(body)
+	}
+	id, err := m.objects.Add(git.TypeTree, body)
+	return folder(id), err
+}
+
+// children lines up the entries of three folders by name. The names are in nearly the order of a tree.
+func (m *merger) children(v versions) (names []string, children map[string]*versions, err error) {
+	children = make(map[string]*versions)
+	for side, tree := range []version{v.base, v.ours, v.theirs} {
+		body, err := m.read(tree)
+		if err != nil {
+			return nil, nil, err
+		}
+		it := git.IterTree(body)
+		for it.Next() {
+			child := children[string(it.Entry.Name)]
+			if child == nil {
+				child = new(versions)
+				names = append(names, string(it.Entry.Name))
+				children[names[len(names)-1]] = child
+			}
+			slot := [...]*version{&child.base, &child.ours, &child.theirs}[side]
+			if !slot.absent() || it.Entry.ID.IsZero() {
+				return nil, nil, &Conflict{Paths: []string{string(it.Entry.Name)}} // An admitted tree, with no one meaning.
+			}
+			*slot = version{it.Entry.Mode.Canonical(), it.Entry.ID}
+		}
+		if err := it.Err(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return names, children, nil
+}
+
+// read returns the body of a tree, or of a file whose size is known to be within bounds.
+func (m *merger) read(v version) ([]byte, error) {
+	if v.absent() {
+		return nil, nil
+	}
+	_, body, err := m.objects.Read(v.id)
+	if err != nil {
+		return nil, err
+	}
+	m.readBytes += int64(len(body))
+	if m.readBytes > maxReadBytes {
+		return nil, ErrTooLarge
+	}
+	if v.isFolder() {
+		// The shortest entry has 28 bytes, and takes about 200 once it is parsed.
+		err = cost.Of(m.ctx).Reserve(purpose, 8*m.readBytes)
+	}
+	return body, cmp.Or(err, cost.Check(m.ctx))
+}
+
+// doubtDeletions makes conflicts of the files that both sides deleted, if either added a file that
+// Git might take for one of them under a new name.
+func (m *merger) doubtDeletions(root versions) error {
+	for _, side := range []version{root.ours, root.theirs} {
+		adds, err := m.addsFiles(root.base, side, 0)
+		if adds {
+			m.conflicts = append(m.conflicts, m.deletedByBoth...)
+		}
+		if adds || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) addsFiles(base, side version, depth int) (bool, error) {
+	switch {
+	case side.absent() || side == base:
+		return false, nil
+	case base.absent() || base.isFolder() != side.isFolder() || depth > git.MaxTreeDepth:
+		return true, nil
+	case !side.isFolder():
+		return false, nil
+	}
+	names, children, err := m.children(versions{base: base, ours: side})
+	for _, name := range names {
+		if adds, err := m.addsFiles(children[name].base, children[name].ours, depth+1); adds || err != nil {
+			return adds, err
+		}
+	}
+	return false, err
+}

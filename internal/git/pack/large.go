@@ -1,0 +1,207 @@
+package pack
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/klauspost/compress/zlib"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
+
+// A largeReader reads the entry of a large blob, which may be larger than memory or the cache. It
+// fails at the end if the bytes were wrong, but each block is checked first, so they seldom are.
+type largeReader struct {
+	set  *Set
+	from Object
+	// So many bytes have been read, and have this checksum.
+	done int64
+	crc  uint32
+	// err is the failure that ended the reading.
+	err error
+}
+
+func (r *largeReader) Read(p []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	if r.done == r.from.Length {
+		if r.crc != r.from.crc {
+			return 0, r.from.corrupt()
+		}
+		return 0, io.EOF
+	}
+	at := r.from.Offset + r.done
+	p = p[:min(int64(len(p)), r.from.Length-r.done, BlockBytes-at%BlockBytes)]
+	err := r.readAt(p, at)
+	if errors.Is(err, ErrGone) {
+		if err = r.moveOn(); err == nil {
+			return r.Read(p)
+		}
+	}
+	if err != nil {
+		r.err = err
+		return 0, err
+	}
+	r.done += int64(len(p))
+	r.crc = checksum(r.crc, p)
+	return len(p), nil
+}
+
+func (r *largeReader) readAt(p []byte, at int64) error {
+	if at%BlockBytes == 0 {
+		if err := r.from.prepare(r.set.context(), at); err != nil {
+			return err
+		}
+	}
+	return r.from.File.readAt(r.set.context(), p, at)
+}
+
+// moveOn finds the same entry in a later pack, which may have been swept in its turn. A repack
+// usually copies a large blob as it is.
+func (r *largeReader) moveOn() error {
+	later, err := r.set.Later()
+	if err != nil {
+		return err
+	}
+	same, found, err := later.FindIf(r.from.ID, func(o Object) bool { return o.crc == r.from.crc && o.Length == r.from.Length })
+	if !found {
+		_, _, errOther := r.set.successor(r.from)
+		return cmp.Or(err, errOther, ErrGone)
+	}
+	r.set = later
+	r.from = same
+	if err := same.prepare(later.context(), same.Offset+r.done); !errors.Is(err, ErrGone) {
+		return err
+	}
+	return r.moveOn()
+}
+
+// WriteEntry writes a whole entry, even that of a large blob.
+//
+// Half a zlib stream can only be finished from the same bytes, and after a sweep no pack may have them. So
+// the stored stream is sent only once all of it is here to stay. Otherwise a new one is made from the
+// blob's body, which any form of the blob supplies.
+func (s *Set) WriteEntry(w io.Writer, e Entry) error {
+	if e.Raw != nil {
+		_, err := w.Write(e.Raw)
+		return err
+	}
+	if o := e.large; s.present != nil && o.Offset < o.File.tailStart() {
+		release, err := o.File.source.Hold(s.context(), o.Offset, o.Offset+o.Length)
+		if err != nil && !s.movesOn(err) {
+			return err
+		}
+		if release == nil {
+			return s.recompress(w, e)
+		}
+		defer release()
+	}
+	_, err := io.CopyBuffer(struct{ io.Writer }{w}, &largeReader{set: s, from: e.large}, make([]byte, chunkBytes))
+	return err
+}
+
+// recompress writes the entry of a large blob from its body.
+func (s *Set) recompress(w io.Writer, e Entry) error {
+	const purpose, windowAndBuffers = "recompression", 6 * chunkBytes
+	meter := cost.Of(s.context())
+	defer meter.Release(purpose)
+	defer meter.Release(HeldBodies)
+	if err := meter.Reserve(purpose, windowAndBuffers); err != nil {
+		return err
+	}
+	z := newStreamDeflater(w, e.Append(nil))
+	if err := s.Stream(cost.Writer(s.context(), z), e.large); err != nil {
+		return err
+	}
+	return z.Close()
+}
+
+// A skipper leaves out the first bytes that are written to it.
+type skipper struct {
+	w     io.Writer
+	bytes int64
+}
+
+func (s *skipper) Write(p []byte) (int, error) {
+	skipped := int(min(s.bytes, int64(len(p))))
+	s.bytes -= int64(skipped)
+	n, err := s.w.Write(p[skipped:])
+	return skipped + n, err
+}
+
+// Load returns an entry that has Raw and Data, even for a large blob.
+func (s *Set) Load(e Entry) (Entry, error) {
+	if e.Raw != nil {
+		return e, nil
+	}
+	raw := bytes.NewBuffer(make([]byte, 0, e.large.Length+bytes.MinRead))
+	if _, err := raw.ReadFrom(&largeReader{set: s, from: e.large}); err != nil {
+		return Entry{}, err
+	}
+	return e.large.parse(s.context(), raw.Bytes())
+}
+
+// data returns a reader of the zlib stream of a large blob.
+func (s *Set) data(e Entry) (*bufio.Reader, error) {
+	r := bufio.NewReaderSize(&largeReader{set: s, from: e.large}, chunkBytes)
+	_, err := r.Discard(len(e.Append(nil)))
+	return r, err
+}
+
+// inflateLarge writes the body of a large blob.
+func (s *Set) inflateLarge(w io.Writer, e Entry) error {
+	data, err := s.data(e)
+	if err != nil {
+		return err
+	}
+	out := sink{w: w}
+	z, err := zlib.NewReader(data)
+	if err == nil {
+		_, err = io.Copy(&out, io.LimitReader(z, e.Size+1))
+	}
+	if out.err != nil {
+		return out.err
+	}
+	// The rest of the entry is nothing, but reaching its end checks it, and tells why a read failed.
+	if _, errEnd := data.WriteTo(io.Discard); errEnd != nil {
+		return errEnd
+	}
+	if err != nil || out.size != e.Size {
+		return e.large.corrupt()
+	}
+	return nil
+}
+
+// Whole returns an entry of o, which was found in s, that needs no base and
+// outlives its pack.
+func (s *Set) Whole(o Object) (Entry, error) {
+	e, err := s.Entry(o)
+	if err == nil && e.IsDelta() {
+		return s.deflated(o)
+	}
+	if err == nil {
+		e, err = s.Load(e)
+	}
+	if err != nil {
+		return Entry{}, err
+	}
+	e.Raw = bytes.Clone(e.Raw)
+	e.Data = e.Raw[len(e.Raw)-len(e.Data):]
+	return e, o.recheck(e)
+}
+
+func (s *Set) deflated(o Object) (Entry, error) {
+	body, err := s.Body(o)
+	if err != nil {
+		return Entry{}, err
+	}
+	h := Header{Kind: Kind(o.Type), Size: int64(len(body))}
+	raw := bytes.NewBuffer(h.Append(nil))
+	headerBytes := raw.Len()
+	err = Deflate(raw, body)
+	return Entry{Header: h, Raw: raw.Bytes(), Data: raw.Bytes()[headerBytes:], crc: checksum(0, raw.Bytes())}, err
+}

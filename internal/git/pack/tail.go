@@ -1,0 +1,104 @@
+package pack
+
+import (
+	"context"
+	"crypto/sha256"
+	"hash"
+	"io"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// BlockBytes is the unit in which a stored pack is hashed, so that it can be read in parts.
+const BlockBytes = 256 << 10
+
+// A Source supplies a stored pack that is read on demand. Its tail is read first, and stays in
+// memory. The other methods are for what comes before the block sums. Any may wait, and fail with [ErrGone].
+type Source interface {
+	// Tail returns the last [File.TailBytes], or the whole pack.
+	Tail(context.Context) ([]byte, error)
+	// View returns part of the index, which stays where it is for as long as the pack is in use.
+	View(ctx context.Context, start, end int64) ([]byte, error)
+	// Keep brings part of the index here, for later calls of View.
+	Keep(ctx context.Context, start, end int64) error
+	// ReadAt copies entries.
+	ReadAt(ctx context.Context, dst []byte, offset int64) error
+	// Prepare makes sure that the block at start is undamaged. The reader means to go on to end.
+	Prepare(ctx context.Context, start, end int64) error
+	// Hold brings a range here, and keeps it until release is called. That is nil if there is no room, or an error.
+	Hold(ctx context.Context, start, end int64) (release func(), err error)
+	// Found says that a lookup has found a small object before the tail. It must not wait.
+	Found()
+	// Repair is called when damage is found, and reports whether the read should be tried again.
+	Repair(context.Context) bool
+}
+
+// TailBytes returns how much of the end of the pack is its tail, from which it can be opened. That is at
+// least the filter, the block sums and the footer, and the whole index if that is small. If no more than wantBytes
+// follow the large blobs at its start, it is all of those. It is zero for a pack of one block, which is read whole.
+func (f *File) TailBytes(wantBytes int64) int64 {
+	if f.size <= BlockBytes {
+		return 0
+	}
+	start := f.filterStart
+	if f.IndexBytes() <= wantBytes/4 {
+		start = f.rowsStart
+	}
+	for o, err := range f.All() {
+		if err != nil || !o.IsLargeBlob() {
+			break
+		}
+		if end := o.Offset + o.Length; f.size-end <= wantBytes {
+			start = end
+		}
+	}
+	return f.size - start
+}
+
+// BlockSums returns the SHA-256 of each block of the first so many bytes of a stored pack, given
+// its size and its tail. That is all but the sums themselves and the footer.
+func BlockSums(size int64, tail []byte) (coveredBytes int64, sums []byte, err error) {
+	f := File{size: size}
+	if err := f.parse(tail); err != nil {
+		return 0, nil, err
+	}
+	return f.sumsStart, f.inTail(f.sumsStart, f.footerStart), nil
+}
+
+// IsLargeBlob reports whether o is a large whole blob. Those are most of the bytes
+// that are pushed but very few of the objects, and no walk reads them.
+func (o Object) IsLargeBlob() bool {
+	return o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= MinLargeBlobBytes
+}
+
+// MinLargeBlobBytes is the entry length from which a whole blob counts as large.
+const MinLargeBlobBytes = BlockBytes
+
+// A blockHasher sums what passes through it, a block at a time.
+type blockHasher struct {
+	to      io.Writer
+	hash    hash.Hash
+	inBlock int
+	sums    []byte
+}
+
+func (h *blockHasher) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		if h.inBlock == BlockBytes {
+			h.endBlock()
+		}
+		n := min(len(rest), BlockBytes-h.inBlock)
+		h.hash.Write(rest[:n])
+		h.inBlock += n
+		rest = rest[n:]
+	}
+	return h.to.Write(p)
+}
+
+func (h *blockHasher) endBlock() {
+	h.sums = h.hash.Sum(h.sums)
+	h.hash.Reset()
+	h.inBlock = 0
+}
+
+const sumBytes = sha256.Size

@@ -1,0 +1,85 @@
+package rewrite
+
+import (
+	"errors"
+	"io"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+const (
+	// workRatio is about what zlib alone can stand for.
+	workRatio = 1000
+	// AmpleWorkBytes is the spare work for a repack that nothing waits for.
+	AmpleWorkBytes = 768 << 20
+	// spareOutputBytes fit any one delta made whole.
+	growthRatio      = 6
+	spareOutputBytes = pack.MaxDeltaBytes * 3 / 2
+	// The walk and the search get one part in searchShare of a budget.
+	searchShare = 3
+)
+
+// ErrCostly means that a budget has run out. A Verbatim job is then the way to go on.
+var ErrCostly = errors.New("the repack has used up its budget")
+
+// errSpent ends the walk early. It is no failure.
+var errSpent = errors.New("the search has had its share of the budget")
+
+// A Budget bounds the jobs of one repack, in proportion to the bytes that they replace. A few kilobytes of
+// pushes can ask for terabytes of reading, as when thousands of commits follow one huge tree, or for
+// gigabytes of whole copies.
+//
+// Once the search has had its share, the remaining objects keep their stored deltas. The rest is for
+// verifying, and for the deltas that must be made again because their bases are gone or have become too deep.
+type Budget struct {
+	cost.Free
+	// MayHold, unless nil, says whether the repack may have so many bytes of bodies in memory.
+	MayHold func(bytes int64) bool
+	// GivesUp, unless nil, can end the budget early.
+	GivesUp func() bool
+
+	workBytes, spent, outputBytes int64
+}
+
+// NewBudget returns the budget for rewriting storedBytes, with spareWorkBytes of work whatever their number.
+func NewBudget(storedBytes, spareWorkBytes int64) *Budget {
+	return &Budget{workBytes: spareWorkBytes + workRatio*storedBytes, outputBytes: spareOutputBytes + growthRatio*storedBytes}
+}
+
+// Work implements [cost.Meter].
+func (b *Budget) Work(bytes int64) error {
+	b.spent += bytes
+	if b.spent > b.workBytes || (b.GivesUp != nil && b.GivesUp()) {
+		return ErrCostly
+	}
+	return nil
+}
+
+// Reserve implements [cost.Meter].
+func (b *Budget) Reserve(_ string, bytes int64) error {
+	if b.MayHold != nil && !b.MayHold(bytes) {
+		return ErrCostly
+	}
+	return nil
+}
+
+func (p *plan) hasReadEnough() bool { return p.read > p.Budget.workBytes/searchShare }
+
+func (p *plan) isSpent() bool {
+	return p.hasReadEnough() || p.spool.Len() > p.Budget.outputBytes/searchShare
+}
+
+// A boundedWriter fails with ErrCostly once it has no room left.
+type boundedWriter struct {
+	to   io.Writer
+	room int64
+}
+
+func (w *boundedWriter) Write(p []byte) (int, error) {
+	w.room -= int64(len(p))
+	if w.room < 0 {
+		return 0, ErrCostly
+	}
+	return w.to.Write(p)
+}

@@ -1,0 +1,93 @@
+package history
+
+import (
+	"cmp"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A Flood is [Graph.Walk] for long spans. It goes by place, so it looks up no id and allocates nothing for a
+// commit, but it needs two bits for each stored object. After the span it goes on through the client's commits.
+type Flood struct {
+	graph             *Graph
+	span              Span
+	wanted, clientHas Bitmap
+	frontier          byLevel[reached]
+	// wantedLeft counts the commits of the frontier that are wanted.
+	wantedLeft int
+
+	parents []Place
+	brief   Commit
+}
+
+type reached struct {
+	at Place
+	id git.ID
+}
+
+// Flood must come after [Graph.Places]. It marks each commit that it reaches in wanted, clientHas or both.
+func (g *Graph) Flood(span Span, wanted, clientHas Bitmap) (*Flood, error) {
+	f := &Flood{graph: g, span: span, wanted: wanted, clientHas: clientHas}
+	return f, cmp.Or(f.reachIDs(span.Wants, false), f.reachIDs(span.Haves, true))
+}
+
+// InSpan reports whether any commit of the span, or any edge, is left.
+func (f *Flood) InSpan() bool { return f.wantedLeft > 0 }
+
+// Done reports whether no commit at all is left.
+func (f *Flood) Done() bool { return len(f.frontier) == 0 }
+
+// Next takes the highest commit. If its Changes are listed, and it is not shallow, cut or an edge,
+// it comes with nothing but those, its id and its place, and is valid until the next call.
+func (f *Flood) Next() (s Step, isEdge bool, err error) {
+	next := f.frontier.pop()
+	s.ClientHas = f.clientHas.Has(next.at)
+	if f.wanted.Has(next.at) {
+		f.wantedLeft--
+		isEdge = s.ClientHas
+	}
+	ends := f.span.Shallow[next.id] || (!s.ClientHas && f.span.Cut[next.id])
+	if record := f.graph.record(next.id, next.at); record != nil && !ends && !isEdge {
+		if f.parents, f.brief.changes = record.parents(next.at, f.parents[:0]); len(f.brief.changes) > 0 {
+			f.brief.ID = next.id
+			f.brief.at = next.at
+			s.Commit = &f.brief
+			for i := 0; i < len(f.parents) && err == nil; i++ {
+				err = f.reach(f.parents[i], s.ClientHas)
+			}
+			return s, false, err
+		}
+	}
+	if s.Commit, err = f.graph.Commit(next.id); err != nil || ends {
+		return s, isEdge, err
+	}
+	return s, isEdge, f.reachIDs(s.Parents, s.ClientHas)
+}
+
+func (f *Flood) reachIDs(ids []git.ID, clientHas bool) error {
+	for _, id := range ids {
+		at, err := f.graph.places.Find(id)
+		if err == nil {
+			err = f.reach(at, clientHas)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Flood) reach(at Place, clientHas bool) error {
+	isNew := !f.wanted.Has(at) && !f.clientHas.Has(at)
+	if clientHas {
+		f.clientHas.Set(at)
+	} else if f.wanted.Mark(at) {
+		f.wantedLeft++
+	}
+	if !isNew {
+		return nil
+	}
+	object, err := f.graph.places.At(at)
+	f.frontier.push(object.Level, reached{at, object.ID})
+	return err
+}

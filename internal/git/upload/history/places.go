@@ -1,0 +1,67 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// A Place numbers an object: it is its row in the oldest pack that holds it, after the rows of
+// all older packs. So no place depends on a younger pack, and places are in the order of storage.
+type Place uint32
+
+// Nowhere is the place of no object.
+const Nowhere Place = math.MaxUint32
+
+// Places gives each object of some packs its [Place].
+type Places struct {
+	objects *pack.Set
+	files   []*pack.File
+	// starts has the first place of each file, and then the number of places.
+	starts  []Place
+	startOf map[*pack.File]Place
+}
+
+func newPlaces(objects *pack.Set) (*Places, error) {
+	if objects.Len() >= math.MaxInt32 {
+		return nil, errors.New("the repository has too many objects")
+	}
+	p := &Places{objects: objects, files: objects.Files(), starts: []Place{0}}
+	p.startOf = make(map[*pack.File]Place, len(p.files))
+	for i, file := range p.files {
+		p.startOf[file] = p.starts[i]
+		p.starts = append(p.starts, p.starts[i]+Place(file.Len()))
+	}
+	return p, nil
+}
+
+// Start returns the first place of the n'th pack, or for the number of packs, that of places.
+func (p *Places) Start(n int) Place { return p.starts[n] }
+
+// Len returns the number of places.
+func (p *Places) Len() int { return p.objects.Len() }
+
+// Find returns the place of an object.
+func (p *Places) Find(id git.ID) (Place, error) {
+	_, at, err := p.find(id)
+	return at, err
+}
+
+func (p *Places) find(id git.ID) (pack.Object, Place, error) {
+	object, err := p.objects.Oldest(id)
+	start, ok := p.startOf[object.File]
+	if err == nil && !ok {
+		err = fmt.Errorf("object %s is outside the snapshot's packs", id)
+	}
+	return object, start + Place(object.Row), err
+}
+
+// At returns the stored form that has a number. It is the object's place only if it is its first form.
+func (p *Places) At(at Place) (pack.Object, error) {
+	i := sort.Search(len(p.files)-1, func(i int) bool { return p.starts[i+1] > at })
+	return p.files[i].At(int(at - p.starts[i]))
+}

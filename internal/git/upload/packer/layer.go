@@ -1,0 +1,134 @@
+package packer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// changesPerObject bounds the changes of many commits, for each object that is stored.
+// Real histories have under two. But small commits that add and remove one large tree in
+// turn have any number, and a marker does better with those.
+const changesPerObject = 8
+
+// A lister works out the changes of commits from their trees.
+type lister struct {
+	*job
+	places *history.Places
+	// allowance is how many more changes it will list.
+	allowance int
+	changes   []history.Change
+}
+
+func (j *job) newLister(places *history.Places, objects int) *lister {
+	j.rereads = pack.NewRereads(j.Objects)
+	return &lister{job: j, places: places, allowance: 2*maxPlanChanges + changesPerObject*objects}
+}
+
+func (l *lister) isSpent() bool { return l.allowance <= 0 || l.rereads.Spent() }
+
+// list returns the changes of a commit, which are valid until the next call. It reports false
+// if there are too many.
+func (l *lister) list(commit *history.Commit) (_ []history.Change, listed bool, err error) {
+	if l.isSpent() {
+		return nil, false, nil
+	}
+	c := comparison{tree: commit.Tree}
+	if c.olds, err = l.parentTrees(commit); err != nil {
+		return nil, false, err
+	}
+	found, err := l.changesOf(c)
+	if errors.Is(err, errTooLarge) {
+		l.allowance -= maxPlanChanges
+		return nil, false, nil
+	}
+	l.allowance -= len(found)
+	l.changes = l.changes[:0]
+	for i := 0; i < len(found) && err == nil; i++ {
+		change := history.Change{Previous: history.Nowhere}
+		change.At, err = l.places.Find(found[i].id)
+		if err == nil && !found[i].previous.IsZero() {
+			change.Previous, err = l.places.Find(found[i].previous)
+		}
+		l.changes = append(l.changes, change)
+	}
+	return l.changes, err == nil, err
+}
+
+// listTree returns all of a commit's tree as its changes.
+func (l *lister) listTree(commit *history.Commit) ([]history.Change, error) {
+	l.changes = l.changes[:0]
+	m := &marker{job: l.job, places: l.places, bitmap: history.NewBitmap(l.places.Len()), marked: func(at place, _ git.ID) error {
+		l.changes = append(l.changes, history.Change{At: at, Previous: history.Nowhere})
+		return nil
+	}}
+	err := m.markTree(commit.Tree)
+	l.allowance -= len(l.changes)
+	return l.changes, err
+}
+
+// WriteLayer writes the [history.Layer] of the packs from the first'th on. The same packs always give the
+// same bytes. Every prefix of them must be closed.
+func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) error {
+	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil)}, ctx: ctx}
+	places, err := j.Graph.Places()
+	if err != nil {
+		return err
+	}
+	start, end := places.Start(first), place(objects.Len())
+	l, layer := j.newLister(places, int(end-start)), history.NewLayerWriter(w, places)
+	var topLevel uint32
+	var storedBytes int64
+	for at := start; at < end; at++ {
+		object, err := places.At(at)
+		if err := cmp.Or(err, j.step(0)); err != nil {
+			return err
+		}
+		topLevel = max(topLevel, object.Level)
+		storedBytes += object.Length
+	}
+	forward := forwarder{job: j, places: places}
+	for at := start; at < end; at++ {
+		object, err := places.At(at)
+		var changes []history.Change
+		if err == nil && object.Type == git.TypeCommit {
+			changes, err = l.addCommit(layer, at, object.ID)
+		}
+		if err != nil {
+			return err
+		}
+		if topLevel-object.Level < forwardLevels {
+			forward.note(changes)
+		}
+	}
+	if err := forward.write(layer, start, storedBytes); err != nil {
+		return err
+	}
+	return layer.Close()
+}
+
+// addCommit returns the changes, as list does.
+func (l *lister) addCommit(layer *history.LayerWriter, at place, id git.ID) ([]history.Change, error) {
+	if first, err := l.places.Find(id); err != nil || first != at {
+		return nil, err
+	}
+	commit, err := l.Graph.Commit(id)
+	if err != nil {
+		return nil, err
+	}
+	changes, listed, err := l.list(commit)
+	if err == nil && !listed && !l.isSpent() {
+		changes, err = l.listTree(commit)
+		listed = true
+	}
+	if err != nil {
+		return nil, err
+	}
+	return changes, errors.Join(layer.Add(at, commit, changes, listed), cost.Check(l.ctx))
+}

@@ -1,0 +1,259 @@
+package packer
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/checked"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// The sections of a snapshot pack. Objects are numbered in the order of their entries:
+// the trees, which begin with the root, and then the blobs.
+const (
+	// Entries are as a client reads them. A delta names its base by id, so that any
+	// entries can be left out. A large blob has none, and is copied from its own pack.
+	sectionEntries = iota
+	sectionRows
+	sectionChildren // the numbers of what each tree names
+	sectionIDs
+	sectionSlots // those of an idList
+	// Sketches serve only the making of the next snapshot pack.
+	sectionSketches
+	sectionHead // the salt of the slots, and the number of trees
+	snapshotSections
+)
+
+// maxRunBytes is about the most that is sent between two turns.
+const maxRunBytes = 256 << 10
+
+var le = binary.LittleEndian
+
+// A row describes an object of a snapshot pack.
+type row struct {
+	start, end int // of its entry
+	base       int // an earlier object, or its own number if the entry is whole
+	// A blob has a size, and a tree a range of children.
+	size, firstChild, endChild int
+}
+
+// A stored row is the end of its entry, its base, and its size or the end of its children.
+// A row of zeros comes first, so that every range starts where the one before ended.
+const rowBytes = 16
+
+// A SnapshotFile is the content of a snapshot pack. The zero value is none.
+type SnapshotFile struct {
+	Bytes []byte
+	// Repair is as for [checked.Open].
+	Repair func() bool
+	// Used, unless nil, is called for a pack that takes objects from the file.
+	Used func()
+}
+
+// A snapshot reads a snapshot pack: all the objects under one tree, that of a recent commit,
+// ready to be sent. Other commits' trees are nearly the same, so each is a selection
+// from it plus a few young objects. Objects are reached only from ids that the
+// repository has, so any snapshot pack gives the right answer, however old.
+type snapshot struct {
+	*checked.Reader
+	salt         uint64
+	count, trees int
+}
+
+func openSnapshot(f SnapshotFile) *snapshot {
+	r := checked.Open(f.Bytes, snapshotSections, f.Repair)
+	head := r.Item(sectionHead, 0, 16)
+	return &snapshot{Reader: r, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: r.Len(sectionIDs) / git.IDBytes}
+}
+
+func (s *snapshot) id(i int) git.ID { return git.ID(s.Item(sectionIDs, i, git.IDBytes)) }
+
+func (s *snapshot) row(i int) row {
+	pair := s.Bytes(sectionRows, i*rowBytes, (i+2)*rowBytes)
+	if pair == nil {
+		return row{}
+	}
+	return parseRow(pair)
+}
+
+// parseRow takes the row before, and then the row.
+func parseRow(pair []byte) row {
+	before, own := pair[:rowBytes], pair[rowBytes:2*rowBytes]
+	measure := int(le.Uint32(own[12:]))
+	return row{
+		start: int(le.Uint64(before)), end: int(le.Uint64(own)), base: int(le.Uint32(own[8:])),
+		size: measure, firstChild: int(le.Uint32(before[12:])), endChild: measure,
+	}
+}
+
+// index returns the number of an object, or -1.
+func (s *snapshot) index(id git.ID) int {
+	slots := s.Len(sectionSlots) / 4
+	for at := firstSlot(&id, s.salt, slots); slots > 0; at = (at + 1) & (slots - 1) {
+		if i := s.Number(sectionSlots, at) - 1; i < 0 || s.id(i) == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// A selection is some objects of a snapshot pack, and all under them that passes a filter.
+// A nil selection has no snapshot pack, and stays empty.
+type selection struct {
+	*snapshot
+	filter Filter
+	chosen history.Bitmap // by number
+	// unread is the trees that are chosen, and whose children are not yet.
+	unread []int
+}
+
+// newSelection returns nil if there is no snapshot pack that can be read.
+func newSelection(f SnapshotFile, filter Filter) *selection {
+	s := openSnapshot(f)
+	if s.Err != nil {
+		return nil
+	}
+	return &selection{snapshot: s, filter: filter, chosen: history.NewBitmap(s.count + 1)}
+}
+
+func (s *selection) len() (count int) {
+	if s == nil {
+		return 0
+	}
+	for _, word := range s.chosen {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+func (s *selection) isChosen(i int) bool { return s.chosen.Has(place(i)) }
+
+func (s *selection) has(id git.ID) bool {
+	if s == nil {
+		return false
+	}
+	i := s.index(id)
+	return i >= 0 && s.isChosen(i)
+}
+
+// choose adds id, and reports whether the snapshot pack has it. What is under it is added by expand.
+func (s *selection) choose(id git.ID) bool {
+	if s == nil {
+		return false
+	}
+	i := s.index(id)
+	if i >= 0 {
+		s.chooseAt(i)
+	}
+	return i >= 0
+}
+
+func (s *selection) chooseAt(i int) {
+	if i >= s.trees {
+		if s.passesBlob(i) {
+			s.chosen.Set(place(i))
+		}
+	} else if s.chosen.Mark(place(i)) {
+		s.unread = append(s.unread, i)
+	}
+}
+
+// expand adds all that is under the chosen trees. It goes a level at a time, which reads the tables in order.
+func (s *selection) expand() {
+	for s != nil && len(s.unread) > 0 {
+		level := s.unread
+		s.unread = nil
+		slices.Sort(level)
+		for _, tree := range level {
+			r := s.row(tree)
+			for children := s.Bytes(sectionChildren, 4*r.firstChild, 4*r.endChild); len(children) > 0; children = children[4:] {
+				s.chooseAt(int(le.Uint32(children)))
+			}
+		}
+	}
+}
+
+func (s *selection) passesBlob(i int) bool {
+	return !s.filter.omits(git.TypeBlob) && (s.filter.blobBytes == 0 || int64(s.row(i).size) < s.filter.blobBytes)
+}
+
+// end is past the last object that may be chosen.
+func (s *selection) end() int {
+	if s.filter.omits(git.TypeBlob) {
+		return s.trees
+	}
+	return s.count
+}
+
+// isSound reports whether the selection is right, and has the tables that writing it needs.
+func (s *selection) isSound() bool {
+	if s == nil {
+		return true
+	}
+	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*git.IDBytes)
+}
+
+// canCopy reports whether an object is chosen, and has an entry that the client can use.
+func (s *selection) canCopy(i int, r row) bool {
+	return s.isChosen(i) && r.end > r.start && s.isChosen(r.base)
+}
+
+// runFrom returns the objects from first on that can be copied, and the range of their entries.
+func (s *selection) runFrom(first int) (end, from, to int) {
+	for end = first; end < s.end() && to-from < maxRunBytes; end++ {
+		r := s.row(end)
+		if !s.canCopy(end, r) {
+			break
+		}
+		if end == first {
+			from = r.start
+		}
+		to = r.end
+	}
+	return end, from, to
+}
+
+// writeSelection copies runs of entries, and takes from the stored packs what it cannot copy.
+func (j *job) writeSelection(out *stream, s *selection) error {
+	if s == nil {
+		return nil
+	}
+	s.Shrink()
+	for i := 0; i < s.end(); {
+		if !s.isChosen(i) {
+			i++
+			continue
+		}
+		end, from, to := s.runFrom(i)
+		var err error
+		if end > i && s.Intact(sectionEntries, from, to) {
+			err = s.Copy(out, sectionEntries, from, to)
+			i = end
+		} else {
+			for end = max(end, i+1); i < end && err == nil; i++ {
+				err = j.writeWholeByID(out, s.id(i))
+			}
+		}
+		if err = cmp.Or(s.Err, err, cost.Check(j.ctx)); err != nil {
+			return fmt.Errorf("send from the snapshot pack: %w", err)
+		}
+	}
+	return nil
+}
+
+func (j *job) writeWholeByID(out *stream, id git.ID) error {
+	object, err := j.Objects.Get(id)
+	if err != nil {
+		return err
+	}
+	entry, err := j.Objects.Entry(object)
+	if err != nil {
+		return err
+	}
+	return j.writeWhole(out, object, entry)
+}

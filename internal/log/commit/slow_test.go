@@ -1,0 +1,142 @@
+package commit
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// A push has 12 s for its verdict, however slow the store is. The waits are by the world's fake
+// clock. Who wins a race is left to chance, so the middle one of several runs is judged.
+func TestSplitServersCommitInAFewWritesOnASlowStore(t *testing.T) {
+	const servers, runs, maxWrites = 8, 5, 8
+	for _, groups := range []int{servers, 3} {
+		for _, write := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+			slowest := make([]time.Duration, runs)
+			for i := range slowest {
+				inWorld(t, servers, func(w *world) {
+					log := watchLog(w)
+					w.split(groups)
+					w.slowDown(write)
+					slowest[i] = log.slowestOfAStream()
+				})
+			}
+			slices.Sort(slowest)
+			t.Logf("%d groups, %v a write: the slowest pushes took %v", groups, write, slowest)
+			if slowest[runs/2] > maxWrites*write {
+				t.Errorf("want no push to take over %d writes", maxWrites)
+			}
+		}
+	}
+}
+
+func TestCommitterIsWaitedForOnlyIfItsStoreIsSlow(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+				time.Sleep(forwardTimeout * 3 / 4)
+			}
+			return apply()
+		}
+		if committer := b.submit(newProposal()); committer != "a" {
+			w.Errorf("slow storage moved the committing to %s", committer)
+		}
+		time.Sleep(2 * linger)
+		a.once(is(buckettest.Put), func(context.Context, buckettest.Call, func() error) error {
+			time.Sleep(2 * forwardTimeout)
+			return errStore
+		})
+		begun := time.Now()
+		b.submit(newProposal())
+		if time.Since(begun) > forwardTimeout+5*writeTime {
+			w.Errorf("want a stuck committer left after %v, got %v", forwardTimeout, time.Since(begun))
+		}
+	})
+}
+
+// The record is held up, so its server takes the store for slow when it loses the swap. Nobody adopts its marker.
+func TestOneSlowWriteDoesNotMakeALoserYieldForLong(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		const stall = 5 * time.Second
+		a, b := w.servers[0], w.servers[1]
+		b.peerless.Store(true)
+		b.once(is(buckettest.Put), func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			a.submit(newProposal())
+			time.Sleep(stall)
+			return apply()
+		})
+		begun := time.Now()
+		b.submit(newProposal())
+		if time.Since(begun) > stall+time.Second {
+			w.Errorf("want the push done within a second of the stall, got %v", time.Since(begun)-stall)
+		}
+	})
+}
+
+// slowestOfAStream submits 25 pushes a second through any servers, and returns the longest wait.
+func (l *watchedLog) slowestOfAStream() time.Duration {
+	const perSecond, seconds = 25, 12
+	var (
+		clients sync.WaitGroup
+		waits   = make([]time.Duration, perSecond*seconds)
+	)
+	for i := range waits {
+		time.Sleep(time.Duration(rand.ExpFloat64() * float64(time.Second/perSecond)))
+		s := l.w.servers[rand.IntN(len(l.w.servers))]
+		clients.Go(func() { waits[i] = l.submit(s) })
+	}
+	clients.Wait()
+	return slices.Max(waits)
+}
+
+// split deals the servers into groups that know nothing of each other.
+func (w *world) split(groups int) {
+	for i, s := range w.servers {
+		s.peerless.Store(groups == len(w.servers))
+		for j, peer := range w.servers {
+			if i%groups != j%groups {
+				s.Suspect(peer.self)
+			}
+		}
+	}
+}
+
+// slowDown makes a write take about that long, and a read a quarter of it. A write that
+// is given up returns at once, and still has its effect.
+func (w *world) slowDown(write time.Duration) {
+	for _, s := range w.servers {
+		next := s.fault
+		s.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			delay := write/4 - readTime
+			switch call.Op {
+			case buckettest.Put, buckettest.Swap:
+				delay = write - writeTime
+			case buckettest.Delete:
+				delay = 0
+			}
+			delay = jitter(delay)
+			done := make(chan error, 1)
+			go func() {
+				time.Sleep(delay / 2)
+				err := next(ctx, call, apply)
+				time.Sleep(delay / 2)
+				done <- err
+			}()
+			if call.Op != buckettest.Put && call.Op != buckettest.Swap {
+				return <-done
+			}
+			select {
+			case err := <-done:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}

@@ -1,0 +1,300 @@
+// Package confirm reads repositories' indexes for requests that must see the present state.
+//
+// A request may only rely on a read that is sent after it arrives. A read that is already
+// in flight may have been answered just before a push that the client knows of. So
+// requests share the next read, never the present one.
+//
+// All reads of an index go to one key, and a store serves a key only so often. So each
+// server has a share of the reads. Beyond its share, its read is a call to a peer (peer.go).
+// To that peer the call is one more request: it waits for the next read, and its answer is
+// what that read returned. So the rule holds at every step, whichever peer is asked and
+// however late it answers. Shares, ranks and timeouts only decide who reads, and how often.
+package confirm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// readGap is the least time between two reads of one index that are in flight together,
+	// or beyond a server's share. It bounds their rate, and what sharing adds to a wait.
+	readGap = 3 * time.Millisecond
+	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
+	// the others adds a read in each readGap, which makes 1,000 a second.
+	DefaultDirectReads = 660
+	// More than eagerReads unanswered reads mean that the store has stalled, and each
+	// takes one of its connections. The gap then doubles with every read, up to
+	// maxGapDoublings times.
+	eagerReads      = 12
+	maxGapDoublings = 7
+)
+
+// Config is what a Service depends on.
+type Config struct {
+	Bucket bucket.Bucket
+	// BucketAddress tells the bucket from its copies, which may lag. Only peers that agree on
+	// it read for each other.
+	BucketAddress string
+	// DirectReads is how often in a second all servers together may read one index for
+	// themselves. Each has an equal share.
+	DirectReads int
+	Peers       commit.Peers
+	Watchdog    *cluster.Watchdog
+	// Open returns the Reader of a repository, for as long as a peer's call needs it.
+	Open func(wal.Repo) (r *Reader, release func())
+	// Work runs each read.
+	Work    *sync.WaitGroup
+	Metrics prometheus.Registerer
+}
+
+// A Service is what the Readers of one server have in common. It holds nothing for any repository.
+type Service struct {
+	config Config
+	// These count reads by who was asked. One that a peer failed to answer may be in fromBucket too.
+	fromBucket, fromPeer, unanswered prometheus.Counter
+}
+
+// New returns a Service that answers its peers' calls.
+func New(config Config) *Service {
+	reads := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "kedge_index_reads_total", Help: "Confirming reads: sent to the bucket, answered by a peer, or left unanswered by one.",
+	}, []string{"source"})
+	s := &Service{
+		config:     config,
+		fromBucket: reads.WithLabelValues("bucket"),
+		fromPeer:   reads.WithLabelValues("peer"),
+		unanswered: reads.WithLabelValues("unanswered"),
+	}
+	config.Peers.Handle(readCall, s.serve)
+	return s
+}
+
+// A Follower keeps the latest head of a repository. A Reader calls it without its own lock,
+// so a Follower may use the Reader while it holds a lock of its own.
+type Follower interface {
+	// Latest returns the latest head that is known, if any.
+	Latest() commit.Head
+	// Confirmed takes the answer to a read that was sent when known was the latest head.
+	// Answers come in the order of their reads, and before any request has them.
+	Confirmed(known, head commit.Head)
+}
+
+// A Reader reads the index of one repository. It has no goroutine or timer while no read is wanted.
+type Reader struct {
+	service  *Service
+	repo     wal.Repo
+	follower Follower
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	// answering is held while an answer is handed out, to keep answers in order.
+	answering sync.Mutex
+
+	mu sync.Mutex
+	// next has not been sent. It is nil if nobody is waiting for it.
+	next *Read
+	// sent is in flight, oldest first.
+	sent                   []*Read
+	lastSent, lastAnswered time.Time
+	// dated is the latest head whose modification time is known, as of datedAt.
+	dated   commit.Head
+	datedAt time.Time
+	router  router
+}
+
+// A Read is one read of the index.
+type Read struct {
+	reader *Reader
+	// hops is how many more peers the read may pass through. It belongs to the reader's lock.
+	hops int
+	done chan struct{}
+	head commit.Head
+	err  error
+}
+
+// Reader returns a Reader that works until ctx ends, or until it is stopped.
+func (s *Service) Reader(ctx context.Context, repo wal.Repo, follower Follower) *Reader {
+	r := &Reader{service: s, repo: repo, follower: follower, router: router{config: &s.config, repo: repo}}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	return r
+}
+
+// Stop ends the reads in flight. No work is started once it has returned.
+func (r *Reader) Stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cancel()
+}
+
+// Next returns a read that has not yet been sent, and soon will be.
+func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
+
+func (r *Reader) nextWithin(hops int) *Read {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next != nil {
+		r.next.hops = min(r.next.hops, hops)
+		return r.next
+	}
+	read := &Read{reader: r, hops: hops, done: make(chan struct{})}
+	r.next = read
+	if r.ctx.Err() == nil {
+		wait := r.gapLocked()
+		r.service.config.Work.Go(func() {
+			wait()
+			r.send(read)
+		})
+	}
+	return read
+}
+
+// Done reports whether Head would return at once.
+func (read *Read) Done() bool {
+	select {
+	case <-read.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Head waits for the index that was read.
+func (read *Read) Head(ctx context.Context) (commit.Head, error) {
+	if !read.Done() {
+		cost.Of(ctx).Pause()
+	}
+	select {
+	case <-read.done:
+		return read.head, read.err
+	case <-ctx.Done():
+		return commit.Head{}, ctx.Err()
+	case <-read.reader.ctx.Done():
+		return commit.Head{}, read.reader.ctx.Err()
+	}
+}
+
+// SinceSent returns the time since a read was last sent.
+func (r *Reader) SinceSent() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lastSent)
+}
+
+// SinceAnswered returns the time since a read last succeeded.
+func (r *Reader) SinceAnswered() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lastAnswered)
+}
+
+// Dated returns the latest head whose modification time is known, if any. Entries carry it
+// into the log as a time mark, from which retention is counted.
+func (r *Reader) Dated() commit.Head {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.dated
+}
+
+// gapLocked returns how to wait until a read may be sent.
+func (r *Reader) gapLocked() (wait func()) {
+	if len(r.sent) == 0 && r.router.withinShare() {
+		return func() {}
+	}
+	since := time.Since(r.lastSent)
+	if len(r.sent) <= eagerReads {
+		return func() { time.Sleep(readGap - since) }
+	}
+	gap, oldest := readGap<<min(len(r.sent)-eagerReads, maxGapDoublings), r.sent[0]
+	return func() {
+		select {
+		case <-time.After(gap - since):
+		case <-oldest.done:
+			time.Sleep(readGap - r.SinceSent())
+		}
+	}
+}
+
+func (r *Reader) send(read *Read) {
+	known := r.follower.Latest()
+	r.mu.Lock()
+	r.next = nil
+	r.sent = append(r.sent, read)
+	r.lastSent = time.Now()
+	condition := known
+	dated := r.dated.Known() && known.Known() && r.dated.Index.Fingerprint() == known.Index.Fingerprint()
+	if known.Known() && !dated && time.Since(r.datedAt) > time.Second {
+		// Only a full answer has a time, and the next swap will erase it.
+		condition = commit.Head{}
+		r.datedAt = time.Now()
+	}
+	ctx := r.ctx
+	if r.router.mayHedge() {
+		ctx = bucket.Hedge(ctx)
+	}
+	via, shared := r.router.choose(read.hops)
+	r.mu.Unlock()
+
+	var (
+		head commit.Head
+		err  error
+	)
+	sent := time.Now()
+	if shared {
+		head, err = r.ask(via, condition)
+	}
+	if !shared || (err != nil && !read.Done()) {
+		sent = time.Now()
+		r.service.fromBucket.Inc()
+		head, err = commit.ReadHead(ctx, r.service.config.Bucket, r.repo, condition)
+	}
+	r.answer(read, known, head, time.Since(sent), err)
+}
+
+func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration, err error) {
+	r.answering.Lock()
+	defer r.answering.Unlock()
+	if read.Done() {
+		return // A later read has answered for this one.
+	}
+	if err == nil {
+		r.follower.Confirmed(known, head)
+	} else if !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := slices.Index(r.sent, read)
+	first := last
+	if err == nil {
+		// This read was sent after all that came before it, so it serves their
+		// requests too. One slow read thus delays nobody on a busy server.
+		first = 0
+		r.lastAnswered = time.Now()
+		r.router.readTime = took
+		if !head.Modified.IsZero() && head.Version != r.dated.Version {
+			r.dated = head
+			r.datedAt = r.lastAnswered
+		}
+	}
+	for _, answered := range r.sent[first : last+1] {
+		answered.head = head
+		answered.err = err
+		close(answered.done)
+	}
+	r.sent = slices.Delete(r.sent, first, last+1)
+}

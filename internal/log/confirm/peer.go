@@ -1,0 +1,209 @@
+package confirm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	readCall = "read-index"
+
+	// The servers, from the last-ranked up, form groups of groupSize. Each asks the first of
+	// its group, who asks the first of all: the root. So one server reads for 400, and none
+	// is called by more than 40. The last-ranked have least else to do for the repository.
+	groupSize = 20
+	maxHops   = 2
+
+	// A peer has patience, and twice the time of the caller's latest read up to a second, for
+	// each hop to the root. So when the root stalls, only those who ask it turn to the bucket.
+	patience = 50 * time.Millisecond
+	// A peer that has failed is passed over for shunTime.
+	shunTime = time.Second
+	// Reads are steady at steadyReads a second.
+	steadyReads = 16
+)
+
+var errOtherBucket = errors.New("this server reads another bucket")
+
+// A router chooses who makes each read of one index. It belongs to its Reader's lock.
+type router struct {
+	config *Config
+	repo   wal.Repo
+	// all is the reads of the last second, and direct those that came out of this server's share.
+	all, direct window
+	// readTime is how long this server's latest read took, by a peer or not.
+	readTime time.Duration
+	// shunned has the time at which each peer failed to answer.
+	shunned map[cluster.Member]time.Time
+}
+
+// A route is a peer to ask, which may pass the read on hops more times.
+type route struct {
+	peer    cluster.Member
+	hops    int
+	timeout time.Duration
+}
+
+// A window is the times of the events of the last second, oldest first.
+type window []time.Time
+
+func (w *window) add() {
+	w.count()
+	*w = append(*w, time.Now())
+}
+
+func (w *window) count() int {
+	for len(*w) > 0 && time.Since((*w)[0]) >= time.Second {
+		*w = (*w)[1:]
+	}
+	return len(*w)
+}
+
+// withinShare reports whether the next read may come out of this server's share. One that
+// needs twice its share leaves it unused: most of its reads go to a peer in any case.
+func (r *router) withinShare() bool {
+	share := r.share()
+	return r.direct.count() < share && r.all.count()/2 < share
+}
+
+func (r *router) share() int { return r.config.DirectReads / len(r.config.Peers.Rank(string(r.repo))) }
+
+// mayHedge is true of an index that is read steadily, with room in the share for the twins.
+// On a busier server the next read soon answers for a slow one.
+func (r *router) mayHedge() bool {
+	count := r.all.count()
+	return count >= steadyReads && count < r.share()*7/8
+}
+
+// choose returns the route for a read that may pass through so many peers. It reports false
+// if this server should read the bucket.
+func (r *router) choose(hops int) (route, bool) {
+	defer r.all.add()
+	if r.withinShare() {
+		r.direct.add()
+		return route{}, false
+	}
+	rank := r.config.Peers.Rank(string(r.repo))
+	maps.DeleteFunc(r.shunned, func(_ cluster.Member, at time.Time) bool { return time.Since(at) >= shunTime })
+	if len(r.shunned) > 0 {
+		rank = slices.DeleteFunc(slices.Clone(rank), func(m cluster.Member) bool { return !r.shunned[m].IsZero() })
+	}
+	if hops == 0 || len(rank) == 0 {
+		return route{}, false
+	}
+	// A server that has left its own ranking takes the place after the last.
+	self, root := r.config.Peers.Self(), len(rank)-1
+	place := root - slices.Index(rank, self)
+	via := route{peer: rank[root], timeout: r.config.Watchdog.Stretch(patience) + min(2*r.readTime, time.Second)}
+	if hops == maxHops && place > groupSize && place%groupSize != 0 {
+		via.peer = rank[root-(place-place%groupSize)]
+		via.hops = 1
+		via.timeout *= maxHops
+	}
+	return via, via.peer != self
+}
+
+// A request asks a peer for the present head.
+type request struct {
+	Bucket string   `cbor:"1,keyasint"`
+	Repo   wal.Repo `cbor:"2,keyasint"`
+	// Hops falls with each call, so servers that disagree on the ranking cannot call in a circle.
+	Hops int `cbor:"3,keyasint"`
+	// Known is the version that the caller has.
+	Known bucket.Version `cbor:"4,keyasint"`
+}
+
+type reply struct {
+	// Head is empty if it is the one that the caller knows.
+	Head []byte `cbor:"1,keyasint"`
+	// Modified is in seconds, or zero if the peer does not know it.
+	Modified int64 `cbor:"2,keyasint"`
+}
+
+// ask is [commit.ReadHead] by way of a peer.
+func (r *Reader) ask(via route, known commit.Head) (commit.Head, error) {
+	head, err := r.call(via, known)
+	if err == nil {
+		r.service.fromPeer.Inc()
+		return head, nil
+	}
+	r.service.unanswered.Inc()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.router.shunned == nil {
+		r.router.shunned = map[cluster.Member]time.Time{}
+	}
+	r.router.shunned[via.peer] = time.Now()
+	if r.ctx.Err() == nil {
+		// A peer that is paused or cut off leaves the ranking, for every repository.
+		r.service.config.Work.Go(func() { r.service.config.Watchdog.Alive(via.peer) })
+	}
+	return commit.Head{}, err
+}
+
+func (r *Reader) call(via route, known commit.Head) (commit.Head, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, via.timeout)
+	defer cancel()
+	config := &r.service.config
+	body, err := cbor.Marshal(request{Bucket: config.BucketAddress, Repo: r.repo, Hops: via.hops, Known: known.Version})
+	if err != nil {
+		return commit.Head{}, err
+	}
+	if body, err = config.Peers.Call(ctx, via.peer, readCall, body); err != nil {
+		return commit.Head{}, err
+	}
+	var answer reply
+	if err := cbor.Unmarshal(body, &answer); err != nil {
+		return commit.Head{}, err
+	}
+	head := known
+	if len(answer.Head) > 0 || known.Version == bucket.Absent {
+		head, err = commit.ParseHead(answer.Head)
+	}
+	if err == nil && !head.Known() {
+		err = errors.New("the answer has no head")
+	}
+	if answer.Modified != 0 {
+		head.Modified = time.Unix(answer.Modified, 0)
+	}
+	return head, err
+}
+
+func (s *Service) serve(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	var call request
+	if err := cbor.Unmarshal(body, &call); err != nil {
+		return nil, fmt.Errorf("malformed call: %w", err)
+	}
+	if call.Bucket != s.config.BucketAddress {
+		return nil, errOtherBucket
+	}
+	repo, err := wal.ParseRepo(string(call.Repo))
+	if err != nil {
+		return nil, err
+	}
+	reader, release := s.config.Open(repo)
+	defer release()
+	head, err := reader.nextWithin(max(call.Hops, 0)).Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var answer reply
+	if head.Version != call.Known || head.Version == bucket.Absent {
+		answer.Head = head.AppendTo(nil)
+	}
+	if dated := reader.Dated(); dated.Known() && dated.Version == head.Version {
+		answer.Modified = dated.Modified.Unix()
+	}
+	return cbor.Marshal(answer)
+}

@@ -1,0 +1,114 @@
+package wal
+
+import (
+	"cmp"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// maxRecoverableBytes bounds the deletions of one name in a retention window. They are in every
+// manifest and every replica's memory, and each can have 100 KB of settings and webhooks.
+const maxRecoverableBytes = 8 << 20
+
+// RoomForDeletion reports whether another [Delete] may be proposed. The log leaves that to the
+// proposer, because [Index.Alive] skips the entries that make room.
+func (f *LogFacts) RoomForDeletion() bool {
+	return len(must(encoding.Marshal(f.Recoverable))) < maxRecoverableBytes
+}
+
+// A DeletedRepo is a repository as it was when it was deleted. The log keeps it, whatever
+// becomes of the name, until the retention window has passed. To undelete it is to fork it.
+type DeletedRepo struct {
+	// Position, UnixMillis and Actor are those of the [Delete].
+	Position   Position `cbor:"1,keyasint"`
+	UnixMillis int64    `cbor:"2,keyasint"`
+	Actor      string   `cbor:"3,keyasint,omitempty"`
+	// Fork brings the repository back, given its tables from [Manifest.TablesOf].
+	// Its first ancestor is the deleted repository itself.
+	Fork Fork `cbor:"4,keyasint"`
+}
+
+// DeletedRefs is the refs of a [DeletedRepo]. They are no part of [Facts], since
+// their form depends on the checkpoint that a state starts from.
+type DeletedRefs struct {
+	Tables []bucket.Link
+	// Changes is what was written after the tables, or nil once a checkpoint has stored it.
+	Changes *refs.Map
+}
+
+// FindDeleted returns the recoverable repository that was deleted at a position.
+func (f *LogFacts) FindDeleted(at Position) (DeletedRepo, bool) {
+	if i, found := f.searchDeleted(at); found {
+		return f.Recoverable[i], true
+	}
+	return DeletedRepo{}, false
+}
+
+func (f *LogFacts) searchDeleted(at Position) (int, bool) {
+	return slices.BinarySearchFunc(f.Recoverable, at, func(d DeletedRepo, at Position) int { return cmp.Compare(d.Position, at) })
+}
+
+// TablesOf returns the ref tables of the repository that was deleted at a position.
+func (m *Manifest) TablesOf(deleted Position) []bucket.Link {
+	if i, found := m.Facts.searchDeleted(deleted); found {
+		return m.DeletedTables[i]
+	}
+	return nil
+}
+
+// keepDeleted makes the repository recoverable as it is now.
+func (s *State) keepDeleted(e *Entry) {
+	lineage := s.Lineage()
+	lineage[0].Undeleted = true
+	s.Recoverable = append(slices.Clip(s.Recoverable), DeletedRepo{
+		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor,
+		Fork: Fork{
+			Ancestors: lineage, Packs: s.PacksToFork(),
+			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position),
+			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.Hooks, Derived: s.Derived,
+		},
+	})
+	s.DeletedRefs = append(slices.Clip(s.DeletedRefs), DeletedRefs{Tables: s.Tables, Changes: s.Refs.Rebase(nil, 0)})
+}
+
+// rebaseDeleted moves the refs of deleted repositories onto a newer checkpoint, since the
+// tables of the older one may now be swept.
+func (s *State) rebaseDeleted(m *Manifest) {
+	s.DeletedRefs = slices.Clone(s.DeletedRefs)
+	for i, d := range s.Recoverable {
+		switch kept := &s.DeletedRefs[i]; {
+		case m.Position >= d.Position:
+			*kept = DeletedRefs{Tables: m.TablesOf(d.Position)}
+		case m.Position >= d.Fork.Ancestors[0].Born:
+			*kept = DeletedRefs{Tables: m.Tables, Changes: kept.Changes.Rebase(nil, uint64(m.Position))}
+		}
+	}
+}
+
+// Forget gives up the repositories that were deleted up to a position. The collector
+// proposes it when their retention window has passed.
+type Forget struct {
+	Through Position `cbor:"1,keyasint"`
+}
+
+func (f *Forget) apply(s *State, _ *Entry) (Verdict, error) {
+	s.forgetDeleted(f.Through)
+	return verdict(Accepted)
+}
+
+func (s *State) forgetDeleted(through Position) {
+	n, _ := s.searchDeleted(through + 1)
+	s.Recoverable, s.DeletedRefs = s.Recoverable[n:], s.DeletedRefs[n:]
+}
+
+// Parent returns the repository that this one was forked from, if any.
+func (f Facts) Parent() (Repo, bool) {
+	for _, a := range f.Ancestors {
+		if !a.Undeleted {
+			return a.Repo, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,185 @@
+package wal
+
+import (
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A landing may be sent to several servers, and each may merge it onto whatever the branch is by then.
+// So the old value of the branch cannot keep it from applying twice. Its id does: the state remembers
+// each landing's answer, refusals included, and takes no stack that answers a landing again.
+
+// LandingLifetime is how long after it was sent, by the bucket's clock, a landing can still be answered.
+// Answers are remembered for twice as long, which outweighs the thinning of a [Timeline].
+const LandingLifetime = 30 * time.Second
+
+// maxLandingRefusalBytes bounds the landings' answers that are remembered with their details.
+const maxLandingRefusalBytes = refusalWeight * (32 << 20)
+
+// A Stack is the landings that one [Push] answers, in the order in which they were merged. The push
+// has one update, which may leave the branch as it is. With no update, it only stores its pack, for a later stack.
+type Stack struct {
+	Landings []Landing `cbor:"1,keyasint,omitempty"`
+}
+
+// A Landing is one request to merge something into a branch, with its outcome.
+type Landing struct {
+	ID Digest `cbor:"1,keyasint"`
+	// Since is the position of the log when it was sent.
+	Since Position `cbor:"2,keyasint"`
+	// Accounts are its sender's, as in a [Once].
+	Accounts []Account `cbor:"3,keyasint,omitempty"`
+	Once     *Once     `cbor:"4,keyasint,omitempty"`
+	Landed
+	Code Code `cbor:"5,keyasint,omitempty"`
+	// Refusal means nothing to the log.
+	Refusal []byte `cbor:"6,keyasint,omitempty"`
+}
+
+// Landed is what an [Event] tells of a landing.
+type Landed struct {
+	Actor string `cbor:"10,keyasint,omitempty"`
+	// Source is zero for a commit that the server made from edits.
+	Source git.ID `cbor:"11,keyasint,omitzero"`
+	// New is the branch's value after the landing.
+	New     git.ID   `cbor:"12,keyasint,omitzero"`
+	Options []string `cbor:"13,keyasint,omitempty"`
+}
+
+// A LostStack tells a server that keeps winning the races for a branch that it has a rival.
+type LostStack struct {
+	_        struct{} `cbor:",toarray"`
+	Branch   string
+	Position Position
+	// ID and Since are those of the stack's first landing that had no answer.
+	ID    Digest
+	Since Position
+}
+
+// Awaits reports whether a stack that lost a race has a landing that is still to be answered.
+func (s *State) Awaits(lost LostStack) bool {
+	return s.isPending(Landing{ID: lost.ID, Since: lost.Since})
+}
+
+// Answer returns what has become of a landing. If its repository has been deleted, that is the answer.
+func (s *State) Answer(l *Landing) (Outcome, *Receipt) {
+	switch receipt, answered := s.landings.get(l.ID); {
+	case answered:
+		return Decided, receipt
+	case l.Since < max(s.Purged, s.Timeline.Ago(LandingLifetime)):
+		return Forgotten, nil
+	case !s.aliveSince(l.Since):
+		return Decided, &Receipt{Verdict: Verdict{Code: NoRepository}}
+	}
+	return Pending, nil
+}
+
+func (s *State) isPending(l Landing) bool {
+	outcome, _ := s.Answer(&l)
+	return outcome == Pending
+}
+
+// AdmitLanding returns what the keys and the protections say to a landing.
+func (s *State) AdmitLanding(branch string, l *Landing) Code {
+	if l.Once != nil {
+		if code := s.roomForKey(l.receipt(l.Once.Key, 0)); code != Accepted {
+			return code
+		}
+	}
+	return s.Settings.permit(Update{Name: branch, New: git.ID{1}}, l.Actor, true)
+}
+
+// byAdmission reports whether the code is a refusal by [State.AdmitLanding].
+func (c Code) byAdmission() bool {
+	return c == Repeated || c == NoRoomForKey || c == ProtectedFromWriter
+}
+
+// answersKey reports whether a landing's code is the answer to its idempotency key too.
+func (c Code) answersKey() bool { return c != Repeated && c != NoRoomForKey && c != Withdrawn }
+
+func (l *Landing) receipt(key Digest, at Position) *Receipt {
+	r := &Receipt{Key: key, Verdict: Verdict{Code: l.Code, Position: at}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts}
+	if l.Once != nil {
+		r.Request = l.Once.Request
+	}
+	return r
+}
+
+func (p *Push) validStack() bool {
+	if len(p.Updates) == 0 {
+		return len(p.Stack.Landings) == 0
+	}
+	u := p.Updates[0]
+	return len(p.Updates) == 1 && p.Once == nil && !u.Forced && u.Old.IsZero() == u.New.IsZero()
+}
+
+// applyStack gives all the answers of a stack, or none.
+func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
+	switch {
+	case s.Life != Alive:
+		return verdict(NoRepository)
+	case p.checkObjects(s, e) == Stale:
+		return verdict(Stale)
+	case len(p.Updates) == 0:
+		s.appendPack(p.Pack)
+		return verdict(Accepted)
+	}
+	u := p.Updates[0]
+	current, _, err := s.Refs.Get(u.Name)
+	switch {
+	case err != nil:
+		return Verdict{}, err
+	case current.ID != u.Old:
+		if i := slices.IndexFunc(p.Stack.Landings, s.isPending); i >= 0 {
+			s.LostStack = LostStack{Branch: u.Name, Position: s.Position, ID: p.Stack.Landings[i].ID, Since: p.Stack.Landings[i].Since}
+		}
+		return verdict(Moved)
+	case !p.Stack.stands(s, u.Name):
+		return verdict(Outdated)
+	}
+	event, tip := Event{Kind: EventPush, Updates: p.Updates}, u.Old
+	for _, l := range p.Stack.Landings {
+		s.answer(&l)
+		if l.Code == Accepted && l.New != tip {
+			event.Landed = append(event.Landed, l.Landed)
+			tip = l.New
+		}
+	}
+	if u.Old != u.New {
+		s.appendPack(p.Pack)
+		s.update(u, e)
+		s.Recent.noteUpdates(s, e.Actor, p.Updates)
+		s.record(e, event)
+	}
+	return verdict(Accepted)
+}
+
+// stands reports whether each landing is still to be answered, and is admitted or not as its stacker found.
+func (k *Stack) stands(s *State, branch string) bool {
+	seen := make(map[Digest]bool, len(k.Landings))
+	first := func(id Digest) bool {
+		defer func() { seen[id] = true }()
+		return !seen[id]
+	}
+	return !slices.ContainsFunc(k.Landings, func(l Landing) bool {
+		outcome, _ := s.Answer(&l)
+		admitted := s.AdmitLanding(branch, &l)
+		misjudged := admitted != l.Code && (admitted != Accepted || l.Code.byAdmission())
+		keyTwice := l.Once != nil && !first(l.Once.Key)
+		return outcome != Pending || !first(l.ID) || keyTwice || (misjudged && l.Code != Withdrawn)
+	})
+}
+
+func (s *State) answer(l *Landing) {
+	if l.Once != nil && l.Code.answersKey() {
+		s.receipts.add(l.receipt(l.Once.Key, s.Position))
+	}
+	// A landing is always answered, so only the details of a refusal are charged for.
+	receipt := l.receipt(l.ID, s.Position)
+	if len(l.Refusal) == 0 || !s.landings.hasRoom(receipt, maxLandingRefusalBytes) {
+		receipt.Refusal, receipt.Accounts = nil, nil
+	}
+	s.landings.add(receipt)
+}

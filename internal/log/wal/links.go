@@ -1,0 +1,75 @@
+package wal
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// Links returns the files of the index's checkpoint, and the pages and records since.
+// With [State.PackLinks] and [State.TablesToReplay] that is all that a cold start would read.
+// The checkpoint's own list of packs is not among it, since later records may have replaced them.
+func (ix *Index) Links(ctx context.Context, repo Repo, fetch ReadFile) ([]bucket.Link, error) {
+	m, err := ix.Checkpoint.Manifest(ctx, fetch)
+	if err != nil {
+		return nil, err
+	}
+	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), fetch)
+	if err != nil {
+		return nil, err
+	}
+	links = append(links, ix.Checkpoint.Links(m)...)
+	for _, record := range records {
+		links = append(links, record.Link(repo))
+	}
+	return links, nil
+}
+
+// Links returns the files of a checkpoint whose manifest is m, packs aside.
+func (c Checkpoint) Links(m *Manifest) []bucket.Link {
+	links := append([]bucket.Link{c.Link, m.Memory}, m.KeptTables()...)
+	for _, segment := range slices.Concat(m.History, m.Receipts) {
+		links = append(links, segment.Link)
+	}
+	return slices.DeleteFunc(links, bucket.Link.IsZero)
+}
+
+// KeptTables returns the ref tables of a repository, and of the recoverable ones of its name.
+func (m *Manifest) KeptTables() []bucket.Link {
+	return slices.Concat(m.Tables, slices.Concat(m.DeletedTables...))
+}
+
+// KeptPacks is the same for packs.
+func (f Facts) KeptPacks() []*Pack {
+	packs := slices.Clip(f.Packs)
+	for _, d := range f.Recoverable {
+		packs = append(packs, d.Fork.Packs...)
+	}
+	return packs
+}
+
+// PackLinks returns the kept packs, and the tails inside them.
+func (s *State) PackLinks() (links []bucket.Link) {
+	for _, p := range s.KeptPacks() {
+		links = append(links, p.Link)
+		if !p.Tail.IsZero() {
+			links = append(links, p.Tail)
+		}
+	}
+	return links
+}
+
+// KindOf returns the kind of file that a key of the log names.
+func KindOf(key string) Kind { return Kind(key[strings.LastIndexByte(key, '.')+1:]) }
+
+// LinkOf returns the link to a file of the log. Those that are mapped whole are linked by the stripe, so that
+// many servers can share the reading. A pack has the sums of its blocks in its own tail.
+func LinkOf(key string, content io.ReaderAt, size int64) (bucket.Link, error) {
+	if slices.Contains([]Kind{KindTable, KindGraph, KindSnapshot, KindPaths}, KindOf(key)) {
+		return bucket.LinkOf(key, content, size, bucket.StripeBytes)
+	}
+	return bucket.LinkOf(key, content, size, bucket.ChunkBytes)
+}

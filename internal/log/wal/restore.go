@@ -1,0 +1,178 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// Every replica holds a restore's changes in memory, and does so again after a restart, so one
+// that was too large would end them all for good. These bound the changes, and their names in all.
+const (
+	maxRestoreChanges   = 3_000_000
+	maxRestoreNameBytes = 192 << 20
+)
+
+// ErrTooManyChanges means that two sets of refs are too far apart for one [Restore].
+var ErrTooManyChanges = fmt.Errorf("a restore can change at most %d refs, with %d MiB of names", maxRestoreChanges, maxRestoreNameBytes>>20)
+
+// Restore gives a repository exactly the refs of a backup, whatever it has when the entry
+// lands. It goes forward: it is one more change, whose event has the old values as a forced
+// push's does, and all else that the log knows stays as it is.
+//
+// It names no old values, so pushes cannot keep it from landing. Instead every server compares
+// its refs with a stored table. It closes the generation, and makes earlier entries stale.
+type Restore struct {
+	// Refs is a table of all the refs that the repository is to have.
+	Refs bucket.Link `cbor:"1,keyasint"`
+	// Ancestors is a table of values from which those in Refs are known to descend.
+	// A ref that has any other value is forced.
+	Ancestors bucket.Link `cbor:"2,keyasint"`
+	// Packs are appended. With them, everything that Refs names is in packs that were
+	// live in the entry's generation.
+	Packs []*Pack `cbor:"3,keyasint,omitempty"`
+	// DefaultBranch, unless empty, becomes the default branch.
+	DefaultBranch string   `cbor:"4,keyasint,omitempty"`
+	Options       []string `cbor:"5,keyasint,omitempty"`
+
+	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
+	RefCount int64 `cbor:"-"`
+	// Open reads one of the two tables. Whoever applies the entry must set it. It is not
+	// called for a stale entry, whose tables may have been swept.
+	Open func(bucket.Link) (*refs.Map, error) `cbor:"-"`
+}
+
+func (r *Restore) valid() bool {
+	return r.Refs.Valid() && r.Ancestors.Valid() && !slices.ContainsFunc(r.Packs, func(p *Pack) bool { return !p.valid() })
+}
+
+func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
+	// The fence stands whatever the verdict, which [Index.Alive] cannot work out.
+	s.Restored = s.Position
+	files := append([]*Pack{{Link: r.Refs}, {Link: r.Ancestors}}, r.Packs...)
+	switch {
+	case s.Life != Alive:
+		return verdict(NoRepository)
+	case e.Generation != s.Generation || slices.ContainsFunc(files, func(p *Pack) bool { return !s.MayLink(p) }):
+		return verdict(Stale)
+	}
+	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
+	updates, err := r.updates(s)
+	if errors.Is(err, ErrTooManyChanges) {
+		return verdict(Full)
+	} else if err != nil {
+		return Verdict{}, err
+	}
+	settings := s.Settings.For(e.Actor)
+	for _, u := range updates {
+		if code := settings.Permit(u, e.Actor); code != Accepted {
+			return verdict(code)
+		}
+	}
+	s.Packs = append(s.Packs, r.Packs...)
+	s.dropIntents(files...)
+	for _, u := range updates {
+		s.update(u, e)
+	}
+	if r.DefaultBranch != "" && r.DefaultBranch != s.DefaultBranch {
+		settings := s.Settings
+		settings.DefaultBranch = r.DefaultBranch
+		s.configure(settings)
+	}
+	// Until there is a default branch clones are given main, so to write that is to choose it.
+	if s.DefaultBranch == "" && chooseDefaultBranch(updates) == git.DefaultBranch {
+		s.setDefaultBranch(git.DefaultBranch)
+	}
+	s.deletions.note(s.Position, updates)
+	s.Recent.noteUpdates(s, e.Actor, updates)
+	s.record(e, Event{Kind: EventRestore, Updates: updates, Options: r.Options})
+	return verdict(Accepted)
+}
+
+func (r *Restore) updates(s *State) (updates []Update, err error) {
+	wanted, errWanted := r.Open(r.Refs)
+	ancestors, errAncestors := r.Open(r.Ancestors)
+	if err := errors.Join(errWanted, errAncestors); err != nil {
+		return nil, err
+	}
+	for u, err := range Differences(s.Refs, wanted) {
+		if err != nil {
+			return nil, err
+		}
+		if !u.Old.IsZero() && !u.New.IsZero() {
+			ancestor, _, err := ancestors.Get(u.Name)
+			if err != nil {
+				return nil, err
+			}
+			u.Forced = ancestor.ID != u.Old
+		}
+		updates = append(updates, u)
+	}
+	return updates, nil
+}
+
+// Differences yields, in order of name, the updates that turn one set of refs into
+// another. It leaves Forced unset, and stops after an error, such as [ErrTooManyChanges].
+func Differences(from, to *refs.Map) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
+		nextOld, stopOld := iter.Pull2(from.Scan("", ""))
+		defer stopOld()
+		nextNew, stopNew := iter.Pull2(to.Scan("", ""))
+		defer stopNew()
+		old, errOld, moreOld := nextOld()
+		wanted, errNew, moreNew := nextNew()
+		changes, nameBytes := 0, 0
+		for (moreOld || moreNew) && errOld == nil && errNew == nil {
+			takeOld := moreOld && (!moreNew || old.Name <= wanted.Name)
+			takeNew := moreNew && (!moreOld || wanted.Name <= old.Name)
+			var u Update
+			if takeOld {
+				u = Update{Name: old.Name, Old: old.ID}
+				old, errOld, moreOld = nextOld()
+			}
+			if takeNew {
+				u = Update{Name: wanted.Name, Old: u.Old, New: wanted.ID, Peeled: wanted.Peeled}
+				wanted, errNew, moreNew = nextNew()
+			}
+			if u.Old == u.New {
+				continue
+			}
+			changes++
+			nameBytes += len(u.Name)
+			if changes > maxRestoreChanges || nameBytes > maxRestoreNameBytes {
+				yield(Update{}, ErrTooManyChanges)
+				return
+			}
+			u.Name = strings.Clone(u.Name) // A scan's names share their memory.
+			if !yield(u, nil) {
+				return
+			}
+		}
+		if err := errors.Join(errOld, errNew); err != nil {
+			yield(Update{}, err)
+		}
+	}
+}
+
+// restoreTables is those that the [Restore] at a position has read.
+type restoreTables struct {
+	position Position
+	links    []bucket.Link
+}
+
+// TablesToReplay returns the tables that a replay from a checkpoint reads for restores.
+// The checkpoint must not be older than the state's own.
+func (s *State) TablesToReplay(checkpoint Position) (links []bucket.Link) {
+	for _, read := range s.restoreTables {
+		if read.position > checkpoint {
+			links = append(links, read.links...)
+		}
+	}
+	return links
+}

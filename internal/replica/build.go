@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// maxReplayPositions is how far behind the checkpoint a replica may be and
+// still replay the log, rather than start again from the checkpoint.
+const maxReplayPositions = 2 * wal.Window
+
+// A builder computes states from the log. It takes no lock and changes no replica: advance.go publishes what it returns.
+type builder struct {
+	*Files
+	// tables need not be read again. The caller keeps them open.
+	tables []*localTable
+}
+
+// A step is a new state and what came with it.
+type step struct {
+	head  commit.Head
+	state *wal.State
+	// tables, unless nil, are the state's ref tables, which are new.
+	tables []*localTable
+	// inline holds the packs and tails that rode in the records, by name.
+	inline map[string][]byte
+}
+
+func (s *step) keepInline(e *wal.Entry) {
+	if s.inline == nil {
+		s.inline = map[string][]byte{}
+	}
+	if len(e.Inline) > 0 {
+		s.inline[e.Push.Pack.Link.Name()] = e.Inline
+	}
+	maps.Copy(s.inline, e.Tails)
+}
+
+// catchUp computes the state at head, from an earlier one if that will do.
+func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head) (step, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checkpoint := head.Index.Checkpoint.Fingerprint()
+	if from != nil && from.Position+maxReplayPositions >= checkpoint.Position {
+		next := step{head: head, state: from.Clone()}
+		err := b.replay(ctx, &next, from.Fingerprint(), nil)
+		if err != nil {
+			releaseTables(next.tables)
+		}
+		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint.Position {
+			return next, err
+		}
+	}
+	b.set.metrics.restores.Inc()
+	next := step{head: head}
+	err := b.replay(ctx, &next, checkpoint, func() error { return b.restore(ctx, &next) })
+	if err != nil {
+		releaseTables(next.tables)
+	}
+	return next, err
+}
+
+// restore gives next the state of its head's checkpoint.
+func (b builder) restore(ctx context.Context, next *step) error {
+	manifest, err := next.head.Index.Checkpoint.Manifest(ctx, b.ReadFile)
+	if err != nil {
+		return err
+	}
+	var (
+		group  errgroup.Group
+		memory []byte
+	)
+	if !manifest.Memory.IsZero() {
+		group.Go(func() (err error) {
+			memory, err = b.ReadFile(ctx, manifest.Memory)
+			return err
+		})
+	}
+	if len(manifest.Facts.Packs) > maxOpenings {
+		group.Go(func() error {
+			b.readYoungPacks(ctx, next, manifest.Facts.Packs)
+			return nil
+		})
+	}
+	next.tables, err = b.loadTables(ctx, manifest.Tables)
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	next.state, err = wal.Load(b.repo, manifest, opened(next.tables), memory)
+	if err != nil {
+		return err
+	}
+	return next.state.LoadReceipts(ctx, b.ReadFile)
+}
+
+// readYoungPacks gets the hundreds of small packs that were pushed during the repack before a checkpoint, by
+// reading the few records in which they rode. Any that it misses are read one by one, by someone who can be told why not.
+func (b builder) readYoungPacks(ctx context.Context, next *step, packs []*wal.Pack) {
+	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) {
+		return b.set.blocks.Read(ctx, link, b.route(link))
+	}
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+	)
+	group.SetLimit(coldReadAheadRecords)
+	for _, record := range next.head.Index.RecordsHolding(ctx, b.repo, packs, fetch) {
+		group.Go(func() error {
+			entries, _ := record.Read(ctx, b.repo, fetch)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, e := range entries {
+				next.keepInline(e)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+// replay applies the records after a fingerprint to next.state. Prepare, if given,
+// provides that state while the first records are being read.
+func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, prepare func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ahead := int64(readAheadRecords)
+	if prepare != nil {
+		ahead = coldReadAheadRecords
+	}
+	records := b.readRecords(ctx, next.head.Index, from, ahead)
+	if prepare != nil {
+		if err := prepare(); err != nil {
+			return err
+		}
+	}
+	for read, err := range records {
+		if err != nil {
+			return err
+		}
+		for _, e := range read.entries {
+			if err := b.apply(ctx, next.state, e); err != nil {
+				return err
+			}
+			if next.state.Forked == next.state.Position {
+				if err := b.inheritTables(ctx, next); err != nil {
+					return err
+				}
+			}
+			next.keepInline(e)
+		}
+		next.state.EndRecord(read.record)
+	}
+	if s, index := next.state, next.head.Index; s.Position != index.Position || s.Generation != index.Generation {
+		return fmt.Errorf("%w: the records end at position %d of generation %d, but the index says %d of %d",
+			wal.ErrFormat, s.Position, s.Generation, index.Position, index.Generation)
+	}
+	return nil
+}
+
+// loadTables opens tables, and uses those that the builder has. The result is not
+// nil, and the caller must release it.
+func (b builder) loadTables(ctx context.Context, links []bucket.Link) ([]*localTable, error) {
+	tables := make([]*localTable, len(links))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, link := range links {
+		if n := slices.IndexFunc(b.tables, func(t *localTable) bool { return t.name == link.Name() }); n >= 0 {
+			tables[i] = b.tables[n]
+			tables[i].retain()
+			continue
+		}
+		group.Go(func() error {
+			file, err := b.loadAnyhow(ctx, link)
+			if err != nil {
+				return err
+			}
+			tables[i] = &localTable{wholeFile: file, name: link.Name()}
+			tables[i].table, err = refs.OpenTable(file.data)
+			if err != nil {
+				tables[i].forget()
+				return err
+			}
+			tables[i].table.Repair = file.repair
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		releaseTables(tables)
+		return nil, err
+	}
+	return tables, nil
+}
+
+// inheritTables gives a state that has just been forked its parent's refs.
+func (b builder) inheritTables(ctx context.Context, next *step) (err error) {
+	releaseTables(next.tables)
+	next.tables, err = b.loadTables(ctx, next.state.Tables)
+	if err == nil {
+		next.state.OpenTables(opened(next.tables))
+	}
+	return err
+}
+
+// apply applies an entry, and lends a restore the tables that it asks for.
+func (b builder) apply(ctx context.Context, s *wal.State, e *wal.Entry) error {
+	if e.Restore != nil {
+		var lent []*localTable
+		defer func() { releaseTables(lent) }()
+		e.Restore.Open = func(link bucket.Link) (*refs.Map, error) {
+			tables, err := b.loadTables(ctx, []bucket.Link{link})
+			lent = append(lent, tables...)
+			return refs.NewMap(opened(tables)...), err
+		}
+	}
+	_, err := s.Apply(e)
+	return err
+}

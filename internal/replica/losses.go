@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// ConfirmIndex implements [loss.Log].
+func (r *Replica) ConfirmIndex(ctx context.Context) (*wal.Index, error) {
+	head, err := r.ConfirmHead(ctx)
+	return head.Index, err
+}
+
+// ConfirmPacks implements [loss.Log].
+func (r *Replica) ConfirmPacks(ctx context.Context) ([]bucket.Link, error) {
+	s, err := r.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Release()
+	return s.PackLinks(), nil
+}
+
+// suspectLeftovers has the files of an earlier run looked for in the bucket, so that none
+// is pruned while it is the only copy, even if its repository is not used.
+func (s *Set) suspectLeftovers() {
+	for _, link := range s.config.Cache.Leftovers() {
+		s.losses.Suspect(wal.OwnerOf(link.Key), loss.Suspect{Link: link})
+	}
+}
+
+// suspectInherited is called before a state that was built from nothing is published. A
+// fork may have leftovers that their owner no longer links, and will never read them
+// from the bucket.
+func (f *Files) suspectInherited(state *wal.State) {
+	for _, link := range slices.Concat(state.Tables, state.PackLinks()) {
+		if wal.OwnerOf(link.Key) != f.repo && f.set.config.Cache.Inherited(link) {
+			f.set.losses.Suspect(f.repo, loss.Suspect{Link: link})
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// With thousands of pushes a second, every server is using a repack's objects when it lands, and
+// all their requests would wait for its blocks together. So the primary can send a preview of the
+// pack down the feeds first. It is only a hint: the log still says when the pack is listed.
+const (
+	// A previewed pack is read a step in each gap, which leaves most of the link to requests.
+	previewStepBytes = 4 << 20
+	previewGap       = 40 * time.Millisecond
+	// previewLife is how long the pack then waits for its entry.
+	previewLife = 10 * time.Second
+	// A replica that has confirmed nothing for servingGap has too few requests to gain.
+	servingGap = 100 * time.Millisecond
+)
+
+// Preview has the replicas that are serving requests read a stored pack, and returns when they should have it.
+func (r *Replica) Preview(ctx context.Context, p wal.Pack) {
+	message, err := cbor.Marshal(p)
+	if err != nil || r.set.spreadPreview(r.repo, message) != nil {
+		return
+	}
+	cost.Of(ctx).Pause()
+	clock.Sleep(ctx, previewGap*time.Duration(2+p.Link.Size/previewStepBytes))
+}
+
+// spreadPreview passes a preview on, once, and acts on it.
+func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
+	listed, r := new(wal.Pack), s.peek(repo)
+	if err := cbor.Unmarshal(message, listed); err != nil || r == nil || !listed.Link.Valid() {
+		return err
+	}
+	p := r.newPack(listed, nil)
+	if _, known := r.previews.LoadOrStore(p.name, p); known {
+		p.release()
+		return nil
+	}
+	s.feeds.send(repo, func() []byte { return append([]byte{messagePreview}, message...) })
+	serving := r.index.SinceSent() < servingGap
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spawnLocked(func() {
+		if serving {
+			p.readAhead(r.ctx)
+		}
+		clock.Sleep(r.ctx, previewLife)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.previews.Delete(p.name)
+		p.release()
+	})
+	return nil
+}
+
+// readAhead reads the pack from its end, where the index is. Whoever needs it will meet any error.
+func (p *localPack) readAhead(ctx context.Context) {
+	if p.file.Open(ctx) != nil || p.stored.head == nil {
+		return
+	}
+	for end := p.file.Size(); end > 0; end -= previewStepBytes {
+		p.stored.head.Prefetch(max(0, end-previewStepBytes), end)
+		if !clock.Sleep(ctx, previewGap) {
+			return
+		}
+	}
+}
+
+// previewedLocked returns the pack, if a preview has described it exactly as the log does. It needs the replica's lock.
+func (f *Files) previewedLocked(listed *wal.Pack) *localPack {
+	value, ok := f.previews.Load(listed.Link.Name())
+	if !ok {
+		return nil
+	}
+	p := value.(*localPack)
+	if !p.file.IsOpen() || p.stored.unlisted.Load() || !reflect.DeepEqual(p.stored.Pack, listed) {
+		return nil
+	}
+	p.retain()
+	return p
+}

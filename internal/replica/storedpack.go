@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/blocks"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// A read of a pack is tried every retryPause until readGrace has passed, since half an answer may have been sent.
+	retryPause = 500 * time.Millisecond
+	readGrace  = 8 * time.Second
+	// Whoever needs a small object from a pack of up to youngPackBytes will soon need others, so all of it is read.
+	youngPackBytes = 32 << 20
+)
+
+// ended makes a read fail at once unless its blocks are here.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	cancel(bucket.ErrNotFound)
+	return ctx
+}()
+
+// A storedPack is a pack that did not ride in the log whole. It is the [pack.Source] of its File.
+type storedPack struct {
+	files *Files
+	*wal.Pack
+	// unlisted says that the replica's state no longer names the pack, and swept that the bucket then lacked it.
+	unlisted, swept atomic.Bool
+	prefetched      atomic.Bool
+
+	// Head reads all that has block sums. It is set before the tail is handed out, if that is not the whole pack.
+	head *blocks.File
+	mu   sync.Mutex
+	tail []byte
+}
+
+// openPack opens all of a pack that its block sums cover.
+func (f *Files) openPack(link bucket.Link, tail []byte) (*blocks.File, error) {
+	covered, sums, err := pack.BlockSums(link.Size, tail)
+	if err != nil {
+		return nil, err
+	}
+	head := bucket.Link{Key: link.Key, Offset: link.Offset, Size: covered}
+	for sum := range slices.Chunk(sums, len(bucket.Sum{})) {
+		head.Sums = append(head.Sums, bucket.Sum(sum))
+	}
+	return f.set.blocks.Open(head, bytes.Clone(tail[int64(len(tail))-(link.Size-covered):]), f.isShared)
+}
+
+// setTail returns the tail, which may be one that came first.
+func (p *storedPack) setTail(tail []byte) (_ []byte, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tail != nil {
+		return p.tail, nil
+	}
+	if int64(len(tail)) < p.Link.Size {
+		if p.head, err = p.files.openPack(p.Link, tail); err != nil {
+			return nil, err
+		}
+	}
+	p.tail = tail
+	p.files.set.heapBytes.Add(int64(len(tail)))
+	return tail, nil
+}
+
+func (p *storedPack) free() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.files.set.heapBytes.Add(-int64(len(p.tail)))
+	if p.head != nil {
+		p.head.Release()
+	}
+}
+
+// Tail implements [pack.Source].
+func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
+	link := p.Pack.Tail
+	if link.IsZero() {
+		link = p.Link
+	}
+	err = p.read(ctx, p.Link.Size-link.Size, p.Link.Size, func(ctx context.Context) (err error) {
+		tail, err = p.files.set.blocks.Read(ctx, link, p.files.route(link))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p.setTail(tail)
+}
+
+// View implements [pack.Source].
+func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, err error) {
+	// A filter lets some misses through, so sooner or later every server reads from each index of a busy repository.
+	if !p.files.busy.Load() {
+		p.prefetchIfMissing(start)
+	}
+	err = p.read(ctx, start, end, func(ctx context.Context) (err error) {
+		data, err = p.head.View(ctx, start, end)
+		return err
+	})
+	return data, err
+}
+
+// Keep implements [pack.Source].
+func (p *storedPack) Keep(ctx context.Context, start, end int64) error {
+	p.prefetchIfMissing(start)
+	return p.read(ctx, start, end, func(ctx context.Context) error { return p.head.Keep(ctx, start, end) })
+}
+
+// ReadAt implements [pack.Source].
+func (p *storedPack) ReadAt(ctx context.Context, dst []byte, offset int64) error {
+	p.prefetchIfMissing(offset)
+	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadAt(ctx, dst, offset) })
+}
+
+// Prepare implements [pack.Source].
+func (p *storedPack) Prepare(ctx context.Context, start, end int64) error {
+	return p.read(ctx, start, end, func(ctx context.Context) error { return p.head.Prepare(ctx, start, end) })
+}
+
+// Hold implements [pack.Source].
+func (p *storedPack) Hold(ctx context.Context, start, end int64) (release func(), err error) {
+	err = p.read(ctx, start, end, func(ctx context.Context) (err error) {
+		release, err = p.head.Hold(ctx, start, end)
+		return err
+	})
+	return release, err
+}
+
+// Repair implements [pack.Source].
+func (p *storedPack) Repair(ctx context.Context) bool {
+	return p.head != nil && p.files.repair(ctx, p.head)
+}
+
+// Found implements [pack.Source].
+func (p *storedPack) Found() { p.prefetch() }
+
+func (p *storedPack) prefetchIfMissing(offset int64) {
+	if !p.prefetched.Load() && !p.head.Has(offset) {
+		p.prefetch()
+	}
+}
+
+func (p *storedPack) prefetch() {
+	if p.head != nil && !p.prefetched.Load() && !p.prefetched.Swap(true) && p.Link.Size <= youngPackBytes && !p.LargeBlobs {
+		p.head.Prefetch(0, p.Link.Size)
+	}
+}
+
+// read tries an operation on a range until it succeeds, or it is known why it will not.
+func (p *storedPack) read(ctx context.Context, start, end int64, try func(context.Context) error) error {
+	if p.swept.Load() {
+		ctx = ended
+	}
+	for deadline := (time.Time{}); ; {
+		err := try(ctx)
+		if err == nil {
+			return nil
+		}
+		// Judging a 404 reads the index, so by then the replica knows whether the pack has been replaced.
+		if !p.unlisted.Load() {
+			err = p.files.Judge(ctx, loss.Doubt(err, p.Link, start, end))
+		}
+		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() {
+			p.swept.Store(true)
+			return fmt.Errorf("%w: %s: %w", pack.ErrGone, p.Link.Name(), err)
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(readGrace)
+		}
+		if !isFinal(err) && time.Now().After(deadline) {
+			err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
+		}
+		if isFinal(err) || !clock.Sleep(ctx, retryPause) {
+			return fmt.Errorf("read %s: %w", p.Link.Name(), err)
+		}
+	}
+}
+
+func isFinal(err error) bool {
+	isOne := func(other error) bool { return errors.Is(err, other) }
+	return loss.Is(err) || slices.ContainsFunc([]error{bucket.ErrUnavailable, bucket.ErrMismatch, cache.ErrFull, cost.ErrBusy, context.Canceled}, isOne)
+}

@@ -1,0 +1,53 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/land"
+)
+
+// Land lands a change in the caller's name. Its errors are those of [land.Lander.Do], or a [*Denial].
+func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) {
+	if err := cmp.Or(c.MayLand(r.Branch), c.BeginUpload(ctx), c.overRate); err != nil {
+		return land.Result{}, err
+	}
+	r.Grant = c.Grant
+	r.Accounts = AccountsOf(c.Grant)
+	return c.door.gate.Lander.Do(ctx, &c.door, r)
+}
+
+// MayLand fails unless the caller's token may write a branch, or the ref by which Git lands on it.
+func (c *Caller) MayLand(branch string) error {
+	if err := c.Require(auth.Write); err != nil {
+		return err
+	}
+	if !c.Grant.MayWrite(branch) && !c.Grant.MayWrite(land.RefPrefix+strings.TrimPrefix(branch, "refs/heads/")) {
+		return &Denial{Status: http.StatusForbidden, Reason: "the token may only write refs that start with " + strings.Join(c.Grant.RefPrefixes, " or ")}
+	}
+	return nil
+}
+
+// Charge is for a landing, whose entry another server makes. It leaves straight after a
+// snapshot has passed the door, and that server checks the token again.
+func (d *door) Charge(ctx context.Context, bytes int64, send func() error) error {
+	return d.storeWithinLimits(ctx, bytes, send)
+}
+
+// AccountsOf returns who is charged for a key or a turn: the subject, each token in the grant's
+// lineage, and the token's own use, as opposed to its descendants'. Minting tokens thus gains nothing.
+func AccountsOf(g *auth.Grant) (accounts []wal.Account) {
+	var sum [sha256.Size]byte
+	for _, name := range slices.Concat([]string{g.Subject}, g.Lineage(), []string{""}) {
+		sum = sha256.Sum256(slices.Concat(sum[:], []byte(name)))
+		accounts = append(accounts, wal.Account(binary.BigEndian.Uint64(sum[:])))
+	}
+	return accounts
+}

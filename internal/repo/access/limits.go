@@ -1,0 +1,158 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/limit"
+)
+
+// refBytes is about what the log stores of a ref's update, besides its name.
+const refBytes = 64
+
+// overLimit turns the refusal of a limit into a denial.
+func overLimit(err error) error {
+	exceeded, ok := errors.AsType[*limit.Exceeded](err)
+	switch {
+	case !ok:
+		return err
+	case exceeded.RetryAfter > 0:
+		return &Denial{Status: http.StatusTooManyRequests, Reason: err.Error(), Limit: exceeded}
+	}
+	return &Denial{Status: http.StatusForbidden, Reason: err.Error(), Limit: exceeded}
+}
+
+// SetRetryAfter sets that header, if err is a limit's refusal and waiting helps.
+func SetRetryAfter(h http.Header, err error) {
+	if d, ok := errors.AsType[*Denial](err); ok && d.Status == http.StatusTooManyRequests {
+		h.Set("Retry-After", strconv.Itoa(int(d.Limit.RetryAfter.Seconds())))
+	}
+}
+
+// CountRequest applies the limits on rate to a request that concerns no repository.
+// [Gate.Authorize] does it for the others.
+func (g *Gate) CountRequest(token *auth.Grant) error { return overLimit(g.Limits.Request(token, "")) }
+
+type mayDeleteKey struct{}
+
+// MayDelete marks a request that may turn out to delete refs, which no limit refuses. If it is
+// over a rate, [Gate.Authorize] leaves it to [Caller.Push] to refuse whatever else it does.
+func MayDelete(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), mayDeleteKey{}, true))
+}
+
+func (c *Caller) countRequest(r *http.Request) error {
+	c.overRate = overLimit(c.door.gate.Limits.Request(c.door.token, c.Repo()))
+	if r.Method == http.MethodDelete || r.Context().Value(mayDeleteKey{}) != nil {
+		return nil
+	}
+	return c.overRate
+}
+
+func onlyDeletes(updates []wal.Update) bool {
+	return !slices.ContainsFunc(updates, func(u wal.Update) bool { return !u.New.IsZero() })
+}
+
+// effectOf returns what an entry adds and frees if it is accepted. Bytes are freed only by collection.
+// The files that it links were charged as they were stored. A fork shares its parent's, refs included.
+func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
+	added, freed = limit.Amounts{}, limit.Amounts{}
+	if base.Life != wal.Alive && (e.Create != nil || e.Fork != nil || e.Push != nil) {
+		added[limit.Repositories] = 1
+	}
+	if e.Fork != nil && path.Dir(string(e.Fork.Ancestors[0].Repo)) != path.Dir(string(base.Repo)) {
+		added[limit.Bytes] = refBytes // So an owner that has no room cannot go on borrowing.
+	}
+	if e.Delete != nil {
+		freed[limit.Repositories] = 1
+	}
+	var refs int64
+	if e.Restore != nil {
+		refs = e.Restore.RefCount - base.RefCount
+	}
+	if e.Push != nil {
+		added[limit.Bytes] = int64(len(e.Inline))
+		for _, u := range e.Push.Updates {
+			if !u.Old.IsZero() {
+				refs--
+			}
+			if !u.New.IsZero() {
+				refs++
+				added[limit.Bytes] += refBytes + int64(len(u.Name))
+			}
+		}
+	}
+	added[limit.Refs] = max(0, refs)
+	freed[limit.Refs] = max(0, -refs)
+	return added, freed
+}
+
+// withinLimits charges for an entry before it leaves, so that those in flight count, and no
+// limit has anything to say afterwards. An entry whose outcome is unknown stays charged.
+func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, propose func() (wal.Verdict, error)) (wal.Verdict, error) {
+	limits := d.gate.Limits
+	added, freed := effectOf(base, e)
+	var refs int64
+	if base.Life == wal.Alive {
+		refs = base.RefCount
+	}
+	take := limits.Take
+	if e.Fork != nil && e.Fork.Ancestors[0].Undeleted {
+		take = limits.TakeToUndelete
+	}
+	if err := take(ctx, d.token, d.Repo(), refs, added); err != nil {
+		return wal.Verdict{}, overLimit(err)
+	}
+	verdict, err := propose()
+	switch {
+	case errors.Is(err, replica.ErrUnknown):
+		return verdict, err
+	case err != nil:
+		freed = added
+	case verdict.Code != wal.Accepted:
+		freed = added
+		delete(freed, limit.Bytes) // Its record has them all the same.
+	case added[limit.Repositories] > 0 && !d.bornAt(ctx, verdict.Position):
+		freed[limit.Repositories] = 1 // Another push made it first.
+	}
+	limits.Give(d.token, d.Repo(), freed)
+	return verdict, err
+}
+
+func (d *door) bornAt(ctx context.Context, position wal.Position) bool {
+	s, err := d.replica.Await(ctx, func(*wal.State) bool { return true })
+	if err != nil {
+		return true
+	}
+	defer s.Release()
+	return s.Born >= position
+}
+
+// CheckRoom fails if the limits would refuse a change of that size. It spares the work of preparing one.
+func (c *Caller) CheckRoom(ctx context.Context, growth limit.Amounts) error {
+	return overLimit(c.door.gate.Limits.Check(ctx, c.door.token, c.Repo(), 0, growth))
+}
+
+// StoreOutsideLog charges for a file that no entry names, and calls store if there is room.
+func (c *Caller) StoreOutsideLog(ctx context.Context, bytes int64, store func() error) error {
+	return c.door.storeWithinLimits(ctx, bytes, store)
+}
+
+func (d *door) storeWithinLimits(ctx context.Context, bytes int64, store func() error) error {
+	growth := limit.Amounts{limit.Bytes: bytes}
+	if err := d.gate.Limits.Take(ctx, d.token, d.Repo(), 0, growth); err != nil {
+		return overLimit(err)
+	}
+	err := store()
+	if err != nil && !errors.Is(err, replica.ErrUnknown) { // As for an entry, what may yet apply stays charged.
+		d.gate.Limits.Give(d.token, d.Repo(), growth)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package browse
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// maxWalkSteps bounds the tree entries that one walk compares.
+	maxWalkSteps = 4_000_000
+	walkStride   = 1024
+)
+
+// errPageFull ends a walk that has found enough.
+var errPageFull = errors.New("page is full")
+
+// A visitor is given a path's entries in two trees. Either may be zero, and neither is a folder.
+type visitor func(path string, before, after git.TreeEntry) error
+
+// walkChanges visits, in order, the paths beyond a given one at which two trees differ. From the
+// zero ID that is every file. It reports whether the visitor ended it with errPageFull.
+func (r *Repository) walkChanges(from, to git.ID, after string, visit visitor) (more bool, err error) {
+	w := &walker{Repository: r, after: after, visit: visit}
+	if err = w.trees("", from, to); errors.Is(err, errPageFull) {
+		return true, nil
+	}
+	return false, err
+}
+
+type walker struct {
+	*Repository
+	after string
+	// resumes says that the path after is visited too.
+	resumes bool
+	visit   visitor
+	steps   int
+}
+
+func (w *walker) trees(prefix string, from, to git.ID) error {
+	a, errA := w.iterate(from)
+	b, errB := w.iterate(to)
+	if err := cmp.Or(errA, errB, cost.Check(w.ctx)); err != nil {
+		return err
+	}
+	for moreA, moreB := a.Next(), b.Next(); moreA || moreB; {
+		w.steps++
+		if w.steps > maxWalkSteps {
+			return fmt.Errorf("the trees are %w", ErrTooLarge)
+		}
+		if w.steps%walkStride == 0 {
+			if err := cost.Check(w.ctx); err != nil {
+				return err
+			}
+		}
+		var before, after git.TreeEntry
+		order := a.Entry.Compare(b.Entry)
+		takeA, takeB := moreA && (!moreB || order <= 0), moreB && (!moreA || order >= 0)
+		if takeA {
+			before = a.Entry
+			moreA = a.Next()
+		}
+		if takeB {
+			after = b.Entry
+			moreB = b.Next()
+		}
+		if before.ID == after.ID && before.Mode.Canonical() == after.Mode.Canonical() {
+			continue
+		}
+		if err := w.entries(prefix, before, after); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(a.Err(), b.Err())
+}
+
+// entries compares two entries of one name. Either may be zero, and otherwise
+// both are folders or neither is.
+func (w *walker) entries(prefix string, before, after git.TreeEntry) error {
+	either := before
+	if either.ID.IsZero() {
+		either = after
+	}
+	path := prefix + string(either.Name)
+	switch {
+	case len(path) > maxPathBytes:
+		return fmt.Errorf("a path is %w", ErrTooLarge)
+	case either.Mode.Type() == git.TypeTree:
+		path += "/"
+		if path < w.after && !strings.HasPrefix(w.after, path) {
+			return nil
+		}
+		return w.trees(path, before.ID, after.ID)
+	case path < w.after, path == w.after && !w.resumes:
+		return nil
+	}
+	return w.visit(path, before, after)
+}

@@ -1,0 +1,378 @@
+// Package land merges changes into a branch on the server, so that those who want to
+// change one branch need not race each other. A landing takes these steps:
+//
+//  1. Its receiver checks its objects, and tries it on the branch as it is (Do). That is where
+//     its sender pays for the work, and where most refusals and every dry run end.
+//  2. The receiver gives it an id, and sends it to the branch's stacker (send.go).
+//  3. The stacker merges all the landings that are waiting, each onto the one before (stack.go), and
+//     logs them as one push, with an ordinary check of the old value (stacker.go).
+//  4. The receiver reads the answer to that id from its own replica.
+//
+// Any server can be the stacker, and a landing may be sent to several. The log answers
+// an id only once (wal.Stack), so a rival wastes work and nothing more.
+package land
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+const (
+	// RefPrefix and the short name of a branch make the ref to which Git pushes a landing.
+	RefPrefix = "refs/for/"
+	// LiteralOption is the push option with which such a ref is a ref like any other.
+	LiteralOption = "no-landing"
+	// Objects of up to maxSentBytes in all travel with their landing. More are stored first.
+	maxSentBytes = 1 << 20
+	// maxRefusalBytes bounds the reason and the paths of a refusal, since it may be logged.
+	maxRefusalBytes = 8 << 10
+)
+
+// A Strategy says what commits a landing makes.
+type Strategy string
+
+const (
+	// Merge makes a merge commit, unless the branch can simply move forward to the source.
+	Merge Strategy = "merge"
+	// Rebase makes the source's commits again on top of the branch, and drops those that then change nothing.
+	Rebase Strategy = "rebase"
+	// Squash makes one commit with all of the source's changes.
+	Squash Strategy = "squash"
+	// FastForward refuses a source that does not descend from the branch.
+	FastForward Strategy = "fast-forward"
+	// Edit makes one commit from [Change.Edits], and has no source.
+	Edit Strategy = "edit"
+)
+
+// ParseStrategy reads a client's choice. The default is [Merge].
+func ParseStrategy(text string) (Strategy, error) {
+	strategy := cmp.Or(Strategy(text), Merge)
+	if !slices.Contains([]Strategy{Merge, Rebase, Squash, FastForward}, strategy) {
+		return "", errors.New("the strategy must be merge, rebase, squash or fast-forward")
+	}
+	return strategy, nil
+}
+
+// A Change is what is to be landed, and how.
+type Change struct {
+	// Branch is a full ref name. The branch must exist.
+	Branch   string
+	Strategy Strategy
+	Source   git.ID
+	// Old, unless nil, is the value that the branch must have.
+	Old *git.ID
+	// Message, Author and Committer are for the commits that the server makes, and may be empty.
+	Message           string
+	Author, Committer git.Ident
+	Edits             []compose.Edit
+	// Base, unless zero, is the tree that Edits were made against. They may touch nothing that has changed since.
+	Base git.ID
+}
+
+// A Request is a landing. Unless it has a Pack or is From elsewhere, its source is in
+// the repository, and its caller has confirmed the replica.
+type Request struct {
+	Change
+	// Pack is a Git pack with what the repository lacks of the source.
+	Pack io.Reader
+	// From is the objects of another repository, which has the source.
+	From     *pack.Set
+	Progress func(string)
+	Options  []string
+	Once     *wal.Once
+	DryRun   bool
+	// Grant and Accounts are the sender's.
+	Grant    *auth.Grant
+	Accounts []wal.Account
+}
+
+// A Result is the branch after a landing. That of a dry run has only the tree, and the position at which it was tried.
+type Result struct {
+	Position wal.Position
+	ID, Tree git.ID
+}
+
+// A Refusal says why a landing changed nothing.
+type Refusal struct {
+	// Verdict has a position only if the refusal was logged.
+	Verdict wal.Verdict
+	Reason  string
+	// Paths are those in conflict, or the first of them if they are many.
+	Paths []string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func refusal(code wal.Code) *Refusal {
+	return &Refusal{Verdict: wal.Verdict{Code: code}, Reason: code.String()}
+}
+
+func unlandable(format string, args ...any) *Refusal {
+	return &Refusal{Verdict: wal.Verdict{Code: wal.Unlandable}, Reason: fmt.Sprintf(format, args...)}
+}
+
+func conflict(paths []string) *Refusal {
+	r, room := refusal(wal.Conflict), maxRefusalBytes
+	for _, name := range paths {
+		room -= len(name) + 1
+		if room >= 0 {
+			r.Paths = append(r.Paths, name)
+		}
+	}
+	return r
+}
+
+// encode returns the details of a refusal as they are logged.
+func (r *Refusal) encode() []byte {
+	if len(r.Paths) == 0 && r.Reason == r.Verdict.Code.String() {
+		return nil
+	}
+	return []byte(strings.Join(slices.Concat([]string{r.Reason[:min(len(r.Reason), maxRefusalBytes)]}, r.Paths), "\x00"))
+}
+
+// RefusalOf returns the refusal in a receipt.
+func RefusalOf(receipt *wal.Receipt) *Refusal {
+	details := strings.Split(string(receipt.Refusal), "\x00")
+	return &Refusal{Verdict: receipt.Verdict, Reason: cmp.Or(details[0], receipt.Verdict.Code.String()), Paths: details[1:]}
+}
+
+// A Target is a repository as the sender of a landing may use it.
+type Target interface {
+	push.Target
+	// Charge charges for the bytes that a landing adds, and calls send if there is room.
+	Charge(ctx context.Context, bytes int64, send func() error) error
+}
+
+// Peers is what a Lander needs of a [cluster.Cluster].
+type Peers interface {
+	commit.Peers
+	cluster.Pinger
+}
+
+// Config is what a Lander depends on.
+type Config struct {
+	Replicas *replica.Set
+	// Revoked fails for a token that is revoked, or may be.
+	Revoked func(context.Context, *auth.Grant) error
+	// MissingLFS returns the first of some LFS objects that a repository lacks, or "".
+	MissingLFS func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error)
+	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.
+	TakeTurns func(ctx context.Context, owner, part string) (_ context.Context, done func())
+	Limits    ingest.Limits
+	Now       func() time.Time
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+// A Lander is one server's part in landings, as their receiver and as their stacker.
+type Lander struct {
+	Config
+	peers    Peers
+	watchdog *cluster.Watchdog
+	lines    lines
+	stacks   *prometheus.CounterVec
+	stacked  prometheus.Counter
+
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mu       sync.Mutex
+	stackers map[branch]*stacker
+}
+
+// A branch is a ref of a repository.
+type branch struct {
+	repo wal.Repo
+	name string
+}
+
+func (b branch) owner() string { return path.Dir(string(b.repo)) }
+
+// New returns a Lander, which must be closed before its replicas are.
+func New(config Config) *Lander {
+	l := &Lander{Config: config, stackers: make(map[branch]*stacker)}
+	l.peers, l.watchdog = config.Replicas.Peers()
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	metrics := promauto.With(config.Metrics)
+	l.stacks = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "kedge_stacks_total", Help: "Stacks of landings that this server proposed, by whether they applied.",
+	}, []string{"applied"})
+	l.stacked = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "kedge_stacked_landings_total", Help: "Landings that this server's stacks answered.",
+	})
+	l.peers.Handle(landCall, l.serve)
+	return l
+}
+
+// Close abandons the landings that are waiting here. Their receivers send them elsewhere.
+func (l *Lander) Close() {
+	l.mu.Lock()
+	l.stop()
+	l.mu.Unlock()
+	l.work.Wait()
+}
+
+// Do lands a change.
+//
+// If the error wraps [replica.ErrUnknown], it may have landed, or may yet. After any other
+// error it has not and never will. A [*Refusal] or a [*push.Refusal] is the client's fault.
+func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, err error) {
+	if err := cmp.Or(push.CheckOptions(r.Options), l.complete(&r)); err != nil {
+		return result, err
+	}
+	offer, err := l.receive(ctx, t, r)
+	if err != nil {
+		return result, err
+	}
+	defer offer.Close()
+	o := &order{Repo: t.Repo(), Change: r.Change, Grant: r.Grant, file: offer.File(), Landing: wal.Landing{
+		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Actor: r.Grant.Subject, Source: r.Source, Options: r.Options},
+	}}
+	var adds int64
+	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
+		k, err := l.try(ctx, t, s, o, r.DryRun)
+		if err == nil {
+			result = Result{Position: s.Position, Tree: k.tip.Tree}
+			adds = k.bytes
+		}
+		return err
+	})
+	if err != nil || r.DryRun {
+		return result, err
+	}
+	endTrial(ctx)
+	if offer.Exceeds(maxSentBytes) {
+		err = offer.Store(ctx)
+		adds = 0 // The pack has been charged for.
+	} else if o.file != nil {
+		o.Pack = o.file.Bytes()
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	var receipt *wal.Receipt
+	err = t.Charge(ctx, adds, func() (err error) {
+		receipt, err = l.untilTried(ctx, t, o)
+		return err
+	})
+	switch {
+	case err != nil:
+		return Result{}, err
+	case receipt.Verdict.Code != wal.Accepted:
+		return Result{}, RefusalOf(receipt)
+	}
+	return Result{Position: receipt.Verdict.Position, ID: receipt.New}, nil
+}
+
+// endTrial gives back the processor, and the memory that a landing does not need while it waits.
+func endTrial(ctx context.Context) {
+	meter := cost.Of(ctx)
+	for _, purpose := range []string{draftPurpose, linePurpose, stackPurpose, pack.HeldBodies} {
+		meter.Release(purpose)
+	}
+	meter.Pause()
+}
+
+// IsBranch reports whether a ref can take landings.
+func IsBranch(name string) bool {
+	return git.CheckRefName(name) == nil && strings.HasPrefix(name, "refs/heads/")
+}
+
+// complete checks the form of a request, and gives it a committer.
+func (l *Lander) complete(r *Request) (err error) {
+	if !IsBranch(r.Branch) {
+		return unlandable("%.200q is not the name of a branch", r.Branch)
+	}
+	if r.Committer == nil {
+		r.Committer, err = compose.Ident(cmp.Or(r.Grant.Subject, "Kedge"), "", l.Now().UTC())
+	}
+	return explain(err)
+}
+
+// receive checks the objects that a request brings. It returns nil if it brings none.
+func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer, error) {
+	if r.From != nil {
+		var (
+			lineage []wal.Ancestor
+			oids    []string
+		)
+		err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
+			// No condemned object is left out, since it may be gone before the pack is checked.
+			d := newDraft(ctx, s.Live(ctx), r.From, nil)
+			err := d.collect(r.Source)
+			if err == nil {
+				var data []byte
+				data, err = packOf(d.objects)
+				r.Pack = bytes.NewReader(data)
+				lineage, oids = s.Lineage(), lfsObjectsOf(d.objects)
+			}
+			return explain(err)
+		})
+		if err == nil {
+			err = l.requireLFS(ctx, lineage, oids)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if r.Pack == nil {
+		return nil, nil
+	}
+	return push.Receive(ctx, t, push.Request{Actor: r.Grant.Subject, Pack: r.Pack, Limits: l.Limits, Progress: r.Progress}, r.Source)
+}
+
+// try returns a stack of one landing, or its refusal. Only a thorough try checks the objects that it makes.
+func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o *order, thorough bool) (*stack, error) {
+	if s.Life != wal.Alive {
+		return nil, refusal(wal.NoRepository)
+	}
+	if code := s.AdmitLanding(o.Branch, &o.Landing); code != wal.Accepted {
+		return nil, refusal(code)
+	}
+	k, err := l.newStack(ctx, s, o.Branch)
+	if err != nil {
+		return nil, err
+	}
+	if thorough {
+		k.check = l.checker(ctx, &at{Target: t, snapshot: s})
+	}
+	return k, k.add(o)
+}
+
+// Contended reports whether a branch has just been changed by landings, so that a push would probably lose a race.
+func Contended(s *wal.State, name string, now time.Time) bool {
+	const maxEvents = 1024
+	events := s.Events()
+	for _, e := range slices.Backward(events[max(0, len(events)-maxEvents):]) {
+		if len(e.Updates) == 1 && e.Updates[0].Name == name {
+			return len(e.Landed) > 0 && now.Sub(time.UnixMilli(e.UnixMillis)) < time.Second
+		}
+	}
+	return false
+}

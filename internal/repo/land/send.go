@@ -1,0 +1,202 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	landCall = "land"
+	// answerTimeout is how long a receiver waits for an answer, as for a push's verdict.
+	answerTimeout = 12 * time.Second
+	// A stacker that answers pings and nothing else is passed over after callTimeout. That is longer than its patience.
+	callTimeout = patience + 2*time.Second
+	// maxForwards is how many peers are tried before a server stacks by itself.
+	maxForwards = 3
+	// pollGap is how often a receiver reads the index, once it has no stacker to wait for.
+	pollGap = 200 * time.Millisecond
+	// An order that waits is in memory orderCopies times on each side: encoded, and either sealed or decoded.
+	orderCopies  = 2
+	orderPurpose = "order"
+)
+
+// An order is a landing as it travels to its stacker.
+type order struct {
+	Repo wal.Repo
+	// Landing lacks its outcome.
+	Landing wal.Landing
+	Change
+	Grant *auth.Grant
+	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
+	Pack []byte
+	file *pack.File
+}
+
+// untilTried sends a landing, and sends it again under a new id if the log says that it was withdrawn.
+func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Receipt, error) {
+	for begun := time.Now(); ; {
+		s, err := t.Recent(ctx)
+		if err != nil {
+			return nil, err
+		}
+		o.Landing.Since = s.Position
+		s.Release()
+		rand.Read(o.Landing.ID[:])
+		sent := time.Now()
+		receipt, err := l.send(ctx, o)
+		// One that is withdrawn at once was not waiting for its turn, and would be again.
+		if err != nil || receipt.Verdict.Code != wal.Withdrawn || time.Since(sent) < patience || time.Since(begun) > answerTimeout-patience {
+			return receipt, err
+		}
+	}
+}
+
+// decoding takes names that are not UTF-8, and refuses a newer server's order that it would misread.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField}.DecMode()
+
+// send has a landing answered, by whichever server can.
+func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
+	body, err := cbor.Marshal(o)
+	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body)))); err != nil {
+		return nil, err
+	}
+	cost.Of(ctx).Pause()
+	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), answerTimeout)
+	defer cancel()
+	r := l.Replicas.Open(o.Repo)
+	defer r.Close()
+	var tried []cluster.Member
+	for ctx.Err() == nil {
+		to, wait := l.nextStacker(o.Repo, tried), pollGap
+		err = l.call(ctx, to, body)
+		switch {
+		case err == nil:
+		case to == l.peers.Self():
+			tried = nil
+		default:
+			tried = append(tried, to)
+			wait = 0
+		}
+		switch outcome, receipt := awaitAnswer(ctx, r, &o.Landing, wait); outcome {
+		case wal.Decided:
+			return receipt, nil
+		case wal.Forgotten:
+			return nil, fmt.Errorf("%w: the log has moved too far to tell", replica.ErrUnknown)
+		case wal.Pending:
+		}
+	}
+	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, ctx.Err()))
+}
+
+// nextStacker prefers the repository's committer, which is the first to know each new value of a branch.
+func (l *Lander) nextStacker(repo wal.Repo, tried []cluster.Member) cluster.Member {
+	for _, m := range l.peers.Rank(string(repo)) {
+		if len(tried) < maxForwards && !slices.Contains(tried, m) {
+			return m
+		}
+	}
+	return l.peers.Self()
+}
+
+// call returns once a stacker has seen the landing's answer in the log, or has failed.
+func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if to == l.peers.Self() {
+		_, err := l.serve(ctx, to, body)
+		return err
+	}
+	defer l.watchdog.Watch(to, cancel)()
+	_, err := l.peers.Call(ctx, to, landCall, body)
+	if err == nil {
+		l.watchdog.Heard(to)
+	}
+	return err
+}
+
+// awaitAnswer looks for a landing's answer in the replica, and waits a little if it is not there.
+func awaitAnswer(ctx context.Context, r *replica.Replica, landing *wal.Landing, wait time.Duration) (outcome wal.Outcome, receipt *wal.Receipt) {
+	await := func(wait time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		s, err := r.Await(ctx, func(s *wal.State) bool {
+			if outcome == wal.Pending && s.Position >= landing.Since {
+				outcome, receipt = s.Answer(landing)
+			}
+			return outcome != wal.Pending
+		})
+		if err == nil {
+			s.Release()
+		} else {
+			clock.Sleep(ctx, wait) // The replica may fail at once.
+		}
+	}
+	await(0)
+	if outcome == wal.Pending {
+		r.BeginConfirm()
+		await(wait)
+	}
+	return outcome, receipt
+}
+
+// serve is the stacker's side of a call.
+func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	o := new(order)
+	err := decoding.Unmarshal(body, o)
+	if err == nil && len(o.Pack) > 0 {
+		o.file, err = pack.Open(o.Pack)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("malformed landing: %w", err)
+	}
+	ctx, refuse := context.WithCancel(ctx)
+	defer refuse()
+	ctx, done := l.TakeTurns(ctx, branch{repo: o.Repo}.owner(), "orders")
+	defer done()
+	// The order is already in memory, so it cannot wait long for room. Its receiver will try another server.
+	full := time.AfterFunc(pollGap, refuse)
+	err = cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body)))
+	full.Stop()
+	if err == nil {
+		err = l.prepare(ctx, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	endTrial(ctx)
+	return nil, l.wait(ctx, o)
+}
+
+// prepare does what could otherwise hold up a stack: it catches up with the receiver, and reads the
+// branch's history back to where the source left it.
+func (l *Lander) prepare(ctx context.Context, o *order) error {
+	r := l.Replicas.Open(o.Repo)
+	defer r.Close()
+	s, err := r.Recent(ctx)
+	if err == nil && s.Position < o.Landing.Since {
+		s.Release()
+		s, err = r.Confirm(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.Release()
+	if k, err := l.newStack(ctx, s, o.Branch); err == nil && o.Strategy != Edit && !k.tip.id.IsZero() {
+		_, _ = k.part(k.newDraft(o), o.Source) // The stack will meet any failure again, and log it.
+	}
+	return nil
+}

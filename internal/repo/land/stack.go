@@ -1,0 +1,339 @@
+package land
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/merge"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// maxSourceCommits bounds the commits that a source has and its branch has not, and maxRebasedCommits those of a rebase.
+	maxSourceCommits  = 10_000
+	maxRebasedCommits = 250
+	// maxMessageBytes bounds the message that is made for a squash.
+	maxMessageBytes = 64 << 10
+)
+
+// errNotNow means that a landing is refused on top of others, and may not be by itself.
+var errNotNow = errors.New("the landing must wait for the next stack")
+
+// A stack is landings that have been merged in memory, each onto the one before.
+type stack struct {
+	ctx    context.Context
+	stored *pack.Set
+	branch string
+	// line returns the history of the branch as it was before the stack, when it was at start.
+	line  func() (*line, error)
+	start ranked
+	// check, unless nil, is given all the stack's objects each time that a landing adds some.
+	check func(objects []object, tip git.ID) error
+
+	// tip is zero if the branch does not exist.
+	tip commitAt
+	// merged is the commits that the stack has added to the history.
+	merged map[git.ID]bool
+	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
+	objects []object
+	added   map[git.ID]object
+	bytes   int64
+	// heldBytes is their memory, since each keeps its whole body.
+	heldBytes int64
+}
+
+// A commitAt is a commit with its id.
+type commitAt struct {
+	git.Commit
+	id git.ID
+	// encoding is its header line of that name, if it has one.
+	encoding []byte
+}
+
+func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
+	k := &stack{ctx: ctx, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	ref, exists, err := s.Refs.Get(name)
+	if err != nil || !exists {
+		return k, err
+	}
+	if k.start, err = rank(k.stored, ref.ID); err != nil {
+		return nil, err
+	}
+	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
+	k.tip, err = newDraft(ctx, k.stored, nil, nil).commit(ref.ID)
+	return k, err
+}
+
+// once remembers the first success of f.
+func once[T any](f func() (*T, error)) func() (*T, error) {
+	var value *T
+	return func() (_ *T, err error) {
+		if value == nil {
+			value, err = f()
+		}
+		return value, err
+	}
+}
+
+func (k *stack) newDraft(o *order) *draft {
+	var brought *pack.Set
+	if o.file != nil {
+		brought = pack.NewSet(k.stored.Cache(), o.file).Metered(cost.Of(k.ctx))
+	}
+	return newDraft(k.ctx, k.stored, brought, k.added)
+}
+
+// add lands a change on the stack. If it fails, the stack is as it was.
+func (k *stack) add(o *order) error {
+	switch {
+	case o.Old != nil && *o.Old != k.tip.id:
+		return refusal(wal.Moved)
+	case k.tip.id.IsZero():
+		return unlandable("the branch %s does not exist; push it first", k.branch)
+	}
+	d := k.newDraft(o)
+	tip, merged, err := k.make(d, o.Change)
+	if err == nil {
+		err = d.collect(tip.id)
+	}
+	if err == nil && k.check != nil {
+		err = k.check(slices.Concat(k.objects, d.objects), tip.id)
+		if err != nil && len(k.objects) > 0 {
+			return errNotNow
+		}
+	}
+	heldBytes := k.heldBytes
+	for _, o := range d.objects {
+		heldBytes += int64(cap(o.body) + len(o.delta))
+	}
+	if err := cmp.Or(err, cost.Of(k.ctx).Reserve(stackPurpose, heldBytes)); err != nil {
+		return explain(err)
+	}
+	k.tip = tip
+	k.heldBytes = heldBytes
+	for _, c := range merged {
+		k.merged[c.id] = true
+	}
+	for _, o := range d.objects {
+		k.objects = append(k.objects, o)
+		k.added[o.id] = o
+		k.bytes += int64(len(o.content()))
+		if o.kind == git.TypeCommit {
+			k.merged[o.id] = true
+		}
+	}
+	return nil
+}
+
+// explain turns the errors that are a change's own fault into refusals.
+func explain(err error) error {
+	if c, ok := errors.AsType[*merge.Conflict](err); ok {
+		return conflict(c.Paths)
+	}
+	if errors.Is(err, merge.ErrTooLarge) || errors.Is(err, compose.ErrEdit) {
+		return unlandable("%v", err)
+	}
+	return err
+}
+
+// make returns the branch's next value, and the commits of the source that become part of its history.
+func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err error) {
+	if c.Strategy == Edit {
+		tip, err = k.edit(d, c)
+		return tip, nil, err
+	}
+	p, err := k.part(d, c.Source)
+	if err != nil || len(p.own) == 0 {
+		return k.tip, nil, err
+	}
+	source := p.own[0]
+	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
+	switch {
+	case c.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
+		return tip, nil, unlandable("a merge commit cannot be rebased; land it by merge or squash")
+	case slices.Contains(p.bases, k.tip.id) && c.Strategy != Squash:
+		return source, p.own, nil
+	case c.Strategy == FastForward:
+		r := refusal(wal.NotForward)
+		r.Reason = "the source does not descend from the branch, so it is not a fast-forward"
+		return tip, nil, r
+	case c.Strategy == Rebase:
+		tip, err = k.rebase(d, c, p.own)
+		return tip, nil, err
+	}
+	base, err := k.base(d, p.bases)
+	if err != nil {
+		return tip, nil, err
+	}
+	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}}
+	if next.Tree, err = merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, source.Tree); err != nil {
+		return tip, nil, err
+	}
+	if c.Strategy == Squash {
+		tip, err = k.squash(d, next, p.own)
+		return tip, nil, err
+	}
+	next.Parents = append(next.Parents, source.id)
+	if c.Message == "" {
+		next.Message = fmt.Appendf(nil, "Merge commit '%s' into %s", source.id, strings.TrimPrefix(k.branch, "refs/heads/"))
+	}
+	tip, err = d.addCommit(next)
+	return tip, p.own, err
+}
+
+func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
+	if !c.Base.IsZero() {
+		paths, err := compose.Conflicts(d, c.Base, k.tip.Tree, c.Edits)
+		if err != nil {
+			return next, err
+		} else if len(paths) > 0 {
+			return next, conflict(paths)
+		}
+	}
+	next.Commit = git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
+	if next.Tree, err = compose.Tree(d, k.tip.Tree, c.Edits); err != nil {
+		return next, err
+	}
+	return d.addCommit(next)
+}
+
+func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
+	if len(own) > maxRebasedCommits {
+		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
+	}
+	tip := k.tip
+	for _, next := range slices.Backward(own) {
+		parent, err := d.commit(next.Parents[0])
+		if err != nil {
+			return tip, err
+		}
+		wasEmpty := next.Tree == parent.Tree
+		if next.Tree, err = merge.Trees(k.ctx, d, parent.Tree, tip.Tree, next.Tree); err != nil {
+			return tip, err
+		}
+		if next.Tree == tip.Tree && !wasEmpty {
+			continue
+		}
+		next.Parents = []git.ID{tip.id}
+		next.Committer = c.Committer
+		if tip, err = d.addCommit(next); err != nil {
+			return tip, err
+		}
+	}
+	return tip, nil
+}
+
+// squash gives a commit the author of the source, and the messages of its commits, unless it has its own.
+func (k *stack) squash(d *draft, next commitAt, own []commitAt) (commitAt, error) {
+	if next.Tree == k.tip.Tree {
+		return k.tip, nil
+	}
+	if next.Author == nil {
+		next.Author = own[0].Author
+	}
+	if len(next.Message) == 0 {
+		for _, c := range slices.Backward(own) {
+			if len(next.Message)+len(c.Message) <= maxMessageBytes {
+				next.Message = fmt.Appendf(next.Message, "%s\n\n", bytes.TrimSpace(c.Message))
+			}
+		}
+		next.Message = bytes.TrimSpace(next.Message)
+	}
+	return d.addCommit(next)
+}
+
+// A parting is how a source differs from the branch.
+type parting struct {
+	// own is the commits that only the source has. The first is the source, and each comes before its first parent.
+	own []commitAt
+	// bases is their parents that the branch has.
+	bases []git.ID
+}
+
+func (k *stack) part(d *draft, source git.ID) (p parting, err error) {
+	seen := map[git.ID]bool{source: true}
+	for next := []git.ID{source}; len(next) > 0; next = next[1:] {
+		has, err := k.has(next[0])
+		switch {
+		case err != nil:
+			return p, err
+		case has:
+			p.bases = append(p.bases, next[0])
+			continue
+		case len(p.own) == maxSourceCommits:
+			return p, unlandable("a landing may have up to %d commits", maxSourceCommits)
+		}
+		c, err := d.commit(next[0])
+		if err != nil {
+			return p, err
+		}
+		p.own = append(p.own, c)
+		for _, parent := range c.Parents {
+			if !seen[parent] {
+				seen[parent] = true
+				next = append(next, parent)
+			}
+		}
+	}
+	if len(p.bases) == 0 {
+		return p, unlandable("the source has no history in common with the branch")
+	}
+	return p, nil
+}
+
+// has reports whether a commit is in the history of the stack's tip.
+func (k *stack) has(id git.ID) (bool, error) {
+	if k.merged[id] {
+		return true, nil
+	}
+	o, stored, err := k.stored.Find(id)
+	if !stored || o.Type != git.TypeCommit {
+		return false, err
+	}
+	line, err := k.line()
+	if err != nil {
+		return false, err
+	}
+	return line.has(k.ctx, k.stored, k.start, ranked{id, o.Level})
+}
+
+// base returns the one of some commits that has all the others in its history.
+func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
+	var ranks []ranked
+	for _, id := range candidates {
+		r, err := rank(d.all, id)
+		if err != nil {
+			return commitAt{}, err
+		}
+		ranks = append(ranks, r)
+	}
+	best := slices.MaxFunc(ranks, func(a, b ranked) int { return cmp.Compare(a.level, b.level) })
+	line, err := k.line()
+	if err != nil {
+		return commitAt{}, err
+	}
+	// A source that has merged the branch now and then has bases that were all values of it.
+	if !line.wasValue(k.ctx, best) {
+		line = newLine(best, maxPrivateSteps)
+	}
+	for _, other := range ranks {
+		if has, err := line.has(k.ctx, d.all, best, other); err != nil {
+			return commitAt{}, err
+		} else if !has {
+			r := refusal(wal.Conflict)
+			r.Reason = "the source and the branch have several merge bases; merge the branch into the source, and land that"
+			return commitAt{}, r
+		}
+	}
+	return d.commit(best.id)
+}

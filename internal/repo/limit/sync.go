@@ -1,0 +1,332 @@
+package limit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+)
+
+const (
+	tableKey    = "limits/table"
+	changedCall = "limits"
+
+	// A request that finds the table older than refreshAge starts a read in the background.
+	// If it is older than maxAge, a change waits for that read, for up to maxWait.
+	refreshAge = 15 * time.Second
+	maxAge     = 2 * refreshAge
+	maxWait    = 2 * time.Second
+	// A server adds a tally to the table once it is noticeableShare of a limit,
+	// and syncs at most once in syncGap.
+	noticeableShare = 0.001
+	syncGap         = time.Second
+	// After a count, the owner rests for restFactor times as long as that took, and at
+	// least minRest. A count that has not ended in countTimeout may be begun again.
+	restFactor   = 20
+	minRest      = 10 * time.Second
+	countTimeout = time.Hour
+)
+
+// Peers is what a Keeper needs of a [cluster.Cluster].
+type Peers interface {
+	Members() []cluster.Member
+	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
+	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
+}
+
+// New returns a Keeper, and begins to read the table.
+func New(config Config) *Keeper {
+	k := &Keeper{Now: time.Now, config: config, table: Table{}, tallies: map[Account]*tally{}, storing: semaphore.NewWeighted(1)}
+	k.ctx, k.stop = context.WithCancel(context.Background())
+	if config.Peers != nil {
+		config.Peers.Handle(changedCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
+			return nil, k.sync(ctx, nil)
+		})
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.syncSoonLocked()
+	return k
+}
+
+// Close stops the background work.
+func (k *Keeper) Close() {
+	k.mu.Lock()
+	k.stop()
+	k.mu.Unlock()
+	k.work.Wait()
+}
+
+// Table returns the present table, with the defaults filled in.
+func (k *Keeper) Table(ctx context.Context) (Table, error) {
+	if err := k.sync(ctx, nil); err != nil {
+		return nil, err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	table := Table{}
+	for a := range k.table {
+		table[a] = k.table.row(a, time.Now())
+	}
+	for a, limits := range defaults {
+		limits = maps.Clone(limits)
+		maps.Copy(limits, table[a].Limits)
+		table[a] = Row{Limits: limits}
+	}
+	return table, nil
+}
+
+// Set changes some of an account's limits, and tells the other servers. Nil takes a limit
+// away, so that the default applies. The count of a large owner goes on after it returns.
+// After an error other than [ErrInvalid] the change may have been made.
+func (k *Keeper) Set(ctx context.Context, a Account, changes map[Resource]*int64) error {
+	if err := a.check(changes); err != nil {
+		return err
+	}
+	err := k.sync(ctx, func(t Table) {
+		row := t[a]
+		row.Limits = row.Limits.plus(0, nil)
+		for r, n := range changes {
+			delete(row.Limits, r)
+			if n != nil {
+				row.Limits[r] = *n
+			}
+		}
+		t[a] = row
+	})
+	if err != nil {
+		return err
+	}
+	if name, isOwner := a.owner(); isOwner && name != "*" {
+		// The table lacks its use if it was far from its limits.
+		k.mu.Lock()
+		counted := k.beginCountLocked(a, true)
+		k.mu.Unlock()
+		awaitBriefly(ctx, counted)
+	}
+	k.notify()
+	return nil
+}
+
+// notify is only for speed. A server that does not hear reads the table within maxAge.
+func (k *Keeper) notify() {
+	if k.config.Peers == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, maxWait)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, m := range k.config.Peers.Members() {
+		calls.Go(func() { _, _ = k.config.Peers.Call(ctx, m, changedCall, nil) })
+	}
+	calls.Wait()
+}
+
+// awaitFresh waits only on a server that has been idle. The read began when the request
+// arrived, beside that of the repository's index, so it has normally ended.
+func (k *Keeper) awaitFresh(ctx context.Context) {
+	k.mu.Lock()
+	syncing, fresh := k.syncing, time.Since(k.syncedAt) <= maxAge
+	k.mu.Unlock()
+	if syncing != nil && !fresh {
+		awaitBriefly(ctx, syncing)
+	}
+}
+
+func awaitBriefly(ctx context.Context, done <-chan struct{}) {
+	cost.Of(ctx).Pause()
+	select {
+	case <-done:
+	case <-time.After(maxWait):
+	case <-ctx.Done():
+	}
+}
+
+// syncSoonLocked syncs in the background, and again for as long as a tally is due.
+func (k *Keeper) syncSoonLocked() {
+	if k.syncing != nil || k.ctx.Err() != nil {
+		return
+	}
+	k.syncing = make(chan struct{})
+	pause := syncGap - time.Since(k.syncedAt)
+	k.work.Go(func() {
+		clock.Sleep(k.ctx, pause)
+		began := time.Now()
+		err := k.sync(k.ctx, nil)
+		k.warn("cannot read or update the limits, so those last read apply", err)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.syncedAt = began
+		close(k.syncing)
+		k.syncing = nil
+		if err == nil && len(k.dueLocked(time.Now())) > 0 {
+			k.syncSoonLocked()
+		}
+	})
+}
+
+func (k *Keeper) warn(message string, err error) {
+	if err != nil && k.ctx.Err() == nil {
+		k.config.Log.Warn(message, "error", err)
+	}
+}
+
+func (k *Keeper) dueLocked(now time.Time) map[Account]Amounts {
+	due := map[Account]Amounts{}
+	for a := range k.tallies {
+		if added := k.addedLocked(a, now); k.table.share(a, added) >= noticeableShare {
+			due[a] = added
+		}
+	}
+	return due
+}
+
+// sync reads the table. If tallies are due, or edit is not nil, it then swaps in a new one.
+func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
+	cost.Of(ctx).Pause()
+	if err := k.storing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer k.storing.Release(1)
+	for {
+		if err := k.read(ctx); err != nil {
+			return fmt.Errorf("read %s: %w", tableKey, err)
+		}
+		err := k.write(ctx, edit)
+		if !errors.Is(err, bucket.ErrConflict) || !clock.Sleep(ctx, random.Below(syncGap/4)) {
+			return err
+		}
+	}
+}
+
+func (k *Keeper) read(ctx context.Context) error {
+	table := Table{}
+	data, info, err := k.config.Bucket.Get(ctx, tableKey, k.version)
+	if errors.Is(err, bucket.ErrUnchanged) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &table)
+	}
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	k.version = info.Version
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.table = table
+	return nil
+}
+
+func (k *Keeper) write(ctx context.Context, edit func(Table)) error {
+	k.mu.Lock()
+	now, last := time.Now(), k.table
+	due := k.dueLocked(now)
+	k.mu.Unlock()
+	if len(due) == 0 && edit == nil {
+		return nil
+	}
+	next := Table{}
+	maps.Copy(next, last)
+	for a, added := range due {
+		next.add(a, added, now)
+	}
+	if edit != nil {
+		edit(next)
+	}
+	next.trim(now)
+	data, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	version, err := k.config.Bucket.Swap(ctx, tableKey, k.version, data)
+	if errors.Is(err, bucket.ErrConflict) {
+		return err
+	}
+	// A swap with no answer is taken to have landed, so that no tally is added twice.
+	// It leaves no version, so the next read finds out.
+	k.version = version
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.table = next
+	for a, added := range due {
+		if t := k.tallies[a]; t != nil {
+			t.added = t.added.plus(-1, added)
+		}
+	}
+	return err
+}
+
+// countSoonLocked lets a server count one owner at a time. Only a lender's count can show that
+// an owner has stopped borrowing, so its lenders take turns with it.
+func (k *Keeper) countSoonLocked(a Account, now time.Time) {
+	for lender := range k.table[a].Borrowed {
+		if k.table[lender].NextCount.Before(k.table[a].NextCount) {
+			a = lender
+		}
+	}
+	if k.counts == 0 && !now.Before(k.table[a].NextCount) {
+		k.beginCountLocked(a, false)
+	}
+}
+
+func (k *Keeper) beginCountLocked(a Account, evenResting bool) (ended <-chan struct{}) {
+	if k.ctx.Err() != nil {
+		return k.ctx.Done()
+	}
+	done := make(chan struct{})
+	k.counts++
+	k.work.Go(func() {
+		k.warn("cannot count what an owner has", k.count(a, evenResting))
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.counts--
+		close(done)
+	})
+	return done
+}
+
+// count replaces an owner's use by what the bucket has. What is added meanwhile may be
+// counted twice. That is the safer error, since a refusal brings another count.
+func (k *Keeper) count(a Account, evenResting bool) error {
+	var (
+		began  time.Time
+		before Amounts
+		ours   bool
+	)
+	err := k.sync(k.ctx, func(t Table) {
+		row := t[a]
+		began = time.Now()
+		before = row.Used.plus(-1, row.borrowed())
+		ours = evenResting || !began.Before(row.NextCount)
+		if ours {
+			row.NextCount = began.Add(countTimeout)
+		}
+		t[a] = row
+	})
+	if err != nil || !ours {
+		return err
+	}
+	owner, _ := a.owner()
+	counted, errCount := k.config.Count(k.ctx, owner)
+	return errors.Join(errCount, k.sync(k.ctx, func(t Table) {
+		row := t[a]
+		row.NextCount = time.Now().Add(max(minRest, restFactor*time.Since(began)))
+		if errCount == nil && began.After(row.Since) {
+			row.Used = counted.Own.plus(1, row.Used).plus(-1, before)
+			row.Since = began
+			t.lend(a, counted.Lent)
+		}
+		t[a] = row
+	}))
+}

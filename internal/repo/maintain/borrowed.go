@@ -1,0 +1,154 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A hold is released once its fork no longer uses the files. If an older index of the fork
+// is then put back, the fork uses files that nothing holds. A new hold would not make them
+// safe, since a sweep may already be on its way to them. So the fork copies them.
+
+// guardFork is the replicas' guard: see [replica.Set.GuardForks].
+func (s *Service) guardFork(ctx context.Context, repo wal.Repo) error {
+	j := s.newJob(repo, forkAttempts, nil)
+	defer j.close()
+	return borrower{j}.ensureHeld(ctx)
+}
+
+// A borrower looks after a fork's use of other repositories' files.
+type borrower struct{ *job }
+
+func (b borrower) ensureHeld(ctx context.Context) error { return b.step(ctx, taskFork, b.copyUnheld) }
+
+// copyUnheld is a step that ends once a repository holds all that it borrows.
+func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error {
+	if snap.Life != wal.Alive {
+		return nil
+	}
+	unheld, err := b.unheldKeys(ctx, snap)
+	if err != nil || len(unheld) == 0 {
+		return err
+	}
+	b.config.Log.Warn("a fork has lost its hold on files of another repository, and is copying them", "repo", b.repo, "keys", unheld)
+	if collecting(snap.State) {
+		return cmp.Or(collector{job: b.job}.drop(ctx, snap), errOvertaken)
+	}
+	for _, p := range snap.Packs {
+		if slices.Contains(unheld, p.Link.Key) {
+			if err := merger(b).merge(ctx, snap, &repack{inputs: []*wal.Pack{p}}); err != nil {
+				return err
+			}
+		}
+	}
+	if err := b.copyLFS(ctx, snap.State, unheld); err != nil {
+		return err
+	}
+	// The entry makes room for a checkpoint, in case the last one is at the log's end.
+	if err := b.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+		return err
+	}
+	return cmp.Or(checkpoint(ctx, b.job, unheld...), errOvertaken)
+}
+
+// unheldKeys returns what a repository uses of others' files with no hold. It writes nothing.
+func (b borrower) unheldKeys(ctx context.Context, snap *replica.Snapshot) (unheld []string, err error) {
+	borrowed, err := b.borrowedKeys(ctx, snap)
+	if err != nil {
+		return nil, err
+	}
+	for owner, keys := range byOwner(borrowed) {
+		keys, err := b.unheldIn(ctx, owner, keys)
+		if err != nil {
+			return nil, fmt.Errorf("read the holds of %s: %w", owner, err)
+		}
+		unheld = append(unheld, keys...)
+	}
+	if len(unheld) == 0 {
+		return nil, nil
+	}
+	// Some may have been given up, and released, since the snapshot.
+	err = b.confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
+		borrowed, err = b.borrowedKeys(ctx, now)
+		return err
+	})
+	return within(unheld, borrowed), err
+}
+
+func (b borrower) borrowedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+	if len(snap.Ancestors) == 0 {
+		return nil, nil
+	}
+	// A cold start reads the checkpoint's tables, unless it replays the fork.
+	tables := snap.Tables
+	if checkpoint := snap.Head.Index.Checkpoint; checkpoint.Position >= snap.Forked {
+		m, err := checkpoint.Manifest(ctx, b.replica.ReadFile)
+		if err != nil {
+			return nil, err
+		}
+		tables = m.Tables
+	}
+	keys := sharedKeys(snap.Packs, tables, snap.Ancestors)
+	return slices.DeleteFunc(keys, func(key string) bool { return wal.OwnerOf(key) == b.repo }), nil
+}
+
+// unheldIn returns those of an owner's keys that its sweep would not keep for this repository.
+func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) ([]string, error) {
+	strikeOff := func(holder wal.Holder, held []string) {
+		if holder.Repo == b.repo {
+			keys = slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(held, key) })
+		}
+	}
+	theirs := b.newJob(owner, 1, nil)
+	defer theirs.close()
+	err := theirs.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		for _, share := range snap.Holds {
+			for _, holder := range share.Holders {
+				strikeOff(holder, share.Keys)
+			}
+		}
+		if len(keys) == 0 {
+			return nil
+		}
+		copies, err := lender{theirs}.unloggedHolds(ctx, snap.State)
+		for _, hold := range copies {
+			strikeOff(hold.Holder, hold.Keys)
+		}
+		return err
+	})
+	return keys, err
+}
+
+// copyLFS gives a fork its own copy of each LFS object that it finds under an unheld prefix.
+// Only then does it hold those prefixes again, which records that the copying is done.
+func (b borrower) copyLFS(ctx context.Context, s *wal.State, unheld []string) error {
+	for object, err := range servedLFS(ctx, b.config.Bucket, s) {
+		if err == nil && slices.Contains(unheld, object.LFSPrefix()) {
+			// With the fork's first position for a stamp, it is seen wherever the original was.
+			err = b.copyLFSObject(ctx, object, wal.LFSKey{Incarnation: s.Incarnation(), OID: object.OID, Stamp: s.Born})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	holder := wal.Holder{Repo: b.repo, Generation: s.Generation, Nonce: wal.NewNonce()}
+	return hold(ctx, b.env, holder, within(sharedKeys(nil, nil, s.Ancestors), unheld), s.Ancestors)
+}
+
+func (b borrower) copyLFSObject(ctx context.Context, from lfsObject, to wal.LFSKey) error {
+	space := b.newSpace()
+	defer space.Close()
+	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return readLFS(ctx, b.config.Bucket, from, w) })
+	if err != nil {
+		return err
+	}
+	return b.config.Bucket.Put(bucket.InBackground(ctx), to.String(), content, content.Len())
+}

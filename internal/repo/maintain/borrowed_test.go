@@ -1,0 +1,197 @@
+package maintain
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// backUp returns a function that puts a repository's files and then its index back, by hand.
+func (s *server) backUp() (restore func()) {
+	var keys []string
+	for _, o := range must(bucket.ListAll(s.Context(), s.bucket, s.repo.DataPrefix())) {
+		keys = append(keys, o.Key)
+	}
+	keys = append(keys, s.repo.IndexKey())
+	contents := make([][]byte, len(keys))
+	for i, key := range keys {
+		contents[i], _, _ = s.bucket.Get(s.Context(), key, bucket.Absent)
+	}
+	return func() {
+		for i, key := range keys {
+			must(bucket.Write(s.Context(), s.bucket, key, contents[i]))
+		}
+	}
+}
+
+// pushWithLFS gives a repository a commit, with a large blob, and an LFS object.
+func (s *server) pushWithLFS(seed int, parents ...git.ID) git.ID {
+	var from git.ID
+	if len(parents) > 0 {
+		from = parents[0]
+	}
+	main := s.push("main", from, adding(blob(seed, 1<<20), parents...))
+	content := fmt.Append(nil, "large ", seed)
+	must(bucket.Write(s.Context(), s.bucket, s.lfsKey(fmt.Sprintf("%x", sha256.Sum256(content))), content))
+	return main
+}
+
+func (w *world) checkForkWithLFS(repo wal.Repo, main git.ID, lfsObjects int) {
+	w.Helper()
+	w.checkFork(repo, main)
+	if v := must(w.start().Verify(w.Context(), repo, func(string) {})); v.LFSObjects != lfsObjects {
+		w.Errorf("%s has %d LFS objects; want %d", repo, v.LFSObjects, lfsObjects)
+	}
+}
+
+func (s *server) checkUnheld() {
+	s.Helper()
+	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "lost its hold") {
+		s.Fatalf("verify said %v; want it to miss the hold", err)
+	}
+}
+
+// unheldForkOfFork returns a fork of a fork that was purged, released and then put back.
+func (w *world) unheldForkOfFork() (line []*server, main git.ID) {
+	root := w.start()
+	main = root.pushWithLFS(1)
+	// So many refs make a table that no ordinary checkpoint would rewrite.
+	tags := make([]wal.Update, 2000)
+	for i := range tags {
+		tags[i] = wal.Update{Name: fmt.Sprint("refs/tags/", i), New: main}
+	}
+	root.log(wal.Entry{Push: &wal.Push{Updates: tags}})
+	middle := root.fork(child)
+	main = middle.pushWithLFS(2, main)
+	last := middle.fork(grandchild)
+	main = last.push("main", main, adding(blob(3, 10), main))
+	restore := last.backUp()
+	last.destroy()
+	middle.gc()
+	root.gc()
+	restore()
+	last.checkUnheld()
+	return []*server{root, middle, last}, main
+}
+
+func TestForkThatLostItsHoldCopiesWhatItBorrows(t *testing.T) {
+	const next wal.Repo = "cat/app"
+	for name, use := range map[string]func(*server, git.ID) (wal.Repo, git.ID){
+		"before a push": func(s *server, main git.ID) (wal.Repo, git.ID) {
+			return s.repo, s.push("main", main, adding(blob(4, 10), main))
+		},
+		"in a collection":     func(s *server, main git.ID) (wal.Repo, git.ID) { return s.gc().Repo, main },
+		"before it is forked": func(s *server, main git.ID) (wal.Repo, git.ID) { return s.fork(next).repo, main },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				line, main := w.unheldForkOfFork()
+				repo, main := use(line[2], main)
+				line[1].destroy()
+				line[0].destroy()
+				w.checkForkWithLFS(repo, main, 2)
+				w.checkForkWithLFS(grandchild, main, 2)
+			})
+		})
+	}
+}
+
+func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork := parent.fork(child)
+		restore := fork.backUp()
+		fork.push("other", git.ID{}, adding(blob(2, 10)))
+		fork.gc() // It no longer uses its parent's ref table.
+		parent.gc()
+		restore()
+		fork.checkUnheld()
+		main = fork.push("main", main, adding(blob(3, 10), main))
+		parent.destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
+
+func TestForkKilledAtEveryStepOfCopyingIsNotTakenForSound(t *testing.T) {
+	atEveryStep(t, func(w *world, n int) bool {
+		line, main := w.unheldForkOfFork()
+		victim := w.start()
+		killed := victim.guardFork(victim.killAt(n), grandchild) != nil
+		if _, err := w.start().Verify(w.Context(), grandchild, func(string) {}); err != nil {
+			w.start().on(grandchild).gc()
+		}
+		line[1].destroy()
+		line[0].destroy()
+		w.checkForkWithLFS(grandchild, main, 2)
+		return killed
+	})
+}
+
+func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
+	atEveryStep(t, func(w *world, n int) bool {
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork := parent.fork(child)
+		restore := fork.backUp()
+		fork.destroy()
+		parent.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		sweeper, next := w.start(), adding(blob(2, 10), main)
+		acknowledged := false
+		// Once files are being deleted, it is too late for a hold or a copy.
+		var deleting atomic.Bool
+		beforeTheSweep := func(c buckettest.Call) bool {
+			if c.Op == buckettest.Delete && !strings.HasPrefix(c.Key, testRepo.HoldPrefix()) {
+				return !deleting.Swap(true)
+			}
+			return !deleting.Load() && (c.Op == buckettest.Delete || c.Op == buckettest.List)
+		}
+		reached := sweeper.pauseAt(n, beforeTheSweep, func() {
+			restore()
+			acknowledged = w.start().on(child).tryPush("main", main, next.id, next.objects...) == nil
+		})
+		sweeper.gc()
+		if !reached() {
+			return false
+		}
+		if !acknowledged {
+			t.Fatal("the push failed, though no file was missing")
+		}
+		parent.gc()
+		w.checkForkWithLFS(child, next.id, 1)
+		return true
+	})
+}
+
+func TestPushesToAForkCostNoMoreRequestsAfterTheFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		base := parent.push("main", git.ID{}, adding(blob(1, 10)))
+		var counts []int64
+		for _, s := range []*server{parent, parent.fork(child)} {
+			main := s.push("main", base, adding(blob(2, 10), base))
+			time.Sleep(time.Minute)
+			var calls atomic.Int64
+			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				calls.Add(1)
+				return apply()
+			})
+			s.push("main", main, adding(blob(3, 10), main))
+			counts = append(counts, calls.Load())
+		}
+		if counts[1] > counts[0] {
+			t.Errorf("a push to the parent and one to the fork made %v requests", counts)
+		}
+	})
+}

@@ -1,0 +1,217 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// allocated counts work: every body that is made is allocated. Its callers must not be parallel tests.
+func allocated(work func()) int64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return int64(after.TotalAlloc - before.TotalAlloc)
+}
+
+// shortened returns o without its last n bytes, as a delta of a few bytes.
+func (o object) shortened(n int) object {
+	return object{kind: o.kind, body: o.body[:len(o.body)-n], base: &o}
+}
+
+// holding returns a commit of many files, which it sends.
+func holding(files []object) change {
+	tree := object{kind: git.TypeTree}
+	for i, file := range files {
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: file.id()}.Append(tree.body)
+	}
+	c := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\n", tree.id())}
+	return change{id: c.id(), objects: append([]object{c, tree}, files...)}
+}
+
+func (s *server) runJob(work func(context.Context, *job) error) {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	j := s.newJob(s.repo, 1, nil)
+	defer j.close()
+	if err := work(ctx, j); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *server) fold() {
+	s.Helper()
+	s.runJob(func(ctx context.Context, j *job) error { return j.step(ctx, taskFold, merger{j}.fold) })
+}
+
+func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long")
+	}
+	const fileBytes, copies = 1 << 20, 1600
+	inWorld(t, func(w *world) {
+		s := w.start()
+		file := blob(1, fileBytes)
+		root := s.push("main", git.ID{}, adding(file))
+		s.gc()
+		c := naming(file, root)
+		for i := range copies {
+			c.objects = append(c.objects, file.shortened(1+i))
+		}
+		s.push("main", root, c)
+		pushed := s.state().Packs[1].Link.Size
+		if made := allocated(s.fold); made > copies*fileBytes/6 {
+			w.Errorf("the fold of %d KiB made %d MiB", pushed>>10, made>>20)
+		}
+		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed {
+			w.Errorf("%d bytes became %+v; want no more, and the search kept though its result is costly to rebuild", pushed, p)
+		}
+		merge := func() {
+			s.runJob(func(ctx context.Context, j *job) error {
+				return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+					return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[1:]})
+				})
+			})
+		}
+		if made := allocated(merge); made > copies*fileBytes*3/4 {
+			w.Errorf("the merge of %d KiB made %d MiB", pushed>>10, made>>20)
+		}
+		w.check(c.id)
+	})
+}
+
+// A commit's row does not say how large it is.
+func TestSmallPushOfLargeCommitsCannotMakeItsFoldLong(t *testing.T) {
+	const commitBytes, copies = 1 << 20, 300
+	inWorld(t, func(w *world) {
+		s := w.start()
+		first := adding(blob(1, 10))
+		wordy := first.objects[0].edited(fmt.Sprintf("%x", blob(2, commitBytes/2).body))
+		s.push("main", git.ID{}, change{wordy.id(), append(first.objects, wordy)})
+		s.gc()
+		c := change{id: wordy.shortened(1).id()}
+		for i := range copies {
+			c.objects = append(c.objects, wordy.shortened(1+i))
+		}
+		s.push("topic", git.ID{}, c)
+		if made := allocated(s.fold); made > copies*commitBytes/2 {
+			w.Errorf("the fold made %d MiB", made>>20)
+		}
+		w.check(c.id)
+	})
+}
+
+func TestOnlyOneFoldHoldsLargeBodiesAndNoneWaits(t *testing.T) {
+	const fileBytes, versions = maxFoldHeldBytes / 2, 4
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("other", git.ID{}, adding(blob(2, 100)))
+		s.gc()
+		tip, _ := s.pushWhole(git.ID{}, blob(1, fileBytes), versions)
+		s.largeFold.Lock()
+		s.fold()
+		s.largeFold.Unlock()
+		if p := s.state().Packs[1]; !p.Verbatim {
+			w.Errorf("a fold without the turn gave %+v; want a copy", p)
+		}
+		s.gc()
+		if size := sum(sizes(s.state().Packs)); size > fileBytes*3/2 {
+			w.Errorf("%d versions of %d KiB take %d KiB", versions, fileBytes>>10, size>>10)
+		}
+		tip, _ = s.pushWhole(tip, blob(1, fileBytes).edited("other"), 1)
+		s.fold()
+		if packs := s.state().Packs; packs[len(packs)-1].Verbatim || !s.largeFold.TryLock() {
+			w.Error("want a fold to search when the turn is free, and to give it back")
+		}
+		w.check(tip)
+	})
+}
+
+// Each live file is a delta on a dead one of its own.
+func TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound(t *testing.T) {
+	long(t)
+	const fileBytes, copies = 1100 << 10, 120
+	for _, rescued := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			file, secret := blob(1, fileBytes), blob(2, 100)
+			s.push("main", git.ID{}, adding(blob(3, 100)))
+			dead, live := []object{file, secret}, []object(nil)
+			for i := range copies {
+				dead = append(dead, file.shortened(1+i))
+				live = append(live, dead[len(dead)-1].shortened(copies))
+			}
+			old := s.push("old", git.ID{}, holding(dead))
+			tip := s.push("topic", git.ID{}, holding(live))
+			s.fold()
+			s.delete("old", old)
+			w.outliveRetention()
+			if rescued {
+				s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
+				s.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(s.state().Packs), Expire: s.state().Changed}})
+			}
+			if written := s.gc().WrittenBytes; written > 8*fileBytes || s.stores(secret.id()) || s.stores(old) {
+				w.Errorf("gc wrote %d KiB for one file of %d; want little, and no garbage but the bases", written>>10, fileBytes>>10)
+			}
+			if s.stores(dead[2].id()) && s.gc().GarbageObjects == 0 {
+				w.Error("the next gc does not see the bases that were kept")
+			}
+			w.check(tip)
+		})
+	}
+}
+
+// occupy starts more jobs than a lane has slots, which last until end is called.
+func (s *server) occupy(l sharedLane, repo func(int) string) (end func()) {
+	ended := make(chan struct{})
+	var jobs sync.WaitGroup
+	for i := range 2 * lightSlots {
+		jobs.Go(func() {
+			must(0, l.run(s.Context(), wal.Repo(repo(i)), func() error { <-ended; return nil }))
+		})
+	}
+	synctest.Wait()
+	return func() {
+		close(ended)
+		jobs.Wait()
+	}
+}
+
+func TestOneOwnerCannotTakeEverySlot(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		greedy := func(i int) string { return fmt.Sprint("greedy/app", i) }
+		defer s.occupy(s.lanes.light, greedy)()
+		defer s.occupy(s.lanes.heavy, greedy)()
+		s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); err != nil {
+			w.Errorf("another owner's gc: %v", err)
+		}
+	})
+}
+
+func TestOneOwnerCannotHoldUpAnothersSnapshotPack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		defer s.occupy(s.lanes.snapshots, func(i int) string { return fmt.Sprint("greedy/app", i) })()
+		s.runJob(func(ctx context.Context, j *job) error {
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			return routine{j}.snapshotWork(ctx)
+		})
+	})
+}

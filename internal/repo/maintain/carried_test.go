@@ -1,0 +1,146 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// getBusy pushes until pushes are carried, and returns the branches.
+func (s *server) getBusy() map[string]git.ID {
+	tips := map[string]git.ID{}
+	for i := range 8 {
+		name := fmt.Sprint("branch", i)
+		tips[name] = s.push(name, git.ID{}, adding(blob(i, 100)))
+	}
+	return tips
+}
+
+// carried returns the record that the stored index carries, or the zero one.
+func (w *world) carried() wal.RecordRef {
+	record, _ := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Carried()
+	return record
+}
+
+// leaveCarried has a busy server swap a push into the log and never write its record. It returns the branches.
+func (w *world) leaveCarried() map[string]git.ID {
+	s := w.start()
+	tips := s.getBusy()
+	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Op == buckettest.Put && strings.HasSuffix(call.Key, string(wal.KindRecord)) {
+			return bucket.ErrUnavailable
+		}
+		return apply()
+	})
+	last := adding(blob(8, 100))
+	if err := s.tryPush("last", git.ID{}, last.id, last.objects...); !errors.Is(err, replica.ErrUnknown) {
+		w.Fatalf("a push whose record was not written got %v, want an unknown outcome", err)
+	}
+	s.replicas.Close()
+	tips["last"] = last.id
+	return tips
+}
+
+func TestRecordThatOnlyTheIndexHasIsNotLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		tips := w.leaveCarried()
+		s := w.start()
+		s.with(func(r *replica.Replica, snap *replica.Snapshot) {
+			record, _ := snap.Head.Index.Carried()
+			for _, link := range []bucket.Link{record.Link(testRepo), snap.Packs[len(snap.Packs)-1].Link} {
+				if _, err := r.ReadFile(w.Context(), link); !errors.Is(err, bucket.ErrNotFound) || loss.Is(err) {
+					w.Errorf("reading %s gives %v, want a plain 404", link.Name(), err)
+				}
+			}
+		})
+		w.check(tips["last"])
+		if saved, incomplete := w.rescued(); incomplete || !maps.Equal(saved, tips) {
+			w.Errorf("%d of %d branches were rescued; incomplete: %v", len(saved), len(tips), incomplete)
+		}
+		if done := s.repair(backup{}); len(done.Lost) > 0 {
+			w.Errorf("the repair gave %+v, want nothing lost", done)
+		}
+	})
+}
+
+func TestRecordThatOnlyTheIndexHasOutlastsUpkeep(t *testing.T) {
+	inWorld(t, func(w *world) {
+		tips := w.leaveCarried()
+		w.start().gc()
+		w.outliveRetention()
+		w.start().gc()
+		w.check(tips["last"])
+	})
+}
+
+// The index of a repository that has fallen quiet still carries its last record. A server that
+// saw it written has dropped those bytes, so it takes no push until the record is back.
+func TestRepairPutsBackTheCarriedRecordFromTheIndex(t *testing.T) {
+	for name, lose := range map[string]func(w *world, link bucket.Link){
+		"missing": func(w *world, link bucket.Link) { must(0, w.bucket.Delete(w.Context(), link.Key)) },
+		"damaged": func(w *world, link bucket.Link) {
+			must(bucket.Write(w.Context(), w.bucket, link.Key, make([]byte, link.Size)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				warm := w.start()
+				tips := warm.getBusy()
+				link := w.carried().Link(testRepo)
+				lose(w, link)
+				if _, err := warm.Verify(w.Context(), testRepo, func(string) {}); !loss.Is(err) {
+					w.Fatalf("verify gave %v, want a loss", err)
+				}
+				if done := w.start().repair(backup{}); len(done.Lost) > 0 || !slices.Equal(done.PutBack, []string{link.Key}) {
+					w.Errorf("the repair gave %+v, want %s put back", done, link.Key)
+				}
+				warm.push("after", git.ID{}, adding(blob(8, 100)))
+				w.check(slices.Collect(maps.Values(tips))...)
+			})
+		})
+	}
+}
+
+func TestCarriedRecordThatIsPurgedDuringItsRepairDoesNotReturn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveCarried()
+		repairer := w.start()
+		reached := repairer.pauseAt(0, isWrite, w.start().destroy)
+		if done := repairer.repair(backup{}); !reached() || len(done.PutBack) > 0 {
+			w.Errorf("the repair gave %+v, want nothing put back", done)
+		}
+		w.checkNoData()
+	})
+}
+
+func TestRecordThatOnlyTheIndexHasIsForkedAndUndeleted(t *testing.T) {
+	for name, copyTo := range map[string]func(*server, wal.Repo){
+		"fork":     func(s *server, name wal.Repo) { s.fork(name) },
+		"undelete": func(s *server, name wal.Repo) { must(0, s.undelete(s.deleteAndReuse(), name)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				tips := w.leaveCarried()
+				copyTo(w.start(), "ann/app")
+				w.start().destroy()
+				s := w.start().on("ann/app")
+				must(s.Verify(w.Context(), s.repo, func(string) {}))
+				if !s.stores(tips["last"]) {
+					w.Error("the copy lacks the last push")
+				}
+			})
+		})
+	}
+}

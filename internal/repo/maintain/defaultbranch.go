@@ -1,0 +1,220 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/checked"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/paths"
+	"kedge.dev/kedge/internal/git/upload/packer"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// This file derives the snapshot pack and the changed-path filters, which both follow the default branch.
+
+const (
+	// A tree of up to minSnapshotObjects gets no snapshot pack. One is replaced when it lacks
+	// a share of the tree, or leastLacking objects if that is more.
+	minSnapshotObjects = 256
+	lackingShare       = 64
+	// maxSnapshotGrowth bounds a tree's bytes before compression, as a multiple of all the
+	// stored ones. A few deltas can stand for terabytes.
+	maxSnapshotGrowth = 32
+
+	// A history of under minFilteredCommits gets no filters. A file of them is added when they
+	// lack leastLacking commits. It takes in the files that are under filterRatio times as large.
+	minFilteredCommits = 256
+	filterRatio        = 4
+	// maxFilteredCommits bounds one file, and so the heap that making it takes.
+	maxFilteredCommits = 1 << 20
+
+	leastLacking = 128
+)
+
+// A tipNote is the Note of both kinds of file.
+type tipNote struct {
+	// Root reaches all that the file describes.
+	Root  git.ID
+	Count uint32
+}
+
+func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root[:], n.Count) }
+
+func noteOf(d wal.Derived) (n tipNote) {
+	_, _ = binary.Decode(d.Note, binary.LittleEndian, &n) // A zero root counts as collected.
+	return n
+}
+
+// isCollected reports whether a file may hold what the repository no longer does.
+func isCollected(objects *pack.Set, d wal.Derived) bool {
+	_, err := objects.Get(noteOf(d).Root)
+	return errors.Is(err, pack.ErrMissing)
+}
+
+func forScan(objects *pack.Set) *pack.Set { return objects.Through(pack.NewCache(scanCacheBytes)) }
+
+// patience returns how much a file may lack, given how much it may while pushes go on.
+func patience(busy int, quiet bool) int {
+	if quiet {
+		return busy / 2
+	}
+	return busy
+}
+
+// defaultTip returns the commit of the default branch, whose ID is zero if there is none.
+func defaultTip(snap *replica.Snapshot, objects *pack.Set) (pack.Object, error) {
+	ref, found, err := snap.Refs.Get(snap.DefaultBranch)
+	if !found {
+		return pack.Object{}, err
+	}
+	tip, err := objects.Get(ref.ID)
+	if tip.Type != git.TypeCommit {
+		return pack.Object{}, err
+	}
+	return tip, nil
+}
+
+func defaultTree(snap *replica.Snapshot, objects *pack.Set) (git.ID, error) {
+	tip, err := defaultTip(snap, objects)
+	if tip.ID.IsZero() {
+		return git.ID{}, err
+	}
+	body, err := objects.Body(tip)
+	if err != nil {
+		return git.ID{}, err
+	}
+	commit, err := git.ParseCommit(body)
+	return commit.Tree, err
+}
+
+// readOrNothing returns the content of a derived file, or none if the bucket has lost it or the disk is full.
+func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (replica.DerivedFile, error) {
+	file, err := snap.ReadDerived(ctx, d)
+	if isBadFile(err) || errors.Is(err, replica.ErrNoRoom) {
+		return replica.DerivedFile{}, nil
+	}
+	return file, err
+}
+
+// updateSnapshotPack waits for any other update, and then looks at what that has left.
+func (r deriver) updateSnapshotPack(ctx context.Context) error {
+	return r.lanes.snapshotByRepo.run(ctx, string(r.repo), func() error {
+		latest, err := r.replica.Await(ctx, func(*wal.State) bool { return true })
+		if err != nil {
+			return err
+		}
+		defer latest.Release()
+		keys := func(s *replica.Snapshot) []string { return wal.DerivedKeys(s.DerivedOf(wal.KindSnapshot)) }
+		if latest.Life == wal.Alive && !slices.Equal(keys(latest), keys(r.snap)) {
+			r.snap = latest
+		}
+		return r.replaceSnapshotPack(ctx)
+	})
+}
+
+func (r deriver) replaceSnapshotPack(ctx context.Context) error {
+	snap := r.snap
+	objects, old := snap.Objects(ctx), snap.DerivedOf(wal.KindSnapshot)
+	tree, err := defaultTree(snap, objects)
+	if err != nil || (len(old) > 0 && noteOf(old[0]).Root == tree) {
+		return err
+	}
+	var previous replica.DerivedFile
+	allowed := minSnapshotObjects
+	if len(old) > 0 {
+		if previous, err = readOrNothing(ctx, snap, old[0]); err != nil {
+			return err
+		}
+		allowed = patience(max(leastLacking, int(noteOf(old[0]).Count)/lackingShare), r.quiet)
+	}
+	due := len(old) > 0 && isCollected(objects, old[0])
+	switch {
+	case tree.IsZero():
+		return r.drop(ctx, old)
+	case !due:
+		if due, err = packer.SnapshotFile(previous).LacksMoreThan(ctx, objects, tree, allowed); err != nil || !due {
+			return err
+		}
+	}
+	return r.replace(ctx, old, func(w io.Writer) (wal.Derived, error) {
+		count, err := packer.WriteSnapshot(ctx, w, forScan(objects), tree, packer.SnapshotFile(previous), maxSnapshotGrowth*snap.Bytes())
+		if count == 0 {
+			return wal.Derived{}, err
+		}
+		return wal.Derived{Kind: wal.KindSnapshot, Note: tipNote{tree, uint32(count)}.encode()}, err
+	})
+}
+
+func (r deriver) updatePathFilters(ctx context.Context) error {
+	snap := r.snap
+	objects, old := snap.Objects(ctx), snap.DerivedOf(wal.KindPaths)
+	// The files from keep on are replaced.
+	keep := slices.IndexFunc(old, func(d wal.Derived) bool { return isCollected(objects, d) })
+	if keep < 0 {
+		keep = len(old)
+	}
+	tip, err := defaultTip(snap, objects)
+	if err != nil || tip.Level < minFilteredCommits {
+		return cmp.Or(err, r.drop(ctx, old[keep:]))
+	}
+	files := make(paths.Filters, len(old))
+	for i, d := range old {
+		file, err := readOrNothing(ctx, snap, d)
+		if err != nil {
+			return err
+		}
+		files[i] = paths.Open(file.Bytes, file.Repair)
+		if file.Bytes == nil {
+			keep = min(keep, i)
+		}
+	}
+	objects = forScan(objects)
+	commits, err := files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits)
+	if err != nil || len(commits) < patience(leastLacking, r.quiet) {
+		return cmp.Or(err, r.drop(ctx, old[keep:]))
+	}
+	before := keep
+	for count := len(commits); keep > 0; keep-- {
+		older := int(noteOf(old[keep-1]).Count)
+		if older >= filterRatio*count || count+older > maxFilteredCommits {
+			break
+		}
+		count += older
+	}
+	if keep < before {
+		if commits, err = files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits); err != nil {
+			return err
+		}
+	}
+	return r.replace(ctx, old[keep:], func(w io.Writer) (wal.Derived, error) {
+		return wal.Derived{Kind: wal.KindPaths, Note: tipNote{tip.ID, uint32(len(commits))}.encode()}, paths.Write(ctx, w, objects, commits, files[keep:])
+	})
+}
+
+func checkSnapshotPack(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
+	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return packer.CheckSnapshot(ctx, objects, noteOf(d).Root, data) })
+}
+
+func checkPathFilters(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
+	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return paths.Check(ctx, objects, data) })
+}
+
+// checkAgainst passes a file whose objects have been collected, which the next update replaces.
+func checkAgainst(objects *pack.Set, d wal.Derived, check func(*pack.Set) error) error {
+	if isCollected(objects, d) {
+		return nil
+	}
+	err := check(forScan(objects))
+	if errors.Is(err, checked.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}

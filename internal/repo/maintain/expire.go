@@ -1,0 +1,97 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// expiryBatch bounds the branches that one push deletes.
+const expiryBatch = 1000
+
+// expire gives up what has had its time, other than objects. It looks at up to holders of the forks.
+func (c collector) expire(ctx context.Context, holders int) error {
+	return errors.Join(c.expireBranches(ctx), c.log(ctx, taskExpire, c.forgetDeleted),
+		lender{c.job}.releaseHolds(ctx, holders), borrower{c.job}.ensureHeld(ctx), c.log(ctx, taskExpire, c.revokeAbandoned))
+}
+
+// forgetDeleted gives up the repositories that have been deleted for the retention window.
+func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
+	through := s.Timeline.Reached(c.now.Add(-c.config.Retain))
+	if len(s.Recoverable) == 0 || s.Recoverable[0].Position > through {
+		return nil
+	}
+	return &wal.Entry{Forget: &wal.Forget{Through: through}}
+}
+
+// revokeAbandoned revokes the intents that their servers never withdrew. An upload that is only slow starts again.
+func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
+	var keys []string
+	for _, intent := range s.Intents {
+		if intent.Position <= s.Timeline.Reached(c.now.Add(-abandonedAfter)) {
+			keys = append(keys, intent.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return &wal.Entry{Revoke: &wal.Revoke{Keys: keys}}
+}
+
+// expireBranches deletes the branches that have gone too long without a push, by the
+// bucket's clock. The deletions are ordinary pushes: one that races with a user's push
+// is refused, and any can be undone within the retention window.
+func (c collector) expireBranches(ctx context.Context) error {
+	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive {
+			return nil
+		}
+		var batch []wal.Update
+		for _, rule := range snap.Settings.Expiries {
+			horizon := snap.Timeline.Reached(time.Unix(c.now.Unix()-rule.Seconds, 0))
+			for ref, err := range snap.Refs.Scan(rule.Prefix, "") {
+				if err != nil {
+					return err
+				}
+				deletion := wal.Update{Name: ref.Name, Old: ref.ID}
+				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
+					continue
+				}
+				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
+				if isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+					continue
+				}
+				batch = append(batch, deletion)
+				if len(batch) == expiryBatch {
+					if err := c.deleteBranches(ctx, snap.State, batch); err != nil {
+						return err
+					}
+					batch = nil
+				}
+			}
+		}
+		return c.deleteBranches(ctx, snap.State, batch)
+	})
+}
+
+func (c collector) deleteBranches(ctx context.Context, s *wal.State, batch []wal.Update) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	c.progressf("Deleting %d expired branches", len(batch))
+	_, err := push.Do(ctx, c.replica, push.Request{
+		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
+		Since: s.Position, Untouched: true,
+	})
+	if _, refused := errors.AsType[*push.Refusal](err); refused {
+		return fmt.Errorf("%w: %w", errOvertaken, err)
+	}
+	return err
+}

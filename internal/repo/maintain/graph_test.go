@@ -1,0 +1,132 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// chain returns so many commits after parent, as one push. Each has three objects.
+func chain(parent git.ID, commits, fileBytes int) (all change) {
+	all.id = parent
+	for i := range commits {
+		file := blob(i, fileBytes).edited(fmt.Sprint(parent))
+		file.base = nil
+		c := adding(file, slices.DeleteFunc([]git.ID{all.id}, git.ID.IsZero)...)
+		all = change{id: c.id, objects: append(all.objects, c.objects...)}
+	}
+	return all
+}
+
+// checkCovered fails unless layers cover every pack.
+func (s *server) checkCovered() []wal.Derived {
+	s.Helper()
+	state, end := s.state(), 0
+	layers := state.DerivedOf(wal.KindGraph)
+	for _, d := range layers {
+		if d.From == end {
+			end = d.Packs
+		}
+	}
+	if end != len(state.Packs) {
+		s.Fatalf("layers cover %d of %d packs", end, len(state.Packs))
+	}
+	return layers
+}
+
+func TestTheGraphIsMadeUnaskedAndOnlyForWhatIsNew(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		main := s.push("main", git.ID{}, chain(git.ID{}, minGraphObjects, 1024))
+		time.Sleep(time.Minute)
+		imported := s.checkCovered()[0]
+
+		for range 2 * dueEntries {
+			main = s.push("main", main, chain(main, 2, 10))
+		}
+		time.Sleep(time.Minute)
+		if layers := s.checkCovered(); layers[0].Link.Key != imported.Link.Key {
+			t.Error("small pushes had the large layer made again")
+		}
+		w.check(main)
+	})
+}
+
+func TestDerivingEndsThoughPacksKeepComing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, other := w.start(), w.start()
+		main := other.push("main", git.ID{}, chain(git.ID{}, minGraphObjects/3+1, 10))
+		other.fold()
+		const patience = 5
+		layers := 0
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindGraph && layers < patience {
+				layers++
+				main = other.push("main", main, chain(main, minLayerObjects/3+1, 10))
+				other.fold()
+			}
+			return apply()
+		})
+		s.runJob(func(ctx context.Context, j *job) error { return derive(ctx, j, false) })
+		if layers == 0 || layers == patience {
+			t.Errorf("%d layers were made; want it to stop soon after those that were due at first", layers)
+		}
+	})
+}
+
+// cloneAndWait reads as a full clone does, and gives upkeep its time.
+func (s *server) cloneAndWait(tip git.ID) {
+	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		must(0, upload.WritePack(s.Context(), io.Discard, snap.Objects(s.Context()), snap.GraphLayers(s.Context()), []git.ID{tip}))
+	})
+	time.Sleep(time.Minute)
+}
+
+func TestACloneHasAMissingGraphMade(t *testing.T) {
+	inWorld(t, func(w *world) {
+		main := w.start().push("main", git.ID{}, chain(git.ID{}, minGraphObjects, 1024))
+		s := w.startTending()
+		s.cloneAndWait(main)
+		lost := s.checkCovered()[0].Link.Key
+		must(0, w.bucket.Delete(w.Context(), lost))
+		w.startTending().cloneAndWait(main)
+		if s.checkCovered()[0].Link.Key == lost {
+			t.Error("the log still names the layer that the bucket lacks")
+		}
+	})
+}
+
+func TestASmallRepositoryGetsNoGraph(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.push("main", git.ID{}, chain(git.ID{}, 500, 10))
+		s.gc()
+		if layers := s.state().DerivedOf(wal.KindGraph); len(layers) > 0 {
+			t.Errorf("it has %v", layers)
+		}
+	})
+}
+
+func TestVerifyFindsALayerThatIsWrong(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, chain(git.ID{}, 5, 10))
+		j := s.newJob(s.repo, 1, nil)
+		defer j.close()
+		must(0, publishDerived(s.Context(), j, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(make([]byte, 4))))
+		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("verify gave %v, want it to report the layer", err)
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package maintain
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
+	for perSecond, copies := range map[int]bool{hurryEntries / 8: false, hurryEntries / 2: true} {
+		inWorld(t, func(w *world) {
+			s := w.startTending()
+			var tip git.ID
+			for i := range 2 * (hurryTime + time.Second) / time.Second {
+				tip = s.pushMany(tip, 10*int(i), 2)
+				var others sync.WaitGroup
+				for range perSecond {
+					others.Go(func() { s.log(wal.Entry{Revoke: &wal.Revoke{}}) })
+				}
+				others.Wait()
+				time.Sleep(time.Second)
+			}
+			isCopy := func(p *wal.Pack) bool { return p.Verbatim }
+			if got := slices.ContainsFunc(s.state().Packs, isCopy); got != copies {
+				w.Errorf("at %d entries a second, want copies: %t", perSecond, copies)
+			}
+			time.Sleep(time.Minute)
+			if slices.ContainsFunc(s.state().Packs, isCopy) || s.busy() {
+				w.Error("a quiet repository still has a pack that was only copied, or work under way")
+			}
+			w.check(tip)
+		})
+	}
+}
+
+func TestHurryOutlastsTheWorker(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		first, second := new(worker), new(worker)
+		s.notePaceLocked(s.repo, &first.pace, 0)
+		s.notePaceLocked(s.repo, &first.pace, hurryEntries)
+		s.retire(s.repo, first)
+		s.notePaceLocked(s.repo, &second.pace, hurryEntries+1)
+		for _, want := range []bool{true, false} {
+			if _, got := s.hurried.Load(s.repo); got != want {
+				w.Errorf("in a hurry: %t, want %t", got, want)
+			}
+			time.Sleep(3 * hurryTime)
+		}
+	})
+}

@@ -1,0 +1,306 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A Source is somewhere that may have copies of the bucket's files. It is not trusted.
+type Source interface {
+	// Copies yields what may be the whole object with a key.
+	Copies(ctx context.Context, key string) iter.Seq2[io.Reader, error]
+	// Keys returns those that it knows of under a prefix.
+	Keys(ctx context.Context, prefix string) ([]string, error)
+}
+
+// Repaired says what [Service.Repair] did, by key.
+type Repaired struct {
+	Repo    wal.Repo `json:"repo"`
+	PutBack []string `json:"put_back"`
+	// Lost is the files of which the source has no good copy. If one of them is part of the
+	// log, those that it leads to have not been looked at.
+	Lost []string `json:"lost"`
+}
+
+// Repair puts back the files of a repository that the bucket has lost or damaged. It
+// stores only what a confirmed state or a hold names, and only bytes that match its hash.
+func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
+	r := &repair{env: s.env, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
+	state, err := r.files(ctx, repo)
+	if state == nil || err != nil {
+		return r.done, err
+	}
+	if err := r.lfsObjects(ctx, state); err != nil {
+		return r.done, err
+	}
+	return r.done, r.heldFiles(ctx, state)
+}
+
+type repair struct {
+	*env
+	from     Source
+	tempDir  string
+	progress func(string)
+	done     Repaired
+}
+
+// files repairs all that a repository links. It returns its state, or nil if that is lost.
+func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, err error) {
+	j := r.newJob(repo, requestedAttempts, r.progress)
+	defer j.close()
+	var links []bucket.Link
+	// One file of the log leads to the next, so their losses come to light in turn.
+	for tried := map[string]bool{}; ; {
+		err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			state = snap.State
+			links, err = j.storedLinks(ctx, snap)
+			return err
+		})
+		if err == nil {
+			break
+		}
+		lost, ok := errors.AsType[*loss.Error](err)
+		if !ok || tried[lost.Link.Key] {
+			return nil, err
+		}
+		tried[lost.Link.Key] = true
+		if found, err := r.linkedFile(ctx, j, []bucket.Link{lost.Link}); !found || err != nil {
+			return nil, err
+		}
+	}
+	if state.Position == 0 {
+		return nil, ErrNoRepository
+	}
+	if err := r.carriedRecord(ctx, j); err != nil {
+		return nil, err
+	}
+	byKey := map[string][]bucket.Link{}
+	for _, link := range links {
+		byKey[link.Key] = append(byKey[link.Key], link)
+	}
+	j.progressf("Reading %d files of %s from the bucket", len(byKey), repo)
+	keys := slices.Sorted(maps.Keys(byKey))
+	verdicts := make([]error, len(keys))
+	var group errgroup.Group
+	group.SetLimit(verifyReads)
+	for i, key := range keys {
+		group.Go(func() error {
+			verdicts[i] = verifyLinks(ctx, j, byKey[key])
+			return nil
+		})
+	}
+	_ = group.Wait() // Each has a verdict of its own.
+	for i, key := range keys {
+		err := verdicts[i]
+		if loss.Is(err) {
+			_, err = r.linkedFile(ctx, j, byKey[key])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// carriedRecord puts back the record that the index carries, which needs no source. Its absence is no loss to
+// whoever reads the index. But a server that saw it written has dropped those bytes, and will not write it again.
+func (r *repair) carriedRecord(ctx context.Context, j *job) error {
+	head, err := commit.ReadHead(ctx, r.config.Bucket, j.repo, commit.Head{})
+	if err != nil {
+		return err
+	}
+	record, carried := head.Index.Carried()
+	if !carried {
+		return nil
+	}
+	link := record.Link(j.repo)
+	if _, err := bucket.Read(ctx, r.config.Bucket, link); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrMismatch) {
+		return err
+	}
+	if err := r.put(ctx, link.Key, scratch.SpoolOf(record.Carried)); err != nil {
+		return err
+	}
+	return r.keepIfWanted(ctx, j, link)
+}
+
+// linkedFile puts back the file that some links are into.
+func (r *repair) linkedFile(ctx context.Context, j *job, links []bucket.Link) (found bool, err error) {
+	key := links[0].Key
+	found, err = r.putBack(ctx, key, func(content *scratch.Spool) bool {
+		return !slices.ContainsFunc(links, func(link bucket.Link) bool {
+			actual, err := bucket.LinkOf(key, io.NewSectionReader(content, link.Offset, link.Size), link.Size, link.ChunkBytes())
+			return err != nil || !slices.Equal(actual.Sums, link.Sums)
+		})
+	})
+	if !found || err != nil {
+		return found, err
+	}
+	return true, r.keepIfWanted(ctx, j, links[0])
+}
+
+// keepIfWanted follows the putting back of a linked file.
+func (r *repair) keepIfWanted(ctx context.Context, j *job, link bucket.Link) error {
+	if linked, _ := loss.Linked(ctx, j.repo, j.replica, link); linked { // If it cannot tell, the sweep's rule must.
+		return nil
+	}
+	return r.deleteIfSwept(ctx, link.Key)
+}
+
+// putBack stores the source's first good copy of a key.
+func (r *repair) putBack(ctx context.Context, key string, good func(*scratch.Spool) bool) (found bool, err error) {
+	space := scratch.NewSpace(r.tempDir, math.MaxInt64)
+	defer space.Close()
+	for candidate, err := range r.from.Copies(ctx, key) {
+		// The source may change, so the bytes that are checked are kept to be stored.
+		content := space.Spool()
+		if err == nil {
+			_, err = io.Copy(content, candidate)
+		}
+		if err != nil {
+			return false, fmt.Errorf("read the copy of %s: %w", key, err)
+		}
+		if good(content) {
+			err := r.put(ctx, key, content)
+			return err == nil, err
+		}
+	}
+	if !slices.Contains(r.done.Lost, key) {
+		r.done.Lost = append(r.done.Lost, key)
+	}
+	return false, nil
+}
+
+func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
+	r.progress("Putting back " + key)
+	if err := r.config.Bucket.Put(ctx, key, content, content.Len()); err != nil {
+		return err
+	}
+	r.done.PutBack = append(r.done.PutBack, key)
+	return nil
+}
+
+// deleteIfSwept takes away a file that was put back after the log had let go of it. Its
+// sweep may have passed already, and what was purged must not return. Only the file's
+// owner can say, since a fork that has let go of it need not be its last user.
+func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
+	j := r.newJob(wal.OwnerOf(key), requestedAttempts, r.progress)
+	defer j.close()
+	plan, err := planSweep(ctx, j)
+	if err != nil {
+		return fmt.Errorf("%s is back, but may no longer be wanted; run kedge repo gc %s once that works: %w", key, j.repo, err)
+	}
+	if !plan.mayDelete(key) {
+		return nil
+	}
+	r.done.PutBack = slices.DeleteFunc(r.done.PutBack, func(other string) bool { return other == key })
+	return r.config.Bucket.Delete(ctx, key)
+}
+
+// heldFiles repairs the forks that hold a missing file. A hold has only keys, and the
+// hashes are in the fork's log.
+func (r *repair) heldFiles(ctx context.Context, state *wal.State) error {
+	stored, err := r.list(ctx, state.Repo.DataPrefix())
+	if err != nil {
+		return err
+	}
+	missing := func(key string) bool {
+		_, isFile := state.Repo.GenerationOf(key)
+		_, there := stored[key]
+		return isFile && !there && !slices.Contains(r.done.PutBack, key) && !slices.Contains(r.done.Lost, key)
+	}
+	for _, share := range state.Holds {
+		for _, holder := range share.Holders {
+			if !slices.ContainsFunc(share.Keys, missing) {
+				break
+			}
+			if _, err := r.files(ctx, holder.Repo); err != nil && !errors.Is(err, ErrNoRepository) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lfsObjects repairs the LFS objects that the repository would serve. The log names only
+// their prefixes, so one that is missing is known only if the source has its key.
+func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
+	j := r.newJob(state.Repo, requestedAttempts, r.progress)
+	defer j.close()
+	for _, a := range keptLineage(state) {
+		stored, err := r.list(ctx, a.LFSPrefix())
+		copied, errCopied := r.from.Keys(ctx, a.LFSPrefix())
+		if err := cmp.Or(err, errCopied); err != nil {
+			return err
+		}
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(copied, maps.Keys(stored))))) {
+			key, ok := a.Has(name)
+			if !ok {
+				continue
+			}
+			err := ErrDamaged
+			if object, there := stored[name]; there {
+				err = verifyLFSObject(ctx, r.config.Bucket, lfsObject{key, object.Size})
+			}
+			if errors.Is(err, ErrDamaged) {
+				err = r.putBackLFS(ctx, j, key)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.
+func keptLineage(s *wal.State) []wal.Ancestor {
+	return append(s.Lineage()[:1], keptAncestors(s.Facts)...)
+}
+
+func (r *repair) putBackLFS(ctx context.Context, j *job, key wal.LFSKey) error {
+	found, err := r.putBack(ctx, key.String(), func(content *scratch.Spool) bool {
+		hash := sha256.New()
+		_, err := io.Copy(hash, content.Reader())
+		return err == nil && hex.EncodeToString(hash.Sum(nil)) == key.OID
+	})
+	if !found || err != nil {
+		return err
+	}
+	marker := key
+	marker.Damaged = true
+	err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		// A fork that has lost its hold still needs the object, though the owner's sweep would not spare it.
+		if slices.ContainsFunc(keptLineage(snap.State), func(a wal.Ancestor) bool { return a.Incarnation == key.Incarnation }) {
+			return nil
+		}
+		return r.deleteIfSwept(ctx, key.String())
+	})
+	return cmp.Or(err, r.config.Bucket.Delete(ctx, marker.String()))
+}
+
+func (r *repair) list(ctx context.Context, prefix string) (map[string]bucket.Info, error) {
+	objects, err := bucket.ListAll(ctx, r.config.Bucket, prefix)
+	stored := make(map[string]bucket.Info, len(objects))
+	for _, object := range objects {
+		stored[object.Key] = object
+	}
+	return stored, err
+}

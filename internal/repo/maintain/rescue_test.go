@@ -1,0 +1,128 @@
+package maintain
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/repo/rescue"
+)
+
+// lose deletes the first linked file of a kind.
+func (s *server) lose(kind wal.Kind) {
+	keys := s.linkedKeys()
+	key := keys[slices.IndexFunc(keys, func(key string) bool { return strings.HasSuffix(key, "."+string(kind)) })]
+	must(0, s.bucket.Delete(s.Context(), key))
+}
+
+// loseLastRecord deletes the record of the latest push, which must have been small.
+func (s *server) loseLastRecord() {
+	packs := s.state().Packs
+	must(0, s.bucket.Delete(s.Context(), packs[len(packs)-1].Link.Key))
+}
+
+func (w *world) checkRescued(want map[string]git.ID) {
+	w.Helper()
+	saved, incomplete := w.rescued()
+	if !incomplete {
+		w.Error("the rescue reports no loss")
+	}
+	if !maps.Equal(saved, want) {
+		w.Errorf("%d branches were rescued, with main at %v; want %d, with main at %v", len(saved), saved["main"], len(want), want["main"])
+	}
+}
+
+func TestRescueAfterAGapIsNotMisledByRefusedPushes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, value := w.start(), func(n int) change { return adding(blob(n, 100)) }
+		refuse := func(branch string, from git.ID, c change) {
+			if s.tryPush(branch, from, c.id, c.objects...) == nil {
+				w.Fatal("a push with a wrong old value was accepted")
+			}
+		}
+		first, quiet := s.push("main", git.ID{}, value(1)), s.push("quiet", git.ID{}, value(2))
+		main := s.push("main", first, value(3))
+		s.loseLastRecord()
+		s.log(wal.Entry{Push: &wal.Push{Updates: push.Impossible("refs/heads/quiet")}})
+		refuse("main", first, value(4))
+		last := s.push("main", main, value(5))
+		refuse("main", value(9).id, value(6))
+		last = s.push("main", last, value(7))
+		refuse("main", main, value(8))
+		w.checkRescued(map[string]git.ID{"main": last, "quiet": quiet})
+	})
+}
+
+func TestRescueFindsTheObjectsInTheRecordsOfALostPage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(0, 100)))
+		for i := 1; i < 200; i++ {
+			main = s.push("main", main, adding(blob(i, 100), main))
+		}
+		s.lose(wal.KindPage)
+		w.checkRescued(map[string]git.ID{"main": main})
+	})
+}
+
+func TestRescueWithoutTheManifest(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		s := w.start()
+		tips := s.fill()
+		checkpoint := func() {
+			j := s.newJob(s.repo, 1, nil)
+			defer j.close()
+			must(0, checkpoint(w.Context(), j))
+		}
+		checkpoint()
+		tips["branch8"] = s.push("branch8", tips["branch8"], adding(blob(1000, 100), tips["branch8"]))
+		checkpoint()
+		for i := range 100 {
+			name := fmt.Sprint("later", i)
+			tips[name] = s.push(name, git.ID{}, adding(blob(2000+i, 100), tips["branch150"]))
+		}
+		s.lose(wal.KindManifest)
+		w.checkRescued(tips)
+	})
+}
+
+// Without either, a replay may apply a push that the log refused as late or repeated.
+func TestRescueReportsLostVerdictsAndReceipts(t *testing.T) {
+	for _, kind := range []wal.Kind{wal.KindMemory, wal.KindReceipts} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			main := s.push("main", git.ID{}, adding(blob(1, 100)))
+			s.log(wal.Entry{Refuse: &wal.Refuse{Answer: []byte("no")}})
+			s.gc()
+			main = s.push("main", main, adding(blob(2, 100), main))
+			s.lose(kind)
+			w.checkRescued(map[string]git.ID{"main": main})
+		})
+	}
+}
+
+// The keys of LFS objects have the position at which their repository began.
+func TestRescueFindsLFSObjectsWithoutTheFirstRecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("first", git.ID{}, adding(blob(1, 100)))
+		s.loseLastRecord()
+		s.pushWithLFS(2)
+		space := scratch.NewSpace(w.TempDir(), math.MaxInt64)
+		defer space.Close()
+		content, err := must(rescue.Read(w.Context(), w.bucket, testRepo, space)).OpenLFS(w.Context(), fmt.Sprintf("%x", sha256.Sum256([]byte("large 2"))))
+		if err != nil || string(must(io.ReadAll(content))) != "large 2" {
+			w.Errorf("the object was not rescued: %v", err)
+		}
+	})
+}

@@ -1,0 +1,295 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/git/rewrite"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// maxSharedBodyBytes keeps a fold of large objects from flushing the cache that requests use.
+	maxSharedBodyBytes = 1 << 20
+
+	// A checkpoint waits for its fold, and many folds run at once. So a fold has less spare work than
+	// other repacks, and holds more than maxFoldHeldBytes only with the server's one turn for that.
+	spareFoldWorkBytes = 32 << 20
+	maxFoldHeldBytes   = 12 << 20
+)
+
+// A rewriter makes the drafts of one repack, for a fold, a merge or a collection. It is the only
+// way to make one, and it verifies each. It is used once, to merge or to collect.
+//
+// It searches for deltas within a budget. Beyond that it starts again and only copies, so
+// what it reads and writes is always in proportion to the stored bytes.
+type rewriter struct {
+	*repack
+	*job
+	ctx   context.Context
+	space *scratch.Space
+	// source reads all the packs. Before is the live ones that precede the inputs.
+	source, before *pack.Set
+	budget         *rewrite.Budget
+	// replaced is the inputs that are written again, and later the packs after the inputs.
+	replaced, later []*pack.File
+	searched        map[*pack.File]bool
+	// copies says that entries are copied as they are.
+	copies, isFold, hasTurn bool
+	// postponed says that a search was given up only because of a hurry.
+	postponed bool
+	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
+	largeBlobPackBytes int64
+}
+
+func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack) (*rewriter, error) {
+	files, err := snap.Files(ctx, snap.Packs)
+	if err != nil {
+		return nil, err
+	}
+	return rewriterOf(ctx, j, snap.State, j.newSource(files), r), nil
+}
+
+// rewriterOf is given a source that has the files of all the state's packs.
+func rewriterOf(ctx context.Context, j *job, s *wal.State, source *pack.Set, r *repack) *rewriter {
+	start, files := slices.Index(s.Packs, r.inputs[0]), source.Files()
+	end := start + len(r.inputs)
+	r.base = s
+	r.reverse = reverses(s.Packs[:start], r.inputs)
+	w := &rewriter{
+		repack: r, job: j, ctx: ctx, space: j.newSpace(), source: source, later: files[end:],
+		searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+	}
+	var before []*pack.File
+	var stored int64
+	for i, p := range s.Packs[:end] {
+		switch {
+		case i >= start && (!p.LargeBlobs || !r.keepLargeBlobs):
+			w.replaced = append(w.replaced, files[i])
+			w.searched[files[i]] = p.Repacked && !p.Verbatim
+			stored += p.Link.Size
+		case !p.Condemned:
+			before = append(before, files[i])
+		}
+	}
+	w.before = pack.NewSet(nil, before...)
+	w.budget = j.config.NewBudget(stored, rewrite.AmpleWorkBytes)
+	w.budget.GivesUp = w.givesUp
+	return w
+}
+
+// forFold gives the rewriter a fold's budget, and the server's cache: a fold reads what pushes
+// have just read, and what the next ones will rest on.
+func (w *rewriter) forFold(shared *pack.Cache) {
+	w.source = w.source.Through(shared.UpTo(maxSharedBodyBytes))
+	w.budget = w.config.NewBudget(sum(sizes(w.inputs)), spareFoldWorkBytes)
+	w.budget.MayHold = w.foldMayHold
+	w.budget.GivesUp = w.givesUp
+	w.isFold = true
+	// A search costs about what checking the pushes did, but on one processor.
+	w.copies = len(w.base.Packs)-len(mergeable(w.base)) >= behindPacks || countObjects(w.replaced) >= behindObjects
+}
+
+func (w *rewriter) foldMayHold(bytes int64) bool {
+	if bytes <= maxFoldHeldBytes {
+		return true
+	}
+	w.hasTurn = w.hasTurn || w.largeFold.TryLock()
+	return w.hasTurn
+}
+
+// givesUp reports whether the search should make way for a copy.
+func (w *rewriter) givesUp() bool {
+	w.postponed = w.postponed || (!w.copies && w.inHurry())
+	return w.postponed && !w.copies
+}
+
+func (w *rewriter) close() {
+	w.space.Close()
+	if w.hasTurn {
+		w.largeFold.Unlock()
+	}
+}
+
+// merge replaces the inputs with all their objects.
+func (w *rewriter) merge() (err error) {
+	defer w.close()
+	w.progressf("Merging %d packs", len(w.replaced))
+	w.copies = w.copies || w.givesUp()
+	if !w.copies {
+		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
+			w.largeBlobPackBytes = math.MaxInt64 // Set apart by a copy, they would never be searched.
+		}
+	}
+	if w.copies {
+		w.before, w.later = nil, nil // A copy of every entry needs neither.
+		err = w.write(rewrite.All(w.replaced))
+	}
+	if err != nil {
+		return err
+	}
+	return w.publish()
+}
+
+// collect replaces the inputs with the objects that a collection has selected, each part of them in packs of its own.
+// If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
+func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error {
+	defer w.close()
+	if parts == nil {
+		parts = append(parts, all)
+	}
+	err := w.keep(parts...)
+	if w.startsAgain(err) {
+		needed := all.Len()
+		if all, err = prune.WithBases(w.ctx, all, w.before, w.source); err == nil {
+			w.progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
+			err = w.keep(all)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.publish()
+}
+
+// startsAgain reports whether err means that a search was too costly, and if so discards its drafts.
+func (w *rewriter) startsAgain(err error) bool {
+	if !errors.Is(err, rewrite.ErrCostly) {
+		return false
+	}
+	w.config.Log.Info("a repack is too costly to search for deltas, and only copies", "repo", w.repo, "task", w.task, "bytes", sum(sizes(w.inputs)))
+	w.drafts, w.copies = nil, true
+	return true
+}
+
+func (w *rewriter) keep(selections ...prune.Selection) error {
+	for _, selection := range selections {
+		parts, err := selection.Split(maxPackBytes)
+		for i := 0; err == nil && i < len(parts); i++ {
+			err = w.write(parts[i].All(), parts[i].Len())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// preceding returns the live packs that precede the next draft, if they are known.
+func (w *rewriter) preceding() *pack.Set {
+	set := w.before
+	for i := 0; set != nil && i < len(w.drafts); i++ {
+		set = set.With(w.drafts[i].file)
+	}
+	return set
+}
+
+// write adds a draft of some objects, or two if their large blobs deserve a pack of their own.
+func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
+	tip, _, err := w.base.Refs.Get(w.base.DefaultBranch)
+	if err != nil {
+		return err
+	}
+	w.reverse = w.reverse && !tip.ID.IsZero()
+	job := rewrite.Job{
+		Forms: forms, Count: count, Source: w.source, Before: w.preceding(), Searched: w.searched, Tip: tip.ID,
+		Reverse: w.reverse, Budget: w.budget, Verbatim: w.copies,
+	}
+	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
+	if err != nil {
+		return err
+	}
+	files, err := w.add(all)
+	if err != nil {
+		return err
+	}
+	return blame(job.Verify(w.ctx, files...))
+}
+
+// add makes a pack the next draft, unless it has enough large blobs and something else. Then it makes two.
+func (w *rewriter) add(d draft) (added []*pack.File, err error) {
+	large, only, err := largeBlobBytes(d.file)
+	if err != nil {
+		return nil, err
+	}
+	if large < w.largeBlobPackBytes || only {
+		d.largeBlobs = large >= w.largeBlobPackBytes
+		w.drafts = append(w.drafts, d)
+		return []*pack.File{d.file}, err
+	}
+	for _, chosen := range []func(pack.Object) bool{pack.Object.IsLargeBlob, isOrdinary} {
+		part, err := w.produce(func(out io.Writer, work *scratch.Space) error {
+			return rewrite.Extract(w.ctx, out, work, d.file, chosen)
+		})
+		if err != nil {
+			return nil, err
+		}
+		files, err := w.add(part)
+		if err != nil {
+			return nil, err
+		}
+		added = append(added, files...)
+	}
+	return added, nil
+}
+
+func (w *rewriter) produce(write func(io.Writer, *scratch.Space) error) (d draft, err error) {
+	if d.Spool, err = w.space.Produce(write); err == nil {
+		d.file, err = pack.Open(d.Bytes())
+	}
+	return d, err
+}
+
+func (w *rewriter) publish() error {
+	if len(w.later) > 0 && !w.stage {
+		if err := w.verifyLater(); err != nil {
+			return blame(err)
+		}
+	}
+	return w.logRepack()
+}
+
+// verifyLater checks that every later delta on an object of the inputs has its base without
+// them. It also rebuilds those deltas, for as long as the budget lasts.
+func (w *rewriter) verifyLater() error {
+	replaced, before := pack.NewSet(nil, w.replaced...), w.preceding()
+	for i, p := range w.base.Packs[:slices.Index(w.base.Packs, w.inputs[0])] {
+		if p.Condemned { // The rescue will keep what the later packs need of it.
+			before = before.With(w.source.Files()[i])
+		}
+	}
+	wasReplaced := func(base git.ID) (bool, error) {
+		if _, ok, err := replaced.Find(base); !ok {
+			return false, err
+		}
+		if _, kept, err := before.Find(base); !kept {
+			return false, cmp.Or(err, fmt.Errorf("%w: a later pack rests on %v, which it lacks", pack.ErrUnsound, base))
+		}
+		return true, nil
+	}
+	for _, f := range w.later {
+		if err := w.source.Metered(w.budget).Verify(w.ctx, before, f, wasReplaced); err != nil && !errors.Is(err, rewrite.ErrCostly) {
+			return err
+		}
+		before = before.With(f)
+	}
+	return nil
+}
+
+func blame(err error) error {
+	if err != nil {
+		err = fmt.Errorf("verify a rewritten pack, which is discarded: %w", err)
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// Closing a generation makes the pushes in flight start again, so it is
+	// done closingsPerWindow times in a retention window, within these bounds.
+	closingsPerWindow = 24
+	minClosingGap     = time.Minute
+	maxClosingGap     = time.Hour
+	// It is also done when a repository falls quiet, if one in closingShare of its bytes is of that generation.
+	closingShare = 32
+
+	// sweepGrace lets a replica that is a moment behind read what has just been
+	// superseded. One that misses it starts again from a newer state.
+	sweepGrace = 15 * time.Second
+)
+
+// A routine is the work for which nobody asks. schedule.go says when each part is done.
+type routine struct{ *job }
+
+// round is the light work. The checkpoint is worth having even with no fold.
+func (r routine) round(ctx context.Context) error {
+	return r.lanes.light.run(ctx, r.repo, func() error { return errors.Join(r.step(ctx, taskFold, merger(r).fold), checkpoint(ctx, r.job)) })
+}
+
+func (r routine) roundGap() time.Duration {
+	if r.forked {
+		return forkedRoundGap
+	}
+	return roundGap
+}
+
+// staysQuiet watches the log for a gap, and reports whether it grew too little for a round.
+func (r routine) staysQuiet(ctx context.Context) (bool, error) {
+	before, err := r.position(ctx)
+	if err != nil || !clock.Sleep(ctx, roundGap) {
+		return false, err
+	}
+	after, err := r.position(ctx)
+	return err == nil && after < before+dueEntries, err
+}
+
+// position reads how far the log has come.
+func (r routine) position(ctx context.Context) (wal.Position, error) {
+	head, err := r.replica.ConfirmHead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return head.Index.Position, nil
+}
+
+// heavyWork follows a round. Collection comes first, so that garbage is not merged.
+func (r routine) heavyWork(ctx context.Context) error {
+	return r.heavyThenSweep(ctx, func() (*sweepPlan, error) {
+		plan, err := r.collectIfDue(ctx)
+		return plan, errors.Join(err, merger(r).mergeAll(ctx, false), derive(ctx, r.job, false))
+	})
+}
+
+// snapshotWork follows a round of a large repository, beside the heavy work, which can take minutes. While the
+// snapshot pack is stale each depth-1 clone costs three times as much, and so would starve leisurely work.
+func (r routine) snapshotWork(ctx context.Context) error {
+	return r.lanes.snapshots.run(ctx, r.repo, func() error {
+		return r.step(ctx, taskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+			if snap.Life != wal.Alive {
+				return nil
+			}
+			return deriver{job: r.job, snap: snap}.updateSnapshotPack(ctx)
+		})
+	})
+}
+
+// quietWork is done once, when a repository that had rounds needs no more.
+func (r routine) quietWork(ctx context.Context) error {
+	errFold := r.foldLeftovers(ctx)
+	return errors.Join(errFold, r.heavyThenSweep(ctx, func() (plan *sweepPlan, err error) {
+		if err = merger(r).mergeAll(ctx, true); err == nil {
+			plan, err = r.closeIfChanged(ctx)
+		}
+		return plan, errors.Join(err, dropBadDerived(ctx, r.job, deriver.seemsSound), derive(ctx, r.job, true))
+	}))
+}
+
+// foldLeftovers runs a round if the loose packs alone call for one. Those that were pushed
+// during the last fold lie before its checkpoint, so no backlog counts them.
+func (r routine) foldLeftovers(ctx context.Context) error {
+	var left backlog
+	err := r.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+		for _, p := range snap.Packs {
+			if loose(p) {
+				left.entries++
+				left.packBytes += p.Link.Size
+			}
+		}
+		return nil
+	})
+	if !left.due() {
+		return err
+	}
+	return r.round(ctx)
+}
+
+// heavyThenSweep does work in the heavy lane, and after a grace carries out its plan, if it has one.
+func (r routine) heavyThenSweep(ctx context.Context, work func() (*sweepPlan, error)) error {
+	var plan *sweepPlan
+	err := r.lanes.runHeavy(ctx, r.repo, func() (err error) {
+		plan, err = work()
+		return err
+	})
+	if plan == nil || !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {
+		return err
+	}
+	return errors.Join(err, r.lanes.light.run(ctx, r.repo, func() error { return plan.sweep(ctx) }))
+}
+
+// closeIfChanged closes the generation if enough of the repository was written in it, and returns what may then
+// be swept. An idle repository would otherwise keep the records and packs that those replaced until the sweep of them all.
+func (r routine) closeIfChanged(ctx context.Context) (*sweepPlan, error) {
+	closed := false
+	err := r.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		var young int64
+		for _, p := range snap.Packs {
+			if g, ours := r.repo.GenerationOf(p.Link.Key); ours && g == snap.Generation {
+				young += p.Link.Size
+			}
+		}
+		if closed = snap.Bytes() > duePackBytes && young*closingShare >= snap.Bytes(); !closed {
+			return nil
+		}
+		return r.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+	})
+	if err != nil || !closed {
+		return nil, err
+	}
+	if err := checkpoint(ctx, r.job); err != nil {
+		return nil, err
+	}
+	return planSweep(ctx, r.job)
+}
+
+// collectIfDue closes the generation if it has been open long enough, with a
+// collection if one is worthwhile, and returns what may then be swept.
+func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
+	c := collector{job: r.job}
+	if err := r.step(ctx, taskRescue, c.drop); err != nil {
+		return nil, err
+	}
+	closed := false
+	err := r.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		snapshotFirst(ctx, deriver{job: r.job, snap: snap}, snap.Packs)
+		c.now = time.Unix(snap.Timeline.Latest.Unix, 0)
+		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
+		if snap.Life != wal.Alive || snap.Timeline.Reached(c.now.Add(-gap)) < max(snap.Closed, snap.Born) {
+			return nil
+		}
+		err := c.collectYoung(ctx, snap)
+		closed = err == nil
+		return err
+	})
+	if !closed {
+		return nil, err
+	}
+	if err := r.step(ctx, taskRescue, c.drop); err != nil {
+		return nil, err
+	}
+	errOther := c.expire(ctx, routineHolders)
+	plan, err := planSweep(ctx, r.job)
+	return plan, errors.Join(err, errOther)
+}

@@ -1,0 +1,93 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+// A log keeps each deleted repository for the retention window, as a [wal.DeletedRepo].
+// Undeleting is a fork of that, under any free name, its own included. So it copies
+// nothing, and holds keep its files, even when the fork and its parent share a log.
+
+// ErrNotRecoverable means that a log has no such deleted repository, or no longer has.
+var ErrNotRecoverable = errors.New("no such deleted repository is within the retention window")
+
+// A HookMarker returns the id for a new webhook of a repository.
+type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err error)
+
+// Undelete is [Service.Fork] for the parent that was deleted at a position. Its webhooks
+// come back too, under ids from markHook.
+func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, deleted wal.Position, markHook HookMarker) (Forked, error) {
+	return s.fork(ctx, parent.Repo(), parent.ReadEvenDeleted, &forker{child: child, deleted: deleted, markHook: markHook})
+}
+
+// prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.
+func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *wal.Fork, err error) {
+	j := f.parent
+	err = j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		deleted, found := snap.FindDeleted(f.deleted)
+		if !found {
+			return ErrNotRecoverable
+		}
+		checkpoint := snap.Head.Index.Checkpoint
+		if checkpoint.Position < f.deleted {
+			return cmp.Or(f.service.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
+		}
+		m, err := checkpoint.Manifest(ctx, j.replica.ReadFile)
+		if err != nil {
+			return err
+		}
+		fork = &deleted.Fork
+		fork.Tables = m.TablesOf(f.deleted)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if fork.Ancestors, err = f.service.usefulAncestors(ctx, fork.Ancestors); err != nil {
+		return nil, err
+	}
+	fork.Hooks = slices.Clone(fork.Hooks)
+	for i := range fork.Hooks {
+		if fork.Hooks[i].ID, err = f.markHook(ctx, f.parent.config.Bucket, child); err != nil {
+			return nil, err
+		}
+	}
+	return fork, nil
+}
+
+// usefulAncestors leaves out a deleted repository's earlier selves that have no LFS objects.
+// Otherwise each undelete would lengthen the line for good, until it was too long to fork.
+func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor) ([]wal.Ancestor, error) {
+	useful := slices.Clip(ancestors[:1])
+	for _, a := range ancestors[1:] {
+		if a.Undeleted {
+			objects, err := s.config.Bucket.List(ctx, a.LFSPrefix(), "", 1)
+			if err != nil {
+				return nil, err
+			}
+			if len(objects) == 0 {
+				continue
+			}
+		}
+		useful = append(useful, a)
+	}
+	return useful, nil
+}
+
+// keptAncestors returns where a repository and the recoverable ones of its name have their
+// LFS objects, but for the living one's own.
+func keptAncestors(f wal.Facts) []wal.Ancestor {
+	ancestors := slices.Clip(f.Ancestors)
+	for _, d := range f.Recoverable {
+		ancestors = append(ancestors, d.Fork.Ancestors...)
+	}
+	return ancestors
+}

@@ -1,0 +1,179 @@
+package maintain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+// deleteAndReuse deletes the repository, pushes to its name, and returns the deletion's position.
+func (s *server) deleteAndReuse() wal.Position {
+	s.log(wal.Entry{Delete: &wal.Delete{}})
+	s.push("agent", git.ID{}, adding(blob(9, 100)))
+	return s.state().Deleted
+}
+
+func (s *server) undelete(deleted wal.Position, as wal.Repo) error {
+	parent, child := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, as, "")
+	defer parent.Close()
+	defer child.Close()
+	result, err := s.Undelete(s.Context(), parent, child, deleted, nil)
+	if err == nil && result.Verdict.Code != wal.Accepted {
+		err = errors.New(result.Verdict.Code.String())
+	}
+	return err
+}
+
+func TestDeletedRepositoryLastsForTheWindowAndNoLonger(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.litter().main
+		lfs := s.lfsKey(strings.Repeat("e", 64))
+		must(0, w.bucket.Put(w.Context(), lfs, strings.NewReader(""), 0))
+		deleted := s.deleteAndReuse()
+		time.Sleep(w.retain - time.Minute)
+		s.gc()
+		s.gc()
+		if keys, _ := w.usage(lfs); keys != 1 {
+			t.Fatal("the LFS object was swept within the window")
+		}
+		must(0, w.bucket.Delete(w.Context(), lfs)) // It does not have the hash in its key.
+		must(0, w.start().undelete(deleted, child))
+
+		w.outliveRetention()
+		s.gc()
+		if err := s.undelete(deleted, "acme/late"); !errors.Is(err, ErrNotRecoverable) {
+			t.Fatalf("an undelete after the window gives %v", err)
+		}
+		w.checkFork(child, main)
+		s.on(child).destroy()
+		s.destroy()
+		w.checkNoData()
+	})
+}
+
+func TestDeletedForkKeepsItsHolds(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.litter().main
+		fork := parent.fork(child)
+		parent.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		deleted := fork.deleteAndReuse()
+		fork.gc()
+		parent.gc()
+		parent.gc()
+		fork.log(wal.Entry{Delete: &wal.Delete{}})
+		must(0, fork.undelete(deleted, child))
+		w.outliveRetention()
+		fork.gc()
+		parent.gc()
+		w.checkFork(child, main)
+	})
+}
+
+// The window ends, and a collection runs, at each step of an undelete.
+func TestUndeleteAgainstTheEndOfTheWindow(t *testing.T) {
+	long(t)
+	for _, as := range []wal.Repo{testRepo, child} {
+		atEveryStep(t, func(w *world, n int) bool {
+			s, rival := w.start(), w.start()
+			main := rival.litter().main
+			deleted := rival.deleteAndReuse()
+			rival.log(wal.Entry{Delete: &wal.Delete{}})
+			w.outliveRetention()
+			reached := s.pauseAt(n, anyCall, func() { rival.gc() })
+			err := s.undelete(deleted, as)
+			paused := reached()
+			rival.gc()
+			switch {
+			case err == nil:
+				w.checkFork(as, main)
+			case !paused:
+				w.Fatal(err)
+			}
+			return paused
+		})
+	}
+}
+
+// Anyone can fork a public repository, until it has no room for more holds.
+func TestForksCannotKeepARepositoryFromBeingUndeleted(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, 100)))
+		fork := parent.fork(child)
+		serial := 0
+		for size := 1 << 16; size > 0; size /= 2 {
+			hold := &wal.Hold{Holder: wal.Holder{Repo: "mallory/app", Nonce: wal.NewNonce()}}
+			for range size {
+				serial++
+				hold.Keys = append(hold.Keys, fmt.Sprint(serial))
+			}
+			parent.log(wal.Entry{Hold: hold})
+		}
+		parent.push("topic", git.ID{}, adding(blob(2, 100)))
+		if err := parent.tryFork(w.Context(), grandchild, parent.state().Born); !errors.Is(err, ErrTooManyForks) {
+			t.Fatalf("one more fork gives %v; want no room", err)
+		}
+		for _, s := range []*server{fork, parent} {
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			if err := s.undelete(s.state().Deleted, s.repo); err != nil {
+				t.Fatalf("undelete %s: %v", s.repo, err)
+			}
+			w.checkFork(s.repo, main)
+		}
+	})
+}
+
+func TestUndeletingOftenLeavesARepositoryFitToFork(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		object := s.lfsKey(fmt.Sprintf("%x", sha256.Sum256([]byte("large"))))
+		must(bucket.Write(w.Context(), w.bucket, object, []byte("large")))
+		for range wal.MaxAncestors + 1 {
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			must(0, s.undelete(s.state().Deleted, testRepo))
+		}
+		fork := s.fork(child)
+		s.destroy()
+		w.checkFork(child, main)
+		if v := must(fork.Verify(w.Context(), child, func(string) {})); v.LFSObjects != 1 {
+			t.Errorf("the fork has %d LFS objects; want the first incarnation's", v.LFSObjects)
+		}
+	})
+}
+
+// A checkpoint stores the refs of each repository that was deleted since the last, and every
+// deletion voids the one that is being written.
+func TestDeletingWithoutEndDoesNotKeepCheckpointsOut(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.slowDown(30 * time.Millisecond)
+		for range 300 {
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			c := access.Own(s.replicas, testRepo, "")
+			must(0, s.AwaitRoom(w.Context(), c))
+			c.Close()
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+		}
+		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+			if behind := snap.Position - snap.Head.Index.Checkpoint.Position; behind > 2*dueEntries {
+				t.Errorf("the checkpoint is %d entries behind", behind)
+			}
+		})
+	})
+}

@@ -1,0 +1,78 @@
+package push
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"iter"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// maxBundleRefs bounds the refs of a restore, whose values are held in memory.
+const maxBundleRefs = 10_000_000
+
+// BundleSignature is the first line of a Git bundle.
+const BundleSignature = "# v2 git bundle\n"
+
+// bundleRefs yields the refs in the header of a Git bundle, and leaves r at its pack. They
+// must be sorted by name, and be fit to stand together in a repository. It stops after an error.
+func bundleRefs(r *bufio.Reader) iter.Seq2[git.Ref, error] {
+	return func(yield func(git.Ref, error) bool) {
+		if line, _ := r.ReadSlice('\n'); string(line) != BundleSignature {
+			yield(git.Ref{}, refuse(AllUpdates, "the body is not a version 2 Git bundle"))
+			return
+		}
+		var names sortedNames
+		for lines := 0; lines <= maxBundleRefs; lines++ {
+			line, err := r.ReadSlice('\n')
+			if errors.Is(err, io.EOF) || errors.Is(err, bufio.ErrBufferFull) {
+				err = refuse(AllUpdates, "the bundle's list of refs is cut short, or has a line that is too long")
+			}
+			var ref git.Ref
+			switch {
+			case err != nil:
+			case len(line) == 1:
+				return
+			case line[0] == '-' || bytes.HasSuffix(line, []byte(" HEAD\n")):
+				continue // What the bundle needs is checked with its pack.
+			default:
+				ref, err = names.parse(line[:len(line)-1])
+			}
+			if !yield(ref, err) || err != nil {
+				return
+			}
+		}
+		yield(git.Ref{}, refuse(AllUpdates, "the bundle has over %d refs", maxBundleRefs))
+	}
+}
+
+// sortedNames is the last name that was parsed, after the earlier ones that it starts with.
+// Only those can be folders of a later name.
+type sortedNames []string
+
+func (s *sortedNames) parse(line []byte) (git.Ref, error) {
+	hex, rest, _ := bytes.Cut(line, []byte(" "))
+	id, err := git.ParseID(hex)
+	if err != nil || id.IsZero() {
+		return git.Ref{}, refuse(AllUpdates, "the bundle has a malformed ref: %.120q", line)
+	}
+	name, names := string(rest), *s
+	if err := git.CheckRefName(name); err != nil {
+		return git.Ref{}, refuse(AllUpdates, "%v", err)
+	}
+	if len(names) > 0 && name <= names[len(names)-1] {
+		return git.Ref{}, refuse(AllUpdates, "the bundle's refs must be sorted by name, each once, and %s is not", name)
+	}
+	for len(names) > 0 && !strings.HasPrefix(name, names[len(names)-1]) {
+		names = names[:len(names)-1]
+	}
+	if len(names) > 0 && name[len(names[len(names)-1])] == '/' {
+		return git.Ref{}, refuse(AllUpdates, "the bundle has both %s and %s", names[len(names)-1], name)
+	}
+	names = append(names, name)
+	*s = names
+	return git.Ref{Name: name, ID: id}, nil
+}

@@ -1,0 +1,104 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// maxUnlinkedRecords is four minutes of a busy repository. The packs in older ones have been merged.
+const maxUnlinkedRecords = 8192
+
+// list finds the files to which a lost part of the log may have led.
+func (r *Remains) list(ctx context.Context) error {
+	if r.stored != nil {
+		return nil
+	}
+	stored, err := bucket.ListAll(ctx, r.files.bucket, r.Repo.DataPrefix())
+	r.stored = append([]bucket.Info{}, stored...)
+	slices.SortStableFunc(r.stored, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
+	r.incarnations = map[wal.Incarnation]bool{}
+	for _, object := range stored {
+		if key, ok := r.Repo.ParseLFSKey(object.Key); ok {
+			r.incarnations[key.Incarnation] = true
+		}
+	}
+	return err
+}
+
+// unlinked returns links with no sums to the listed files of a kind.
+func (r *Remains) unlinked(kind wal.Kind) (links []bucket.Link) {
+	for _, object := range r.stored {
+		if strings.HasSuffix(object.Key, "."+string(kind)) {
+			links = append(links, bucket.Link{Key: object.Key, Size: object.Size})
+		}
+	}
+	return links
+}
+
+// unlinkedInlinePacks returns the packs that rode in the latest records.
+func (r *Remains) unlinkedInlinePacks(ctx context.Context) (packs [][]byte, err error) {
+	links := r.unlinked(wal.KindRecord)
+	records, err := r.files.getAll(ctx, links[:min(len(links), maxUnlinkedRecords)])
+	for _, data := range records {
+		entries, _ := wal.RecordRef{}.Decode(r.Repo, data) // A damaged record gives none.
+		for _, e := range entries {
+			if len(e.Inline) > 0 {
+				packs = append(packs, e.Inline)
+			}
+		}
+	}
+	return packs, err
+}
+
+// loadUnlinkedTables stands in for a lost manifest. It stacks every ref table in the order
+// of their latest changes, so those that the manifest named hide those that they replaced.
+func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) error {
+	contents, err := r.files.getAll(ctx, r.unlinked(wal.KindTable))
+	if err != nil {
+		return err
+	}
+	var tables []*refs.Table
+	latest := map[*refs.Table]uint64{}
+	facts := wal.Facts{Life: wal.Alive, DefaultBranch: git.DefaultBranch}
+	for _, data := range slices.Backward(contents) {
+		if table, version, err := scanTable(data); err == nil {
+			tables = append(tables, table)
+			latest[table] = version
+			facts.Inherited = max(facts.Inherited, version)
+		}
+	}
+	slices.SortStableFunc(tables, func(a, b *refs.Table) int { return cmp.Compare(latest[a], latest[b]) })
+	r.State, err = wal.Load(r.Repo, &wal.Manifest{Position: c.Position, Sum: c.Sum, Facts: facts}, tables, nil)
+	return err
+}
+
+// scanTable opens a table that has no damage, and returns the highest version in it.
+func scanTable(data []byte) (table *refs.Table, version uint64, err error) {
+	if table, err = refs.OpenTable(data); err != nil {
+		return nil, 0, err
+	}
+	for ref, err := range refs.NewMap(table).Scan("", "") {
+		if err != nil {
+			return nil, 0, err
+		}
+		version = max(version, ref.Version)
+	}
+	return table, version, nil
+}
+
+// lineage is where to look for LFS objects. Their keys have the position at which the
+// repository began, which may have been lost.
+func (r *Remains) lineage() []wal.Ancestor {
+	lineage := r.Lineage()
+	for incarnation := range r.incarnations {
+		lineage = append(lineage, wal.Ancestor{Incarnation: incarnation, Through: r.Position})
+	}
+	return lineage
+}

@@ -1,0 +1,120 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// Sort divides the refs of a position into those that have all their objects, and the rest.
+func (r *Remains) Sort(ctx context.Context, at wal.Position) (whole, broken []git.Ref, err error) {
+	if at > r.Position {
+		return nil, nil, fmt.Errorf("position %d not found: the log ends at %d", at, r.Position)
+	}
+	undone, err := history.Undo(ctx, r.State, r.files.get, at)
+	if err != nil {
+		return nil, nil, err
+	}
+	w := &walk{objects: r.objects, whole: map[git.ID]bool{}}
+	for ref, err := range history.Refs(r.State, undone) {
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case w.isWhole(ctx, ref.ID):
+			whole = append(whole, ref)
+		default:
+			broken = append(broken, ref)
+		}
+	}
+	return whole, broken, ctx.Err()
+}
+
+// WritePack writes a Git pack of all that some whole refs reach.
+func (r *Remains) WritePack(ctx context.Context, w io.Writer, whole []git.Ref) error {
+	tips := make([]git.ID, len(whole))
+	for i, ref := range whole {
+		tips[i] = ref.ID
+	}
+	slices.SortFunc(tips, git.ID.Compare)
+	return upload.WritePack(ctx, w, r.objects, nil, slices.Compact(tips))
+}
+
+// A walk remembers of each object whether all that it reaches can be read.
+type walk struct {
+	objects *pack.Set
+	whole   map[git.ID]bool
+}
+
+// isWhole keeps its own stack, since a history can be millions of commits deep.
+func (w *walk) isWhole(ctx context.Context, tip git.ID) bool {
+	type frame struct {
+		id git.ID
+		// left is the links that have yet to be followed.
+		left []git.ID
+	}
+	path := []frame{{left: []git.ID{tip}}}
+	for ctx.Err() == nil {
+		top := &path[len(path)-1]
+		if len(top.left) == 0 {
+			if len(path) == 1 {
+				return true
+			}
+			w.whole[top.id] = true
+			path = path[:len(path)-1]
+			continue
+		}
+		id := top.left[0]
+		top.left = top.left[1:]
+		whole, known := w.whole[id]
+		if whole {
+			continue
+		}
+		if !known {
+			w.whole[id] = false // It stays so unless all its links prove whole.
+			if links, err := w.links(id); err == nil {
+				path = append(path, frame{id, links})
+				continue
+			}
+		}
+		break
+	}
+	return false
+}
+
+// links returns what an object names and is not known to be whole, if it can be read.
+func (w *walk) links(id git.ID) (links []git.ID, err error) {
+	var o pack.Object
+	// An object may be stored more than once, and a pack is written from either of these forms.
+	for _, find := range []func(git.ID) (pack.Object, error){w.objects.Oldest, w.objects.Get} {
+		form, err := find(id)
+		if err == nil && (form.File != o.File || form.Row != o.Row) {
+			err = w.objects.CheckChain(form)
+		}
+		if err != nil {
+			return nil, err
+		}
+		o = form
+	}
+	if o.Type == git.TypeBlob {
+		return nil, nil
+	}
+	body, err := w.objects.Body(o)
+	if err != nil {
+		return nil, err
+	}
+	err = prune.Links(o.Type, nil, body, func(link git.ID) error {
+		if !w.whole[link] {
+			links = append(links, link)
+		}
+		return nil
+	})
+	return links, err
+}

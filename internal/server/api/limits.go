@@ -1,0 +1,55 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/limit"
+	"kedge.dev/kedge/internal/server/revocation"
+)
+
+// Limits has the limits and the use of accounts.
+type Limits struct {
+	Accounts limit.Table `json:"accounts"`
+}
+
+// A LimitChange sets some limits of an account. Null gives a limit back to the default.
+type LimitChange struct {
+	Account limit.Account             `json:"account"`
+	Limits  map[limit.Resource]*int64 `json:"limits"`
+}
+
+var errNotOperator = problem(http.StatusForbidden, "limits need admin access to all repositories and all refs")
+
+func (x *exchange) listLimits() error {
+	if !revocation.Unlimited(x.grant) {
+		return errNotOperator
+	}
+	table, err := x.Gate.Limits.Table(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, Limits{table})
+}
+
+func (x *exchange) changeLimits() error {
+	if !revocation.Unlimited(x.grant) {
+		return errNotOperator
+	}
+	var request LimitChange
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	err := x.Gate.Limits.Set(x.ctx, request.Account, request.Limits)
+	if err == nil {
+		err = x.listLimits()
+	}
+	if errors.Is(err, limit.ErrInvalid) {
+		return invalid("%v", err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+	}
+	return nil
+}

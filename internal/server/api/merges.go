@@ -1,0 +1,125 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/land"
+)
+
+// A NewMerge asks for a landing.
+type NewMerge struct {
+	// Source is a ref or a commit of SourceRepo, which defaults to the target's repository.
+	Source     string `json:"source"`
+	SourceRepo string `json:"source_repo,omitempty"`
+	Target     string `json:"target"`
+	Strategy   string `json:"strategy,omitempty"`
+	// Old, unless nil, is the value that the target must have.
+	Old *git.ID `json:"old,omitempty"`
+	// Message and Author are for a merge commit or a squash, and Committer for rebased commits too.
+	Message        string         `json:"message,omitempty"`
+	Author         *browse.Person `json:"author,omitempty"`
+	Committer      *browse.Person `json:"committer,omitempty"`
+	DryRun         bool           `json:"dry_run,omitempty"`
+	Options        []string       `json:"options,omitempty"`
+	IdempotencyKey string         `json:"idempotency_key,omitempty"`
+}
+
+// Mergeable is the answer to a dry run: the tree that a landing would have given a branch, at a position.
+type Mergeable struct {
+	Position wal.Position `json:"position"`
+	Ref      string       `json:"ref"`
+	Tree     git.ID       `json:"tree"`
+}
+
+func (x *exchange) merge() error {
+	var request NewMerge
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	key := request.IdempotencyKey
+	request.Target, request.IdempotencyKey = git.FullRefName(request.Target), ""
+	landing, err := x.landingOf(request)
+	if err != nil {
+		return err
+	}
+	if err := x.caller.MayLand(request.Target); err != nil {
+		return err
+	}
+	// A key may have its answer though the source can no longer be read, so that is refused only later.
+	source, unreadable := x.caller, error(nil)
+	if request.SourceRepo != "" && request.SourceRepo != string(x.caller.Repo()) {
+		if source, unreadable = x.caller.AlsoRead(x.r, request.SourceRepo); unreadable == nil {
+			defer source.Close()
+		} else if x.explain(unreadable).Code != codeForbidden {
+			return unreadable
+		}
+	}
+	var result land.Result
+	landFrom := func(r *browse.Repository) error {
+		commit, err := r.Resolve(request.Source)
+		if err != nil {
+			return err
+		}
+		landing.Source = commit.ID
+		if source != x.caller {
+			landing.From = r.Objects()
+		}
+		result, err = x.caller.Land(x.ctx, landing)
+		return err
+	}
+	c := change{refs: []string{request.Target}, key: key, request: request}
+	c.apply = func(r *browse.Repository, once *wal.Once) (_ *wal.Receipt, err error) {
+		landing.Once = once
+		switch {
+		case unreadable != nil:
+			err = unreadable
+		case source == x.caller:
+			err = landFrom(r)
+		default:
+			err = browse.Read(x.ctx, source, 0, landFrom)
+		}
+		return accepted(result.Position, result.ID), c.explain(err)
+	}
+	if request.DryRun {
+		if _, err := x.applyOrReplay(c, nil); err != nil {
+			return err
+		}
+		x.setPosition(result.Position)
+		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree})
+	}
+	receipt, err := x.answer(c)
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
+}
+
+// landingOf returns all of a landing but its source.
+func (x *exchange) landingOf(m NewMerge) (r land.Request, err error) {
+	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun}
+	if m.Source == "" || !land.IsBranch(m.Target) {
+		return r, invalid("a landing needs a source, and a branch for its target")
+	}
+	if r.Strategy, err = land.ParseStrategy(m.Strategy); err != nil {
+		return r, invalid("%v", err)
+	}
+	if m.Author != nil {
+		if r.Author, err = x.ident(m.Author); err != nil {
+			return r, err
+		}
+	}
+	r.Committer, err = x.ident(cmp.Or(m.Committer, m.Author))
+	return r, err
+}
+
+// landingRefusal is the API's form of a landing's refusal.
+func (c change) landingRefusal(refused *land.Refusal) *Error {
+	e := c.refusal(refused.Verdict)
+	e.Message = refused.Reason
+	e.Paths = refused.Paths
+	return e
+}

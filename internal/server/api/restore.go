@@ -1,0 +1,57 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// maxBundleMemoryBytes covers the values of a few million refs. All else of a bundle goes to the disk.
+const maxBundleMemoryBytes = 64 << 20
+
+// restore gives the repository exactly the refs of the bundle in the body.
+func (x *exchange) restore() error {
+	request := push.RestoreRequest{DefaultBranch: x.query.Get("default_branch"), Limits: x.Limits}
+	if name := request.DefaultBranch; name != "" && (!strings.HasPrefix(name, "refs/heads/") || git.CheckRefName(name) != nil) {
+		return invalid("default_branch must be the full name of a branch, such as refs/heads/main")
+	}
+	if names := x.query.Get("admit"); names != "" {
+		request.Options = []string{push.AdmitOption + names}
+	}
+	since, err := x.position("since")
+	if err != nil {
+		return err
+	}
+	if since > 0 {
+		x.caller.Bind(since)
+	}
+	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
+		return err
+	}
+	request.Bundle = cost.Reader(x.ctx, x.r.Body, 1, maxBundleMemoryBytes)
+	position, err := x.caller.Restore(x.ctx, request)
+	if refused, ok := errors.AsType[*push.Refusal](err); ok {
+		e := problem(http.StatusUnprocessableEntity, "")
+		if refused.Verdict.Code != wal.Accepted {
+			e = refusal(refused.Verdict)
+		}
+		e.Message = refused.Reason
+		return e
+	}
+	if errors.Is(err, replica.ErrUnknown) {
+		// The usual advice is to repeat the request, which here would undo the pushes in between.
+		return problem(http.StatusGatewayTimeout, "storage did not confirm the restore in time, so it may have been made, or may yet be")
+	}
+	if err != nil {
+		return err
+	}
+	x.Maintain.CheckpointSoon(x.caller.Repo(), position)
+	x.setPosition(position)
+	return x.reply(http.StatusOK, Logged{position})
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"path"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/scratch"
+)
+
+// The memory budget is divided by fixed shares. Each package takes its own:
+//
+//	3/8   requests and connections     package flow
+//	1/4   caches of objects and files  package replica
+//	1/8   stacks of landings           package flow
+//	1/16  blocks on their way          package blocks
+//	1/16  the tables of large pushes   package scratch, off the heap
+//	1/32  the objects of large pushes  package ingest
+//
+// The rest is the replicas' states, small caches of fixed size, and room for the garbage collector.
+
+// MinMemoryBytes is the least budget in which the parts of fixed size leave room for requests.
+const MinMemoryBytes = 256 << 20
+
+// DefaultMemory returns half of the container's memory, or the machine's. The other half is for the
+// kernel, which holds the sockets and the cached files.
+func DefaultMemory() int64 {
+	total := int64(8 << 30) // Where nothing below can be read.
+	if text, err := os.ReadFile("/proc/meminfo"); err == nil {
+		_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB", &total) // The kernel's format is fixed.
+		total <<= 10
+	}
+	// A limit may be on any control group above this process's.
+	groups, _ := os.ReadFile("/proc/self/cgroup") // With none, only the root is looked at.
+	_, group, _ := strings.Cut(string(groups), "0::")
+	files := []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}
+	for group = path.Clean("/" + strings.TrimSpace(group)); group != "/"; group = path.Dir(group) {
+		files = append(files, "/sys/fs/cgroup"+group+"/memory.max")
+	}
+	for _, file := range files {
+		text, _ := os.ReadFile(file) // A missing file is no limit.
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return max(total/2, MinMemoryBytes)
+}
+
+// LimitProcess applies a budget to what all the servers in a process share.
+func LimitProcess(memoryBytes int64) {
+	scratch.LimitMemory(memoryBytes / 16)
+	ingest.LimitMemory(memoryBytes / 32)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryBytes * 7 / 8)
+	}
+	ballast = make([]byte, min(memoryBytes/32, maxBallastBytes))
+}
+
+// The ballast is never touched, so it takes no real memory. It makes a small heap look larger.
+// Otherwise a flood of requests causes a hundred collections a second, each of which delays everyone.
+var ballast []byte //nolint:unused // Holding it is its use.
+
+const maxBallastBytes = 64 << 20
+
+func (s *server) memoryBytes() int64 { return cmp.Or(s.MemoryBytes, DefaultMemory()) }
+
+func (s *server) shrink() {
+	if s.assembled.Load() {
+		s.replicas.Shrink()
+	}
+}
+
+// A limit on the cache covers three kinds of file. Fetches' memos have an eighth. Temporary files
+// and replicas' files are each sure of a quarter, and may use whatever the other does not.
+const (
+	maxMemoBytes = 2 << 30
+	// Temporary files may always take minScratchBytes, or a tiny limit would stop ordinary pushes.
+	minScratchBytes = 96 << 20
+)
+
+func (s *server) memoBytes() int64 { return min(maxMemoBytes, cmp.Or(s.CacheBytes, math.MaxInt64)/8) }
+
+func (s *server) shareCache() {
+	s.cache.Share(s.memoryBytes()/8, func() int64 { return s.memoBytes() + max(s.CacheBytes/4, scratch.DiskBytes()) })
+	// A push takes twice its size in temporary files.
+	if sure := max(s.CacheBytes/4, minScratchBytes) / 2; s.CacheBytes > 0 && sure < s.Limits.PackBytes {
+		s.Log.Warn("--max-push-bytes allows pushes that --cache-limit may have no room for; those will be refused", "sure_bytes", sure)
+	}
+}
+
+// diskBytes is the room for requests' temporary files: three quarters of what the disk would have
+// free without them. A push takes twice its size there and then its size in the cache, so it fits if
+// it fits the disk.
+func (s *server) diskBytes(usedBytes int64) int64 {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(s.cache.TempDir(), &disk); err != nil {
+		return 1 << 60 // A disk that is broken fails the write itself.
+	}
+	room := (int64(disk.Bavail*uint64(disk.Bsize)) + usedBytes) / 4 * 3
+	if s.CacheBytes > 0 {
+		upkeepBytes := max(0, scratch.DiskBytes()-usedBytes)
+		left := s.CacheBytes - s.memoBytes() - max(s.CacheBytes/4, s.cache.PinnedUsage()) - upkeepBytes
+		return min(room, max(left, s.CacheBytes/4, minScratchBytes))
+	}
+	return room
+}

@@ -1,0 +1,63 @@
+package console
+
+import (
+	"cmp"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+type comparePage struct {
+	// These are as they were typed.
+	Source, SourceRepo, Target string
+
+	// Result is nil until there is a source.
+	Result   *browse.Comparison
+	Obstacle browse.Obstacle
+	Diff     diffPage
+}
+
+func (v *visit) compare() (err error) {
+	page := &comparePage{Source: v.query.Get("source"), SourceRepo: v.query.Get("source_repo"), Target: v.query.Get("target")}
+	var other *access.Caller
+	if page.SourceRepo != "" {
+		if other, err = v.caller.AlsoRead(v.r, page.SourceRepo); err != nil {
+			return err
+		}
+		defer other.Close()
+	}
+	err = v.read(func(r *browse.Repository) error {
+		if page.Source == "" && other == nil {
+			return nil
+		}
+		target, err := r.Resolve(page.Target)
+		if err != nil {
+			return err
+		}
+		return r.ResolveIn(v.ctx, other, page.Source, func(source browse.Commit) error { return page.fill(v, r, target, source) })
+	})
+	if err != nil {
+		return err
+	}
+	page.Diff.To.Repo = cmp.Or(wal.Repo(page.SourceRepo), v.location.Repo)
+	return v.show("compare", frame{Title: "Compare", Tab: "compare"}, page)
+}
+
+func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse.Commit) error {
+	commits := pageCommits
+	if v.query.Get("after") != "" {
+		commits = 0
+	}
+	c, err := r.Compare(target, source, commits)
+	if err != nil {
+		return err
+	}
+	p.Result = &c
+	if p.Obstacle, err = r.TryMerge(c); err != nil {
+		return err
+	}
+	p.Diff, err = v.diff(r, c.Base.Tree, source, "compare",
+		"source", source.ID.String(), "source_repo", p.SourceRepo, "target", target.ID.String())
+	return err
+}

@@ -1,0 +1,67 @@
+package flow
+
+import "time"
+
+const (
+	// A request that begins something new queues as if it had used startRank, behind the small
+	// work that has begun. It alone is turned away, after maxStartWait. So an overloaded
+	// server finishes what it starts.
+	startRank    = 4 * slice
+	maxStartWait = 3 * time.Second
+	// Starts that have been queueing for overloadTime are not a burst. Then they wait only
+	// for overloadedWait, since a long queue that never empties serves no more of them.
+	overloadTime   = 2 * time.Second
+	overloadedWait = 500 * time.Millisecond
+	// An operation's first turn is short, and its work comes round trips later. So those that have
+	// waited for backlogWait are let in one by one, and not all in the first quiet moment.
+	backlogWait = overloadedWait / 2
+)
+
+// An entrance is where an account's operations of one kind wait to begin. It is guarded by Controller.mu.
+type entrance struct {
+	// waiting counts them, and since is when there were last none.
+	waiting int
+	since   time.Duration
+	// next is when another may begin, and gap is the time between two from a backlog.
+	next, gap time.Duration
+}
+
+// enter waits for the first turn of an operation.
+func (t *Ticket) enter(stage Stage) error {
+	maxWait := maxStartWait
+	t.c.mu.Lock()
+	e := new(entrance)
+	if t.account != nil {
+		e = &t.account.entrances[stage]
+	}
+	if e.waiting == 0 {
+		e.since = now()
+	} else if now()-e.since > overloadTime {
+		maxWait = overloadedWait
+	}
+	e.waiting++
+	t.entrance = e
+	t.c.mu.Unlock()
+
+	err := t.work(startRank+time.Duration(stage), maxWait, 0)
+
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	e.waiting--
+	t.entrance = nil
+	return err
+}
+
+// pace follows a first turn. The gap widens if other work kept that one waiting well past
+// its time, and otherwise narrows, so it settles where the processors are just busy.
+func (e *entrance) pace(t *turn, places time.Duration) {
+	switch {
+	case t.began-t.ticket.arrived <= backlogWait:
+		return
+	case t.began > e.next+4*tickGap:
+		e.gap = min(max(e.gap*5/4, slice/places), 2*startRank/places)
+	default:
+		e.gap -= e.gap / 256
+	}
+	e.next = max(e.next, t.began-tickGap) + e.gap
+}

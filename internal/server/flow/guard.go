@@ -1,0 +1,268 @@
+package flow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
+
+const (
+	// headerTimeout is how long a client has for a request's headers, of which it may send maxHeaders.
+	headerTimeout = 15 * time.Second
+	maxHeaders    = 100
+	// idleTimeout is how long a connection is kept between requests.
+	idleTimeout = 2 * time.Minute
+	// maxDrainBytes is how much of an unread body is read, to keep the connection.
+	maxDrainBytes = 256 << 10
+	// StepBytes bounds what is written between two calls of Work.
+	StepBytes = 256 << 10
+	// bodyStepBytes is the same for a body, after its first so many.
+	bodyStepBytes = 128 << 10
+	// A write of up to freeWriteBytes waits for nothing, so that a verdict or an error leaves at once.
+	freeWriteBytes = 4 << 10
+	// Whatever a handler does with a body, it keeps about bodyFactor times its first maxKeptBodyBytes in memory.
+	bodyFactor       = 3
+	maxKeptBodyBytes = 1 << 20
+)
+
+// A Stage says where a request stands in what its client is doing.
+type Stage int
+
+const (
+	// Starts is the first request of an operation, or the only one. It is turned away first.
+	Starts Stage = iota
+	// StartsPush is the first request of a push. It waits behind the others, since each push brings fetches after it.
+	StartsPush
+	// Continues is a later request, such as a fetch after its listing. Turning it away would waste the earlier ones.
+	Continues
+	// Knocks is a request that costs next to nothing without a token. Git begins every operation with
+	// one, to learn that it needs its token, so it is counted with the handshake and not with strangers' work.
+	Knocks
+	// Urgent is a health check or a peer's call. It counts as Knocks does, so its handler must refuse
+	// a stranger at once. On a connection that a peer has used, it does not count at all.
+	Urgent
+)
+
+// An Identifier says whose request it is, from the owner down to the token. That is nil if it has no valid token.
+type Identifier func(*http.Request) (account []string, stage Stage)
+
+type connKey struct{}
+
+// ConnOf returns the connection of a request that came through [Controller.Guard].
+func ConnOf(ctx context.Context) *Conn { return ctx.Value(connKey{}).(*Conn) }
+
+// Guard gives every request of a server a [Ticket]. Call it once the server has its
+// handler, and serve it only on a [Controller.Listener], under [LimitHeaders].
+func (c *Controller) Guard(web *http.Server, identify Identifier) {
+	web.Handler = guard{web.Handler, identify}
+	web.ReadHeaderTimeout = headerTimeout
+	web.IdleTimeout = idleTimeout
+	web.DisableGeneralOptionsHandler = true
+	// A connection has one ticket, so it must carry one request at a time.
+	web.Protocols = new(http.Protocols)
+	web.Protocols.SetHTTP1(true)
+	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, countedUnder(conn))
+	}
+}
+
+type guard struct {
+	handler  http.Handler
+	identify Identifier
+}
+
+func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn := ConnOf(r.Context())
+	if conn.stopped.Load() {
+		panic(http.ErrAbortHandler) // This is what was left of the last request's body.
+	}
+	headers, headerBytes := sizeOfHeaders(r)
+	if headers > maxHeaders {
+		turnAway(w, conn, http.StatusRequestHeaderFieldsTooLarge, tooManyHeaders)
+		return
+	}
+	account, stage := g.identify(r)
+	switch {
+	case account == nil && (stage == Knocks || stage == Urgent):
+		account = conn.byAddress(newcomers)
+	case account == nil:
+		account = conn.byAddress(anonymous)
+	}
+	t := conn.renew(r.Context(), account, false, stage == Urgent && conn.ticket.Load().peer)
+	defer func() { conn.renew(context.Background(), account, true, t.peer) }()
+	if err := t.begin(stage, headerBytes); err != nil {
+		w.Header().Set("Retry-After", "1")
+		if r.ContentLength == 0 && t.ctx.Err() == nil {
+			// The connection is kept. A new handshake would cost more than the request that was refused.
+			http.Error(w, cost.ErrBusy.Error(), http.StatusServiceUnavailable)
+		} else {
+			turnAway(w, conn, http.StatusServiceUnavailable, cost.ErrBusy.Error())
+		}
+		return
+	}
+	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1 always can.
+	r = r.WithContext(cost.With(t.ctx, t))
+	measured := newBody(t, r)
+	r.Body = measured
+	g.handler.ServeHTTP(answer{w, t}, r)
+	conn.uncork()
+	measured.drain(r)
+}
+
+func sizeOfHeaders(r *http.Request) (count int, bytes int64) {
+	bytes = int64(len(r.RequestURI) + len(r.Host))
+	for name, values := range r.Header {
+		for _, value := range values {
+			count++
+			bytes += int64(len(name) + len(value))
+		}
+	}
+	return count, bytes
+}
+
+// turnAway answers without waiting for a body.
+func turnAway(w http.ResponseWriter, conn *Conn, status int, reason string) {
+	w.Header().Set("Connection", "close")
+	conn.stopReading()
+	http.Error(w, reason, status)
+}
+
+func (t *Ticket) begin(stage Stage, headerBytes int64) error {
+	repeated := t.conn.asked
+	t.conn.asked = true
+	if err := t.admitHeaders(headerBytes); err != nil {
+		return err
+	}
+	t.c.mu.Lock()
+	err := t.awaitHoldLocked(smallMemory, connBytes)
+	heldBack := stage <= StartsPush && t.c.isHeldBackLocked(t.account)
+	t.c.mu.Unlock()
+	switch {
+	case err != nil:
+		return err
+	case heldBack:
+		return cost.ErrBusy
+	case stage <= StartsPush:
+		return t.enter(stage)
+	case repeated && (stage == Knocks || stage == Urgent):
+		return t.work(slice, 0, 0) // As a new connection does, or a flood of these would keep those out.
+	}
+	return t.Work(0)
+}
+
+// An answer is a ResponseWriter whose writes take turns. It has no Unwrap, so
+// that handlers cannot change the connection's deadlines.
+type answer struct {
+	http.ResponseWriter
+	ticket *Ticket
+}
+
+func (a answer) Write(p []byte) (total int, err error) {
+	if len(p) <= freeWriteBytes {
+		return a.ResponseWriter.Write(p)
+	}
+	if len(p) > smallBytes {
+		// It was built in memory, and stays there for as long as the client takes.
+		if err := a.ticket.Reserve("write", int64(len(p))); err != nil {
+			return 0, err
+		}
+		defer a.ticket.Release("write")
+	}
+	if len(p) > 2*recordBytes && !a.ticket.peer {
+		a.ticket.conn.Cork()
+	}
+	for step := range slices.Chunk(p, StepBytes) {
+		if err := a.ticket.Work(0); err != nil {
+			return total, err
+		}
+		n, err := a.ResponseWriter.Write(step)
+		total += n
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// FlushError is what an [http.ResponseController] calls.
+func (a answer) FlushError() error {
+	defer a.ticket.conn.uncork()
+	return http.NewResponseController(a.ResponseWriter).Flush()
+}
+
+// A body is a request's body whose reads are measured.
+type body struct {
+	ticket *Ticket
+	source io.ReadCloser
+	// unread is negative if the length is unknown.
+	read, unread int64
+	ended        bool
+	// lastTurn is how much had been read when the body last waited for a processor.
+	lastTurn int64
+}
+
+func newBody(t *Ticket, r *http.Request) *body {
+	if r.ContentLength < 0 {
+		t.reading.maxSaved = maxSavedTime
+	}
+	return &body{ticket: t, source: r.Body, unread: r.ContentLength, ended: r.ContentLength == 0}
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	if b.ended {
+		return 0, io.EOF
+	}
+	t := b.ticket
+	n, err := b.receive(p)
+	if b.read-int64(n) < maxKeptBodyBytes && b.read > freeWriteBytes {
+		err = cmp.Or(t.Reserve("body", bodyFactor*min(b.read, maxKeptBodyBytes)), err)
+	}
+	// TLS gives a long body a record at a time. A turn for each would be a wait for each.
+	if n > freeWriteBytes && (b.read < bodyStepBytes || b.read-b.lastTurn >= bodyStepBytes) {
+		b.lastTurn = b.read
+		err = cmp.Or(t.Work(0), err)
+	}
+	return n, err
+}
+
+func (b *body) receive(p []byte) (int, error) {
+	t := b.ticket
+	resume, err := t.awaitClient(&t.reading, t.conn.SetReadDeadline)
+	if err != nil {
+		return 0, err
+	}
+	n, err := b.source.Read(p)
+	resume(n)
+	b.read += int64(n)
+	b.unread -= int64(n)
+	b.ended = errors.Is(err, io.EOF)
+	return n, err
+}
+
+func (b *body) Close() error { return nil }
+
+// drain reads what the handler left, if that is little, so that the connection can be used
+// again. Otherwise it stops package http from doing the same, unmeasured.
+func (b *body) drain(r *http.Request) {
+	if b.ended {
+		return
+	}
+	if b.unread <= maxDrainBytes && r.Header.Get("Expect") == "" {
+		buffer, limit := make([]byte, freeWriteBytes), b.read+maxDrainBytes
+		for err := error(nil); err == nil && b.read <= limit; {
+			_, err = b.receive(buffer)
+		}
+	}
+	if !b.ended {
+		b.ticket.conn.stopReading()
+		_ = b.source.Close() // It reads what is buffered, which package http must not do later.
+	}
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package flow
+
+import "time"
+
+func (c *Conn) queueDelay() time.Duration { return -1 }
+
+func (c *Conn) setCork(int) {}

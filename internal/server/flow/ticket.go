@@ -1,0 +1,389 @@
+package flow
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
+
+const (
+	// Work that cannot be interrupted gets a longer lease, at workBytesPerSecond.
+	workBytesPerSecond = 1 << 30
+	// A server takes one revocation in each revocationGap, which bounds the growth of the list.
+	revocationGap = 4 * time.Millisecond
+)
+
+// A Ticket is what one request has of the server, or one connection between requests.
+// It is a [cost.Meter].
+type Ticket struct {
+	c    *Controller
+	conn *Conn
+	// idle says that there is no request: the connection is new, or between two.
+	idle    bool
+	arrived time.Duration
+	// large, unless zero, is the pool that it uses in place of largeMemory.
+	large  poolKind
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// sliceEnds is when Work has to ask again.
+	sliceEnds atomic.Int64
+	// asking lets one goroutine at a time wait for the request's turn.
+	asking           sync.Mutex
+	sending, reading pace
+	// sent counts the bytes of the answer, and paced those that have had their turn at the link.
+	sent, paced int64
+	// While it is idle, received counts the bytes that arrive. Queued is the time that the server
+	// has taken to get to them, which does not count against the client.
+	received int64
+	queued   time.Duration
+
+	// The rest is guarded by c.mu. Account is nil once nothing is counted:
+	// the ticket has ended, been cut off, or is a peer's.
+	account   *account
+	cut, peer bool
+	turn      *turn
+	longStep  *turn
+	width     int
+	// entrance is where it waits for its first turn, until it has had that.
+	entrance *entrance
+	used     [queueCount]time.Duration
+	held     [poolCount]int64
+	purposes []reservation
+	// waitingSince is zero while it computes. OnClient counts its waits for the client, each of
+	// which is taken to begin when the client falls behind the honest rate.
+	waitingSince time.Duration
+	onClient     int
+}
+
+type reservation struct {
+	purpose string
+	bytes   int64
+}
+
+var _ cost.Meter = (*Ticket)(nil)
+
+// TicketOf returns the ticket of a request that came through [Controller.Guard].
+func TicketOf(ctx context.Context) *Ticket { return ConnOf(ctx).ticket.Load() }
+
+// Work implements [cost.Meter].
+func (t *Ticket) Work(bytes int64) error {
+	long := time.Duration(bytes) * (time.Second / 1000) / (workBytesPerSecond / 1000)
+	if long < slice && now() < time.Duration(t.sliceEnds.Load()) {
+		return nil
+	}
+	return t.work(0, 0, long)
+}
+
+func (t *Ticket) work(handicap, maxWait, long time.Duration) error {
+	t.asking.Lock()
+	defer t.asking.Unlock()
+	if long < slice && now() < time.Duration(t.sliceEnds.Load()) {
+		return nil // Another goroutine of the request has asked.
+	}
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	t.pauseLocked()
+	var step *turn
+	rank := t.used[processors] + handicap
+	if long >= 2*slice {
+		step, _ = t.awaitTurnLocked(t.ctx, longSteps, 1, t.used[longSteps]+long, 0) // If it fails, so does the next.
+		// Other accounts may be waiting for that place, so it goes first in its own.
+		rank = -1
+	}
+	turn, err := t.awaitTurnLocked(t.ctx, processors, t.width, rank, maxWait)
+	t.longStep = step
+	if err != nil {
+		t.pauseLocked()
+	}
+	if turn != nil {
+		turn.due += long
+		t.turn = turn
+	}
+	if err == nil {
+		t.waitingSince = 0
+		t.sliceEnds.Store(int64(now() + slice))
+	}
+	return err
+}
+
+// awaitTurnLocked returns a turn that has begun, or nil if the ticket is not counted. It releases the lock meanwhile.
+func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int, rank, maxWait time.Duration) (*turn, error) {
+	if t.account == nil || ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	q := t.c.queues[kind]
+	next := &turn{ticket: t, account: t.account, width: min(width, q.places), rank: rank, granted: make(chan struct{})}
+	next.heavy = kind == processors && t.used[kind] > startRank
+	next.opens = t.entrance
+	q.join(t.c.root, next)
+	t.c.wakeLocked()
+	if next.started {
+		return next, nil
+	}
+	if err := t.awaitLocked(ctx, next.granted, maxWait, "time"); err != nil {
+		q.leave(t.c.root, next)
+		return nil, err
+	}
+	return next, nil
+}
+
+// awaitLocked releases the lock until granted is closed, the request ends, or maxWait passes, unless that is zero.
+func (t *Ticket) awaitLocked(ctx context.Context, granted <-chan struct{}, maxWait time.Duration, short string) (err error) {
+	t.c.mu.Unlock()
+	var timeout <-chan time.Time
+	if maxWait > 0 {
+		timeout = time.After(maxWait)
+	}
+	select {
+	case <-granted:
+	case <-ctx.Done():
+	case <-t.ctx.Done():
+	case <-timeout:
+		t.c.cuts.WithLabelValues(short).Inc()
+		err = cost.ErrBusy
+	}
+	t.c.mu.Lock()
+	return cmp.Or(err, context.Cause(ctx), context.Cause(t.ctx))
+}
+
+// Widen implements [cost.Meter].
+func (t *Ticket) Widen(goroutines int) {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	t.width = goroutines
+}
+
+// Pause implements [cost.Meter].
+func (t *Ticket) Pause() {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	t.pauseLocked()
+}
+
+func (t *Ticket) pauseLocked() {
+	t.sliceEnds.Store(0)
+	if t.turn != nil {
+		t.c.queues[processors].leave(t.c.root, t.turn)
+		t.turn = nil
+	}
+	if t.longStep != nil {
+		t.c.queues[longSteps].leave(t.c.root, t.longStep)
+		t.longStep = nil
+	}
+	if t.waitingSince == 0 {
+		t.waitingSince = now()
+	}
+}
+
+func (t *Ticket) waited() time.Duration {
+	if t.waitingSince == 0 {
+		return 0
+	}
+	return max(0, now()-t.waitingSince)
+}
+
+// UseBucket implements [cost.Meter].
+func (t *Ticket) UseBucket(ctx context.Context) (done func(), err error) {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	return t.useLocked(ctx, bucketCalls, t.used[bucketCalls], 0)
+}
+
+// AwaitTurnToRevoke paces revocations. One of the caller's own token goes before its
+// others, or the thief of a token could keep the owner waiting with a flood.
+func (t *Ticket) AwaitTurnToRevoke(ownToken bool) error {
+	rank := slice
+	if ownToken {
+		rank = 0
+	}
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	done, err := t.useLocked(t.ctx, revocations, rank, maxStartWait)
+	if err == nil {
+		time.AfterFunc(revocationGap, done)
+	}
+	return err
+}
+
+func (t *Ticket) useLocked(ctx context.Context, kind queueKind, rank, maxWait time.Duration) (done func(), err error) {
+	t.pauseLocked()
+	turn, err := t.awaitTurnLocked(ctx, kind, 1, rank, maxWait)
+	return func() {
+		if turn != nil {
+			t.c.mu.Lock()
+			defer t.c.mu.Unlock()
+			t.c.queues[kind].leave(t.c.root, turn)
+		}
+	}, err
+}
+
+// Reserve implements [cost.Meter].
+func (t *Ticket) Reserve(purpose string, bytes int64) error {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	i := slices.IndexFunc(t.purposes, func(r reservation) bool { return r.purpose == purpose })
+	if i < 0 {
+		i = len(t.purposes)
+		t.purposes = append(t.purposes, reservation{purpose: purpose})
+	}
+	before := t.purposes[i].bytes
+	if bytes <= before {
+		return nil
+	}
+	t.purposes[i].bytes = bytes
+	for kind, bytes := range t.needsLocked() {
+		if err := t.awaitHoldLocked(poolKind(kind), bytes); err != nil {
+			t.purposes[i].bytes = before
+			return err
+		}
+	}
+	return nil
+}
+
+// needsLocked returns what the ticket's reservations take of each pool of memory. No request
+// is counted as more than half of the large one, or it might never run.
+func (t *Ticket) needsLocked() (needs [stackMemory + 1]int64) {
+	var total int64
+	for _, r := range t.purposes {
+		total += r.bytes
+	}
+	small := min(total, smallBytes)
+	large := cmp.Or(t.large, largeMemory)
+	needs[smallMemory] = connBytes + small
+	needs[large] = min(total-small, t.c.pools[large].capacity/2)
+	return needs
+}
+
+func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
+	if t.account == nil || bytes <= t.held[kind] {
+		return context.Cause(t.ctx)
+	}
+	if !t.c.mustQueueLocked(kind, t) && t.c.takeLocked(kind, t, bytes) {
+		return nil
+	}
+	t.pauseLocked()
+	p, w := t.c.pools[kind], &claim{ticket: t, bytes: bytes, granted: make(chan struct{})}
+	p.waiters = append(p.waiters, w)
+	t.c.wakeLocked()
+	ctx, done := t.c.config.Wait(t.ctx)
+	defer done()
+	err := t.awaitLocked(ctx, w.granted, p.maxWait, kind.String())
+	if slices.Contains(p.waiters, w) {
+		p.waiters = without(p.waiters, w)
+	}
+	return err
+}
+
+// Release implements [cost.Meter].
+func (t *Ticket) Release(purpose string) {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	if i := slices.IndexFunc(t.purposes, func(r reservation) bool { return r.purpose == purpose }); i >= 0 {
+		t.purposes[i].bytes = 0
+		for kind, bytes := range t.needsLocked() {
+			t.holdLocked(poolKind(kind), min(bytes, t.held[kind]))
+		}
+	}
+}
+
+// AddDisk implements [cost.Meter]. It never waits.
+func (t *Ticket) AddDisk(bytes int64) error {
+	var capacity int64
+	if bytes > 0 {
+		capacity = t.c.config.DiskBytes(t.c.SpooledBytes())
+	}
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	switch {
+	case t.account == nil:
+		return context.Cause(t.ctx)
+	case bytes <= 0:
+		t.holdLocked(disk, t.held[disk]+bytes)
+		return nil
+	}
+	t.c.pools[disk].capacity = capacity
+	if !t.c.takeLocked(disk, t, t.held[disk]+bytes) {
+		return cost.ErrDiskFull
+	}
+	return nil
+}
+
+// FromPeer says that the request is a call from another server, which is never made to wait or cut off.
+func (t *Ticket) FromPeer() {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	t.peer = true
+	t.endLocked()
+}
+
+// endLocked gives back all that the ticket has.
+func (t *Ticket) endLocked() {
+	t.pauseLocked()
+	for kind := range t.held {
+		t.holdLocked(poolKind(kind), 0)
+	}
+	t.account.remove(t)
+	t.account = nil
+}
+
+// cutLocked ends a request before its time. One that is not waiting for its client can still
+// say why, and its connection is closed after that.
+func (t *Ticket) cutLocked(short string) {
+	t.c.cuts.WithLabelValues(short).Inc()
+	t.cut = true
+	t.cancel(cost.ErrBusy)
+	t.endLocked()
+	if t.idle || t.onClient > 0 {
+		go t.conn.abort() // Closing waits for a write, which may need the lock.
+	}
+}
+
+// Upkeep returns a context for work that no client asked for. It takes turns at the processors, with an
+// owner's share if it is urgent and otherwise with the strangers'. Nothing else of it is counted.
+// The work must end with a [cost.Meter.Pause].
+func (c *Controller) Upkeep(ctx context.Context, urgent bool) context.Context {
+	t := &Ticket{c: c, ctx: ctx, account: c.leisurely, arrived: now(), width: 1}
+	if urgent {
+		t.account = c.urgent
+	}
+	t.used[processors] = startRank + 1 // Nobody waits for it, so it is heavy from the start.
+	return cost.With(ctx, upkeep{ticket: t})
+}
+
+// Stacking returns a context for one part of the work on an owner's landings, whose senders may be on other servers.
+// It takes turns and reserves memory as a request does, and can be cut off. All such work has one owner's share,
+// which the owners divide equally, and then their parts. The work must end with done.
+func (c *Controller) Stacking(ctx context.Context, owner, part string) (_ context.Context, done func()) {
+	t := &Ticket{c: c, large: stackMemory, arrived: now(), width: 1}
+	// A wait for memory pauses the meter of this context, with the lock held. So it must have none.
+	t.ctx, t.cancel = context.WithCancelCause(cost.With(ctx, cost.Free{}))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.account = c.root.leaf([]string{stackers, owner, part})
+	t.account.add(t)
+	return cost.With(t.ctx, stacking{upkeep{ticket: t}}), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		t.cancel(nil)
+		t.endLocked()
+	}
+}
+
+type stacking struct{ upkeep }
+
+func (s stacking) Reserve(purpose string, bytes int64) error { return s.ticket.Reserve(purpose, bytes) }
+func (s stacking) Release(purpose string)                    { s.ticket.Release(purpose) }
+
+type upkeep struct {
+	cost.Free
+	ticket *Ticket
+}
+
+func (u upkeep) Work(bytes int64) error { return u.ticket.Work(bytes) }
+func (u upkeep) Widen(goroutines int)   { u.ticket.Widen(goroutines) }
+func (u upkeep) Pause()                 { u.ticket.Pause() }

@@ -1,0 +1,83 @@
+package lfs_test
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func pointerTo(content string) string {
+	return fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oidOf(content), len(content))
+}
+
+// forked returns a cluster with acme/web, which has the object "inherited", and a clone of its fork ann/web.
+func forked(t *testing.T) (*testcluster.Cluster, *testcluster.Repo) {
+	t.Helper()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work := c.Servers[0], c.Init(t)
+	work.Commit(map[string]string{"README": "x"})
+	work.Git("push", s.Remote("acme/web"), "main")
+	put(t, s, c.Token, "acme/web", "inherited", http.StatusOK)
+	admin(t, c, "repo", "fork", "acme/web", "ann/web")
+	work.Git("remote", "add", "origin", s.Remote("ann/web"))
+	return c, work
+}
+
+func landFork(t *testing.T, c *testcluster.Cluster, dryRun bool, want int, mention string) {
+	t.Helper()
+	request := fmt.Sprintf(`{"source": "main", "source_repo": "ann/web", "target": "main", "dry_run": %t}`, dryRun)
+	status, body := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/merges", c.Token, strings.NewReader(request))
+	if status != want || !strings.Contains(body, mention) {
+		t.Fatalf("landing: %d %s, want %d with %q", status, body, want, mention)
+	}
+}
+
+func TestALandingFromAForkNeedsItsObjectsInTheTarget(t *testing.T) {
+	t.Parallel()
+	c, work := forked(t)
+	s := c.Servers[0]
+	put(t, s, c.Token, "ann/web", "new", http.StatusOK)
+	work.Commit(map[string]string{"a": pointerTo("inherited"), "b": pointerTo("new"), "empty": pointerTo("")})
+	work.Git("push", "--no-verify", "origin", "main")
+	landFork(t, c, true, http.StatusUnprocessableEntity, oidOf("new"))
+	landFork(t, c, false, http.StatusUnprocessableEntity, oidOf("new"))
+	put(t, s, c.Token, "acme/web", "new", http.StatusOK)
+	landFork(t, c, false, http.StatusCreated, "")
+
+	many := map[string]string{}
+	for i := range 1001 {
+		many[fmt.Sprint(i)] = pointerTo(fmt.Sprint(i))
+	}
+	work.Commit(many)
+	work.Git("push", "--no-verify", "origin", "main")
+	landFork(t, c, false, http.StatusUnprocessableEntity, "1001 LFS objects")
+}
+
+func TestTheAdviceOfARefusedLandingWorks(t *testing.T) {
+	if _, err := exec.LookPath("git-lfs"); err != nil {
+		t.Skip("git-lfs is not installed")
+	}
+	t.Parallel()
+	c, work := forked(t)
+	s := c.Servers[0]
+	work.Git("lfs", "install", "--local")
+	work.Git("lfs", "track", "*.bin")
+	work.Commit(map[string]string{"a.bin": "first"})
+	work.Commit(map[string]string{"a.bin": "second"})
+	work.Git("push", "origin", "main")
+	landFork(t, c, false, http.StatusUnprocessableEntity, "git lfs push --all")
+
+	clone := c.Clone(t, s.Remote("ann/web"))
+	commit := clone.Git("rev-parse", "HEAD")
+	clone.Git("lfs", "fetch", "--all", "origin", commit)
+	clone.Git("lfs", "push", "--all", s.Remote("acme/web"), commit)
+	landFork(t, c, true, http.StatusOK, "")
+	clone.Git("push", s.Remote("acme/web"), commit+":refs/for/main")
+	admin(t, c, "repo", "delete", "ann/web")
+	get(t, s, c.Token, "acme/web", "first", http.StatusOK)
+	get(t, s, c.Token, "acme/web", "second", http.StatusOK)
+}

@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"runtime"
+	"strings"
+	"sync"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A trap holds a request at one turn, or one call of the tested server to the scene's repositories.
+type trap struct {
+	sprung  chan struct{}
+	spring  func()
+	release func()
+	call    buckettest.Call
+	// committing says that by then the request had begun its last write: of a record, or of an LFS object.
+	committing bool
+}
+
+func newTrap() *trap {
+	released, release := context.WithCancel(context.Background())
+	t := &trap{sprung: make(chan struct{}), release: release}
+	t.spring = func() {
+		close(t.sprung)
+		<-released.Done()
+	}
+	return t
+}
+
+func (s *scene) trap(n int) *trap {
+	t := newTrap()
+	turns := make(chan int, 1)
+	turns <- 0
+	s.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if !strings.Contains(call.Key, "/"+s.name+"/") {
+			return apply()
+		}
+		turn := <-turns
+		if turn <= n {
+			written := cmp.Or(s.writes, s.repo)
+			last := strings.HasSuffix(call.Key, string(wal.KindRecord)) || strings.Contains(call.Key, "/lfs/")
+			t.committing = t.committing || (last && strings.HasPrefix(call.Key, written.DataPrefix()))
+		}
+		turns <- turn + 1
+		if turn != n {
+			return apply()
+		}
+		wait := func() {
+			t.call = call
+			t.spring()
+		}
+		// A write is held before it takes effect. A read is held after, so that its answer is stale.
+		if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+			wait()
+			return apply()
+		}
+		defer wait()
+		return apply()
+	})
+	return t
+}
+
+// A slowMeter makes a request wait when it has come to n other places in the code.
+type slowMeter struct {
+	cost.Meter
+	trap   *trap
+	n      int
+	mu     sync.Mutex
+	places map[[3]uintptr]bool
+}
+
+func (m *slowMeter) await() {
+	var place [3]uintptr
+	runtime.Callers(3, place[:])
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.places[place] && len(m.places) == m.n {
+		m.trap.spring()
+	}
+	m.places[place] = true
+}
+
+func (m *slowMeter) Work(bytes int64) error {
+	m.await()
+	return m.Meter.Work(bytes)
+}
+
+func (m *slowMeter) Reserve(purpose string, bytes int64) error {
+	m.await()
+	return m.Meter.Reserve(purpose, bytes)
+}
+
+// sendInto sends the request, and returns once it is in the trap, or else has begun to answer.
+func (h *held) sendInto(trap *trap) (release func() (succeeded bool, body string), reached bool) {
+	h.send(whole)
+	r := bufio.NewReader(h.conn)
+	answering := make(chan struct{})
+	go func() {
+		_, _ = r.Peek(1)
+		if h.row.effect == pushes {
+			_, _ = r.Peek(r.Size()) // A push's headers leave before its entry does.
+		}
+		close(answering)
+	}()
+	select {
+	case <-answering:
+		trap.release()
+		return nil, false
+	case <-trap.sprung:
+	}
+	return func() (bool, string) {
+		trap.release()
+		<-answering
+		return h.answer(r)
+	}, true
+}

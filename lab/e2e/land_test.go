@@ -1,0 +1,221 @@
+package e2e
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+const forMain = "HEAD:refs/for/main"
+
+func TestLandings(t *testing.T) {
+	play(t, map[string]func(*testing.T, scene){
+		"strategies":    landByEachStrategy,
+		"conflict":      landConflict,
+		"reverted":      landWhatWasReverted,
+		"criss-cross":   landWithSeveralBases,
+		"large":         landLargeFile,
+		"shallow":       landFromShallowClone,
+		"hostile merge": landHostileMerge,
+		"refusals":      landRefusals,
+		"landings only": landWherePushesAreRefused,
+	})
+}
+
+var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40})`)
+
+// land returns the id that Git printed.
+func land(t *testing.T, r *repo, remote string, options ...string) string {
+	t.Helper()
+	args := []string{"-c", `alias.land=!git push "$@" 2>&1 #`, "land"}
+	for _, option := range options {
+		args = append(args, "-o", option)
+	}
+	said := r.Git(append(args, remote, forMain)...)
+	found := saysLanded.FindStringSubmatch(said)
+	if found == nil {
+		t.Fatalf("want the result's id, got %q", said)
+	}
+	return found[1]
+}
+
+// diverge returns a clone that is behind main, which Ann has since changed.
+func (s scene) diverge(t *testing.T, content files) *repo {
+	bob := s.Clone(t, s.there)
+	s.ann.Git("pull", "--ff-only", s.here, "main")
+	s.ann.Commit(content)
+	s.ann.Git("push", s.here, "main")
+	return bob
+}
+
+func landByEachStrategy(t *testing.T, s scene) {
+	gittest.NewMerger(t)
+	lines := func(top, bottom string) string { return top + "\n1\n2\n3\n4\n" + bottom + "\n" }
+	for strategy, commits := range map[string]string{"merge": "3", "rebase": "2", "squash": "1"} {
+		s.ann.Git("pull", "--ff-only", s.here, "main")
+		s.ann.Commit(files{"d/shared": lines("top", "bottom")})
+		s.ann.Git("push", s.here, "main")
+		bob := s.diverge(t, files{"d/shared": lines("Ann", "bottom")})
+		bob.Commit(files{"d/shared": lines("top", "Bob")})
+		bob.Commit(files{"d/" + strategy: "new\n"})
+		bob.Git("fetch")
+		before, tree := bob.Git("rev-parse", "origin/main"), bob.Git("merge-tree", "--write-tree", "origin/main", "HEAD")
+		bob.Fails("not a fast-forward", "push", "-o", "strategy=fast-forward", s.there, forMain)
+		bob.Git("push", "-o", "dry-run", s.there, forMain)
+
+		id := land(t, bob, s.there, "strategy="+strategy, "old="+before)
+		if again := land(t, bob, s.here, "strategy="+strategy); again != id {
+			t.Errorf("by %s, a repeat moves main from %s to %s", strategy, id, again)
+		}
+		bob.Git("fetch")
+		bob.Git("fsck", "--strict")
+		checkRef(t, bob, s.here, "refs/heads/main", id)
+		checkSays(t, bob.Git("rev-parse", id+"^{tree}"), tree)
+		checkSays(t, bob.Git("rev-list", "--count", before+".."+id), commits)
+		checkSays(t, bob.Git("log", "--first-parent", "--format=%P", before+".."+id), before)
+	}
+	s.ann.Git("pull", "--ff-only", s.here, "main")
+	checkSays(t, s.ann.Commit(files{"forward": "x"}).String(), land(t, s.ann, s.here, "strategy=fast-forward"))
+	if listed := s.ann.Listed(s.here); len(listed) != 2 {
+		t.Errorf("want only HEAD and main, got %v", listed)
+	}
+}
+
+func landConflict(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"README": "Ann's\n"})
+	source := bob.Commit(files{"README": "Bob's\n"})
+	defer unchanged(t, bob, s.here)()
+	for _, strategy := range []string{"merge", "rebase", "squash"} {
+		bob.Fails(`Conflict in "README"`, "push", "-o", "strategy="+strategy, s.there, forMain)
+	}
+	s.ann.Fails("", "fetch", s.here, source.String())
+}
+
+// With too old a merge base, the change would come back.
+func landWhatWasReverted(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"other": "x"})
+	bob.Commit(files{"reverted": "x"})
+	s.ann.Git("push", "-o", "no-landing", s.here, forMain) // If this ref were listed, Git would send nothing.
+	land(t, bob, s.there)
+	s.ann.Git("pull", "--ff-only", s.here, "main")
+	s.ann.Git("revert", "--no-edit", "-m1", "HEAD")
+	s.ann.Git("push", s.here, "main")
+	bob.Commit(files{"kept": "x"})
+	id := land(t, bob, s.there)
+	bob.Git("fetch")
+	if got := bob.Git("ls-tree", "--name-only", id); got != "README\nkept\nother" {
+		t.Errorf("main has %q", got)
+	}
+}
+
+func landWithSeveralBases(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"ann": "1"})
+	bob.Commit(files{"bob": "1"})
+	bob.Git("fetch")
+	land(t, bob, s.there)
+	bob.Git("merge", "--no-edit", "origin/main")
+	bob.Commit(files{"bob": "2"})
+	bob.Fails("several merge bases", "push", s.there, forMain)
+
+	// Now each base is in the history of the last.
+	bob.Git("pull", "--no-rebase", "--no-edit", s.there, "main")
+	s.diverge(t, files{"ann": "2"})
+	bob.Fails("cannot be rebased", "push", "-o", "strategy=rebase", s.there, forMain)
+	land(t, bob, s.there)
+}
+
+func landLargeFile(t *testing.T, s scene) {
+	for i, size := range []int{300 << 10, 3 << 20} {
+		bob, name := s.diverge(t, files{"other": fmt.Sprint(i)}), fmt.Sprint("large", i)
+		bob.Commit(files{name: noise(size)})
+		id := land(t, bob, s.there, "strategy=rebase")
+		checkSays(t, s.Clone(t, s.here).Git("rev-parse", id+":"+name), bob.Git("rev-parse", "HEAD:"+name))
+	}
+}
+
+func landFromShallowClone(t *testing.T, s scene) {
+	s.diverge(t, files{"first": "x"})
+	bob := s.Clone(t, "--depth=1", s.there)
+	s.diverge(t, files{"second": "x"})
+	bob.Commit(files{"third": "x"})
+	land(t, bob, s.there)
+	checkSays(t, s.Clone(t, s.here).Git("ls-files"), "README\nfirst\nsecond\nthird")
+}
+
+// Each side's .gitmodules is harmless, since a url outside a submodule's section means nothing.
+func landHostileMerge(t *testing.T, s scene) {
+	modules := func(section, url string) files {
+		return files{".gitmodules": "[" + section + "]\n#\n#\n#\n\turl = " + url + "\n"}
+	}
+	s.diverge(t, modules("other", "./a"))
+	bob := s.diverge(t, modules(`submodule "a"`, "./a"))
+	bob.Commit(modules("other", "--upload-pack=evil"))
+	defer unchanged(t, bob, s.here)()
+	bob.Fails("fails the check", "push", "-o", "dry-run", s.there, forMain)
+	bob.Fails("fails the check", "push", s.there, forMain)
+}
+
+func landRefusals(t *testing.T, s scene) {
+	first := s.ann.Git("rev-parse", "HEAD")
+	bob := s.diverge(t, files{"other": "x"})
+	bob.Commit(files{"bob": "x"})
+	defer unchanged(t, bob, s.here)()
+	bob.Fails("expected value", "push", "-o", "old="+first, s.there, forMain)
+	bob.Fails("the strategy must be", "push", "-o", "strategy=edit", s.there, forMain)
+	bob.Fails("does not exist", "push", s.there, "HEAD:refs/for/none")
+	bob.Fails("no other refs", "push", s.there, forMain, "HEAD:refs/heads/topic")
+	bob.Fails("only a commit", "push", s.there, "HEAD^{tree}:refs/for/main")
+	bob.Fails("may only write", "push", testcluster.WithToken(s.there, s.Mint(auth.Grant{RefPrefixes: []string{"refs/heads/bob/"}})), forMain)
+	bob.Git("checkout", "--orphan", "unrelated")
+	bob.Commit(files{"unrelated": "x"})
+	bob.Fails("no history in common", "push", s.there, forMain)
+}
+
+func landWherePushesAreRefused(t *testing.T, s scene) {
+	settings := `{"protections": [{"pattern": "main", "landings_only": true, "writers": ["ann"]}]}`
+	if status, answer := s.Servers[0].Do("PATCH", "/api/v1/repos/"+s.name+"/settings", s.Token, strings.NewReader(settings)); status != 200 {
+		t.Fatal(answer)
+	}
+	as := func(g auth.Grant) string { return testcluster.WithToken(s.there, s.Mint(g)) }
+	s.ann.Commit(files{"new": "x"})
+	s.ann.Fails("takes landings only", "push", as(auth.Grant{}), "main")
+	s.ann.Fails("not among its writers", "push", as(auth.Grant{Subject: "bob"}), forMain)
+	land(t, s.ann, as(auth.Grant{RefPrefixes: []string{"refs/for/main"}}))
+	checkSame(t, s.cluster, s.ann, s.here)
+}
+
+// Whichever server is the stacker, it is paused once. Agents rebase, so a change that landed twice would show.
+func TestLandingsOutlastTheirStacker(t *testing.T) {
+	const agents, changes = 4, 3
+	c := start(t, config{Servers: 3})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"README": "hello\n"})
+	var clones []*repo
+	for range agents {
+		clones = append(clones, c.Clone(t, c.Servers[0].Remote("acme/web")))
+	}
+	for round := range changes {
+		c.Servers[round].Signal(syscall.SIGSTOP)
+		var group sync.WaitGroup
+		for i, agent := range clones {
+			agent.Git("reset", "--hard", "origin/main")
+			agent.Git("commit", "--allow-empty", "-m", fmt.Sprint("change ", round, i))
+			agent.Commit(files{fmt.Sprint(round, "/", i): "x"})
+			through := c.Servers[(round+1+i%2)%3].Remote("acme/web")
+			group.Go(func() {
+				if _, err := agent.Try(nil, "push", "-o", "strategy=rebase", through, forMain); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		c.Servers[round].Signal(syscall.SIGCONT)
+	}
+	checkSays(t, c.Clone(t, c.Servers[2].Remote("acme/web")).Git("rev-list", "--count", "HEAD"), fmt.Sprint(1+2*agents*changes))
+}

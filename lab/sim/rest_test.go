@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
+	inFleet(t, 8, unshared, func(f *fleet) {
+		traffic := f.newTraffic(1)
+		defer f.arrive("loops", 100, traffic.loop)()
+		time.Sleep(2 * time.Second)
+		idle := f.node(f.members[1]) // It feeds others.
+		traffic.balanced = slices.Delete(slices.Clone(f.members), 1, 2)
+		following := f.during(5*time.Second, func() {})
+		leaving := f.during(10*time.Second, func() {})
+		resting := f.during(30*time.Second, func() {})
+		logBytes := func(m *meter) float64 { return m.perSecond(m.received[idle.Name] - m.passedOn[idle.Name]) }
+		if logBytes(resting) > logBytes(following)/10 {
+			f.t.Errorf("an unused server takes in %.0f bytes a second, and %.0f while it follows", logBytes(resting), logBytes(following))
+		}
+		if p99 := leaving.millis("loop", 0.99); p99 > 300 {
+			f.t.Errorf("while it leaves the tree, the loop's p99 is %.0f ms, want at most 300", p99)
+		}
+
+		waking := f.during(time.Second, func() { f.timed("read", func() error { return idle.read(git.ID{}, traffic.main) }) })
+		if len(waking.waits["read"]) == 0 {
+			f.t.Errorf("its first request was not answered in a second: %v", waking.failures)
+			return
+		}
+		f.t.Logf("following: %.0f bytes a second; resting: %.0f; waking: %d bytes in %.0f ms",
+			logBytes(following), logBytes(resting), waking.received[idle.Name], waking.millis("read", 1))
+		if missed := 30 * logBytes(following); float64(waking.received[idle.Name]) > missed*2/3 {
+			f.t.Errorf("it read %d bytes to catch up, want far less than the %.0f that it had missed", waking.received[idle.Name], missed)
+		}
+		if again := f.during(time.Second, func() {}); logBytes(again) < logBytes(following)/2 {
+			f.t.Error("it does not follow again")
+		}
+	})
+}

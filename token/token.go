@@ -1,0 +1,116 @@
+// Package token mints Kedge's tokens offline, for a platform that gives each agent its own.
+// A token is a JSON Web Token, and docs/security.md describes it. Start with [ParsePrivateKey].
+package token
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// MaxBytes is the longest token that a server reads.
+const MaxBytes = 4096
+
+// A Scope is what the holder of a token may do.
+type Scope struct {
+	// Agent tells apart those who act as one subject.
+	Agent string `json:"agent,omitempty"`
+	// Repos lists names such as "acme/web", or prefixes followed by a star, such as "acme/*".
+	Repos  []string `json:"repos,omitempty"`
+	Access Access   `json:"access,omitempty"`
+	// RefPrefixes, unless empty, limits writes to the refs that start with one of them.
+	RefPrefixes []string `json:"ref_prefixes,omitempty"`
+	// View, unless empty, trims listings as the URL /only/VIEW does, or is "active".
+	View string `json:"view,omitempty"`
+}
+
+// Claims are all that a token says.
+type Claims struct {
+	jwt.RegisteredClaims
+	Scope
+	// A server sets the rest when it narrows a token.
+	Parents   []string `json:"parents,omitempty"`
+	ChargedTo string   `json:"charged_to,omitempty"`
+	Ancestor  string   `json:"ancestor,omitempty"`
+}
+
+// UnmarshalJSON refuses unknown claims. A limit that is misspelled, or newer
+// than the server, would otherwise be no limit at all.
+func (c *Claims) UnmarshalJSON(data []byte) error {
+	type plain Claims
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*plain)(c))
+}
+
+// A Signer mints tokens with a private key, whose public half the servers have.
+type Signer struct {
+	// Issuer and Audience must be the servers' --token-issuer and --token-audience.
+	Issuer, Audience string
+	// KeyID, unless empty, names the key within a JSON Web Key Set.
+	KeyID string
+
+	key    any
+	method jwt.SigningMethod
+}
+
+// ParsePrivateKey reads an Ed25519, P-256 or RSA key in PEM, such as `openssl genpkey -algorithm ed25519` prints.
+func ParsePrivateKey(pem []byte) (*Signer, error) {
+	if key, err := jwt.ParseEdPrivateKeyFromPEM(pem); err == nil {
+		return &Signer{key: key, method: jwt.SigningMethodEdDSA}, nil
+	}
+	if key, err := jwt.ParseECPrivateKeyFromPEM(pem); err == nil && MethodOf(key.Public()) != nil {
+		return &Signer{key: key, method: jwt.SigningMethodES256}, nil
+	}
+	if key, err := jwt.ParseRSAPrivateKeyFromPEM(pem); err == nil && MethodOf(key.Public()) != nil {
+		return &Signer{key: key, method: jwt.SigningMethodRS256}, nil
+	}
+	return nil, errors.New("want a private key in PEM: Ed25519, P-256, or RSA of 2,048 to 4,096 bits")
+}
+
+// MethodOf returns how tokens are signed for a public key, or nil if servers do not take such keys.
+// Others are too weak, or so slow to check that a stranger's forgeries would be a burden.
+func MethodOf(public any) jwt.SigningMethod {
+	switch key := public.(type) {
+	case ed25519.PublicKey:
+		return jwt.SigningMethodEdDSA
+	case *ecdsa.PublicKey:
+		if key.Curve == elliptic.P256() {
+			return jwt.SigningMethodES256
+		}
+	case *rsa.PublicKey:
+		if bits := key.N.BitLen(); bits >= 2048 && bits <= 4096 {
+			return jwt.SigningMethodRS256
+		}
+	}
+	return nil
+}
+
+// Mint returns a token with a random id, which lasts for some time from now. The subject is who holds it.
+func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, error) {
+	if len(scope.Repos) == 0 || !scope.Access.Valid() || life <= 0 {
+		return "", errors.New("a token needs repositories, a level of access and a lifetime")
+	}
+	now := time.Now()
+	unsigned := jwt.NewWithClaims(s.method, &Claims{Scope: scope, RegisteredClaims: jwt.RegisteredClaims{
+		ID: rand.Text(), Subject: subject, Issuer: s.Issuer, Audience: []string{s.Audience},
+		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(life)),
+	}})
+	if s.KeyID != "" {
+		unsigned.Header["kid"] = s.KeyID
+	}
+	text, err := unsigned.SignedString(s.key)
+	if len(text) > MaxBytes {
+		return "", fmt.Errorf("the token would be longer than %d bytes", MaxBytes)
+	}
+	return text, err
+}
