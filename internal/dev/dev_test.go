@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -21,6 +20,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/child"
 )
 
 const testServers = 2
@@ -43,13 +43,8 @@ func TestMain(m *testing.M) {
 	os.Exit(1)
 }
 
-// newConfig finds a run of free ports below those that the kernel hands out.
 func newConfig(t *testing.T) Config {
-	for {
-		if port := 10_000 + rand.N(20_000); checkPorts(port, port+testServers) == nil {
-			return Config{Executable: os.Args[0], Dir: t.TempDir(), Servers: testServers, Port: port, Output: io.Discard}
-		}
-	}
+	return Config{Executable: os.Args[0], Dir: t.TempDir(), Servers: testServers, Port: child.FreePorts(testServers + 1), Output: io.Discard}
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,9 +44,13 @@ type lie func(request string, honest func(request string) string) string
 // serve returns a repository on stock Git, which tells the lie once the load
 // is running.
 func serve(t *testing.T, tell lie) Subject {
+	return serveThrough(t, tell, func(stock http.Handler) http.Handler { return stock })
+}
+
+func serveThrough(t *testing.T, tell lie, wrap func(http.Handler) http.Handler) Subject {
 	model, root := gen.New(gen.Spec{Seed: 3, Files: 50, Commits: 60, Refs: 40}), t.TempDir()
 	must(t, model.WriteBare(t.Context(), filepath.Join(root, "a/b.git")))
-	stock := target.NewStock(root, "secret")
+	stock := wrap(target.NewStock(root, "secret"))
 	var running atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if tell == nil || !running.Load() || r.Method != http.MethodPost {
@@ -287,10 +292,25 @@ func TestUnansweredPushesOnlyFail(t *testing.T) {
 	}
 }
 
+// meterAfterChildren holds a reading of the metrics until the open requests have ended. A child's CPU is
+// counted when it exits, which may be after its client has the answer, and so would fall into the next reading.
+func meterAfterChildren(stock http.Handler) http.Handler {
+	var open sync.RWMutex
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		lock := open.RLocker()
+		if r.URL.Path == "/metrics" {
+			lock = &open
+		}
+		lock.Lock()
+		defer lock.Unlock()
+		stock.ServeHTTP(w, r)
+	})
+}
+
 func TestCostCoversEveryKind(t *testing.T) {
 	load := testLoad
 	load.Branches, load.Duration, load.Interval = 4, time.Millisecond, time.Millisecond
-	costs, err := Cost(t.Context(), serve(t, nil), load, 2)
+	costs, err := Cost(t.Context(), serveThrough(t, nil, meterAfterChildren), load, 2)
 	must(t, err)
 	for i, kind := range costKinds {
 		if c := costs[i]; c.Kind != kind || c.CPUMillis <= 0 || c.ReceivedBytes == 0 {

@@ -169,10 +169,12 @@ func (r *run) fillLink(ctx context.Context, at time.Time) (string, error) {
 		took    traffic
 		clients sync.WaitGroup
 	)
-	greedy, end := newGenerator(r.workspace, &took), at.Add(r.load.Event.For)
+	// Finding the committer may have taken long, and every client clones at least once.
+	began := time.Now()
+	greedy, end := newGenerator(r.workspace, &took), began.Add(r.load.Event.For)
 	for range count {
 		clients.Go(func() {
-			for ctx.Err() == nil && time.Now().Before(end) {
+			for more := true; more && ctx.Err() == nil; more = time.Now().Before(end) {
 				due := time.Now()
 				r.perform(ctx, due, r.greedyClone(greedy, committer))
 				sleepUntil(ctx, due.Add(readyEvery)) // a refusal is not tried again at once
@@ -183,7 +185,7 @@ func (r *run) fillLink(ctx context.Context, at time.Time) (string, error) {
 	if took.received.Load() == 0 {
 		return "", errors.New("no clone got a byte")
 	}
-	seconds := time.Since(at).Seconds()
+	seconds := time.Since(began).Seconds()
 	return fmt.Sprintf("%d clients took %.0f MB/s from server %d for %.0f s",
 		count, float64(took.received.Load())/1e6/seconds, committer, seconds), nil
 }

@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
-	"time"
 )
 
 // Git runs the real git program in a bare repository.
@@ -74,15 +73,19 @@ func (g Git) run(ctx context.Context, input io.Reader, args []string) (string, e
 		// Without a folder of its own, curl also reads all the system's authorities.
 		cmd.Env = append(cmd.Env, "GIT_SSL_CAINFO="+g.Trust.file, "GIT_SSL_CAPATH="+os.DevNull)
 	}
-	// Git's helpers must end with it, or a command that timed out would go on.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	cmd.WaitDelay = time.Second
+	CancelAsGroup(cmd)
 	output, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("git %s: %w: %s", args[0], cmp.Or(ctx.Err(), err), bytes.TrimSpace(stderr.Bytes()))
 	}
 	return strings.TrimSuffix(string(output), "\n"), nil
+}
+
+// CancelAsGroup makes Git's helpers end with it, or a command that timed out would go on. Its output then
+// always ends too, so there is no need for a WaitDelay, which a slow machine could overrun after a success.
+func CancelAsGroup(cmd *exec.Cmd) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 }
 
 // WithPassword returns the remote as a URL for the git program.

@@ -118,18 +118,19 @@ func (p *Process) AwaitReady(ctx context.Context) error {
 	for !p.command.Ready(ctx) {
 		select {
 		case <-p.exited:
-			return p.explain(errors.New(p.state.String()))
+			return WithLog(errors.New(p.state.String()), p.command.Log)
 		case <-ctx.Done():
-			return p.explain(fmt.Errorf("not ready: %w", ctx.Err()))
+			return WithLog(fmt.Errorf("not ready: %w", ctx.Err()), p.command.Log)
 		case <-time.After(pollPause):
 		}
 	}
 	return nil
 }
 
-func (p *Process) explain(err error) error {
-	log, _ := os.ReadFile(p.command.Log)
-	return fmt.Errorf("%w; %s ends:\n%s", err, p.command.Log, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
+// WithLog adds the end of a program's log to an error, since the file may be gone by the time that anyone reads it.
+func WithLog(err error, path string) error {
+	log, _ := os.ReadFile(path)
+	return fmt.Errorf("%w; %s ends:\n%s", err, path, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
 }
 
 // Exited is closed when the process has ended.

@@ -10,7 +10,7 @@ import (
 
 // Ports are taken in turn from below those that the system gives to outgoing
 // connections, so that none of those takes the port of a child that is down.
-const firstPort, ports = 10_000, 20_000
+const firstPort, ports = 20_000, 10_000
 
 var (
 	portOffset = rand.IntN(ports)
@@ -25,7 +25,7 @@ func FreePorts(count int) int {
 	for {
 		first := firstPort + (portOffset+int(portsTaken.Add(int64(count)))-count)%ports
 		free := 0
-		for free < count && claim(first+free) && !isListenedOn(first+free) {
+		for free < count && Reserve(first+free) {
 			free++
 		}
 		if free == count {
@@ -36,6 +36,9 @@ func FreePorts(count int) int {
 
 // FreeAddress is [FreePorts] for one address.
 func FreeAddress() string { return loopback(FreePorts(1)) }
+
+// Reserve reports whether nobody listens on a loopback port or has reserved it. If so, it is the caller's from now on.
+func Reserve(port int) bool { return claim(port) && !isListenedOn(port) }
 
 // claim holds the UDP port of the same number until this process ends. Tests of several
 // packages run at once, and would otherwise choose a port whose child is starting or down.

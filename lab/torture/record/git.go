@@ -109,7 +109,9 @@ func (a *actor) pushWithGit(to route, p *proposal) {
 			}
 			lease := "--force-with-lease=" + update.Ref + ":" + formatID(update.Old)
 			cmd := exec.CommandContext(ctx, "git", "-c", proxy, "push", "--porcelain", lease, a.remote(to).WithPassword(), formatID(update.New)+":"+update.Ref)
-			cmd.Dir, cmd.Env, cmd.WaitDelay = git.Dir, client.GitEnv(), time.Second
+			cmd.Dir = git.Dir
+			cmd.Env = client.GitEnv()
+			client.CancelAsGroup(cmd)
 			out, err := cmd.CombinedOutput()
 			return pushFailure(string(out), err)
 		})

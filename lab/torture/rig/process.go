@@ -3,7 +3,7 @@ package rig
 import (
 	"context"
 	"fmt"
-	"net"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,11 +23,6 @@ const (
 	drainTimeout = 45 * time.Second
 	// leastWait gives a wait whose deadline has passed one short try.
 	leastWait = 25 * time.Millisecond
-
-	// Ports come from below the range that systems give to outgoing
-	// connections, which could take one while its process is down.
-	firstPort, portCount = 12000, 18000
-	maxPortTries         = 100
 )
 
 // prober asks for readiness and metrics. A paused server must not hold it up.
@@ -62,17 +57,17 @@ func (r *Rig) newProcess(name, readyPath string, args ...string) (*process, erro
 	}, nil
 }
 
-// freeAddress never gives an address twice, though its process may not have started yet.
-func (r *Rig) freeAddress() (address string, err error) {
-	for range maxPortTries {
-		r.port = (r.port + 1) % portCount
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+r.port)
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err == nil {
-			return address, listener.Close()
+// freeAddress reserves an address, which stays ours while its process is down.
+func (r *Rig) freeAddress() (string, error) {
+	if r.config.Port == 0 {
+		return child.FreeAddress(), nil
+	}
+	for port := r.config.Port; port <= math.MaxUint16; port++ {
+		if child.Reserve(port) {
+			return fmt.Sprint("127.0.0.1:", port), nil
 		}
 	}
-	return "", err
+	return "", fmt.Errorf("no port from %d is free", r.config.Port)
 }
 
 // start returns when the process is ready. A server may exit if it starts
@@ -89,7 +84,7 @@ func (p *process) start(ctx context.Context, flags ...string) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s did not get ready, see %s: %w", p.name, p.log, ctx.Err())
+	return child.WithLog(fmt.Errorf("%s did not get ready: %w", p.name, ctx.Err()), p.log)
 }
 
 func (p *process) spawn(args []string) error {
@@ -107,7 +102,7 @@ func (p *process) spawn(args []string) error {
 		Ready: child.Answers(prober, p.url+p.readyPath),
 		OnExit: func(state *os.ProcessState) {
 			if l.serving.Load() {
-				p.fail(fmt.Errorf("%s died at %v, see %s: %v", p.name, history.Now(), p.log, state))
+				p.fail(child.WithLog(fmt.Errorf("%s died at %v: %v", p.name, history.Now(), state), p.log))
 			}
 		},
 	}.Spawn()

@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,8 +52,6 @@ type Rig struct {
 	secret  string
 	faults  *history.Writer
 	network network
-	// port is the last one given out, counted from firstPort.
-	port    int
 	servers []*server
 	store   *process
 	control *control.Client
@@ -83,10 +80,7 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{config: config, secret: rand.Text(), faults: faults, port: mathrand.IntN(portCount)}
-	if config.Port != 0 {
-		r.port = config.Port - firstPort - 1
-	}
+	r := &Rig{config: config, secret: rand.Text(), faults: faults}
 	if err := r.start(ctx); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

@@ -1,0 +1,40 @@
+package rig
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/child"
+)
+
+// Neither rig listens yet, as is so between the choice of a port and the start of its process.
+func TestTwoRigsNeverGetOneAddress(t *testing.T) {
+	config, given := Config{Port: child.FreePorts(1)}, map[string]bool{}
+	for _, r := range []*Rig{{config: config}, {config: config}, {}} {
+		for range 3 {
+			address, err := r.freeAddress()
+			if err != nil || given[address] {
+				t.Fatalf("got %s, %v; want an address that is not among %v", address, err, given)
+			}
+			given[address] = true
+		}
+	}
+}
+
+func TestADeathIsReportedWithItsLastLines(t *testing.T) {
+	dir, failures := t.TempDir(), make(chan error, 1)
+	p := &process{name: "store", program: "sh", log: filepath.Join(dir, "log"), fail: func(err error) { failures <- err }}
+	// The words are made by the shell, since the log also has the command.
+	if err := p.spawn([]string{"-c", `until [ -e "$0" ]; do sleep 0.01; done; echo "disk" "full"; exit 1`, filepath.Join(dir, "die")}); err != nil {
+		t.Fatal(err)
+	}
+	p.life.serving.Store(true)
+	if err := os.WriteFile(filepath.Join(dir, "die"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-failures; !strings.Contains(err.Error(), "disk full") {
+		t.Errorf("got %v; want what the process last wrote", err)
+	}
+}
