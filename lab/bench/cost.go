@@ -82,7 +82,7 @@ func (w *workspace) awaitQuiet(ctx context.Context) (reading, error) {
 }
 
 func (w *workspace) metered(ctx context.Context, do func()) reading {
-	meter, start := w.Cluster.NewMeter(ctx), time.Now()
+	meter, start := w.Cluster.NewPatientMeter(ctx), time.Now()
 	do()
 	sleepUntil(ctx, time.Now().Add(settleTime))
 	usage, seconds := meter.Read(ctx), time.Since(start).Seconds()

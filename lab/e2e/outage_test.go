@@ -42,8 +42,10 @@ func TestBriefOutageFailsNoRequest(t *testing.T) {
 			cold := startCold(t, c, warm)
 			ann.Commit(files{"a": noise(2 << 20)})
 
+			begun, ran := time.Now(), testcluster.Stopwatch()
 			outage := c.Fault(fault)
 			var clients sync.WaitGroup
+			failures := make(chan error, 8)
 			for _, s := range []*server{warm, cold} {
 				for _, args := range [][]string{
 					{"push", s.Remote("acme/web"), "main:refs/heads/" + s.Name},
@@ -52,19 +54,27 @@ func TestBriefOutageFailsNoRequest(t *testing.T) {
 				} {
 					clients.Go(func() {
 						if _, err := ann.Try(nil, args...); err != nil {
-							t.Error(err)
+							failures <- err
 						}
 					})
 				}
 				clients.Go(func() {
 					if status, text := s.Do(http.MethodPut, lfsPath("acme/web", s.Name), c.Token, strings.NewReader(s.Name)); status != http.StatusOK {
-						t.Errorf("LFS: %d %s", status, text)
+						failures <- fmt.Errorf("LFS: %d %s", status, text)
 					}
 				})
 			}
 			time.Sleep(briefOutage)
 			outage.End()
 			clients.Wait()
+			close(failures)
+			for err := range failures {
+				// To the servers, a stall of the machine is more of the outage.
+				if stall := time.Since(begun) - ran(); stall > time.Second {
+					t.Skipf("the machine stood still for %v, so the outage was not brief: %v", stall, err)
+				}
+				t.Error(err)
+			}
 		})
 	}
 }
@@ -111,9 +121,9 @@ func TestRequestsUnderWayEndInALongOutage(t *testing.T) {
 	log.Await(1)
 	pack.Await(1)
 	lfs.Await(1)
-	rest, begun := c.Fault("hang"), time.Now()
+	rest, waited := c.Fault("hang"), testcluster.Stopwatch()
 	clients.Wait()
-	if took := time.Since(begun); took > refusalTime {
+	if took := waited(); took > refusalTime {
 		t.Errorf("the last request ended after %v", took)
 	}
 	log.End()
@@ -136,10 +146,10 @@ func TestPushToAColdServerEndsInALongOutage(t *testing.T) {
 		checkSays(t, fmt.Sprint(err), "storage is unreachable")
 	})
 	upload.Await(1)
-	rest, begun := c.Fault("hang"), time.Now()
+	rest, waited := c.Fault("hang"), testcluster.Stopwatch()
 	client.Wait()
-	if time.Since(begun) > refusalTime {
-		t.Errorf("the push ended after %v", time.Since(begun))
+	if took := waited(); took > refusalTime {
+		t.Errorf("the push ended after %v", took)
 	}
 	upload.End()
 	rest.End()

@@ -52,10 +52,10 @@ func TestStorageOutage(t *testing.T) {
 }
 
 func checkRefusedInTime(t *testing.T, r *repo, want string, args ...string) {
-	begun := time.Now()
+	waited := testcluster.Stopwatch()
 	_, err := r.Try(nil, args...)
 	checkSays(t, fmt.Sprint(err), want)
-	if took := time.Since(begun); took > refusalTime {
+	if took := waited(); took > refusalTime {
 		t.Errorf("it took %v to hear %v", took, err)
 	}
 }

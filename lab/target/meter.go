@@ -47,11 +47,17 @@ type Meter struct {
 
 	cluster *Cluster
 	last    []metrics // of each server; nil until it has answered
+	timeout time.Duration
 }
 
 // NewMeter starts measuring from now.
-func (c *Cluster) NewMeter(ctx context.Context) *Meter {
-	m := &Meter{CPUSeconds: make([]float64, len(c.Servers)), cluster: c, last: make([]metrics, len(c.Servers))}
+func (c *Cluster) NewMeter(ctx context.Context) *Meter { return c.newMeter(ctx, scrapeTimeout) }
+
+// NewPatientMeter is for a cluster in which no server is paused, and no sample may be missed.
+func (c *Cluster) NewPatientMeter(ctx context.Context) *Meter { return c.newMeter(ctx, startTimeout) }
+
+func (c *Cluster) newMeter(ctx context.Context, timeout time.Duration) *Meter {
+	m := &Meter{CPUSeconds: make([]float64, len(c.Servers)), cluster: c, last: make([]metrics, len(c.Servers)), timeout: timeout}
 	m.Read(ctx)
 	return m
 }
@@ -81,7 +87,7 @@ func (m *Meter) Committer(ctx context.Context) (int, error) {
 }
 
 func (m *Meter) readEach(ctx context.Context) []report.Usage {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.timeout)
 	defer cancel()
 	each := make([]report.Usage, len(m.last))
 	var wg sync.WaitGroup

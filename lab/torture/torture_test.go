@@ -1,10 +1,12 @@
 package torture
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,10 +21,26 @@ func TestPromisesHoldUnderFaults(t *testing.T) { tryFaults(t, 1, 0) }
 
 func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 
-// TestDrills runs the drills that are short, and need neither the rules about speed nor many cores.
-func TestDrills(t *testing.T) {
+var (
+	// shortDrills need few cores too.
+	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers", "landings"}
+	longDrills  = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
+)
+
+func TestDrills(t *testing.T) { tryDrills(t, shortDrills) }
+
+// TestLongDrills runs every drill that TestDrills does not, so a new one cannot be forgotten.
+func TestLongDrills(t *testing.T) {
+	if !*longDrills {
+		t.Skip("ask for it with -long-drills")
+	}
+	usual, _ := Drills()
+	tryDrills(t, slices.DeleteFunc(usual, func(name string) bool { return slices.Contains(shortDrills, name) }))
+}
+
+func tryDrills(t *testing.T, names []string) {
 	kedge := build(t)
-	for _, name := range []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers", "landings"} {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			if name == "damaged-spools" && runtime.GOOS != "linux" {
 				t.Skip("needs /proc")

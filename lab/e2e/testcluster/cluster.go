@@ -128,8 +128,8 @@ func (f *Fault) End() {
 // Eventually waits for a state of another process that sends no event.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !done(); time.Sleep(pollGap) {
-		if time.Now().After(deadline) {
+	for waited := Stopwatch(); !done(); time.Sleep(pollGap) {
+		if waited() > waitTimeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}
