@@ -29,6 +29,7 @@ func (*exportCommand) Help() string {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
 	var done admin.Exported
 	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, Progress: progress}
 	err := c.with(ctx, func(r *admin.Remote) (err error) {

@@ -32,6 +32,7 @@ func (*limitsCommand) Help() string {
 }
 
 func (c *limitsCommand) Run(ctx context.Context) error {
+	c.onlyReads = len(c.Changes) == 0
 	change := api.LimitChange{Account: c.Account, Limits: map[limit.Resource]*int64{}}
 	for _, text := range c.Changes {
 		name, value, _ := strings.Cut(text, "=")

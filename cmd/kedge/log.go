@@ -32,6 +32,7 @@ func (*logCommand) Help() string {
 }
 
 func (c *logCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
 	if c.Follow && c.Limit == 0 {
 		c.Limit = followedEvents
 	}

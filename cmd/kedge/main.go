@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -42,6 +43,8 @@ func main() {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Vars{"version": "kedge " + version.Release + " " + version.Commit()},
 		kong.ShortUsageOnError(),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 	)
 	command.FatalIfErrorf(command.Run())
 }

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/folder"
+	"kedge.dev/kedge/internal/log/commit"
 )
 
 // An openedBucket is in S3 or in a folder.
@@ -34,4 +35,28 @@ func openBucket(ctx context.Context, config bucket.Config) (openedBucket, error)
 		return nil, fmt.Errorf("bucket %q: %w", config.URL, err)
 	}
 	return store, nil
+}
+
+// probe makes a server's checks. A command may reach the bucket by another way than the servers do.
+func probe(ctx context.Context, store bucket.Bucket) error {
+	if err := commit.CheckFormat(ctx, store); err != nil {
+		return fmt.Errorf("read the bucket: %w", err)
+	}
+	if err := bucket.Probe(ctx, store); err != nil {
+		return fmt.Errorf("nothing was changed: %w; see kedge bucket check, or use --server", err)
+	}
+	return nil
+}
+
+// A probedBucket makes no swap until it has passed the probe, even for a command that was only to read.
+type probedBucket struct {
+	bucket.Bucket
+	probe func() error
+}
+
+func (b probedBucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+	if err := b.probe(); err != nil {
+		return bucket.Absent, err
+	}
+	return b.Bucket.Swap(ctx, key, old, body)
 }

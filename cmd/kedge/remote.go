@@ -11,6 +11,9 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"sync"
+
+	"github.com/alecthomas/kong"
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/bucket"
@@ -30,6 +33,22 @@ type remoteFlags struct {
 	WorkDir string `group:"Where" type:"path" placeholder:"DIR" help:"For temporary files, which can be as large as the repository. Default: in your cache folder."`
 
 	JSON bool `name:"json" help:"Print the result as JSON. Progress still goes to standard error."`
+
+	// given has the names of the flags that are on the command line, and not only in the environment.
+	given map[string]bool
+	// onlyReads is set by a command that must work with no permission to write to the bucket.
+	onlyReads bool
+}
+
+// AfterApply is called by the parser.
+func (f *remoteFlags) AfterApply(parsed *kong.Context) error {
+	f.given = make(map[string]bool)
+	for _, step := range parsed.Path {
+		if step.Flag != nil {
+			f.given[step.Flag.Name] = true
+		}
+	}
+	return nil
 }
 
 // A repoName is an argument of the form OWNER/NAME.
@@ -56,20 +75,29 @@ func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) erro
 // command line takes precedence over the environment, so that a variable cannot send a
 // command to another cluster.
 func (f *remoteFlags) resolve() error {
-	toServer, toBucket := onCommandLine(f.Server, "KEDGE_SERVER"), onCommandLine(f.Bucket, "KEDGE_BUCKET")
+	chosen := ""
+	for name, value := range map[string]string{"server": f.Server, "bucket": f.Bucket, "cluster": f.Cluster} {
+		switch {
+		case !f.given[name]:
+		case value == "":
+			return fmt.Errorf("--%s is empty", name)
+		case chosen != "":
+			return errors.New("give only one of --server, --bucket and --cluster")
+		default:
+			chosen = name
+		}
+	}
 	switch {
-	case toServer && toBucket:
-		return errors.New("give --server or --bucket, not both")
-	case toBucket:
+	case chosen == "bucket":
 		f.Server = ""
-	case !toServer && (onCommandLine(f.Cluster, "KEDGE_CLUSTER") || f.Server+f.Bucket == ""):
+	case chosen == "cluster", f.Server+f.Bucket == "":
 		server, token, store, err := dev.Locate(f.Cluster)
 		if err != nil {
 			return fmt.Errorf("give --server and --token, or --bucket, or start kedge dev: %w", err)
 		}
 		f.Server = server
 		f.Bucket = store
-		if !onCommandLine(f.Token, "KEDGE_TOKEN") {
+		if !f.given["token"] {
 			f.Token = token
 		}
 	case f.Server != "":
@@ -88,9 +116,6 @@ func (f *remoteFlags) resolve() error {
 	return nil
 }
 
-// onCommandLine reports whether a flag's value came from the command line.
-func onCommandLine(value, variable string) bool { return value != "" && value != os.Getenv(variable) }
-
 // onBucket runs a command with the bucket and an empty folder, once the flags are resolved.
 func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bucket, dir string) error) error {
 	if f.Bucket == "" {
@@ -101,6 +126,12 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 		return err
 	}
 	defer store.Close()
+	probed := probedBucket{store, sync.OnceValue(func() error { return probe(ctx, store) })}
+	if !f.onlyReads {
+		if err := probed.probe(); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(f.WorkDir, 0o700); err != nil {
 		return err
 	}
@@ -109,7 +140,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 		return err
 	}
 	defer os.RemoveAll(dir)
-	return command(store, dir)
+	return command(probed, dir)
 }
 
 func withLocalServer(ctx context.Context, store bucket.Bucket, dir string, command func(*admin.Remote) error) error {

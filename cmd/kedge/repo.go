@@ -61,6 +61,7 @@ func (*listCommand) Help() string {
 }
 
 func (c *listCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
 	return c.with(ctx, func(r *admin.Remote) error {
 		for after := ""; ; {
 			page, err := r.Repos(ctx, c.Prefix, after)
@@ -92,6 +93,7 @@ func (*showCommand) Help() string {
 }
 
 func (c *showCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
 	return c.with(ctx, func(r *admin.Remote) error {
 		repo, err := r.Describe(ctx, string(c.Repo))
 		if err != nil {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,8 +53,15 @@ func (c *mintCommand) Run(ctx context.Context) error {
 	if c.TTL <= 0 {
 		return errors.New("--ttl must be positive")
 	}
+	if err := c.checkLimits(); err != nil {
+		return err
+	}
+	narrows := c.given["token"] || c.given["server"] || c.given["cluster"]
+	if narrows && (c.given["secret"] || c.given["private-key"]) {
+		return errors.New("give --secret or --private-key to mint a token, or --server and --token to narrow one, not both")
+	}
 	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
-	if c.Secret+c.PrivateKey != "" && !onCommandLine(c.Server, "KEDGE_SERVER") && !onCommandLine(c.Cluster, "KEDGE_CLUSTER") {
+	if c.Secret+c.PrivateKey != "" && !narrows {
 		return c.mintOffline(scope)
 	}
 	if err := c.resolve(); err != nil || c.Server == "" {
@@ -66,6 +75,18 @@ func (c *mintCommand) Run(ctx context.Context) error {
 		}
 		return c.print(minted, "%s", minted.Token)
 	})
+}
+
+// checkLimits refuses a limit that is empty, as an unset shell variable leaves it. It would be taken for no limit.
+func (c *mintCommand) checkLimits() error {
+	for name, values := range map[string][]string{"repo": c.Repo, "ref-prefix": c.RefPrefix, "view": {c.View}} {
+		_, inEnvironment := os.LookupEnv("KEDGE_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")))
+		asked := c.given[name] || inEnvironment
+		if asked && (len(values) == 0 || slices.Contains(values, "")) {
+			return fmt.Errorf("--%s is empty; for no such limit, leave it out", name)
+		}
+	}
+	return nil
 }
 
 func (c *mintCommand) mintOffline(s api.Scope) (err error) {

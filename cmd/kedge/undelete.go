@@ -28,6 +28,7 @@ func (*undeleteCommand) Help() string {
 }
 
 func (c *undeleteCommand) Run(ctx context.Context) error {
+	c.onlyReads = c.List
 	return c.with(ctx, func(r *admin.Remote) error {
 		if c.List {
 			return c.list(ctx, r)

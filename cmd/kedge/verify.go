@@ -18,6 +18,7 @@ func (*verifyCommand) Help() string {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
 	return c.with(ctx, func(r *admin.Remote) error {
 		v, err := r.Verify(ctx, string(c.Repo), progress)
 		if err != nil {

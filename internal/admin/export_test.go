@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
@@ -78,13 +79,16 @@ func TestExportOfOlderPositionAgainstCollection(t *testing.T) {
 		t.Run("retain "+retain, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", retain}})
-			work, remote, collector := c.Init(t), c.Servers[0].Remote("acme/web"), viaServer(t, c)
+			// The server does not hear of the repository until the export waits, so it replaces no pack before then.
+			work, direct, collector := c.Init(t), viaBucket(t, c), viaServer(t, c)
 			for i := range 3 {
 				work.Commit(map[string]string{fmt.Sprint(i): noise(byte(i), 200<<10)})
-				work.Git("push", remote, "main")
+				direct.run("import", "acme/web", work.Dir)
 			}
-			older, at := refsOf(work, "."), result[api.Repo](collector, "repo", "show", "acme/web").Position
-			work.Git("push", "--force", remote, "main~2:refs/heads/main")
+			older, at := refsOf(work, "."), result[api.Repo](direct, "repo", "show", "acme/web").Position
+			work.Git("update-ref", "refs/heads/main", "main~2")
+			direct.run("import", "acme/web", work.Dir, "--force")
+			asked := packKeys(t, c)
 
 			held, dir := c.Fault("hold,client=admin,key=.pack"), t.TempDir()
 			var said bytes.Buffer
@@ -96,8 +100,11 @@ func TestExportOfOlderPositionAgainstCollection(t *testing.T) {
 			held.Await(3)
 			if retain == "1s" {
 				collector.awaitExpiry("acme/web", uint64(at))
-			} else if report := result[maintain.Report](collector, "repo", "gc", "acme/web"); report.DeletedBytes < 400<<10 {
-				t.Fatalf("the packs were not replaced: %+v", report)
+			} else {
+				report := result[maintain.Report](collector, "repo", "gc", "acme/web")
+				if left := packKeys(t, c); slices.ContainsFunc(asked, func(key string) bool { return slices.Contains(left, key) }) {
+					t.Fatalf("the packs were not replaced: %+v", report)
+				}
 			}
 			held.End()
 

@@ -1,12 +1,14 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +69,15 @@ func TestOneCollectionShrinksTheStore(t *testing.T) {
 			kept := work.Commit(map[string]string{"kept": "1"})
 			work.Commit(map[string]string{"large": noise(1, garbage)})
 			work.Git("push", remote, "main~1:refs/heads/main", "main:topic")
+			// A repack that the push began would be counted, or not, by chance.
+			testcluster.Eventually(t, "upkeep to settle", func() bool {
+				var report maintain.Report
+				out, err := kedge("repo", "gc", "acme/web", "--json").Output()
+				if err := errors.Join(err, json.Unmarshal(out, &report)); err != nil {
+					t.Fatal(err)
+				}
+				return report.DeletedBytes < garbage/10
+			})
 			before := folderBytes(t, store)
 			work.Git("push", remote, ":topic")
 			time.Sleep(pastRetention)
@@ -110,13 +121,24 @@ func TestVerifyFindsALostPack(t *testing.T) {
 		work.Git("push", c.Servers[0].Remote("acme/web"), "main")
 		w.run("verify", "acme/web")
 		b := buckettest.Open(t, c.Bucket, "vandal")
-		for _, key := range keysUnder(t, c, "data/") {
-			if strings.HasSuffix(key, ".pack") && b.Delete(t.Context(), key) != nil {
-				t.Fatal("cannot delete", key)
+		testcluster.Eventually(t, "upkeep to write no more packs from its cache", func() bool {
+			if err := b.Delete(t.Context(), packKeys(t, c)...); err != nil {
+				t.Fatal(err)
 			}
-		}
-		w.fails("damaged", "verify", "acme/web")
+			out, err := c.Kedge(append([]string{"verify", "acme/web"}, w.flags...)...)
+			if err == nil && len(packKeys(t, c)) > 0 {
+				return false
+			}
+			if err == nil || !strings.Contains(err.Error(), "damaged") {
+				t.Fatalf("with no pack in the bucket, verify gives %s %v", out, err)
+			}
+			return true
+		})
 	})
+}
+
+func packKeys(t *testing.T, c *testcluster.Cluster) []string {
+	return slices.DeleteFunc(keysUnder(t, c, "data/"), func(key string) bool { return !strings.HasSuffix(key, ".pack") })
 }
 
 func keysUnder(t *testing.T, c *testcluster.Cluster, prefix string) (keys []string) {

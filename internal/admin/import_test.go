@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -152,7 +153,12 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 	collector.run("repo", "create", "acme/web")
 	arguments := []string{"import", "acme/web", source.Dir, "--slice-bytes", "200KiB"}
 	const uploads = "client=admin,ops=put,key=.pack"
+	history := strings.Fields(source.Git("rev-list", "--reverse", "main"))
+	arrived := func() int {
+		return 1 + slices.Index(history, source.Listed(c.Servers[0].Remote("acme/web"))[admin.ImportRef])
+	}
 	for range 3 {
+		before := arrived()
 		// A request is struck by the oldest fault that still has a count.
 		first, passed, last := c.Fault("hold,count=1,"+uploads), c.Fault("slow,delay=1ms,count=3,"+uploads), c.Fault("hold,"+uploads)
 		run := w.command(arguments...)
@@ -170,19 +176,32 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 		first.End()
 		signal(syscall.SIGCONT)
 		last.Await(1)
+		// On a slow machine, the uploads that passed may all have been attempts at one.
+		for arrived() == before {
+			passed.End()
+			held := last
+			passed, last = c.Fault("slow,delay=1ms,count=1,"+uploads), c.Fault("hold,"+uploads)
+			held.End()
+			last.Await(1)
+		}
 		if run.Process.Kill() != nil || run.Wait() == nil {
 			t.Fatal("the import ended before it was killed")
 		}
 		passed.End()
 		last.End()
+		if now := arrived(); now < before {
+			t.Fatalf("the import went back from %d commits to %d", before, now)
+		}
 	}
 	if refs := source.Listed(c.Servers[0].Remote("acme/web")); len(refs) != 1 || refs[admin.ImportRef] == "" {
 		t.Fatalf("half way, the refs are %v", refs)
 	}
 	collector.awaitExpiry("acme/web", uint64(result[api.Repo](collector, "repo", "show", "acme/web").Position))
 
-	if got := result[admin.Imported](w, arguments...); got.SentBytes > (commits-3)*commitBytes {
-		t.Errorf("the import began again: %+v", got)
+	// Half a commit covers the packs' overhead, and not one commit that is sent again.
+	left := int64(commits - arrived())
+	if got := result[admin.Imported](w, arguments...); left > commits-3 || got.SentBytes > left*commitBytes+commitBytes/2 {
+		t.Errorf("with %d commits left, the import began again: %+v", left, got)
 	}
 	dir := t.TempDir()
 	collector.run("export", "acme/web", dir)

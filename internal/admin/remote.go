@@ -63,7 +63,7 @@ func isNotFound(err error) bool {
 // setDefaultBranch changes the setting only if it differs, since that needs admin access.
 func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
 	described, err := r.Describe(ctx, string(repo))
-	if err != nil || described.DefaultBranch == name {
+	if err != nil || described.DefaultBranch == api.Shown(name) {
 		return err
 	}
 	if _, err := r.Configure(ctx, string(repo), map[string]any{"default_branch": name}); err != nil {

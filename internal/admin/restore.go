@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // Restored says how a ref was put back. Old and New are equal if there was no need.
@@ -44,7 +45,7 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (git.ID, error) {
 	// A ref sorts before all others that start with its name.
 	page, err := r.Refs(ctx, string(repo), url.Values{"prefix": {ref}, "limit": {"1"}, "at": {fmt.Sprint(at)}})
-	if err != nil || len(page.Refs) == 0 || page.Refs[0].Name != ref {
+	if err != nil || len(page.Refs) == 0 || page.Refs[0].Name != api.Shown(ref) {
 		return git.ID{}, err
 	}
 	return page.Refs[0].ID, nil

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"sync"
 	"syscall"
 )
 
 const filesFolder = "kedge-files"
+
+// fileName matches what newPath makes, with or without a label. Any other file is someone else's.
+var fileName = regexp.MustCompile(`^[0-9a-f]{32}\.[A-Z2-7]{26,}(,|$)`)
 
 // A name stands for a link's key and offset, and is safe in a path.
 type name string
@@ -61,9 +64,8 @@ func (f *folder) takeOver() (found []leftover, err error) {
 	}
 	entries, err := os.ReadDir(f.filesDir)
 	for _, entry := range entries {
-		n, _, ours := strings.Cut(entry.Name(), ".")
 		info, err := entry.Info()
-		if ours && len(n) == len(nameOf("", 0)) && err == nil && info.Mode().IsRegular() {
+		if fileName.MatchString(entry.Name()) && err == nil && info.Mode().IsRegular() {
 			path := filepath.Join(f.filesDir, entry.Name())
 			found = append(found, leftover{path: path, sizeBytes: info.Size(), usedBytes: min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)})
 		}

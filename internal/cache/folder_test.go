@@ -118,3 +118,12 @@ func TestFullDisk(t *testing.T) {
 	must(t, err)
 	f.Release()
 }
+
+func TestFileThatOnlyLooksLikeTheCachesIsLeft(t *testing.T) {
+	c := open(t, t.TempDir(), 0)
+	path := filepath.Join(c.folder.filesDir, string(nameOf("named after its hash", 0))+".jpg")
+	must(t, errors.Join(os.WriteFile(path, []byte("precious"), 0o600), c.Close()))
+	open(t, c.folder.dir, 1).Prune()
+	_, err := os.Stat(path)
+	must(t, err)
+}

@@ -202,3 +202,20 @@ func TestChildrenDieWithAKilledParent(t *testing.T) {
 		eventually(t, p.URL+" goes down", func() bool { return describe(p) == "" })
 	}
 }
+
+func TestOnlyOurOwnManifestIsReplaced(t *testing.T) {
+	t.Parallel()
+	for content, ours := range map[string]bool{`{"nodes": ["a", "b"]}`: false, `{"token": "t", "store": {"pid": 7}}`: true, "": true} {
+		path := filepath.Join(t.TempDir(), manifestName)
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f, err := openFolder(filepath.Dir(path))
+		if _, gone := os.Stat(path); (err == nil) != ours || (gone != nil) != ours {
+			t.Errorf("with %q, opening gives %v, and the file %v", content, err, gone)
+		}
+		if err == nil {
+			f.close()
+		}
+	}
+}

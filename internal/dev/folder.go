@@ -57,13 +57,26 @@ func openFolder(dir string) (*folder, error) {
 	if err = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		err = fmt.Errorf("%s is in use by another kedge dev; stop that, or choose another --dir: %w", dir, err)
 	} else {
-		// A manifest left by a crash would tell scripts that we are ready.
-		err = errors.Join(os.RemoveAll(f.path(manifestName)), f.loadSecret())
+		err = errors.Join(f.removeOldManifest(), f.loadSecret())
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.lock.Close())
 	}
 	return f, nil
+}
+
+// removeOldManifest removes one that a crash left, which would tell scripts that we are ready.
+func (f *folder) removeOldManifest() error {
+	data, err := os.ReadFile(f.path(manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var old manifest
+	ours := json.Unmarshal(data, &old) == nil && old.Store.PID != 0 && old.Token != ""
+	if err != nil || (len(data) > 0 && !ours) {
+		return fmt.Errorf("%s was not written by kedge dev; choose another --dir", f.path(manifestName))
+	}
+	return os.Remove(f.path(manifestName))
 }
 
 func (f *folder) path(names ...string) string {

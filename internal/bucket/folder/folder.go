@@ -21,6 +21,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -40,6 +41,9 @@ const (
 	// A version is a hash. But a listing does not read files of over maxHashedBytes, and gives them one that no swap matches.
 	maxHashedBytes = 1 << 20
 )
+
+// tempName matches the names of temporary files. Any other file is someone else's.
+var tempName = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // A Folder is safe for concurrent use.
 type Folder struct{ root *os.Root }
@@ -61,7 +65,7 @@ func Open(dir string) (*Folder, error) {
 	}
 	left, _ := fs.ReadDir(root.FS(), tempDir) // There may be none yet.
 	for _, entry := range left {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+		if info, err := entry.Info(); err == nil && tempName.MatchString(entry.Name()) && time.Since(info.ModTime()) > abandonedAfter {
 			_ = root.Remove(path.Join(tempDir, entry.Name())) // It only takes room.
 		}
 	}

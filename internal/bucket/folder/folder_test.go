@@ -1,12 +1,14 @@
 package folder
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -48,5 +50,23 @@ func TestKeysStayInTheFolderAndApart(t *testing.T) {
 	}
 	if _, err := Open(filepath.Join(parent, "unmounted", "bucket")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("got %v, want a missing parent to be refused", err)
+	}
+}
+
+func TestOpenRemovesOnlyItsOwnAbandonedFiles(t *testing.T) {
+	dir, long := t.TempDir(), time.Now().Add(-2*abandonedAfter)
+	for _, name := range []string{rand.Text(), "notes.txt"} {
+		path := filepath.Join(dir, tempDir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600), os.Chtimes(path, long, long)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if left, err := os.ReadDir(filepath.Join(dir, tempDir)); len(left) != 1 || left[0].Name() != "notes.txt" {
+		t.Errorf("left: %v, %v", left, err)
 	}
 }

@@ -164,3 +164,16 @@ func TestDeletedSmallObjectsLeaveTheDisk(t *testing.T) {
 		t.Errorf("5 MB of objects take %d bytes", size)
 	}
 }
+
+func TestRestartLeavesOtherPeoplesFiles(t *testing.T) {
+	fs := vfs.NewMem()
+	must(t, fs.MkdirAll("/store/files", 0o700))
+	for _, name := range []string{"thesis.pdf", "photo-1.jpg", "CHAPTER-1"} {
+		file, err := fs.Create("/store/files/"+name, vfs.WriteCategoryUnspecified)
+		must(t, errors.Join(err, file.Close()))
+	}
+	d, err := openDisk(fs, "/store")
+	must(t, err)
+	must(t, errors.Join(d.removeOrphans(t.Context()), d.close()))
+	wantFiles(t, fs, 3)
+}

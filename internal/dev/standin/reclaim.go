@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// bounds both the wasted space and the write amplification.
 	deadShare = 5
 )
+
+// fileName matches the names that fileDraft makes. Any other file in the folder is someone else's.
+var fileName = regexp.MustCompile(`^[A-Z2-7]{10}-[1-9][0-9]*$`)
 
 // reclaim gives back the space of deleted objects until ctx ends. Pebble by
 // itself compacts only as new writes arrive.
@@ -53,7 +57,7 @@ func (d *disk) removeOrphans(ctx context.Context) error {
 	}
 	var unused []piece
 	for _, name := range names {
-		if strings.HasPrefix(name, d.run) || ctx.Err() != nil {
+		if !fileName.MatchString(name) || strings.HasPrefix(name, d.run) || ctx.Err() != nil {
 			continue
 		}
 		_, closer, err := d.db.Get([]byte(fileSpace + name))

@@ -217,6 +217,10 @@ func (x *exchange) changeSettings() error {
 		if next.Revision != s.Settings.Revision {
 			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
 		}
+		// A push can choose a name that JSON cannot carry.
+		if next.DefaultBranch == Shown(s.Settings.DefaultBranch) {
+			next.DefaultBranch = s.Settings.DefaultBranch
+		}
 		settings, err = next.check()
 		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
 	}))
