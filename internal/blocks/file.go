@@ -292,11 +292,11 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 				}
 				use(i, data)
 				i++
-			} else if f.isHere(i, n) && use(i, nil) {
+			} else if wasHere := f.local.Has(f.base + i); f.isHere(i, n) && use(i, nil) {
 				i++
 			} else {
 				var err error
-				if last, err = f.fetchFrom(ctx, i, stop, l); err != nil {
+				if last, err = f.fetchFrom(ctx, i, stop, l, wasHere); err != nil {
 					return err
 				}
 			}
@@ -314,15 +314,20 @@ func (f *File) isHere(i int, n need) bool {
 }
 
 // fetchFrom is [Store.fly] for block first, and those after it that are missing too.
-func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane) (*flight, error) {
+// WasHere says that the cache had the first, and yet could not supply it.
+func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere bool) (*flight, error) {
 	var ids []chunkID
 	for i := first; i == first || (i < stop && !f.isHere(i, toCopy)); i++ {
 		ids = append(ids, chunkID{key: f.link.Key, offset: f.link.Offset + int64(i)*f.blockBytes})
 	}
-	wasHere := f.local.Has(f.base + first)
 	return f.store.fly(ctx, l, f.link.Slice(first, first+len(ids)).Size, ids, func(ctx context.Context, count int) ([]byte, error) {
 		if !wasHere && f.local.Has(f.base+first) {
 			return nil, nil // It came while this read waited for room.
+		}
+		for i := 1; i < count; i++ {
+			if f.local.Has(f.base + first + i) { // So may a later one.
+				count = i
+			}
 		}
 		piece := f.link.Slice(first, first+count)
 		data, err := f.store.fetch(ctx, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, Route{Shared: f.shared()})

@@ -246,3 +246,18 @@ func TestWhatARestartHasKeptIsViewedWithoutTheBucket(t *testing.T) {
 		}
 	})
 }
+
+func TestBlocksThatCameWhileAReadWaitedAreNotReadAgain(t *testing.T) {
+	const blocks = 8
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		f := s.open(w.put(blocks*blockBytes, blockBytes))
+		must(0, s.limits[forRequest].Acquire(t.Context(), s.laneBytes))
+		waiting := f.begin(t, 0, blocks)
+		f.Prefetch(2*blockBytes, (blocks-1)*blockBytes)
+		synctest.Wait()
+		s.limits[forRequest].Release(s.laneBytes)
+		if read := s.blocksRead(); read != blocks || !waiting.done || waiting.err != nil {
+			t.Errorf("%d blocks cost %d: %+v", blocks, read, waiting)
+		}
+	})
+}
