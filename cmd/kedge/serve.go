@@ -49,18 +49,19 @@ type serveCommand struct {
 	TLSKey    string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
 	TLSCA     string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
 
-	Memory         byteSize      `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
-	CacheLimit     byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
-	IdleAfter      time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
-	DirectReads    int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
-	Retain         time.Duration `default:"24h" help:"How long old positions, and their objects, are kept."`
-	SweepEvery     time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
-	SweepRate      int           `default:"50" help:"How many repositories a second that sweep visits."`
-	MaxPushBytes   byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
-	MaxObjectBytes byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
-	WebhookPrivate bool          `help:"Let webhooks reach loopback and private networks."`
-	DrainGrace     time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
-	DrainTimeout   time.Duration `default:"10m" help:"Then wait this long for running requests."`
+	Memory            byteSize      `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
+	CacheLimit        byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
+	IdleAfter         time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
+	DirectReads       int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
+	Retain            time.Duration `default:"24h" help:"How long old positions, and their objects, are kept. The longest that any server was given holds."`
+	ShortenRetainFrom time.Duration `placeholder:"DURATION" help:"The bucket's present retention, to say that a shorter --retain is meant."`
+	SweepEvery        time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
+	SweepRate         int           `default:"50" help:"How many repositories a second that sweep visits."`
+	MaxPushBytes      byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
+	MaxObjectBytes    byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
+	WebhookPrivate    bool          `help:"Let webhooks reach loopback and private networks."`
+	DrainGrace        time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
+	DrainTimeout      time.Duration `default:"10m" help:"Then wait this long for running requests."`
 
 	GossipListen    string        `placeholder:"HOST:PORT" help:"Address for gossip, UDP and TCP. Default: any free port."`
 	GossipAdvertise string        `placeholder:"HOST:PORT" help:"Where peers reach that address."`
@@ -122,7 +123,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,
 		},
 		MemoryBytes: memory,
-		CacheDir:    c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain,
+		CacheDir:    c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain, ShortenRetainFrom: c.ShortenRetainFrom,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
 		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads,
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,

@@ -86,7 +86,9 @@ type Config struct {
 	CacheBytes int64
 	IdleAfter  time.Duration
 	Retain     time.Duration
-	Limits     ingest.Limits
+	// ShortenRetainFrom is the bucket's retention, if Retain is meant to shorten it.
+	ShortenRetainFrom time.Duration
+	Limits            ingest.Limits
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
 	// SweepRate of them a second.
 	SweepEvery time.Duration
@@ -174,8 +176,11 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		} else if err != nil {
 			return err
 		}
-		if err := maintain.PublishRetention(ctx, s.bucket, s.Retain); err != nil {
+		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
 			return err
+		} else if kept > s.Retain {
+			s.Log.Warn(fmt.Sprintf("another server was started with a longer --retain, which holds; to give up "+
+				"for good what is older than this one's, add --shorten-retain-from=%v", kept), "retain", s.Retain)
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,

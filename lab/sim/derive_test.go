@@ -14,6 +14,8 @@ import (
 // publishes files of a kind of its own, as a primary that may be slow or have a rival.
 const kindOfSim wal.Kind = "sim"
 
+func init() { wal.Kinds = append(wal.Kinds, kindOfSim) }
+
 // describePacks is both the note and the content of a file about some packs.
 func describePacks(packs []*wal.Pack) (names []string, sum []byte) {
 	hash := sha256.New()

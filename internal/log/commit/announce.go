@@ -217,6 +217,9 @@ func (c *committer) adoptLocked() {
 func (c *committer) noteListingLocked(markers []bucket.Info, now time.Time) {
 	maps.DeleteFunc(c.seen, func(_ string, at time.Time) bool { return time.Since(at) > adoptedTime })
 	for _, info := range markers {
+		if !wal.IsMarkerKey(info.Key) {
+			continue
+		}
 		if now.Sub(info.Modified) > abandonedAge {
 			c.spent = append(c.spent, info.Key)
 		} else {

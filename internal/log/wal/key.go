@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -74,6 +75,11 @@ const (
 	KindGraph    Kind = "graph"
 )
 
+// Kinds is all of them. No sweep takes a key that ends otherwise.
+var Kinds = []Kind{
+	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindSnapshot, KindPaths, KindGraph,
+}
+
 // NewKey returns a key that has never been used.
 func (r Repo) NewKey(g Generation, kind Kind) string { return r.key(g, NewNonce(), kind) }
 
@@ -81,8 +87,8 @@ func (r Repo) key(g Generation, n Nonce, kind Kind) string {
 	return r.DataPrefix() + strconv.FormatUint(uint64(g), 10) + "/" + n.String() + "." + string(kind)
 }
 
-// GenerationOf returns the generation in a key made by [Repo.NewKey]. It
-// reports false for any other key, another repository's included.
+// GenerationOf returns the generation in a key made by [Repo.NewKey]. It reports
+// false for another repository's key, an LFS object's or a hold's.
 func (r Repo) GenerationOf(key string) (Generation, bool) {
 	rest, ours := strings.CutPrefix(key, r.DataPrefix())
 	digits, _, found := strings.Cut(rest, "/")
@@ -96,6 +102,39 @@ func OwnerOf(key string) Repo {
 	name, _, _ := strings.Cut(rest, "/")
 	repo, _ := ParseRepo(owner + "/" + name)
 	return repo
+}
+
+// The bucket may hold other things, even under Kedge's prefixes: someone's files, or a cluster whose own
+// prefix is "data". So whatever deletes from a listing first asks whether Kedge could have made the name.
+
+// IsDataKey reports whether key has the exact form of a log's file, an LFS object or a hold's copy.
+func IsDataKey(key string) bool {
+	r := OwnerOf(key)
+	if _, isLFS := r.ParseLFSKey(key); isLFS {
+		return r != ""
+	}
+	if nonce, isHold := strings.CutPrefix(key, r.HoldPrefix()); isHold {
+		return r != "" && isNonce(nonce)
+	}
+	g, _ := r.GenerationOf(key)
+	name, inGeneration := strings.CutPrefix(key, r.DataPrefix()+strconv.FormatUint(uint64(g), 10)+"/")
+	nonce, kind, _ := strings.Cut(name, ".")
+	return r != "" && inGeneration && isNonce(nonce) && slices.Contains(Kinds, Kind(kind))
+}
+
+var (
+	markerKey = regexp.MustCompile(`^` + MarkerPrefix + `[^/]+/[^/]+/\d{20}-[0-9a-f]{24}-[0-9a-f]{24}$`)
+	hookKey   = regexp.MustCompile(`^` + HookPrefix + `[^/]+/[^/]+/\d+-[0-9a-f]{24}$`)
+)
+
+// IsMarkerKey reports whether key has the exact form of an announcement's.
+func IsMarkerKey(key string) bool { return markerKey.MatchString(key) }
+
+// IsHookKey reports whether key has the exact form of a hook's marker.
+func IsHookKey(key string) bool { return hookKey.MatchString(key) }
+
+func isNonce(text string) bool {
+	return len(text) == 2*len(Nonce{}) && strings.Trim(text, "0123456789abcdef") == ""
 }
 
 // A Nonce is a random value, long enough never to recur.

@@ -113,5 +113,5 @@ func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
 	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
 	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
 	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Damaged: damaged}
-	return parsed, ours && errBorn == nil && errStamp == nil
+	return parsed, ours && errBorn == nil && errStamp == nil && !strings.Contains(oid, "/") && parsed.String() == key
 }

@@ -44,10 +44,10 @@ func collecting(s *wal.State) bool {
 // horizon returns the position up to which events are older than the retention
 // window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) horizon(s *wal.State) wal.Position {
-	horizon := s.Timeline.Reached(c.now.Add(-c.config.Retain))
+	horizon := s.Timeline.Reached(c.now.Add(-c.retain))
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
-			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.config.Retain-hookGrace))))
+			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.retain-hookGrace))))
 		}
 	}
 	return max(history.Oldest(s), horizon)

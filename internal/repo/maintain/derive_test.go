@@ -15,6 +15,8 @@ import (
 
 const kindOfTest wal.Kind = "test"
 
+func init() { wal.Kinds = append(wal.Kinds, kindOfTest) }
+
 // hint is large enough to be kept on disk.
 var hint = blob(99, litterBytes).body
 

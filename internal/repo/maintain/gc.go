@@ -109,6 +109,9 @@ func gc(ctx context.Context, j *job) error {
 // may have none yet.
 func newCollector(ctx context.Context, j *job) (c collector, err error) {
 	c.job = j
+	if err := j.readRetention(ctx); err != nil {
+		return c, err
+	}
 	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if err := j.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
 			return err
@@ -228,13 +231,16 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 // dryRun fills in the report of a dry run. It cannot read the bucket's clock
 // without writing, and so uses this server's.
 func (c collector) dryRun(ctx context.Context) error {
+	if err := c.readRetention(ctx); err != nil {
+		return err
+	}
 	err := c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		head, err := commit.ReadHead(ctx, c.config.Bucket, c.repo, commit.Head{})
 		if err != nil {
 			return err
 		}
 		horizon := c.horizon(snap.State)
-		if head.Modified.Unix() < c.now.Add(-c.config.Retain).Unix() {
+		if head.Modified.Unix() < c.now.Add(-c.retain).Unix() {
 			horizon = snap.Position
 		}
 		if snap.Life != wal.Alive && snap.Changed <= horizon {

@@ -88,13 +88,52 @@ func (u *unfinished) Abort(_ context.Context, upload bucket.Upload) error {
 	return nil
 }
 
+func newMarkerKey() string {
+	return fmt.Sprintf("%s%020d-%s-%s", testRepo.MarkerPrefix(), 1, wal.NewNonce(), wal.NewNonce())
+}
+
+func TestSweepsLeaveWhatKedgeCouldNotHaveNamed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, ours, nonce := w.start(), testRepo.DataPrefix(), wal.NewNonce().String()
+		foreign := []string{
+			"data/invoices/2026/0/all.csv", "data/photos/2026/0/" + nonce + ".jpg", "data/models/shard/lfs/0/weights.1",
+			ours + "0/notes.pack", ours + "00/" + nonce + ".pack", ours + "0/deeper/" + nonce + ".pack", ours + "0/" + nonce + ".pack.bak",
+			ours + "lfs/0/readme.1", testRepo.HoldPrefix() + "readme", testRepo.MarkerPrefix() + "readme", wal.MarkerPrefix + "news.txt",
+			// Other clusters, with our prefixes for theirs.
+			wal.DataPrefix + wal.Repo("acme/0").NewKey(0, wal.KindRecord), wal.DataPrefix + wal.Repo("acme/0").IndexKey(),
+			wal.MarkerPrefix + testRepo.IndexKey(), wal.MarkerPrefix + newMarkerKey(),
+		}
+		parts := &unfinished{Bucket: s.client}
+		for _, key := range foreign {
+			must(bucket.Write(w.Context(), w.bucket, key, []byte("x")))
+			parts.uploads = append(parts.uploads, bucket.Upload{Key: key + ".new", Begun: time.Now()})
+		}
+		s.config.Bucket = parts
+		l := s.litter()
+		for range 3 {
+			time.Sleep(2 * abandonedAfter)
+			if report := must(s.SweepAll(w.Context(), 100, func(string) {})); report.Visited != 1 || report.Failed != 0 {
+				w.Errorf("the sweep did %+v", report)
+			}
+		}
+		for _, key := range foreign {
+			if n, _ := w.usage(key); n != 1 {
+				w.Errorf("%s is gone", key)
+			}
+		}
+		if indexes, _ := w.usage(wal.IndexPrefix); indexes != 1 || len(parts.uploads) != len(foreign) || s.stores(l.garbage) {
+			w.Errorf("there are %d indexes and %d uploads; the garbage is stored: %v", indexes, len(parts.uploads), s.stores(l.garbage))
+		}
+	})
+}
+
 func TestSweepTakesUnusedKeysAndNothingOfOthers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		put := func(key string) string { return must(bucket.Write(w.Context(), w.bucket, key, []byte("x"))).Key }
-		gone := []string{put(testRepo.NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "old")}
+		gone := []string{put(testRepo.NewKey(0, wal.KindPack)), put(newMarkerKey())}
 		s.litter()
-		stay := []string{put((testRepo + "2").NewKey(0, wal.KindPack)), put(testRepo.MarkerPrefix() + "new")}
+		stay := []string{put((testRepo + "2").NewKey(0, wal.KindPack)), put(newMarkerKey())}
 		intended := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack)}
 		s.log(wal.Entry{Intend: &wal.Intend{Key: intended.Key}})
 		parts := &unfinished{s.client, []bucket.Upload{intended, {Key: testRepo.NewKey(0, wal.KindPack)}}}

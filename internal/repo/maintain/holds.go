@@ -149,7 +149,7 @@ func (l lender) unloggedHolds(ctx context.Context, s *wal.State) (holds []wal.Ho
 		if err != nil {
 			return nil, err
 		}
-		if logged[o.Key] {
+		if logged[o.Key] || !wal.IsDataKey(o.Key) {
 			continue
 		}
 		data, _, err := l.config.Bucket.Get(ctx, o.Key, bucket.Absent)

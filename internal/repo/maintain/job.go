@@ -49,6 +49,8 @@ type job struct {
 	// take is where the job's snapshots come from.
 	take     replica.Source
 	attempts int
+	// retain is the server's retention, or after readRetention the bucket's if that is longer.
+	retain   time.Duration
 	progress func(string)
 	// task is the step under way.
 	task   task
@@ -66,7 +68,10 @@ func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 	if progress == nil {
 		progress = func(string) {}
 	}
-	return &job{env: e, repo: repo, replica: r, take: r.Confirm, attempts: attempts, progress: progress, report: Report{Repo: repo}}
+	return &job{
+		env: e, repo: repo, replica: r, take: r.Confirm, attempts: attempts, retain: e.config.Retain,
+		progress: progress, report: Report{Repo: repo},
+	}
 }
 
 func (j *job) close() { j.replica.Close() }

@@ -162,6 +162,9 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 		if snap.Life != wal.Alive || snap.Timeline.Reached(c.now.Add(-gap)) < max(snap.Closed, snap.Born) {
 			return nil
 		}
+		if err := c.readRetention(ctx); err != nil {
+			return err
+		}
 		err := c.collectYoung(ctx, snap)
 		closed = err == nil
 		return err

@@ -43,7 +43,7 @@ func (p *sweepPlan) mayDelete(key string) bool {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
 	g, ours := p.repo.GenerationOf(key)
-	return ours && g < p.open && !p.named[key]
+	return ours && g < p.open && !p.named[key] && wal.IsDataKey(key)
 }
 
 func (p *sweepPlan) spareHeld(shares ...wal.Share) {
@@ -152,7 +152,7 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 
 // sweepUnlisted removes what no listing of data shows: old announcements, and unfinished uploads.
 func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.Time, isDead func(bucket.Upload) bool, r *Report) error {
-	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge }
+	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge && wal.IsMarkerKey(o.Key) }
 	if err := deleteWhere(ctx, e, bucket.Pages(ctx, e.config.Bucket, markers, ""), stale, r); err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.T
 		return fmt.Errorf("list uploads: %w", err)
 	}
 	for _, upload := range uploads {
-		if !isDead(upload) {
+		if !wal.IsDataKey(upload.Key) || !isDead(upload) {
 			continue
 		}
 		r.AbortedUploads++

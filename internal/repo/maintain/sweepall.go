@@ -122,6 +122,9 @@ func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inven
 				yield(inventory{}, err)
 				return
 			}
+			if !wal.IsDataKey(o.Key) {
+				continue
+			}
 			if repo := wal.OwnerOf(o.Key); repo != inv.repo {
 				if inv.repo != "" && !yield(inv, nil) {
 					return

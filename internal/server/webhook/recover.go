@@ -84,7 +84,7 @@ func (s *Service) check(repo wal.Repo, id string) error {
 		switch {
 		case exists && hook.Cursor < state.Changed:
 			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
-		case !exists && wal.Generation(generation) < state.Generation:
+		case !exists && wal.Generation(generation) < state.Generation && wal.IsHookKey(repo.HookKey(id)):
 			return s.config.Bucket.Delete(s.ctx, repo.HookKey(id))
 		}
 		return nil
