@@ -155,7 +155,7 @@ func TestPeerlessServerIsAdoptedByABusyCommitter(t *testing.T) {
 func TestAbandonedMarkerIsDeletedAndNotAdopted(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := newProposal()
-		must(bucket.Write(w.Context(), w.bucket, markerKey(testRepo, 0)+"dead", p.Bytes))
+		must(bucket.Write(w.Context(), w.bucket, markerKey(testRepo, 0)+wal.NewNonce().String()+"-"+wal.NewNonce().String(), p.Bytes))
 		time.Sleep(2 * abandonedAge)
 		defer w.servers[0].keepBusy()()
 		if w.logged(p) || len(w.markers()) > 0 {

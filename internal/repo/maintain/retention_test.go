@@ -39,12 +39,14 @@ func TestLongerRetentionHoldsUntilItIsShortenedOnPurpose(t *testing.T) {
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.background(testRepo, routine.heavyWork)
-		if s.gc(); !s.stores(l.garbage) || deleted.gc().Purged {
+		s.gc()
+		if report := deleted.gc(); !s.stores(l.garbage) || report.Purged {
 			t.Fatal("what was within the longer window is gone")
 		}
 
 		publish(testRetain, longer, testRetain)
-		if s.gc(); s.stores(l.garbage) || !deleted.gc().Purged {
+		s.gc()
+		if report := deleted.gc(); s.stores(l.garbage) || !report.Purged {
 			t.Error("what is beyond the shortened window stays")
 		}
 	})
