@@ -40,7 +40,7 @@ func listenGossip(config GossipConfig, serverURL string, logger *log.Logger) (*f
 		return nil, netip.AddrPort{}, err
 	}
 	port := cmp.Or(advertise.Port(), uint16(sockets.GetAutoBindPort()))
-	return &faultySocket{Transport: sockets, faults: config}, netip.AddrPortFrom(advertise.Addr(), port), nil
+	return &faultySocket{Transport: newScreen(sockets), faults: config}, netip.AddrPortFrom(advertise.Addr(), port), nil
 }
 
 func resolve(hostPort string) (netip.AddrPort, error) {
