@@ -29,8 +29,11 @@ const (
 	silentSwaps = 6
 	minSilence  = 180 * time.Millisecond
 
-	pingTimeout = graceTicks * tick
-	pingKey     = probePrefix + "ping" // never written
+	// A ping has the time that any call has, or a slow store would never be found to be back.
+	pingTimeout = giveUpAfter
+	// readyTimeout is how long Ready waits for its ping.
+	readyTimeout = graceTicks * tick
+	pingKey      = probePrefix + "ping" // never written
 )
 
 // ErrUnavailable means that storage has not answered for longer than anyone
@@ -57,7 +60,7 @@ type Monitor struct {
 	lastAnswer time.Time
 	// recovered is nil unless storage is down. The next answer closes it.
 	recovered chan struct{}
-	// pings is nil unless a ping has been sent for the present waits.
+	// pings is nil unless a ping has been sent since the ticks began. Pings outlast the waits, which may each be shorter.
 	pings     context.Context
 	stopPings context.CancelFunc
 }
@@ -119,10 +122,6 @@ func (m *Monitor) add(w *wait) (remove func()) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.waits, w)
-		if len(m.waits) == 0 && m.pings != nil {
-			m.stopPings()
-			m.pings = nil
-		}
 	}
 }
 
@@ -136,6 +135,10 @@ func (m *Monitor) tick() {
 	if m.idleTicks > graceTicks {
 		// Nobody is asking, so further silence would say nothing of the store.
 		m.ticking = false
+		if m.pings != nil {
+			m.stopPings()
+			m.pings = nil
+		}
 		m.forgetSilenceLocked()
 		return
 	}
@@ -157,7 +160,7 @@ func (m *Monitor) tick() {
 
 func (m *Monitor) pingLocked() {
 	if m.pings == nil {
-		m.pings, m.stopPings = context.WithCancel(withoutRetries(context.Background()))
+		m.pings, m.stopPings = context.WithCancel(patiently(context.Background(), func() bool { return false }))
 	}
 	go func(ctx context.Context) { _ = m.ping(ctx) }(m.pings) // The next tick looks at the outcome.
 }
@@ -165,8 +168,15 @@ func (m *Monitor) pingLocked() {
 func (m *Monitor) ping(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
+	sent := time.Now()
 	_, _, err := m.inner.Get(ctx, pingKey, Absent)
-	m.note(err)
+	// That a ping has timed out says nothing of the store if a later one was answered.
+	m.mu.Lock()
+	overtaken := m.lastAnswer.After(sent)
+	m.mu.Unlock()
+	if isAnswer(err) || !overtaken {
+		m.note(err)
+	}
 	if !isAnswer(err) {
 		return err
 	}
@@ -210,7 +220,25 @@ func (m *Monitor) Ready(ctx context.Context) error {
 	if time.Since(answered) < pingTicks*tick {
 		return nil
 	}
-	return m.ping(ctx)
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	// The ping's last attempt outlasts the wait, so that a late answer serves the next caller.
+	outcome := make(chan error, 1)
+	go func() { outcome <- m.ping(patiently(context.Background(), func() bool { return ctx.Err() == nil })) }()
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.answered) < readyTimeout {
+		return nil
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		m.answered = time.Time{}
+	}
+	return ErrUnavailable
 }
 
 // LastCallFailed reports whether the latest call failed. It sends no request.

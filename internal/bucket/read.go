@@ -107,9 +107,13 @@ func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, i
 		defer resp.Body.Close()
 		info = Info{Key: key, Size: resp.ContentLength, Version: Version(resp.Header.Get("Etag"))}
 		info.Modified, err = http.ParseTime(resp.Header.Get("Last-Modified"))
-		if err != nil || info.Size < 0 || info.Size > maxGetBytes || info.Version == Absent {
+		if err != nil || info.Version == Absent {
+			return unproven("ETag or date")
+		}
+		if info.Size < 0 || info.Size > maxGetBytes || resp.StatusCode != http.StatusOK {
 			return finalError{fmt.Errorf("unusable reply: %+v", info)}
 		}
+		info.Modified = notAfter(info.Modified, resp.Header)
 		data = make([]byte, info.Size)
 		_, err = io.ReadFull(resp.Body, data)
 		return err

@@ -28,11 +28,12 @@ const (
 // A finalError is an answer that asking again would not change.
 type finalError struct{ error }
 
-type noRetriesKey struct{}
+type mayRetryKey struct{}
 
-// withoutRetries is for a caller that repeats a request at a pace of its own.
-func withoutRetries(ctx context.Context) context.Context {
-	return context.WithValue(ctx, noRetriesKey{}, true)
+// patiently is for a caller that repeats a request at a pace of its own. An attempt may be
+// silent for as long as a whole call, and another follows only if mayRetry says so.
+func patiently(ctx context.Context, mayRetry func() bool) context.Context {
+	return context.WithValue(ctx, mayRetryKey{}, mayRetry)
 }
 
 // retry calls attempt until it succeeds, fails for good, or has long made no
@@ -40,12 +41,16 @@ func withoutRetries(ctx context.Context) context.Context {
 func retry(ctx context.Context, firstStallTimeout time.Duration, attempt func(context.Context) error) error {
 	t := &transfer{progressed: time.Now()}
 	stallTimeout, limit := firstStallTimeout, max(giveUpAfter, 2*firstStallTimeout)
+	mayRetry, patient := ctx.Value(mayRetryKey{}).(func() bool)
+	if patient {
+		stallTimeout = limit
+	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		err := attempt(t.attempt(ctx, stallTimeout))
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
-		if err == nil || !isTransient(err) || ctx.Value(noRetriesKey{}) != nil {
+		if err == nil || !isTransient(err) {
 			return err
 		}
 		left := limit - t.sinceProgress()
@@ -56,6 +61,13 @@ func retry(ctx context.Context, firstStallTimeout time.Duration, attempt func(co
 			stallTimeout *= 2
 		}
 		stallTimeout = max(firstStallTimeout, min(stallTimeout, left))
+		if patient && (!mayRetry() || !backOff(ctx, backoff) || !mayRetry()) {
+			return err
+		}
+		if patient {
+			stallTimeout = limit
+			continue
+		}
 		if backOff(ctx, backoff) {
 			continue
 		}

@@ -64,6 +64,7 @@ func writeHeader(w http.ResponseWriter) {
 
 func healthy(w http.ResponseWriter, r *http.Request) {
 	io.Copy(io.Discard, r.Body)
+	w.Header().Set("ETag", `"v"`)
 	if r.Method == http.MethodGet {
 		writeHeader(w)
 		w.Write(make([]byte, objectBytes))
@@ -223,6 +224,7 @@ func TestSlowTransferIsNotCutOff(t *testing.T) {
 					if r.URL.Path != "/name/k" {
 						hang(w, r)
 					}
+					w.Header().Set("ETag", `"v"`)
 					for i := range objectBytes / pieceBytes {
 						time.Sleep(400 * time.Millisecond)
 						io.CopyN(io.Discard, r.Body, pieceBytes)

@@ -87,7 +87,7 @@ func (b *S3) putIf(ctx context.Context, key string, old Version, body []byte, ba
 	case err != nil:
 		return Absent, err
 	case aws.ToString(out.ETag) == "":
-		return Absent, errors.New("reply has no version")
+		return Absent, unproven("ETag")
 	}
 	return Version(*out.ETag), nil
 }
@@ -103,14 +103,16 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info,
 		in.MaxKeys = new(int32(min(limit-len(found), maxPageKeys)))
 		var page *s3.ListObjectsV2Output
 		err := retry(ctx, briefStallTimeout, func(ctx context.Context) (err error) {
-			page, err = b.client.ListObjectsV2(ctx, in)
-			return err
+			if page, err = b.client.ListObjectsV2(ctx, in); err != nil {
+				return err
+			}
+			return checkPage(page.IsTruncated, page.NextContinuationToken)
 		})
 		if err != nil {
 			return nil, describe("list", prefix, err)
 		}
 		for _, o := range page.Contents {
-			modified := aws.ToTime(o.LastModified).Truncate(time.Second)
+			modified := notAfter(aws.ToTime(o.LastModified), headerOf(page.ResultMetadata)).Truncate(time.Second)
 			found = append(found, Info{b.shortKey(o.Key), aws.ToInt64(o.Size), Version(aws.ToString(o.ETag)), modified})
 		}
 		more, in.ContinuationToken = aws.ToBool(page.IsTruncated), page.NextContinuationToken

@@ -2,9 +2,13 @@ package bucket
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"math"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"syscall"
 	"time"
@@ -114,12 +118,40 @@ func (a *attempt) count(n int) bool {
 
 // Do implements the SDK's HTTP client.
 func (t transport) Do(req *http.Request) (*http.Response, error) {
+	resp, err := t.send(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReply(req, resp); err != nil {
+		_ = resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
+}
+
+func (t transport) send(req *http.Request) (*http.Response, error) {
 	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
 		return t.RoundTrip(req)
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
-	timer := time.AfterFunc(a.stallTimeout, func() { cancel(errStalled) })
+	// The timer is started once it can be named, since it may restart itself.
+	var (
+		timer  *time.Timer
+		socket outflow
+	)
+	timer = time.AfterFunc(math.MaxInt64, func() {
+		quiet, drained := socket.drained()
+		if !drained || quiet >= a.stallTimeout {
+			cancel(errStalled)
+			return
+		}
+		if quiet < briefStallTimeout/2 {
+			noteProgress(ctx)
+		}
+		timer.Reset(a.stallTimeout - quiet)
+	})
+	timer.Reset(a.stallTimeout)
 	moved := func(n int) {
 		timer.Reset(a.stallTimeout)
 		if a.count(n) {
@@ -132,9 +164,13 @@ func (t transport) Do(req *http.Request) (*http.Response, error) {
 	}
 	req = req.WithContext(ctx)
 	if req.Body != nil && req.Body != http.NoBody {
+		req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotConn: func(got httptrace.GotConnInfo) { socket.watch(got.Conn) },
+		}))
 		req.Body = &watchedBody{req.Body, moved, func() {}}
 	}
 	resp, err := t.RoundTrip(req)
+	socket.watch(nil)
 	if err != nil {
 		finish()
 		return nil, err
@@ -145,6 +181,33 @@ func (t transport) Do(req *http.Request) (*http.Response, error) {
 	}
 	resp.Body = &watchedBody{resp.Body, moved, finish}
 	return resp, nil
+}
+
+// An outflow is the socket of a request whose body is on its way. On a slow link its
+// buffer drains for seconds, in which nothing is read from the body.
+type outflow struct {
+	mu         sync.Mutex
+	conn       net.Conn
+	takenBytes uint64
+}
+
+func (o *outflow) watch(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conn = conn
+	o.takenBytes, _ = takenFrom(conn)
+}
+
+// drained reports whether the other end has taken bytes since the last call, and for how long none were sent.
+func (o *outflow) drained() (quiet time.Duration, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.takenBytes
+	o.takenBytes, quiet = takenFrom(o.conn)
+	return quiet, o.takenBytes > before
 }
 
 // A watchedBody reports what is read from it.

@@ -70,9 +70,12 @@ func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size in
 		stallTimeout = bulkStallTimeout
 	}
 	return retry(ctx, stallTimeout, func(ctx context.Context) error {
-		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &b.name, Key: b.fullKey(key), Body: io.NewSectionReader(body, 0, size),
 		})
+		if err == nil && aws.ToString(out.ETag) == "" {
+			return unproven("ETag")
+		}
 		return err
 	})
 }
@@ -81,10 +84,13 @@ func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size in
 	upload := Upload{Key: key}
 	err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
 		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(key)})
-		if err == nil {
-			upload.ID = aws.ToString(out.UploadId)
+		if err != nil {
+			return err
 		}
-		return err
+		if upload.ID = aws.ToString(out.UploadId); upload.ID == "" {
+			return unproven("UploadId")
+		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -116,10 +122,14 @@ func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, siz
 				Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID, PartNumber: number,
 				Body: io.NewSectionReader(body, start, min(partBytes, size-start)),
 			})
-			if err == nil {
-				parts[i] = types.CompletedPart{PartNumber: number, ETag: out.ETag}
+			if err != nil {
+				return err
 			}
-			return err
+			if aws.ToString(out.ETag) == "" {
+				return unproven("ETag")
+			}
+			parts[i] = types.CompletedPart{PartNumber: number, ETag: out.ETag}
+			return nil
 		}
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -135,10 +145,14 @@ func (b *S3) complete(ctx context.Context, upload Upload, parts []types.Complete
 	// Some stores copy every part before they send a byte.
 	stallTimeout := bulkStallTimeout + time.Duration(len(parts))*briefStallTimeout/4
 	return retry(ctx, stallTimeout, func(ctx context.Context) error {
-		_, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		out, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.fullKey(upload.Key), UploadId: &upload.ID,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 		})
+		// S3 sends the status first, and the result when it has one. Ceph leaves the ETag empty if it is asked twice.
+		if err == nil && out.ETag == nil {
+			return unproven("result")
+		}
 		return err
 	})
 }
@@ -150,8 +164,10 @@ func (b *S3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
 	for {
 		var page *s3.ListMultipartUploadsOutput
 		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) (err error) {
-			page, err = b.client.ListMultipartUploads(ctx, in)
-			return err
+			if page, err = b.client.ListMultipartUploads(ctx, in); err != nil {
+				return err
+			}
+			return checkPage(page.IsTruncated, page.NextKeyMarker)
 		})
 		if err != nil {
 			return nil, describe("list uploads of", prefix, err)

@@ -1,0 +1,9 @@
+# No server started on Ceph
+
+2027-01-05. **Fixed.** Class: broken promise.
+
+- **Showed:** The probe at the start found that no swap succeeded.
+- **Cause:** Ceph matches `If-Match` only without the ETag's quotes.
+- **Fix:** The client finds out from its first swaps which form the store needs. Ceph itself was not run again for this
+  entry.
+- **Test:** `TestTagsFormIsLearnedOnce` and `TestStaleVersionIsNeverSentWithoutQuotes` in `bucket`.
