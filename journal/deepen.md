@@ -1,6 +1,6 @@
 # `--deepen` counts as Git does, and spares what the client is known to hold
 
-2027-01-05. This stands. The guess that it once made in protocol v0 is withdrawn.
+2027-01-05. This stands for protocol v2. What a client has not named is now [spared too](bug-deepen-shortens-branches.md).
 
 ## The problem
 

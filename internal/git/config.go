@@ -6,13 +6,20 @@ import (
 	"strings"
 )
 
-// maxSectionBytes bounds a section's name, which every variable in it repeats.
+// maxSectionBytes bounds a section's name.
 const maxSectionBytes = 4096
 
-// scanConfig calls fn with each "section.subsection.key" and value that any build of Git
+// A setting gives a value to the variable that is named by its prefix and then its key. Millions can share
+// one long prefix, so it is not copied, and only the first setting of each section has isFirst.
+type setting struct {
+	prefix, key, value string
+	isFirst            bool
+}
+
+// scanConfig calls fn with each setting that any build of Git
 // finds in a configuration file. Builds differ: where C's char is signed, as on x86, Git
 // reads a blob's byte 0xff as the end of the file, and yet does not always stop there.
-func scanConfig(text []byte, fn func(variable, value string) error) error {
+func scanConfig(text []byte, fn func(setting) error) error {
 	if err := newConfigScanner(text, false).scan(fn); err != nil || bytes.IndexByte(text, signedEOF) < 0 {
 		return err
 	}
@@ -38,8 +45,8 @@ func newConfigScanner(text []byte, signed bool) *configScanner {
 
 // scan ends at a syntax error but does not return it: Git acts on what precedes
 // one, and fsck only warns.
-func (s *configScanner) scan(fn func(variable, value string) error) error {
-	prefix := ""
+func (s *configScanner) scan(fn func(setting) error) error {
+	next, isCut := setting{isFirst: true}, false
 	for {
 		switch c := s.skipComment(s.next()); {
 		case c == '\n' && s.ended:
@@ -53,18 +60,23 @@ func (s *configScanner) scan(fn func(variable, value string) error) error {
 			if len(section) > maxSectionBytes {
 				return fmt.Errorf("a section's name is longer than %d bytes", maxSectionBytes)
 			}
-			prefix = section + "."
+			// Git handles names and values as C strings. After a NUL in a section, its own last part is every setting's key.
+			section, _, isCut = strings.Cut(section+".", "\x00")
+			keyStart := strings.LastIndexByte(section, '.') + 1
+			next = setting{prefix: section[:keyStart], key: section[keyStart:], isFirst: true}
 		case isLetter(c):
 			key, value, ok := s.setting(c)
 			if !ok {
 				return nil
 			}
-			// Git handles both as C strings.
-			variable, _, _ := strings.Cut(prefix+key, "\x00")
-			value, _, _ = strings.Cut(value, "\x00")
-			if err := fn(variable, value); err != nil {
+			if !isCut {
+				next.key = key
+			}
+			next.value, _, _ = strings.Cut(value, "\x00")
+			if err := fn(next); err != nil {
 				return err
 			}
+			next.isFirst = false
 		default:
 			return nil
 		}

@@ -2,6 +2,7 @@ package git_test
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -73,4 +74,16 @@ func FuzzConfig(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) { newJury(t).checkConfig(text) })
+}
+
+// Each setting once cost a copy of its section's name, and a list of that name's parts.
+func TestLongSubmoduleNameIsCheckedOnce(t *testing.T) {
+	text := []byte(`[submodule "` + strings.Repeat("a/", 2000) + "a\"]\n" + strings.Repeat("a\n", 5000))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := git.Gitmodules.Check(text, 0)
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; err != nil || bytes > 10<<20 {
+		t.Errorf("checking %d bytes took %d: %v", len(text), bytes, err)
+	}
 }

@@ -3,6 +3,7 @@ package git_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -67,4 +68,19 @@ func FuzzChangedEntries(f *testing.F) {
 			t.Errorf("got %q, %v; want %q", got, err, want)
 		}
 	})
+}
+
+// The old tree's one entry is long, and sorts last. Once it has been parsed it is damaged, which only parsing it again can show.
+func TestChangedEntriesParsesNoEntryTwice(t *testing.T) {
+	id := strings.Repeat("1", git.IDBytes)
+	last := strings.Repeat("0", 1000) + "100644 z\x00" + id
+	old, changed := []byte(last), 0
+	err := git.ChangedEntries(old, []byte("100644 a\x00"+id+"100644 b\x00"+id+last), func(git.TreeEntry) error {
+		changed++
+		old[0] = "0x0"[changed%3]
+		return nil
+	})
+	if err != nil || changed != 2 {
+		t.Errorf("%d entries changed, want 2: %v", changed, err)
+	}
 }

@@ -61,7 +61,7 @@ func (f SpecialFile) matches(name []byte) bool {
 // check can be waived.
 func (f SpecialFile) Check(content []byte, waived Rules) error {
 	if f == Gitmodules {
-		return scanConfig(content, func(variable, value string) error { return checkSubmoduleSetting(variable, value, waived) })
+		return scanConfig(content, func(s setting) error { return checkSubmoduleSetting(s, waived) })
 	}
 	content, _, _ = bytes.Cut(content, []byte{0})
 	for line := range bytes.SplitSeq(content, []byte("\n")) {
@@ -74,15 +74,14 @@ func (f SpecialFile) Check(content []byte, waived Rules) error {
 
 // checkSubmoduleSetting refuses the settings that have been used to run
 // commands or to write files on the machine of whoever clones.
-func checkSubmoduleSetting(variable, value string, waived Rules) error {
-	rest, ok := strings.CutPrefix(variable, "submodule.")
-	dot := strings.LastIndexByte(rest, '.')
-	if !ok || dot < 0 {
+func checkSubmoduleSetting(s setting, waived Rules) error {
+	rest, ok := strings.CutPrefix(s.prefix, "submodule.")
+	if !ok || rest == "" {
 		return nil
 	}
-	name, key := rest[:dot], rest[dot+1:]
+	name, key, value := strings.TrimSuffix(rest, "."), s.key, s.value
 	var err error
-	if name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..") {
+	if s.isFirst && (name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..")) {
 		err = waived.Enforce(RuleModuleName, "unsafe submodule name %.80q", name)
 	}
 	var rule Rules

@@ -129,7 +129,7 @@ func (it *TreeIter) Err() error { return it.err }
 // ChangedEntries calls fn for each entry of tree that base, an earlier version
 // of it, does not hold with the same name, mode and id. base may be nil.
 func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
-	old, it := IterTree(base), IterTree(tree)
+	old, it := NewTreeCursor(base), IterTree(tree)
 	for {
 		before := it.rest
 		if !it.Next() {
@@ -145,19 +145,41 @@ func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
 	}
 }
 
-// skipTo consumes the entries that do not sort after e, whose encoding is raw,
-// and reports whether e was among them.
-func (it *TreeIter) skipTo(raw []byte, e TreeEntry) bool {
-	for !bytes.HasPrefix(it.rest, raw) {
-		rest := it.rest
-		if !it.Next() {
-			return false
-		}
-		if it.Entry.Compare(e) > 0 {
-			it.rest = rest
-			return false
+// A TreeCursor is a place in a tree that is being compared with another. It parses no entry
+// twice, since one entry can take megabytes, and be looked at for each entry of the other tree.
+type TreeCursor struct {
+	// Rest is the body from the next entry on. It may only be cut at its start, at the end of an entry.
+	Rest []byte
+	// next is what Peek last found, when Rest had peekedAt bytes.
+	next     TreeEntry
+	nextRaw  []byte
+	peekedAt int
+}
+
+// NewTreeCursor returns a cursor at the first entry of body.
+func NewTreeCursor(body []byte) TreeCursor { return TreeCursor{Rest: body, peekedAt: -1} }
+
+// Peek returns the next entry and its bytes, which are nil at the end, or if it is malformed.
+func (c *TreeCursor) Peek() (TreeEntry, []byte) {
+	if c.peekedAt != len(c.Rest) {
+		c.next, c.nextRaw, c.peekedAt = TreeEntry{}, nil, len(c.Rest)
+		if it := IterTree(c.Rest); it.Next() {
+			c.next, c.nextRaw = it.Entry, c.Rest[:len(c.Rest)-len(it.rest)]
 		}
 	}
-	it.rest = it.rest[len(raw):]
+	return c.next, c.nextRaw
+}
+
+// skipTo consumes the entries that do not sort after e, whose encoding is raw,
+// and reports whether e was among them.
+func (c *TreeCursor) skipTo(raw []byte, e TreeEntry) bool {
+	for !bytes.HasPrefix(c.Rest, raw) {
+		next, nextRaw := c.Peek()
+		if nextRaw == nil || next.Compare(e) > 0 {
+			return false
+		}
+		c.Rest = c.Rest[len(nextRaw):]
+	}
+	c.Rest = c.Rest[len(raw):]
 	return true
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -24,7 +25,11 @@ func (j *job) connect() error {
 		}
 		e := &j.entries[i]
 		for n := range e.linkCount() {
-			if err := j.follow(j.linkAt(e, n), link{id: e.id, typ: e.typ}); err != nil {
+			err := j.follow(j.linkAt(e, n), link{id: e.id, typ: e.typ})
+			if err == nil && n%measureStride == measureStride-1 {
+				err = cost.Check(j.ctx)
+			}
+			if err != nil {
 				return err
 			}
 		}

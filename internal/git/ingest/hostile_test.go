@@ -188,3 +188,12 @@ func checkAccepted(t *testing.T, live *pack.Set, data []byte) {
 		}
 	}
 }
+
+// Git takes a delta that has no result for a corrupt entry, however short its base is.
+func TestEmptyFileIsStoredWhole(t *testing.T) {
+	base := blob("base")
+	result := receive(t, seal(2, base.entry(), deltaEntry(base, []byte("\x04\x80\x80\x00"))), ingest.Options{})
+	if o, ok, err := result.File.Find(blob("").id()); !ok || o.Depth > 0 {
+		t.Errorf("it has the depth %d: %v", o.Depth, err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -14,6 +15,8 @@ const (
 	minReadBytes = 4 << 10
 	// maxRemembered bounds the trees that checkExtents keeps track of.
 	maxRemembered = 1 << 20
+	// measureStride is the number of links between two checks that the push is still wanted.
+	measureStride = 4096
 )
 
 // A visit is an entry that waits for the measures of what it names.
@@ -33,8 +36,14 @@ func (j *job) measure() error {
 	if err != nil {
 		return err
 	}
+	steps := 0
 	for _, ref := range j.chosen[:j.ids.Len()] {
-		for todo := j.begin(stack[:0], ref); len(todo) > 0; {
+		for todo := j.begin(stack[:0], ref); len(todo) > 0; steps++ {
+			if steps%measureStride == measureStride-1 {
+				if err := cost.Check(j.ctx); err != nil {
+					return err
+				}
+			}
 			top := &todo[len(todo)-1]
 			e := j.entry(top.ref)
 			if int(top.next) == e.linkCount() {

@@ -225,7 +225,7 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	}
 	e.typ, e.size, e.base = b.typ, uint32(len(body.data)), b.ref
 	whole := b.condemned || b.depth >= pack.MaxDepth || max(len(b.body.data), len(body.data)) > pack.MaxDeltaBytes ||
-		len(body.data) < len(b.body.data)/pack.MaxShrinkage
+		len(body.data) < len(b.body.data)/pack.MaxShrinkage || len(body.data) == 0 // See [pack.Object.IsEmptyDelta].
 	if !whole {
 		e.depth = uint8(b.depth + 1)
 	}

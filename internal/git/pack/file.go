@@ -185,6 +185,10 @@ type Object struct {
 	crc uint32
 }
 
+// IsEmptyDelta reports whether o is the empty file or tree, stored as a delta. Git takes such an entry for
+// corrupt. Earlier versions stored them, so [Set.Entry] gives a whole one in its place, to clients and to repacks.
+func (o Object) IsEmptyDelta() bool { return o.Depth > 0 && o.Size == 0 && o.Type != git.TypeCommit }
+
 // At returns the object in row n of an open pack, which must be below Len.
 func (f *File) At(n int) (o Object, err error) {
 	err = f.load(context.Background(), n, &o)
@@ -412,6 +416,9 @@ func (s *Set) Scan() *Scanner { return &Scanner{set: s, read: make([]byte, 0, Sc
 // it does not look for the base. But it neither repairs nor reads large entries: if it returns nil, call Entry.
 func (s *Scanner) Raw(o Object) []byte {
 	const pageBytes = 4 << 10
+	if o.IsEmptyDelta() {
+		return nil
+	}
 	end := o.Offset + o.Length
 	if o.File != s.file || o.Offset < s.start || end > s.start+int64(len(s.read)) {
 		limit := o.File.tailStart()

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zlib"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 )
 
 // A largeReader reads the entry of a large blob, which may be larger than memory or the cache. It
@@ -199,9 +200,13 @@ func (s *Set) deflated(o Object) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	h := Header{Kind: Kind(o.Type), Size: int64(len(body))}
+	return wholeEntry(o.Type, body)
+}
+
+func wholeEntry(t git.Type, body []byte) (Entry, error) {
+	h := Header{Kind: Kind(t), Size: int64(len(body))}
 	raw := bytes.NewBuffer(h.Append(nil))
 	headerBytes := raw.Len()
-	err = Deflate(raw, body)
+	err := Deflate(raw, body)
 	return Entry{Header: h, Raw: raw.Bytes(), Data: raw.Bytes()[headerBytes:], crc: checksum(0, raw.Bytes())}, err
 }

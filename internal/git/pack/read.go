@@ -169,8 +169,11 @@ func (s *Set) sizeOf(o Object) (int64, error) {
 }
 
 // Entry is [Object.Entry], for an object of s. If it had to be found again it is whole,
-// whatever o says, since a repack may have turned a delta round.
+// whatever o says, since a repack may have turned a delta round. So is an empty delta.
 func (s *Set) Entry(o Object) (Entry, error) {
+	if o.IsEmptyDelta() {
+		return wholeEntry(o.Type, nil)
+	}
 	e, err := o.entry(s.context())
 	if !s.movesOn(err) {
 		return e, err

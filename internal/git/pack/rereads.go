@@ -11,6 +11,8 @@ const (
 	readsPerTree  = 32
 	freeReadBytes = 128 << 20
 	maxSeenWords  = 1 << 17
+	// Work that reads under fewReadBytes keeps no track of its trees, and so allocates nothing.
+	fewReadBytes = 1 << 20
 )
 
 // Rereads bounds work that compares the trees of many commits. A real history has each tree
@@ -19,12 +21,13 @@ const (
 type Rereads struct {
 	// seen has a bit for each tree that has been read. Trees that share one earn less.
 	seen      []uint64
+	seenWords int
 	leftBytes int64
 }
 
 // NewRereads returns the allowance for one piece of work on objects.
 func NewRereads(objects *Set) *Rereads {
-	return &Rereads{seen: make([]uint64, min(objects.Len()/32+64, maxSeenWords)), leftBytes: freeReadBytes}
+	return &Rereads{seenWords: min(objects.Len()/32+64, maxSeenWords), leftBytes: freeReadBytes}
 }
 
 // Note counts one reading of a tree or commit.
@@ -32,12 +35,18 @@ func (r *Rereads) Note(id git.ID, size int) {
 	if r == nil {
 		return
 	}
+	r.leftBytes -= int64(size)
+	if r.seen == nil {
+		if r.leftBytes > freeReadBytes-fewReadBytes {
+			return
+		}
+		r.seen = make([]uint64, r.seenWords)
+	}
 	hash := binary.LittleEndian.Uint64(id[:])
 	if word, bit := &r.seen[hash/64%uint64(len(r.seen))], uint64(1)<<(hash%64); *word&bit == 0 {
 		*word |= bit
 		r.leftBytes += readsPerTree * int64(size)
 	}
-	r.leftBytes -= int64(size)
 }
 
 // Spent reports whether the work should compare no more commits.

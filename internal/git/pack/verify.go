@@ -127,6 +127,9 @@ func (v *verifier) begin(before *Set, o Object) error {
 }
 
 func (v *verifier) entry(o Object) (Entry, error) {
+	if o.IsEmptyDelta() {
+		return o.Entry() // It is the stored one that is verified.
+	}
 	e, err := v.all.Entry(o)
 	if err == nil {
 		err = v.all.charge(o)

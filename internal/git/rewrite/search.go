@@ -34,7 +34,7 @@ func (p *plan) keepDeltas() error {
 // keep keeps the stored delta of n, which has no base yet, if it can and if it suits or is to be kept anyway.
 func (p *plan) keep(n number, anyway bool) error {
 	o, err := p.form(n)
-	if err != nil || o.Depth == 0 {
+	if err != nil || o.Depth == 0 || o.IsEmptyDelta() {
 		return err
 	}
 	e, err := o.Entry()

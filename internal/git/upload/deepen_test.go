@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git/gittest"
 )
 
@@ -116,16 +117,17 @@ func TestDeepenInProtocolV0IsNotRefusedForATagWithItsHistory(t *testing.T) {
 }
 
 func TestDeepenAfterAMergeOfAnOldBranchSendsLittle(t *testing.T) {
-	for _, version := range []string{"0", "2"} {
+	// The merge, the side branch, and the commit before each of its parents. In protocol v0 the client
+	// cannot be told from one that has fetched the merge, so it gets all that such a one has.
+	for version, want := range map[string]int{"0": 18, "2": 4} {
 		h, client := lineOf(t, 20)
 		h.origin.Git("switch", "-c", "side", "main~5")
 		h.origin.Commit(map[string]string{"side": ""})
 		h.origin.Git("switch", "main")
 		h.origin.Git("merge", "--no-ff", "side")
 		h.publish()
-		// The merge, the side branch, and the commit before each of its parents.
-		if gained := deepen(t, client, version, 1); gained != 4 {
-			t.Errorf("v%s gained %d commits, want 4", version, gained)
+		if gained := deepen(t, client, version, 1); gained != want {
+			t.Errorf("v%s gained %d commits, want %d", version, gained, want)
 		}
 	}
 }
@@ -153,12 +155,8 @@ func tangle(origin *gittest.Repo, random *rand.Rand, count int) {
 	origin.Pipe(script, "fast-import", "--quiet")
 }
 
-func TestDeepenInProtocolV0AgainstStockGit(t *testing.T) {
-	var major, minor int
-	fmt.Sscanf(gittest.New(t).Git("version"), "git version %d.%d", &major, &minor)
-	if major == 2 && minor < 55 {
-		t.Skip("older versions of Git count --deepen in another way")
-	}
+// Every deepening succeeds, takes nothing from the branches that it fetches, and leaves the client sound.
+func TestDeepenInProtocolV0KeepsWhatItFetches(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -167,22 +165,86 @@ func TestDeepenInProtocolV0AgainstStockGit(t *testing.T) {
 			tangle(origin, random, 120)
 			h := newHost(t, origin)
 			h.publish()
-			p := newPair(t, h, "0")
-			p.do(fmt.Sprint("clone --depth ", 1+random.IntN(3)))
+			client := gittest.New(t)
+			client.Git("config", "protocol.version", "0")
+			client.Git("remote", "add", "-t", "main", "origin", h.url)
+			do := func(command string) { client.Git(strings.Fields(command)...) }
+			do(fmt.Sprint("fetch --depth ", 1+random.IntN(3)))
 			for range 6 {
 				branch := []string{"a", "b", "c"}[random.IntN(3)]
 				other := fmt.Sprintf(" origin +%s:refs/remotes/origin/%[1]s", branch)
 				switch random.IntN(4) {
 				case 0:
-					p.do(fmt.Sprint("fetch --depth ", 1+random.IntN(8), other))
+					do(fmt.Sprint("fetch --depth ", 1+random.IntN(8), other))
 				case 1:
-					p.do("fetch" + other)
+					do("fetch" + other)
 				case 2:
 					tangle(origin, random, 8)
 					h.publish()
 				}
-				p.do(fmt.Sprint("fetch --deepen ", 1+random.IntN(3), []string{"", other, other + " main"}[random.IntN(3)]))
+				by, kind := 1+random.IntN(3), random.IntN(3)
+				// Git leaves out a ref that is up to date, if it asks for any other.
+				fetched := "rev-list --ignore-missing origin/" + []string{"main", branch, "main"}[kind]
+				before, tips := strings.Fields(client.Git(strings.Fields(fetched)...)), client.Git("for-each-ref")
+				do(fmt.Sprint("fetch --deepen ", by, []string{"", other, other + " main"}[kind]))
+				after := client.Git(strings.Fields(fetched)...)
+				// A branch that moves can pass a shallow commit of another, and then any fetch leaves it shorter.
+				moved := client.Git("for-each-ref") != tips
+				if !moved && slices.ContainsFunc(before, func(id string) bool { return !strings.Contains(after, id) }) {
+					t.Fatalf("%s lost commits", fetched)
+				}
+				do("fsck --no-dangling")
 			}
 		})
 	}
+}
+
+// Git stops naming its commits after about 500, so the server never hears of the older branches.
+func TestDeepenSparesBranchesThatTheClientHasNotNamed(t *testing.T) {
+	t.Parallel()
+	origin, now := gittest.New(t), 1700000000
+	origin.Commit(nil)
+	h := newHost(t, origin)
+	grow := func(from string, commits int) {
+		var script []byte
+		for branch := range 40 {
+			name := fmt.Sprint("refs/heads/topic/", branch)
+			script = fmt.Appendf(script, "reset %s\nfrom %s^0\n", name, cmp.Or(from, name))
+			for range commits {
+				now += 60
+				script = fmt.Appendf(script, "commit %s\ncommitter A <a@b> %d +0000\ndata 0\n", name, now)
+			}
+		}
+		origin.Pipe(script, "fast-import", "--quiet")
+		h.publish()
+	}
+	grow("main", 10)
+	clients := map[string]*gittest.Repo{"0": gittest.New(t), "2": gittest.New(t)}
+	for _, client := range clients {
+		client.Git("remote", "add", "-t", "topic/*", "origin", h.url)
+		client.Git("fetch", "--depth=5")
+	}
+	grow("", 30)
+	for version, client := range clients {
+		client.Git("fetch")
+		client.Git("fetch", "--depth=1", "origin", "topic/0") // Git counts from the nearest end.
+		if gained := deepen(t, client, version, 1); gained == 0 {
+			t.Errorf("v%s gained nothing", version)
+		}
+	}
+}
+
+// Two clients that differ only in a tag send the same first request, which settles the boundary.
+func TestDeepenInProtocolV0SparesRefsThatAreNotFetched(t *testing.T) {
+	t.Parallel()
+	h, client := lineOf(t, 10)
+	h.origin.Git("tag", "v1", "main~2")
+	h.publish()
+	client.Git("fetch", "--tags")
+	client.Git("-c", "protocol.version=0", "fetch", "--deepen=3")
+	var wrong error
+	if got := client.Git("rev-list", "--count", "v1"); got != "8" {
+		wrong = fmt.Errorf("the tag has %s of its 8 commits", got)
+	}
+	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
 }

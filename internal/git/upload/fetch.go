@@ -1,11 +1,13 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -31,6 +33,15 @@ type fetch struct {
 }
 
 func notOurs(id git.ID) error { return refusef("upload-pack: not our ref %s", id) }
+
+// step is [cost.Check] for the i'th turn of a loop over ids that the client has named.
+func (f *fetch) step(i int) error {
+	const stride = 256
+	if i%stride < stride-1 {
+		return nil
+	}
+	return cost.Check(f.ctx)
+}
 
 // outlastingHaves runs a step that reads history, and sends nothing. What the client has may have expired,
 // and be collected meanwhile. The step then begins again on the present objects, without those haves.
@@ -82,7 +93,10 @@ func (f *fetch) resolveWants() error {
 	f.resolved = true
 	// Wants that lie on one chain of tags must not each go down all of it.
 	followed := map[git.ID]bool{}
-	for _, id := range f.wants {
+	for i, id := range f.wants {
+		if err := f.step(i); err != nil {
+			return err
+		}
 		object, err := f.objects.Get(id)
 		if errors.Is(err, pack.ErrMissing) {
 			return notOurs(id)
@@ -119,9 +133,9 @@ func (f *fetch) tagged(id git.ID) (pack.Object, error) {
 
 // findCommons keeps the haves that are commits of this repository.
 func (f *fetch) findCommons() error {
-	for _, id := range f.haves {
+	for i, id := range f.haves {
 		object, found, err := f.objects.Find(id)
-		if err != nil {
+		if err := cmp.Or(err, f.step(i)); err != nil {
 			return err
 		}
 		if found && object.Type == git.TypeCommit {
@@ -143,7 +157,7 @@ func (f *fetch) ready() (ready bool, err error) {
 }
 
 // findBoundary works out where the client's history ends, now and afterwards. A
-// relative deepen spares the history of the common commits that have been found so far.
+// relative deepen spares all history that the client may hold, as far as that can be told.
 func (f *fetch) findBoundary() error {
 	f.span.Shallow = setOf(f.shallows)
 	if !f.deepens() {
@@ -161,6 +175,10 @@ func (f *fetch) moveBoundary() (err error) {
 		return err
 	}
 	deepen.ClientHas = f.span.Haves
+	if !f.namesAllItHas() {
+		// It may have fetched any of the wants before, with all that they reach. If not, it is sent what a plain fetch would be.
+		deepen.ClientHas = slices.Concat(f.span.Haves, f.span.Wants)
+	}
 	if deepen.Depth == history.AllHistory {
 		if shallows, err = f.storedCommits(shallows); err != nil {
 			return err
@@ -174,9 +192,21 @@ func (f *fetch) moveBoundary() (err error) {
 	return err
 }
 
+// havesInVain is the size of a round of haves at which Git gives up naming its commits.
+const havesInVain = 256
+
+// namesAllItHas reports whether the haves account for all of the client's history. In protocol v0 the
+// boundary is settled before any is sent.
+func (f *fetch) namesAllItHas() bool {
+	return f.version == 2 && len(f.span.Haves) > 0 && len(f.haves) < havesInVain
+}
+
 // storedCommits keeps those of ids that are commits of this repository.
 func (f *fetch) storedCommits(ids []git.ID) (commits []git.ID, err error) {
-	for _, id := range ids {
+	for i, id := range ids {
+		if err := f.step(i); err != nil {
+			return nil, err
+		}
 		object, err := f.objects.Get(id)
 		if err != nil && !errors.Is(err, pack.ErrMissing) {
 			return nil, err

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// maxRequestBytes leaves room for a mirror of five million refs, for which
-	// Git sends a line each, however few distinct ids they hold.
-	maxRequestBytes = 256 << 20
-	// maxRequestIDs bounds the ids that a request holds in memory.
-	maxRequestIDs = 1 << 20
+	// MaxRequestBytes leaves room for a mirror of five million refs, for which
+	// Git sends a line each. It is the only bound on the ids that a request names.
+	MaxRequestBytes = 256 << 20
+	// From fewIDs on, repeats are dropped whenever a request's ids have doubled.
+	fewIDs = 1 << 20
 	// maxPrefixBytes bounds the prefixes of a listing, each counted with
 	// prefixOverheadBytes. Past it everything is listed, as the protocol allows.
 	maxPrefixBytes      = 4 << 20
@@ -53,6 +53,7 @@ type Request struct {
 	symrefs, peel, unborn bool
 
 	wants, haves, shallows []git.ID
+	distinctIDs            int            // when repeats were last dropped
 	deepen                 history.Deepen // its Not is filled in from excludedRefs
 	excludedRefs           []string
 	filter                 packer.Filter
@@ -84,7 +85,7 @@ func (r *Request) deepens() bool {
 // ReadRequest parses a request in protocol version 2, or else version 0. Any
 // error is the client's, and its text is fit to send back.
 func ReadRequest(body io.Reader, version int) (*Request, error) {
-	limited := &io.LimitedReader{R: body, N: maxRequestBytes + 1}
+	limited := &io.LimitedReader{R: body, N: MaxRequestBytes + 1}
 	lines := pktline.NewReader(bufio.NewReaderSize(limited, 1024))
 	r, read := &Request{}, (*Request).readV0
 	if version == 2 {
@@ -93,11 +94,11 @@ func ReadRequest(body io.Reader, version int) (*Request, error) {
 	err := read(r, lines)
 	switch {
 	case limited.N == 0:
-		err = fmt.Errorf("it is over %d MiB; fetch fewer refs at a time", maxRequestBytes>>20)
+		err = fmt.Errorf("it is over %d MiB; fetch fewer refs at a time", MaxRequestBytes>>20)
 	case errors.Is(err, io.EOF):
 		err = io.ErrUnexpectedEOF
 	case err == nil:
-		r.dropRepeatedWants()
+		r.wants = sortedSet(r.wants)
 		err = r.check()
 	}
 	if err != nil {
@@ -195,21 +196,34 @@ func (r *Request) addID(list *[]git.ID, text []byte) error {
 		return err
 	}
 	*list = append(*list, id)
-	if r.countIDs() == maxRequestIDs {
-		// Dropping repeats must free much room, or it would be done too often.
-		r.dropRepeatedWants()
-		if r.countIDs() > maxRequestIDs*3/4 {
-			return fmt.Errorf("more than %d objects are named; fetch fewer refs at a time", maxRequestIDs*3/4)
-		}
+	if r.countIDs() < max(fewIDs, 2*r.distinctIDs) {
+		return nil
+	}
+	// Repeats compress to nothing, so they must not take memory. Git repeats only wants, for refs of equal value.
+	commits := len(r.haves) + len(r.shallows)
+	r.wants, r.haves, r.shallows = sortedSet(r.wants), sortedSet(r.haves), sortedSet(r.shallows)
+	r.distinctIDs = r.countIDs()
+	if len(r.haves)+len(r.shallows) < commits/2 {
+		return errors.New("the same commits are named over and over")
 	}
 	return nil
 }
 
 func (r *Request) countIDs() int { return len(r.wants) + len(r.haves) + len(r.shallows) }
 
-func (r *Request) dropRepeatedWants() {
-	slices.SortFunc(r.wants, git.ID.Compare)
-	r.wants = slices.Compact(r.wants)
+// workingBytes estimates the memory that answering takes for the ids which the request names. A clone
+// only lists them. Any other fetch walks from all of them at once, and holds a parsed commit for each.
+func (r *Request) workingBytes() int64 {
+	const listedBytes, walkedBytes = 96, 320
+	if len(r.haves)+len(r.shallows) == 0 && !r.deepens() {
+		return listedBytes * int64(len(r.wants))
+	}
+	return walkedBytes * int64(r.countIDs())
+}
+
+func sortedSet(ids []git.ID) []git.ID {
+	slices.SortFunc(ids, git.ID.Compare)
+	return slices.Compact(ids)
 }
 
 func unexpected(word []byte) error { return fmt.Errorf("unexpected %.64q", word) }

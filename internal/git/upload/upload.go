@@ -88,7 +88,7 @@ type Cache struct {
 // method, keep-alives are flushed. If it is a [PartWriter], what is remembered
 // is not copied. If it is a [GzipWriter], long listings are compressed.
 func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *Request, cache *Cache) error {
-	if err := cost.Of(ctx).Reserve("answer", responseBytes); err != nil {
+	if err := cost.Of(ctx).Reserve("answer", responseBytes+req.workingBytes()); err != nil {
 		return err
 	}
 	out := newResponse(w)

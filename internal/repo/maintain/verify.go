@@ -208,6 +208,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		before, prefix := growing, growing.With(f)
 		growing = prefix
 		v.found.Objects += f.Len()
+		v.noteEmptyDeltas(packs[i], f)
 		group.Go(func() error {
 			err := before.Verify(ctx, before, f, nil)
 			if err == nil {
@@ -223,6 +224,15 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// noteEmptyDeltas names what an earlier version may have stored. It is no damage, since no client is sent it.
+func (v *verifier) noteEmptyDeltas(p *wal.Pack, f *pack.File) {
+	for _, t := range []git.Type{git.TypeBlob, git.TypeTree} {
+		if o, ok, _ := f.Find(git.Hash(t, nil)); ok && o.IsEmptyDelta() { // The other checks meet any error.
+			v.progressf("%s has the empty %v as a delta, which Git cannot read. It is sent whole, and a repack will store it so", p.Link.Name(), t)
+		}
+	}
 }
 
 // verifyClosed checks that prefix, which ends with f, holds all that f's objects name.

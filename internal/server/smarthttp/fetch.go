@@ -13,7 +13,7 @@ import (
 )
 
 // The lines of a request are kept in memory, and a few kilobytes of gzip can inflate to a million. So
-// they are counted once inflated, at a factor of their length. No request keeps over longRequestBytes.
+// they are counted once inflated, at a factor of their length. No push keeps over longRequestBytes.
 const (
 	fetchFactor      = 2
 	commandsFactor   = 8
@@ -78,7 +78,7 @@ func (x *exchange) fetch() error {
 	if err != nil {
 		return err
 	}
-	request, err := upload.ReadRequest(cost.Reader(x.ctx, body, fetchFactor, longRequestBytes), x.version())
+	request, err := upload.ReadRequest(cost.Reader(x.ctx, body, fetchFactor, fetchFactor*upload.MaxRequestBytes), x.version())
 	if err != nil {
 		x.w.sendError(err.Error())
 		return nil

@@ -42,6 +42,9 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 	if len(d.found) == maxPlanChanges || len(d.removed) > maxPlanEntries || depth > maxPlanDepth || d.pathBytes > maxPathBytes {
 		return errTooLarge
 	}
+	if d.rereads.Spent() {
+		return errTooLarge
+	}
 	previous := c.olds[0]
 	if previous.IsZero() {
 		previous = c.olds[1]

@@ -3,6 +3,7 @@ package packer
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -84,6 +85,9 @@ func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []hist
 			return nil, err
 		}
 		data, ok, err := f.encode(whole, old.ID)
+		if errors.Is(err, errNoBase) {
+			break
+		}
 		if !ok {
 			return deltas, err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
@@ -39,6 +40,7 @@ func (j *job) listPlan() (*listPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	j.rereads = pack.NewRereads(j.Objects)
 	p := &listPlan{job: j}
 	var file SnapshotFile
 	if j.startsWithSnapshot(commits) && j.Snapshot != nil {

@@ -63,7 +63,7 @@ type job struct {
 	ctx context.Context
 	// pathBytes is the size of the trees that a comparison is now inside.
 	pathBytes int
-	// rereads counts the trees that are read, once there is a lister.
+	// rereads counts the trees that are read, once there is a plan.
 	rereads *pack.Rereads
 	// uncheckedBytes is how much it has gone through since step last asked for its turn.
 	uncheckedBytes int64

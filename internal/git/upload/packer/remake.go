@@ -44,7 +44,8 @@ const sizeBytes = 8
 
 // writeNew writes an object as a new delta on a base, or whole if that is zero. It reports false, and writes nothing,
 // if no delta pays, or if the stored form will do and is no longer. Making an entry costs a hundred times
-// as much as copying one, so it is remembered.
+// as much as copying one, so it is remembered. All repositories share that memory, so it holds only
+// what is made here from the two bodies, and never stored bytes, which a pusher chose.
 func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo bool) (written bool, err error) {
 	pays := func(length int) bool {
 		return length > 0 && (!storedWillDo || int64(length+git.IDBytes) < object.Length)
@@ -65,6 +66,9 @@ func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo 
 		return true, err
 	}
 	data, ok, err := j.encode(object, from.id)
+	if errors.Is(err, errNoBase) {
+		return false, nil // Other repositories may have the base, so this is not remembered.
+	}
 	if err != nil {
 		return false, err
 	}
@@ -89,6 +93,9 @@ func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo 
 	return written, cmp.Or(err, cost.Check(j.ctx))
 }
 
+// errNoBase means that only the client still has a base.
+var errNoBase = errors.New("the base has been collected")
+
 // encode returns an object's body, or unless base is zero a delta on that. It reports false if no delta pays.
 func (j *job) encode(object pack.Object, base git.ID) (data []byte, ok bool, err error) {
 	if base.IsZero() {
@@ -104,7 +111,7 @@ func (j *job) encode(object pack.Object, base git.ID) (data []byte, ok bool, err
 		from, err = j.Objects.Body(old)
 	}
 	if errors.Is(err, pack.ErrMissing) {
-		return nil, false, nil // Only the client still has it.
+		return nil, false, errNoBase
 	}
 	if err != nil {
 		return nil, false, err

@@ -39,6 +39,9 @@ func (c comparison) unchanged() bool { return c.tree == c.olds[0] || c.tree == c
 // that no old version has under the same name, giving it the versions that they
 // do have. If removed is not nil, it is called for what the old versions have
 // under names that are gone.
+//
+// Old versions only save work. One large folder can be the old version of any number of small ones, so
+// once too much has been read again they are taken to be empty.
 func (j *job) compare(c comparison, changed func(git.Type, comparison) error, removed func(git.TreeEntry)) error {
 	body, err := j.readTree(c.tree)
 	if err != nil {
@@ -46,20 +49,23 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 	}
 	var olds [2]cursor
 	for i, id := range c.olds {
-		if olds[i].rest, err = j.readTree(id); err != nil {
-			return err
+		var old []byte
+		if !j.rereads.Spent() {
+			if old, err = j.readTree(id); err != nil {
+				return err
+			}
 		}
-		olds[i].removed = removed
+		olds[i] = cursor{git.NewTreeCursor(old), removed}
 	}
-	treeBytes := len(body) + len(olds[0].rest) + len(olds[1].rest)
+	treeBytes := len(body) + len(olds[0].Rest) + len(olds[1].Rest)
 	j.pathBytes += treeBytes
 	defer func() { j.pathBytes -= treeBytes }()
-	for it := (cursor{rest: body}); it.skipSame(&olds); {
-		entry, raw := it.peek()
+	for it := (cursor{TreeCursor: git.NewTreeCursor(body)}); it.skipSame(&olds); {
+		entry, raw := it.Peek()
 		if raw == nil {
 			return fmt.Errorf("tree %s is malformed", c.tree)
 		}
-		it.rest = it.rest[len(raw):]
+		it.Rest = it.Rest[len(raw):]
 		next := comparison{entry.ID, [2]git.ID{olds[0].seek(entry, raw), olds[1].seek(entry, raw)}}
 		if t := entry.Mode.Type(); t != git.TypeCommit && !next.unchanged() {
 			if err := changed(t, next); err != nil {
@@ -74,17 +80,8 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 
 // A cursor is a place in the body of a tree.
 type cursor struct {
-	rest    []byte
+	git.TreeCursor
 	removed func(git.TreeEntry)
-}
-
-// peek returns the next entry and its bytes, which are nil if there is none.
-func (c *cursor) peek() (git.TreeEntry, []byte) {
-	it := git.IterTree(c.rest)
-	if !it.Next() {
-		return git.TreeEntry{}, nil
-	}
-	return it.Entry, c.rest[:len(c.rest)-len(it.Rest())]
 }
 
 // skipSame moves all the cursors past the entries that they have next in common, and
@@ -92,39 +89,39 @@ func (c *cursor) peek() (git.TreeEntry, []byte) {
 func (c *cursor) skipSame(olds *[2]cursor) bool {
 	const step = 32
 	agrees := func(old []byte, at int) bool {
-		return at+step <= min(len(c.rest), len(old)) && [step]byte(c.rest[at:]) == [step]byte(old[at:])
+		return at+step <= min(len(c.Rest), len(old)) && [step]byte(c.Rest[at:]) == [step]byte(old[at:])
 	}
 	same := 0
-	for agrees(olds[0].rest, same) && (len(olds[1].rest) == 0 || agrees(olds[1].rest, same)) {
+	for agrees(olds[0].Rest, same) && (len(olds[1].Rest) == 0 || agrees(olds[1].Rest, same)) {
 		same += step
 	}
 	end := 0
 	for {
-		name := bytes.IndexByte(c.rest[end:same], 0)
+		name := bytes.IndexByte(c.Rest[end:same], 0)
 		if name < 0 || end+name+1+git.IDBytes > same {
 			break
 		}
 		end += name + 1 + git.IDBytes
 	}
-	c.rest, olds[0].rest = c.rest[end:], olds[0].rest[end:]
-	olds[1].rest = olds[1].rest[min(end, len(olds[1].rest)):]
-	return len(c.rest) > 0
+	c.Rest, olds[0].Rest = c.Rest[end:], olds[0].Rest[end:]
+	olds[1].Rest = olds[1].Rest[min(end, len(olds[1].Rest)):]
+	return len(c.Rest) > 0
 }
 
 // seek moves past the name of entry, whose bytes are raw, and returns the id of
 // the object of that name and type, or zero.
 func (c *cursor) seek(entry git.TreeEntry, raw []byte) git.ID {
-	for len(c.rest) > 0 {
-		if bytes.HasPrefix(c.rest, raw) {
-			c.rest = c.rest[len(raw):]
+	for len(c.Rest) > 0 {
+		if bytes.HasPrefix(c.Rest, raw) {
+			c.Rest = c.Rest[len(raw):]
 			return entry.ID
 		}
-		old, oldRaw := c.peek()
+		old, oldRaw := c.Peek()
 		order := old.Compare(entry)
 		if oldRaw == nil || order > 0 {
 			break
 		}
-		c.rest = c.rest[len(oldRaw):]
+		c.Rest = c.Rest[len(oldRaw):]
 		if order == 0 && old.Mode.Type() == entry.Mode.Type() {
 			return old.ID
 		}
@@ -136,7 +133,7 @@ func (c *cursor) seek(entry git.TreeEntry, raw []byte) git.ID {
 }
 
 func (c *cursor) finish() {
-	for it := git.IterTree(c.rest); c.removed != nil && it.Next(); {
+	for it := git.IterTree(c.Rest); c.removed != nil && it.Next(); {
 		c.removed(it.Entry)
 	}
 }
