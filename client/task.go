@@ -39,7 +39,7 @@ func (c *Client) do(ctx context.Context, method, path string, body any) error {
 	return err
 }
 
-// Narrow returns a token that allows less than the client's own. What the scope leaves empty is inherited.
+// Narrow returns a token that allows less than the client's own. What the scope leaves out is inherited.
 func (c *Client) Narrow(ctx context.Context, scope token.Scope, life time.Duration) (string, error) {
 	request := struct {
 		token.Scope

@@ -25,10 +25,10 @@ type Scope struct {
 	// Agent tells apart those who act as one subject.
 	Agent string `json:"agent,omitempty"`
 	// Repos lists names such as "acme/web", or prefixes followed by a star, such as "acme/*".
-	Repos  []string `json:"repos,omitempty"`
+	Repos  []string `json:"repos,omitzero"`
 	Access Access   `json:"access,omitempty"`
-	// RefPrefixes, unless empty, limits writes to the refs that start with one of them.
-	RefPrefixes []string `json:"ref_prefixes,omitempty"`
+	// RefPrefixes, unless nil, limits writes to the refs that start with one of them. An empty list is refused.
+	RefPrefixes []string `json:"ref_prefixes,omitzero"`
 	// View, unless empty, trims listings as the URL /only/VIEW does, or is "active".
 	View string `json:"view,omitempty"`
 }
@@ -99,6 +99,9 @@ func MethodOf(public any) jwt.SigningMethod {
 func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, error) {
 	if len(scope.Repos) == 0 || !scope.Access.Valid() || life <= 0 {
 		return "", errors.New("a token needs repositories, a level of access and a lifetime")
+	}
+	if scope.RefPrefixes != nil && len(scope.RefPrefixes) == 0 {
+		return "", errors.New("the list of ref prefixes is empty: make it nil for no limit, or give read access")
 	}
 	now := time.Now()
 	unsigned := jwt.NewWithClaims(s.method, &Claims{Scope: scope, RegisteredClaims: jwt.RegisteredClaims{

@@ -3,6 +3,8 @@ package auth
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -134,12 +136,12 @@ func (g *Grant) ShownPrefix() string {
 func (g *Grant) CoversAllRefs() bool { return len(g.RefPrefixes) == 0 && g.ShownPrefix() == "" }
 
 // Narrow returns a new grant with the limits in want, taking from g those that
-// want leaves empty. It fails with ErrWider if that would allow anything that g
+// want leaves out. A list that is there but empty is refused. It fails with ErrWider if that would allow anything that g
 // does not. The subject stays g's, or a holder could act in another's name.
 // For the same reason, an agent's name is added to g's.
 func (g *Grant) Narrow(want Grant) (Grant, error) {
 	child := Grant{
-		ID:          rand.Text(),
+		ID:          newID(g.Lineage()),
 		Subject:     cmp.Or(want.Subject, g.Subject),
 		Agent:       g.Agent,
 		Repos:       orList(want.Repos, g.Repos),
@@ -172,8 +174,31 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 	return child, nil
 }
 
+// newID returns a random id with a mark of each ancestor. No list of tokens is kept, so
+// nothing else could tell whether an id is that of a token's descendant.
+func newID(ancestors []string) string {
+	random := rand.Text()
+	id := random
+	for _, ancestor := range ancestors {
+		id += "-" + markOf(random, ancestor)
+	}
+	return id
+}
+
+func markOf(random, ancestor string) string {
+	sum := sha256.Sum256([]byte(random + "-" + ancestor))
+	return hex.EncodeToString(sum[:4])
+}
+
+// IsAncestorOf reports whether an id says that its token was narrowed from g, or from one of g's
+// descendants. Anyone can make up such an id, so it is a guard against mistakes, and gives no right.
+func (g *Grant) IsAncestorOf(id string) bool {
+	parts := strings.Split(id, "-")
+	return slices.Contains(parts[1:], markOf(parts[0], g.ID))
+}
+
 func orList(list, fallback []string) []string {
-	if len(list) == 0 {
+	if list == nil {
 		list = fallback
 	}
 	return slices.Clone(list)
@@ -209,6 +234,8 @@ func (g *Grant) check() error {
 	switch {
 	case len(g.Repos) == 0:
 		return errors.New("no repository pattern")
+	case g.RefPrefixes != nil && len(g.RefPrefixes) == 0:
+		return errors.New("the list of ref prefixes is empty: leave it out for no limit, or give read access")
 	case !g.Access.Valid():
 		return errors.New("no access level")
 	case g.Expires.IsZero():

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -71,7 +72,7 @@ func (k *Keys) Verify(text string) (*Grant, error) {
 	grant, ok := trusted.verified.get(text)
 	if !ok {
 		var err error
-		if grant, err = k.parse(text, trusted.issuer); errors.Is(err, jwt.ErrTokenExpired) {
+		if grant, err = k.parse(text, trusted.issuer, false); errors.Is(err, jwt.ErrTokenExpired) {
 			return nil, ErrExpired
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -84,12 +85,30 @@ func (k *Keys) Verify(text string) (*Grant, error) {
 	return grant, nil
 }
 
-func (k *Keys) parse(text string, issuer *Issuer) (*Grant, error) {
+// VerifyEarly is Verify, but also takes a token that will only be valid later. It is for revoking it.
+func (k *Keys) VerifyEarly(text string) (*Grant, error) {
+	grant, err := k.Verify(text)
+	if errors.Is(err, ErrInvalid) && len(text) <= token.MaxBytes {
+		if grant, errEarly := k.parse(text, k.trusted.Load().issuer, true); errEarly == nil {
+			return grant, nil
+		}
+	}
+	return grant, err
+}
+
+// parse judges a token now or, if early is set, at the last moment of its life.
+func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	var c token.Claims
+	now := func() time.Time {
+		if early && c.ExpiresAt != nil {
+			return c.ExpiresAt.Add(-time.Nanosecond)
+		}
+		return k.Now()
+	}
 	parsed, err := jwt.ParseWithClaims(text, &c, func(t *jwt.Token) (any, error) { return k.keySet(t, issuer), nil },
 		jwt.WithExpirationRequired(),
 		jwt.WithStrictDecoding(),
-		jwt.WithTimeFunc(k.Now),
+		jwt.WithTimeFunc(now),
 	)
 	if err != nil {
 		return nil, err
@@ -111,7 +130,7 @@ func (k *Keys) parse(text string, issuer *Issuer) (*Grant, error) {
 		return nil, err
 	case parsed.Method != jwt.SigningMethodHS256:
 		grant.ancestor = text
-		return grant, issuer.check(&c, k.Now())
+		return grant, issuer.check(&c, now())
 	case issuer == nil && c.Ancestor == "":
 		return grant, nil
 	}
@@ -120,7 +139,7 @@ func (k *Keys) parse(text string, issuer *Issuer) (*Grant, error) {
 	if err != nil {
 		return nil, errors.New("this cluster takes only its issuer's tokens, and those narrowed from them")
 	}
-	ancestor, err := k.parse(sealed, issuer)
+	ancestor, err := k.parse(sealed, issuer, early)
 	if err != nil {
 		return nil, err
 	}

@@ -172,3 +172,36 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestTokenThatIsNotYetValidIsKnownOnlyToRevokeIt(t *testing.T) {
+	keys := keysAtNoon(t, newSecret)
+	sign := func(key []byte) string {
+		text, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{
+			"jti": "early", "repos": []string{"*"}, "access": "read", "nbf": noon.Unix() + 60, "exp": noon.Unix() + 120,
+		}).SignedString(key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return text
+	}
+	early := sign(keys.tokenKeys[0])
+	if grant, err := keys.VerifyEarly(early); err != nil || grant.ID != "early" {
+		t.Errorf("it cannot be revoked: %v", err)
+	}
+	if _, err := keys.Verify(early); err == nil {
+		t.Error("it works too soon")
+	}
+	if _, err := keys.VerifyEarly(sign([]byte("forged"))); err == nil {
+		t.Error("a forgery can revoke the id")
+	}
+}
+
+func TestEmptyListOfRefPrefixesIsNoGrant(t *testing.T) {
+	keys := keysAtNoon(t, newSecret)
+	text, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{
+		"repos": []string{"*"}, "access": "write", "ref_prefixes": []string{}, "exp": noon.Unix() + 60,
+	}).SignedString(keys.tokenKeys[0])
+	if _, errVerify := keys.Verify(text); err != nil || !errors.Is(errVerify, ErrInvalid) {
+		t.Error(err, errVerify)
+	}
+}

@@ -121,6 +121,15 @@ func (r *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 	return r.ConfirmHead(ctx)
 }
 
+// LatelyConfirmedHead returns a head that has every change that is older than [RecentAge]. It is for
+// an answer, which nothing will judge again. RecentHead also trusts slow reads and news, which can be older.
+func (r *Replica) LatelyConfirmedHead(ctx context.Context) (commit.Head, error) {
+	if r.index.SinceConfirmed() < RecentAge {
+		return follower{r}.Latest(), nil
+	}
+	return r.ConfirmHead(ctx)
+}
+
 // ConfirmHead is Confirm for a caller that needs only the index.
 func (r *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	return r.BeginConfirm().Head(ctx)

@@ -248,7 +248,7 @@ func (s *server) assemble(others peers) {
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})
-	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others})
+	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil})
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
 	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}

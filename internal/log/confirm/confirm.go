@@ -110,6 +110,8 @@ type Reader struct {
 	// sent is in flight, oldest first.
 	sent                   []*Read
 	lastSent, lastAnswered time.Time
+	// confirmedAt is when the latest read that has succeeded was sent.
+	confirmedAt time.Time
 	// dated is the latest head whose modification time is known, as of datedAt.
 	dated   commit.Head
 	datedAt time.Time
@@ -121,9 +123,11 @@ type Read struct {
 	reader *Reader
 	// hops is how many more peers the read may pass through. It belongs to the reader's lock.
 	hops int
-	done chan struct{}
-	head commit.Head
-	err  error
+	// sentAt belongs to the reader's lock too.
+	sentAt time.Time
+	done   chan struct{}
+	head   commit.Head
+	err    error
 }
 
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
@@ -201,6 +205,14 @@ func (r *Reader) SinceAnswered() time.Duration {
 	return time.Since(r.lastAnswered)
 }
 
+// SinceConfirmed returns the time since the latest read that has succeeded was sent. The
+// follower's head has every change that is older than that.
+func (r *Reader) SinceConfirmed() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.confirmedAt)
+}
+
 // Dated returns the latest head whose modification time is known, if any. Entries carry it
 // into the log as a time mark, from which retention is counted.
 func (r *Reader) Dated() commit.Head {
@@ -234,6 +246,7 @@ func (r *Reader) send(read *Read) {
 	r.next = nil
 	r.sent = append(r.sent, read)
 	r.lastSent = time.Now()
+	read.sentAt = r.lastSent
 	condition := known
 	dated := r.dated.Known() && known.Known() && r.dated.Index.Fingerprint() == known.Index.Fingerprint()
 	if known.Known() && !dated && time.Since(r.datedAt) > time.Second {
@@ -285,6 +298,7 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 		// requests too. One slow read thus delays nobody on a busy server.
 		first = 0
 		r.lastAnswered = time.Now()
+		r.confirmedAt = read.sentAt
 		r.router.readTime = took
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {
 			r.dated = head

@@ -35,7 +35,7 @@ type Update struct {
 	Old    git.ID `cbor:"2,keyasint,omitzero"`
 	New    git.ID `cbor:"3,keyasint,omitzero"`
 	Peeled git.ID `cbor:"4,keyasint,omitzero"`
-	// Forced says that New replaces Old without descending from it.
+	// Forced says that New replaces Old without descending from it, or moves a tag.
 	Forced bool `cbor:"5,keyasint,omitempty"`
 	// ForwardOnly refuses the update if Git would need --force for it. Git's own
 	// pushes never set it, since the client makes that check.
@@ -165,6 +165,11 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		}
 	}
 	for i, u := range p.Updates {
+		if shadows, err := settings.Shadows(u, s.Refs, after); err != nil {
+			return Verdict{}, err
+		} else if shadows {
+			return refuse(i, ProtectedFromShadow)
+		}
 		if !creates(u) {
 			continue
 		}

@@ -63,7 +63,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	}
 	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
-	updates, err := r.updates(s)
+	updates, wanted, err := r.updates(s)
 	if errors.Is(err, ErrTooManyChanges) {
 		return verdict(Full)
 	} else if err != nil {
@@ -73,6 +73,11 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	for _, u := range updates {
 		if code := settings.Permit(u, e.Actor); code != Accepted {
 			return verdict(code)
+		}
+		if shadows, err := settings.Shadows(u, s.Refs, wanted); err != nil {
+			return Verdict{}, err
+		} else if shadows {
+			return verdict(ProtectedFromShadow)
 		}
 	}
 	s.Packs = append(s.Packs, r.Packs...)
@@ -95,26 +100,26 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-func (r *Restore) updates(s *State) (updates []Update, err error) {
+func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err error) {
 	wanted, errWanted := r.Open(r.Refs)
 	ancestors, errAncestors := r.Open(r.Ancestors)
 	if err := errors.Join(errWanted, errAncestors); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for u, err := range Differences(s.Refs, wanted) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if !u.Old.IsZero() && !u.New.IsZero() {
 			ancestor, _, err := ancestors.Get(u.Name)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			u.Forced = ancestor.ID != u.Old
 		}
 		updates = append(updates, u)
 	}
-	return updates, nil
+	return updates, wanted, nil
 }
 
 // Differences yields, in order of name, the updates that turn one set of refs into

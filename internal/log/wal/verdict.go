@@ -59,12 +59,14 @@ const (
 	DeletesDefault
 	// ProtectedFromPush: the ref takes only landings.
 	ProtectedFromPush
-	// The rest are only found in the answer to a [Landing].
+	// The next three are only found in the answer to a [Landing].
 	Conflict
 	// Unlandable: the landing cannot be made as it was asked for.
 	Unlandable
 	// Withdrawn: the landing was not tried, and its idempotency key has no answer.
 	Withdrawn
+	// ProtectedFromShadow: the ref would be taken for a protected one. See [Settings.Shadows].
+	ProtectedFromShadow
 )
 
 var codeText = map[Code]string{
@@ -86,6 +88,7 @@ var codeText = map[Code]string{
 	NoRoomForKey:        "too many idempotency keys in the last hour; try again later",
 	Refused:             "refused",
 	ProtectedFromPush:   "protected ref: it takes landings only, so push to refs/for/BRANCH",
+	ProtectedFromShadow: "the name could be taken for that of a protected branch or tag, so choose another",
 	Conflict:            "the change conflicts with the branch",
 	Unlandable:          "the change cannot be landed",
 	Withdrawn:           "the server could not get to the change; try again shortly",

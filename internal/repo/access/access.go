@@ -146,7 +146,7 @@ func Own(replicas *replica.Set, repo wal.Repo, actor string) *Caller {
 // as long again. Any other failure becomes a denial, since it would show that the
 // repository exists.
 func (c *Caller) checkPublic(ctx context.Context) error {
-	head, err := c.door.replica.RecentHead(ctx)
+	head, err := c.door.replica.LatelyConfirmedHead(ctx)
 	if errors.Is(err, replica.ErrUnconfirmed) {
 		return err
 	}

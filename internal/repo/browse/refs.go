@@ -2,6 +2,7 @@ package browse
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,8 +16,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// maxUndoneRefs bounds the refs that one listing rolls back.
-const maxUndoneRefs = 250_000
+// maxUndoneBytes bounds the refs that one reading of the events keeps. It is a variable for tests.
+var maxUndoneBytes = 16 << 20
 
 // A RefQuery selects a page of refs.
 type RefQuery struct {
@@ -45,22 +46,17 @@ func (r *Repository) shows(name string) bool {
 // Refs returns a page of refs in order of name, and whether there are more. A
 // ref that has changed since the position has no time of writing.
 func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
-	past, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
-	if err != nil {
-		return nil, false, err
-	}
-	if page, err = r.scan(q, past); err != nil {
-		return nil, false, err
-	}
-	maps.DeleteFunc(past, func(_ string, id git.ID) bool { return id.IsZero() })
-	for _, name := range slices.Sorted(maps.Keys(past))[:min(len(past), q.Limit+1)] {
-		ref, err := r.pastRef(name, past[name])
+	for rest := q; len(page) <= q.Limit; {
+		part, through, err := r.someRefs(rest)
 		if err != nil {
 			return nil, false, err
 		}
-		page = append(page, ref)
+		page = append(page, part...)
+		if through == "" {
+			break
+		}
+		rest.After = through
 	}
-	slices.SortFunc(page, func(a, b refs.Ref) int { return cmp.Compare(a.Name, b.Name) })
 	for _, ref := range page {
 		if err := r.keep(len(ref.Name)); err != nil {
 			return nil, false, err
@@ -69,13 +65,35 @@ func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
 	return page[:min(len(page), q.Limit)], len(page) > q.Limit, nil
 }
 
-// scan returns enough of the present refs for a page, leaving out those in past.
-func (r *Repository) scan(q RefQuery, past map[string]git.ID) (page []refs.Ref, err error) {
+// someRefs returns enough refs for a page, in order, or else all those through a name that it returns too.
+func (r *Repository) someRefs(q RefQuery) (page []refs.Ref, through string, err error) {
+	past, through, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
+	if err != nil {
+		return nil, "", err
+	}
+	if page, err = r.scan(q, through); err != nil {
+		return nil, "", err
+	}
+	for _, name := range slices.Sorted(maps.Keys(past))[:min(len(past), q.Limit+1)] {
+		ref, err := r.pastRef(name, past[name])
+		if err != nil {
+			return nil, "", err
+		}
+		page = append(page, ref)
+	}
+	slices.SortFunc(page, func(a, b refs.Ref) int { return cmp.Compare(a.Name, b.Name) })
+	return page, through, nil
+}
+
+// unchanged reports whether one of the present refs had its value at the position too.
+func (r *Repository) unchanged(ref refs.Ref) bool { return ref.Version <= r.Now.Version(r.Position) }
+
+// scan returns enough of the refs that have not changed for a page, through a name unless that is empty.
+func (r *Repository) scan(q RefQuery, through string) (page []refs.Ref, err error) {
+	beyond := func(ref refs.Ref) bool { return through != "" && ref.Name > through }
 	add := func(ref refs.Ref) {
-		if q.matches(ref.Name) && r.shows(ref.Name) {
-			if _, changed := past[ref.Name]; !changed {
-				page = append(page, ref)
-			}
+		if r.unchanged(ref) && !beyond(ref) && q.matches(ref.Name) && r.shows(ref.Name) {
+			page = append(page, ref)
 		}
 	}
 	if !strings.HasPrefix(r.DefaultBranch(), r.view) {
@@ -94,42 +112,83 @@ func (r *Repository) scan(q RefQuery, past map[string]git.ID) (page []refs.Ref, 
 			return nil, err
 		}
 		add(ref)
-		if len(page) > q.Limit+1 {
+		if len(page) > q.Limit+1 || beyond(ref) {
 			break
 		}
 	}
 	return page, nil
 }
 
-// undo returns the values, at the position, of the wanted refs that have changed
-// since. Unlike [history.Undo] it keeps no others.
-func (r *Repository) undo(wanted func(name string) bool) (map[string]git.ID, error) {
+// undo returns the wanted refs that existed at the position and have changed since, with the values
+// that they had. If there are too many, it has only those through a name that it returns too.
+//
+// It goes back in time, so that a ref which was made since is forgotten at its creation. The
+// refs that it keeps at any moment then all existed together, however long the history is.
+func (r *Repository) undo(wanted func(name string) bool) (_ map[string]git.ID, through string, _ error) {
 	if r.Position >= r.Now.Changed {
-		return nil, nil
+		return nil, "", nil
 	}
-	values := make(map[string]git.ID)
-	for event, err := range history.After(r.ctx, r.Now.State, r.fetch, r.Position) {
+	past := undone{values: make(map[string]git.ID)}
+	for event, err := range history.Back(r.ctx, r.Now.State, r.fetch, r.Now.Position) {
 		if err != nil {
-			return nil, err
+			return nil, "", err
+		}
+		if event.Position <= r.Position {
+			break
 		}
 		for _, u := range event.Updates {
-			if _, earlier := values[u.Name]; !earlier && wanted(u.Name) {
-				values[u.Name] = u.Old
-				if err := r.keep(len(u.Name)); err != nil {
-					return nil, err
-				}
+			if !wanted(u.Name) {
+				continue
+			}
+			if err := past.undo(r.ctx, u); err != nil {
+				return nil, "", err
 			}
 		}
-		if len(values) > maxUndoneRefs {
-			return nil, fmt.Errorf("the changes since position %d are %w: give a longer prefix", r.Position, ErrTooLarge)
+	}
+	return past.values, past.through, nil
+}
+
+// undone is the earlier values of refs, through a name unless that is empty.
+type undone struct {
+	values                   map[string]git.ID
+	through                  string
+	keptBytes, reservedBytes int
+}
+
+func (d *undone) undo(ctx context.Context, u wal.Update) error {
+	if u.Old == u.New || (d.through != "" && u.Name > d.through) {
+		return nil
+	}
+	d.forget(u.Name)
+	if u.Old.IsZero() {
+		return nil
+	}
+	d.values[u.Name] = u.Old
+	d.keptBytes += itemBytes + len(u.Name)
+	if d.keptBytes > maxUndoneBytes {
+		names := slices.Sorted(maps.Keys(d.values))
+		d.through = names[len(names)/2]
+		for _, name := range names[len(names)/2+1:] {
+			d.forget(name)
 		}
 	}
-	return values, nil
+	if d.keptBytes < d.reservedBytes+pageStepBytes {
+		return nil
+	}
+	d.reservedBytes = d.keptBytes
+	return cmp.Or(cost.Of(ctx).Reserve("undone", int64(d.keptBytes)), cost.Check(ctx))
+}
+
+func (d *undone) forget(name string) {
+	if _, kept := d.values[name]; kept {
+		delete(d.values, name)
+		d.keptBytes -= itemBytes + len(name)
+	}
 }
 
 func (r *Repository) pastRef(name string, id git.ID) (refs.Ref, error) {
 	ref := refs.Ref{Ref: git.Ref{Name: name, ID: id}}
-	if id.IsZero() || strings.HasPrefix(name, "refs/heads/") {
+	if strings.HasPrefix(name, "refs/heads/") {
 		return ref, nil
 	}
 	target, _, err := walk.Peel(r.Objects(), id)
@@ -147,7 +206,7 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
 	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })
-	past, err := r.undo(func(full string) bool { return slices.Contains(names, full) })
+	past, _, err := r.undo(func(full string) bool { return slices.Contains(names, full) })
 	if err != nil {
 		return refs.Ref{}, err
 	}
@@ -158,7 +217,7 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 		} else {
 			ref, _, err = r.Now.Refs.Get(full)
 		}
-		if err != nil || !ref.ID.IsZero() {
+		if err != nil || (!ref.ID.IsZero() && r.unchanged(ref)) {
 			return ref, err
 		}
 	}

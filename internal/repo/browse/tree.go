@@ -36,6 +36,14 @@ func (e Entry) Kind() string {
 	return "file"
 }
 
+// Cursor returns the entry's place in Git's order, in which a folder's name ends with a slash.
+func (e Entry) Cursor() string {
+	if e.Mode.Type() == git.TypeTree {
+		return e.Name + "/"
+	}
+	return e.Name
+}
+
 // object finds an object that a client named.
 func (r *Repository) object(id git.ID, kind git.Type) (pack.Object, error) {
 	o, err := r.Objects().Get(id)
@@ -97,7 +105,7 @@ func (r *Repository) child(folder git.TreeEntry, name string) (git.TreeEntry, er
 }
 
 // List returns a page of a folder's entries, in Git's order, and whether there
-// are more. The page starts after the entry of the given name, if one is given.
+// are more. The page starts after an [Entry.Cursor], if one is given, even if that entry has gone.
 func (r *Repository) List(folder Entry, after string, limit int) (page []Entry, more bool, err error) {
 	if err := folder.requireFolder(); err != nil {
 		return nil, false, err
@@ -106,8 +114,21 @@ func (r *Repository) List(folder Entry, after string, limit int) (page []Entry, 
 	if err != nil {
 		return nil, false, err
 	}
-	for begun := after == ""; it.Next(); begun = begun || string(it.Entry.Name) == after {
-		if !begun {
+	last := git.TreeEntry{Name: []byte(after)}
+	if name, isFolder := strings.CutSuffix(after, "/"); isFolder {
+		last = git.TreeEntry{Name: []byte(name), Mode: git.ModeTree}
+	}
+	// An old tree may be out of order, so order decides only if the entry is not there.
+	rest := it
+	found := false
+	for after != "" && !found && rest.Next() {
+		found = rest.Entry.Compare(last) == 0
+	}
+	if found {
+		it = rest
+	}
+	for it.Next() {
+		if !found && it.Entry.Compare(last) <= 0 {
 			continue
 		}
 		if r.pageIsFull(len(page), limit) {

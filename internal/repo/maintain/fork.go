@@ -202,6 +202,9 @@ func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced b
 }
 
 func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {
+	if err := markForked(ctx, in.config.Bucket, ancestors[0]); err != nil {
+		return err
+	}
 	return tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
 		hold, owner := &wal.Hold{Holder: holder, Keys: owned}, wal.OwnerOf(owned[0])
 		for _, a := range ancestors {

@@ -259,7 +259,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 // plan yields the present value of each ref that the restore moves forward. It
 // fails, and names the ref, if a protection forbids one of the changes.
 func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.Ref, error] {
-	objects := withPack(s.Objects(ctx), r.result)
+	objects, settings := withPack(s.Objects(ctx), r.result), s.Settings.For(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
 		for u, err := range wal.Differences(s.Refs, r.wanted) {
 			if errors.Is(err, wal.ErrTooManyChanges) {
@@ -271,7 +271,12 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 			if err = cmp.Or(err, cost.Check(ctx)); err == nil && !u.New.IsZero() {
 				u.Forced, err = isForced(objects, u)
 			}
-			if code := s.Settings.Permit(u, r.Actor); err == nil && code != wal.Accepted {
+			code := settings.Permit(u, r.Actor)
+			shadows, errShadows := settings.Shadows(u, s.Refs, r.wanted)
+			if shadows {
+				code = wal.ProtectedFromShadow
+			}
+			if err = cmp.Or(err, errShadows); err == nil && code != wal.Accepted {
 				err = &Refusal{Update: AllUpdates, Reason: fmt.Sprintf("%s: %v", u.Name, code), Verdict: wal.Verdict{Code: code}}
 			}
 			forward := !u.Forced && !u.Old.IsZero() && !u.New.IsZero()

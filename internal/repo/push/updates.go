@@ -126,6 +126,10 @@ func isForced(objects *pack.Set, u wal.Update) (bool, error) {
 	if u.Old.IsZero() || u.Old == u.New {
 		return false, nil
 	}
+	// Git needs --force to move a tag at all, even to a descendant.
+	if strings.HasPrefix(u.Name, "refs/tags/") {
+		return true, nil
+	}
 	// All of New's history is stored, so an Old that is missing is not an ancestor.
 	if _, err := objects.Get(u.Old); errors.Is(err, pack.ErrMissing) {
 		return true, nil

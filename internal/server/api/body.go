@@ -3,12 +3,13 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
@@ -51,6 +52,17 @@ func (x *exchange) decode(v any) error {
 	return parse(data, v)
 }
 
+// decodeNothing is for a route that takes no body. A condition there would otherwise be taken for none.
+func (x *exchange) decodeNothing() error {
+	if x.r.ContentLength == 0 {
+		return nil
+	}
+	return x.decode(new(struct{}))
+}
+
+// parseOptions match names exactly, or "Old" would be a second "old", and replace it.
+var parseOptions = json.JoinOptions(jsonv1.DefaultOptionsV1(), json.MatchCaseInsensitiveNames(false), json.RejectUnknownMembers(true))
+
 // parse treats an empty body as an empty object. It refuses unknown fields,
 // since a misspelled condition would otherwise be no condition at all.
 func parse(data []byte, v any) error {
@@ -61,9 +73,7 @@ func parse(data []byte, v any) error {
 	if !jsontext.Value(data).IsValid() {
 		return invalid("malformed body: it must be one JSON value, in UTF-8, with no field twice; send other bytes as content_base64")
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
+	if err := json.Unmarshal(data, v, parseOptions); err != nil {
 		return invalid("malformed body: %.300v", err)
 	}
 	return nil

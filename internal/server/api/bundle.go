@@ -53,6 +53,9 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	x.setPosition(at)
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
 	x.w.Stream("application/x-git-bundle")
+	if x.r.Method == http.MethodHead {
+		return nil
+	}
 	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
 	// The refs' values are kept, in a slice that grows.
 	if err := cost.Of(x.ctx).Reserve("tips", 2*git.IDBytes*s.RefCount); err != nil {

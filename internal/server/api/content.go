@@ -61,7 +61,7 @@ func (x *exchange) listTree() error {
 		if err != nil {
 			return err
 		}
-		answer := Tree{pageOf(r, entries, more, func(e browse.Entry) string { return e.Name }), c.ID, folder.ID, []Entry{}}
+		answer := Tree{pageOf(r, entries, more, browse.Entry.Cursor), c.ID, folder.ID, []Entry{}}
 		for _, e := range entries {
 			answer.Entries = append(answer.Entries, entryOf(e))
 		}
@@ -140,6 +140,9 @@ func (x *exchange) archive() error {
 		header.Set("Content-Disposition",
 			mime.FormatMediaType("attachment", map[string]string{"filename": folder + "." + string(format)}))
 		header.Set("Kedge-Commit", c.ID.String())
+		if x.r.Method == http.MethodHead {
+			return nil
+		}
 		return r.Archive(x.w, c, folder, format)
 	})
 }

@@ -145,6 +145,9 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 	}
 	x.setPosition(page.Position)
 	x.w.Stream("text/event-stream")
+	if x.r.Method == http.MethodHead {
+		return nil // Nothing would be written, so nothing would tell that the client has gone.
+	}
 	for err == nil {
 		if err := x.sendEvents(&page); err != nil || x.watching.Err() != nil {
 			return nil

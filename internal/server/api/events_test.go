@@ -274,8 +274,9 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 		})
 	}
 
-	revoke(other.Token, team.ID)
-	revoke(agent.Token, team.ID)
+	for _, noAncestor := range []Token{other, agent} {
+		root.with(noAncestor.Token).fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, team.ID))
+	}
 	check(true, team.Token, agent.Token)
 	revoke(platform, team.ID)
 	check(false, team.Token, agent.Token)

@@ -124,6 +124,9 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 }
 
 func (x *exchange) verify() error {
+	if err := x.decodeNothing(); err != nil {
+		return err
+	}
 	if err := x.requireLog(); err != nil {
 		return err
 	}
@@ -138,6 +141,9 @@ func (x *exchange) verify() error {
 }
 
 func (x *exchange) sweep() error {
+	if err := x.decodeNothing(); err != nil {
+		return err
+	}
 	if !x.grant.Allows("*", auth.Admin) {
 		return problem(http.StatusForbidden, "a sweep needs admin access to all repositories")
 	}

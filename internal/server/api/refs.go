@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
@@ -41,7 +40,7 @@ func refOf(ref refs.Ref) Ref {
 
 func (x *exchange) listRefs() error {
 	q := browse.RefQuery{Prefix: x.query.Get("prefix"), Search: x.query.Get("search"), After: x.after(), Limit: x.limit()}
-	if !strings.HasPrefix("refs/", q.Prefix) {
+	if q.Prefix != "" {
 		q.Prefix = git.FullRefName(q.Prefix)
 	}
 	return x.browse(func(r *browse.Repository) error {

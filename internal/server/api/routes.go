@@ -97,6 +97,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 	if err == nil {
 		err = x.readParameters(strings.Fields(route.parameters))
 	}
+	if err == nil && (route.method == http.MethodGet || route.method == http.MethodDelete) {
+		err = x.decodeNothing()
+	}
 	if err == nil {
 		err = route.serve(x)
 	}

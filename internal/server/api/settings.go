@@ -56,7 +56,7 @@ type Protection struct {
 	Pattern  string   `json:"pattern"`
 	NoForce  bool     `json:"no_force"`
 	NoDelete bool     `json:"no_delete"`
-	Writers  []string `json:"writers,omitempty"`
+	Writers  []string `json:"writers,omitzero"`
 	// LandingsOnly refuses pushes to the refs once they exist.
 	LandingsOnly bool `json:"landings_only"`
 }
@@ -137,6 +137,9 @@ func (s Settings) check() (out wal.Settings, err error) {
 	for _, p := range s.Protections {
 		if p.Pattern, err = checkPattern(p.Pattern); err != nil {
 			return out, err
+		}
+		if p.Writers != nil && len(p.Writers) == 0 {
+			return out, invalid("%s has an empty list of writers: leave it out to let all write, or name a subject that no token has", p.Pattern)
 		}
 		if len(p.Writers) > maxWriters {
 			return out, invalid("%s has more than %d writers", p.Pattern, maxWriters)

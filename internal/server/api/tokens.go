@@ -18,9 +18,9 @@ var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 type Scope struct {
 	Subject     string      `json:"subject,omitempty"`
 	Agent       string      `json:"agent,omitempty"`
-	Repos       []string    `json:"repos,omitempty"`
+	Repos       []string    `json:"repos,omitzero"`
 	Access      auth.Access `json:"access,omitempty"`
-	RefPrefixes []string    `json:"ref_prefixes,omitempty"`
+	RefPrefixes []string    `json:"ref_prefixes,omitzero"`
 	View        string      `json:"view,omitempty"`
 	Expires     time.Time   `json:"expires,omitzero"`
 }
@@ -95,12 +95,13 @@ func (x *exchange) revokeToken() error {
 		return err
 	}
 	r := revocation.Request{Actor: x.grant.Subject, ID: request.ID, Until: x.grant.Expires}
+	mayBeOthers := false
 	switch {
 	case (request.Token == "") == (request.ID == ""):
 		return invalid("give either the token or its id")
 	case request.Token != "":
 		// Whoever has a token could revoke it in its own name.
-		grant, err := x.Gate.Keys.Verify(request.Token)
+		grant, err := x.Gate.Keys.VerifyEarly(request.Token)
 		if err != nil {
 			return invalid("nothing to revoke: %v", err)
 		}
@@ -111,6 +112,7 @@ func (x *exchange) revokeToken() error {
 		r.Until = never
 	default:
 		r.Under = x.grant.ID
+		mayBeOthers = !x.grant.IsAncestorOf(request.ID)
 	}
 	ownToken := r.ID == x.grant.ID && r.Under == parentOf(x.grant)
 	if err := flow.TicketOf(x.ctx).AwaitTurnToRevoke(ownToken); err != nil {
@@ -122,6 +124,11 @@ func (x *exchange) revokeToken() error {
 	result, err := x.Revocations.Revoke(x.ctx, r)
 	if err != nil {
 		return err
+	}
+	// It has been logged all the same, since a descendant that an earlier version minted has no marks in its id.
+	if mayBeOthers {
+		return problem(http.StatusForbidden, "that id is not known to be of a token that was narrowed from yours, so its token may still work: "+
+			"revoke it by its text, or with a token that has admin access to *")
 	}
 	x.setPosition(result.Position)
 	return x.reply(http.StatusOK, Revoked{result.Position, result.Unheard, int(revocation.MaxAge.Seconds())})

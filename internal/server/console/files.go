@@ -93,7 +93,7 @@ func (v *visit) readFolder(r *browse.Repository, folder browse.Entry, page *file
 		return err
 	}
 	if more {
-		page.Next = v.location.URL("", "ref", v.location.Ref, "path", page.Path, "after", entries[len(entries)-1].Name)
+		page.Next = v.location.URL("", "ref", v.location.Ref, "path", page.Path, "after", entries[len(entries)-1].Cursor())
 	}
 	for _, e := range entries {
 		e.Name = clip(maxNameBytes, e.Name)

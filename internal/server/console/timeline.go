@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -81,7 +82,8 @@ type timelinePart struct {
 func (v *visit) liveTimeline() error {
 	after := parsePosition(cmp.Or(v.r.Header.Get("Last-Event-ID"), v.query.Get("after")))
 	err := v.sendEvents(after)
-	if !v.w.Begun() {
+	// An answer to HEAD writes nothing, so nothing would tell that the client has gone.
+	if !v.w.Begun() || v.r.Method == http.MethodHead {
 		return err
 	}
 	for err == nil && v.watching.Err() == nil {

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 // upload stores an object. It passes through the disk, because nothing may
@@ -76,6 +77,8 @@ func (u untilDone) Write(p []byte) (int, error) { return len(p), context.Cause(u
 // begin logs the start of an upload. Git uploads its LFS objects before it pushes,
 // so it is an upload that creates a new repository.
 func (x *exchange) begin(ctx context.Context) (found store, stamp wal.Position, err error) {
+	// This is read before the entry is logged, so only a log that has been put back can be behind it.
+	forked, err := maintain.ForkedThrough(ctx, x.Bucket, x.caller.Repo())
 	for err == nil && found.lineage == nil {
 		stamp, err = x.change(ctx, func(s *replica.Snapshot) (wal.Entry, error) {
 			if s.Life != wal.Alive {
@@ -84,8 +87,29 @@ func (x *exchange) begin(ctx context.Context) (found store, stamp wal.Position, 
 			found = x.storeOf(s)
 			return wal.Entry{BeginUpload: &wal.BeginUpload{}}, nil
 		})
+		if err == nil && found.lineage != nil && stamp <= forked {
+			found = store{}
+			err = x.skipPositions(ctx, stamp, forked)
+		}
 	}
 	return found, stamp, err
+}
+
+// maxSkipped bounds the entries that one upload logs only to use up their positions.
+const maxSkipped = 64
+
+// skipPositions gives up an upload whose stamp a fork would see, and takes the log past all such positions.
+func (x *exchange) skipPositions(ctx context.Context, stamp, forked wal.Position) error {
+	for range maxSkipped {
+		at, err := x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
+			return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}}, nil
+		})
+		if err != nil || at >= forked {
+			return err
+		}
+	}
+	return refuse(http.StatusConflict, "an older index of this repository has been put back, and its forks would see new LFS objects "+
+		"until its log has passed position %d: each attempt brings that nearer, and a new fork of it takes them at once", forked)
 }
 
 // change logs an entry of an upload, and returns its position.

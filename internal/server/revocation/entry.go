@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // An entry is two refs, which are created and deleted together. Checks look for the
@@ -62,6 +63,10 @@ func entryOf(expiryName string) (e entry) {
 
 func (e entry) keyName() string    { return byKey + e.key + "-" + e.until }
 func (e entry) expiryName() string { return byExpiry + e.until + "-" + e.key }
+
+func (e entry) creation() []wal.Update {
+	return []wal.Update{{Name: e.keyName(), New: refValue}, {Name: e.expiryName(), New: refValue}}
+}
 
 // isListed reports whether the list has an entry that revokes a grant.
 func isListed(list *refs.Map, g *auth.Grant) (bool, error) {

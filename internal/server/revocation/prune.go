@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -45,23 +46,49 @@ func (l *List) prune() error {
 	for {
 		var (
 			updates []wal.Update
+			copies  []string
 			next    string
 		)
 		_, err := change(l.ctx, c, pruneActor, func(s *wal.State) (_ []wal.Update, err error) {
-			updates, next, err = dropExpired(s, l.pruning.from)
+			if updates, next, err = dropExpired(s, l.pruning.from); err == nil {
+				copies, err = copiesOf(s, updates)
+			}
 			return updates, err
 		})
 		if err != nil || len(updates) == 0 {
 			return err
 		}
 		l.pruning.from = next
+		if err := l.config.Bucket.Delete(l.ctx, copies...); err != nil {
+			return err // They are empty, and do no harm.
+		}
 	}
+}
+
+// droppedBefore returns the expiry, as [sortable] writes it, before which entries may be dropped.
+func droppedBefore(s *wal.State) string {
+	return sortable(s.Timeline.Latest.Unix - int64(clockSlack.Seconds()))
+}
+
+// copiesOf returns the keys of the copies of the entries that some updates drop.
+func copiesOf(s *wal.State, updates []wal.Update) (keys []string, _ error) {
+	for _, u := range updates {
+		if !strings.HasPrefix(u.Name, byExpiry) {
+			continue
+		}
+		ref, _, err := s.Refs.Get(u.Name)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, entryOf(u.Name).copyKey(wal.Position(ref.Version)))
+	}
+	return keys, nil
 }
 
 // dropExpired returns the updates that drop the first expired entries from a name on,
 // and the name at which to go on after those.
 func dropExpired(s *wal.State, from string) (updates []wal.Update, next string, _ error) {
-	end := byExpiry + sortable(s.Timeline.Latest.Unix-int64(clockSlack.Seconds()))
+	end := byExpiry + droppedBefore(s)
 	for ref, err := range s.Refs.From(byExpiry, from) {
 		if err != nil {
 			return nil, "", err

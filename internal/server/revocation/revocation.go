@@ -55,6 +55,8 @@ type Config struct {
 	Replicas *replica.Set
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
+	// Passive is for such a tool, which writes nothing until it is asked to revoke.
+	Passive bool
 }
 
 // A List is one server's knowledge of what is revoked.
@@ -64,6 +66,8 @@ type List struct {
 	// readLock lets one read run at a time, and guards head, the index that was last read.
 	readLock *semaphore.Weighted
 	head     commit.Head
+	// whole says that the list at head has been compared with the copies. It is guarded likewise.
+	whole bool
 	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
 	recent     recent
@@ -159,16 +163,40 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 		if err != nil {
 			return err
 		}
-		if head.Version != l.head.Version {
+		changed := head.Version != l.head.Version
+		if changed {
+			l.whole = false
 			if err := l.loadLocked(ctx, func(*replica.Snapshot) error { return nil }); err != nil {
 				return err
 			}
-			l.pruneSoonLocked()
+		}
+		if !l.whole && !l.config.Passive {
+			if err := l.completeLocked(ctx); err != nil {
+				return err
+			}
+			if changed {
+				l.pruneSoonLocked()
+			}
 		}
 		l.head = head
 		l.cached.confirm(asOf)
 		return nil
 	})
+}
+
+// completeLocked gives the list back what it has lost to an older index.
+func (l *List) completeLocked(ctx context.Context) error {
+	var changed wal.Position
+	if s := l.cached.borrow(); s != nil {
+		changed = s.Changed
+		s.Release()
+	}
+	beyond, err := l.relog(ctx, changed)
+	if beyond {
+		err = l.loadLocked(ctx, func(*replica.Snapshot) error { return nil })
+	}
+	l.whole = err == nil
+	return err
 }
 
 func (l *List) withReadLock(ctx context.Context, read func(context.Context) error) error {

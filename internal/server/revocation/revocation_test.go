@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/refs"
@@ -379,6 +380,33 @@ func BenchmarkCheck(b *testing.B) {
 						}
 					}
 				})
+			}
+		})
+	}
+}
+
+func TestRevocationOutlastsAnOlderIndex(t *testing.T) {
+	for _, first := range []string{"check", "revoke another"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := buckettest.NewMemory()
+			running := start(t, b)
+			revoke(t, running, "earlier", "")
+			backup, _, errGet := b.Get(t.Context(), logRepo.IndexKey(), bucket.Absent)
+			revoke(t, running, token.ID, "")
+			time.Sleep(2 * MaxAge)
+			if _, errPut := bucket.Write(t.Context(), b, logRepo.IndexKey(), backup); errGet != nil || errPut != nil {
+				t.Fatal(errGet, errPut)
+			}
+			if first != "check" {
+				revoke(t, running, "later", "")
+			}
+			for _, l := range []*List{start(t, b), running} {
+				if err := l.Check(t.Context(), token); !errors.Is(err, errRevoked) {
+					t.Errorf("%s: the revoked token gets %v", first, err)
+				}
+				if err := l.Check(t.Context(), of("innocent")); err != nil {
+					t.Error(err)
+				}
 			}
 		})
 	}

@@ -2,8 +2,10 @@ package revocation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -44,20 +46,36 @@ func Unlimited(g *auth.Grant) bool {
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
+	// What the log has lost must be found before the list changes again.
+	before, err := c.Confirm(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	before.Release() // Only its facts are used.
+	if _, err := l.relog(ctx, before.Changed); err != nil {
+		return Result{}, err
+	}
 	k := keyOf(r.Under, r.ID)
 	e := entry{k.String(), sortable(r.Until.Unix())}
+	var earlier wal.Position
 	position, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) {
-		_, logged, err := s.Refs.Get(e.keyName())
+		ref, logged, err := s.Refs.Get(e.keyName())
+		earlier = wal.Position(ref.Version)
 		if logged || err != nil {
 			return nil, err
 		}
-		return []wal.Update{{Name: e.keyName(), New: refValue}, {Name: e.expiryName(), New: refValue}}, nil
+		return e.creation(), nil
 	})
 	if err != nil {
 		return Result{}, err
 	}
 	l.recent.add(k)
-	return Result{position, l.notify()}, nil
+	err = l.config.Bucket.Put(ctx, e.copyKey(cmp.Or(earlier, position)), bytes.NewReader(nil), 0)
+	unheard := l.notify()
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: store the copy of a revocation: %w", replica.ErrUnknown, err)
+	}
+	return Result{position, unheard}, nil
 }
 
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.

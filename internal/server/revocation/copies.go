@@ -1,0 +1,80 @@
+package revocation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// If someone puts an older index back, the log forgets its latest revocations. So each also has an empty
+// key outside the log, named for the position at which it was logged:
+//
+//	revoked/POSITION-UNTIL-KEY
+//
+// Only this package changes the list, and it first logs again what lies beyond the list's last
+// change. So the lost ones are always there, and one listing, usually empty, finds them.
+const (
+	copyPrefix = "revoked/"
+	// maxRelogged bounds the entries that go into one push.
+	maxRelogged = 100_000
+)
+
+func (e entry) copyKey(logged wal.Position) string {
+	return copyPrefix + sortable(int64(logged)) + "-" + e.until + "-" + e.key
+}
+
+// relog logs the entries that have a copy from after a position, unless the list has them.
+// It reports whether there are such copies, whoever has logged them.
+func (l *List) relog(ctx context.Context, changed wal.Position) (bool, error) {
+	var copied []entry
+	for o, err := range bucket.Objects(ctx, l.config.Bucket, copyPrefix, copyPrefix+sortable(int64(changed)+1)) {
+		if err != nil {
+			return false, fmt.Errorf("%w: list the copies of revocations: %w", replica.ErrUnconfirmed, err)
+		}
+		if e, ok := entryOfCopy(o.Key); ok {
+			copied = append(copied, e)
+		}
+	}
+	if len(copied) == 0 {
+		return false, nil
+	}
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	for batch := range slices.Chunk(copied, maxRelogged) {
+		// Most copies are only newer than the caller's snapshot. This one is read after the listing, and has those.
+		_, err := change(ctx, c, pruneActor, func(s *wal.State) (updates []wal.Update, _ error) {
+			seen := make(map[entry]bool)
+			for _, e := range batch {
+				_, logged, err := s.Refs.Get(e.keyName())
+				if err != nil {
+					return nil, err
+				}
+				if !logged && !seen[e] && e.until >= droppedBefore(s) {
+					updates = append(updates, e.creation()...)
+				}
+				seen[e] = true
+			}
+			return updates, nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// entryOfCopy reports false for a key that is not of copyKey's making.
+func entryOfCopy(name string) (e entry, ok bool) {
+	digits, rest, _ := strings.Cut(strings.TrimPrefix(name, copyPrefix), "-")
+	e = entryOf(rest)
+	position, _ := strconv.ParseUint(digits, 10, 64)
+	until, _ := strconv.ParseInt(e.until, 10, 64)
+	isKey := len(e.key) == 2*len(key{}) && strings.Trim(e.key, "0123456789abcdef") == ""
+	return e, isKey && e.until == sortable(until) && name == e.copyKey(wal.Position(position))
+}

@@ -1,0 +1,10 @@
+# Refs could not be listed at a position after 250,000 had changed
+
+2027-01-05. **Fixed.** Class: broken promise.
+
+- **Showed:** By reading: `refs?at=` was refused as too large after 17 minutes of the monorepo's pushes.
+- **Cause:** A listing kept every ref that had changed since, even those that were made since.
+- **Fix:** It goes back through the events and forgets a ref at its creation. Beyond 16 MiB it keeps only the first names, which
+  is all that a page needs, and reads the events again if those were too few.
+- **Test:** `TestEveryPositionIsListedHoweverManyRefsHaveChanged` in `internal/repo/browse`.
+- **Cost:** Each page still reads all the events since the position.
