@@ -167,7 +167,7 @@ func abandon(t *testing.T, c *testcluster.Cluster) {
 func TestSweep(t *testing.T) {
 	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		abandon(t, c)
-		c.Servers[0].Flags = []string{"--retain", "1s"}
+		c.Servers[0].Flags = []string{"--retain", "1s", "--shorten-retain-from", "24h"}
 		c.Servers[0].Start()
 		testcluster.Eventually(t, "a sweep to collect", func() bool { return result[maintain.SweepReport](w, "repo", "sweep").Collected == 1 })
 		if left := keysUnder(t, c, "data/"); len(left) > 0 {
@@ -180,7 +180,7 @@ func TestServersSweepByThemselves(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	abandon(t, c)
-	c.Servers[0].Flags = []string{"--retain", "1s", "--sweep-every", "1s"}
+	c.Servers[0].Flags = []string{"--retain", "1s", "--shorten-retain-from", "24h", "--sweep-every", "1s"}
 	c.Servers[0].Start()
 	testcluster.Eventually(t, "the bucket to be emptied", func() bool { return len(keysUnder(t, c, "data/")) == 0 })
 }
