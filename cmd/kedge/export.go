@@ -22,7 +22,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository until the retention window has passed. If the bucket has lost a file, it exports the refs that are still whole, lists what it left out, and exits with status 3. Examples:
+	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository until the retention window has passed. It is read back with git, and synced. If the bucket has lost a file or lacks an LFS object, it exports all that is whole, lists what it left out, and exits with status 3. Examples:
 
     kedge export acme/web web.git --bucket s3://acme-git
     kedge export acme/web before.git --at 1041`
@@ -48,9 +48,6 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
-	}
-	if done.LFSMissing > 0 {
-		progress(fmt.Sprintf("Warning: %d LFS objects are pointed to, but were never uploaded or have been lost", done.LFSMissing))
 	}
 	err = c.print(done, "Exported %s at position %d to %s: %d refs, %s, %d LFS objects",
 		done.Repo, done.Position, done.Dir, done.Refs, byteSize(done.Bytes), done.LFSObjects)
@@ -79,6 +76,12 @@ func (e incomplete) Error() string {
 	}
 	for _, oid := range e.LFSObjects {
 		lines = append(lines, "left out: LFS object "+oid+", which is damaged")
+	}
+	for _, oid := range e.LFSMissing {
+		lines = append(lines, "left out: LFS object "+oid+", which was never uploaded, is lost, or was deleted with the repository")
+	}
+	if e.Fault != "" {
+		lines = append(lines, "reading it back failed: "+e.Fault)
 	}
 	return strings.Join(lines, "\n")
 }

@@ -27,7 +27,7 @@ type importCommand struct {
 }
 
 func (*importCommand) Help() string {
-	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. A later run takes the fast-forwards of the source, and names the refs that have diverged. LFS objects come along from a path, but not from a URL. Examples:
+	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. A later run takes the fast-forwards of the source, and names the refs that have diverged. LFS objects come along from a path, but not from a URL: it lists those that are left out, and exits with status 3. Examples:
 
     kedge import acme/web https://git.example.com/web.git
 
@@ -53,13 +53,13 @@ func (c *importCommand) Validate() error {
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		done, err := c.once(ctx, r)
+		done, err := c.once(ctx, r, nil)
 		if err != nil || c.Follow == 0 {
-			return cmp.Or(err, done.Divergence())
+			return cmp.Or(err, shortfall(done))
 		}
 		// The first run has shown that the arguments are right. From now on, failures may pass.
-		for said := ""; ; done, err = c.once(ctx, r) {
-			if trouble := cmp.Or(err, done.Divergence()); trouble == nil {
+		for said := ""; ; {
+			if trouble := cmp.Or(err, shortfall(done)); trouble == nil {
 				said = ""
 			} else if trouble.Error() != said && ctx.Err() == nil {
 				said = trouble.Error()
@@ -68,14 +68,37 @@ func (c *importCommand) Run(ctx context.Context) error {
 			if !clock.Sleep(ctx, c.Follow) {
 				return nil
 			}
+			previous := new(done)
+			if err != nil {
+				previous = nil
+			}
+			done, err = c.once(ctx, r, previous)
 		}
 	})
 }
 
-func (c *importCommand) once(ctx context.Context, r *admin.Remote) (admin.Imported, error) {
+// shortfall returns what an import that has ended did not bring.
+func shortfall(done admin.Imported) error {
+	if len(done.LFSMissing) == 0 {
+		return done.Divergence()
+	}
+	return errors.Join(done.Divergence(), lfsLeftOut(done.LFSMissing))
+}
+
+type lfsLeftOut []string
+
+// ExitCode is that of an export that is incomplete.
+func (lfsLeftOut) ExitCode() int { return incomplete{}.ExitCode() }
+
+func (oids lfsLeftOut) Error() string {
+	return fmt.Sprintf("the refs have arrived, but not %d of their LFS objects; to add them, run git lfs fetch --all in a mirror of the source, "+
+		"and import that folder without --replace\nleft out: LFS object %s", len(oids), strings.Join(oids, "\nleft out: LFS object "))
+}
+
+func (c *importCommand) once(ctx context.Context, r *admin.Remote, previous *admin.Imported) (admin.Imported, error) {
 	done, err := r.Import(ctx, admin.ImportOptions{
 		Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
-		Replace: c.Replace, Following: c.Follow > 0, Progress: progress, GitOutput: os.Stderr,
+		Replace: c.Replace, Following: c.Follow > 0, Previous: previous, Progress: progress, GitOutput: os.Stderr,
 	})
 	switch {
 	case err != nil, c.Follow > 0 && done.Pushes == 0:

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"os/exec"
 	"strings"
@@ -52,6 +53,16 @@ func (w way) fails(text string, args ...string) {
 	if out, err := w.c.Kedge(append(args, w.flags...)...); err == nil || !strings.Contains(err.Error(), text) {
 		w.t.Fatalf("%q should fail with %q: %s %v", args, text, out, err)
 	}
+}
+
+// incomplete requires status 3, and returns standard output.
+func (w way) incomplete(text string, args ...string) string {
+	w.t.Helper()
+	out, err := w.c.Kedge(append(args, w.flags...)...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 || !strings.Contains(err.Error(), text) {
+		w.t.Fatalf("%q should exit with 3 and say %q: %s %v", args, text, out, err)
+	}
+	return out
 }
 
 // command is for a run that the test interferes with.

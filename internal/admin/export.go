@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -44,21 +45,21 @@ type Exported struct {
 	Refs       int          `json:"refs"`
 	Bytes      int64        `json:"bytes"`
 	LFSObjects int          `json:"lfs_objects"`
-	// LFSMissing counts pointers to objects that were never uploaded, or have been lost.
+	// LFSMissing counts the LFS objects that are pointed to, and that the repository did not have when asked.
 	LFSMissing int `json:"lfs_missing"`
-	// LeftOut is set by [Rescue], and for damaged LFS objects.
+	// LeftOut is nil if all went well.
 	LeftOut *LeftOut `json:"left_out,omitempty"`
 }
 
 // Export writes a plain bare repository, with the refs of one position and only
-// what they reach. Its refs appear last, so one that was cut short has none.
+// what they reach. One that was cut short is no repository.
 func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) {
 	if entries, err := os.ReadDir(o.Dir); len(entries) > 0 {
 		return Exported{}, fmt.Errorf("%s is not empty; name a new folder", o.Dir)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Exported{}, err
 	}
-	x := &exporter{ExportOptions: o, remote: r, git: gitDir(o.Dir)}
+	x := &exporter{ExportOptions: o, remote: r}
 	err := retry(ctx, o.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		err := x.attempt(ctx)
 		if err != nil {
@@ -72,8 +73,15 @@ func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) 
 type exporter struct {
 	ExportOptions
 	remote *Remote
-	git    gitDir
-	done   Exported
+	// git is the draft, once there is one, and head is its default branch.
+	git  gitDir
+	head string
+	done Exported
+}
+
+func (x *exporter) leftOut() *LeftOut {
+	x.done.LeftOut = cmp.Or(x.done.LeftOut, new(LeftOut))
+	return x.done.LeftOut
 }
 
 func (x *exporter) attempt(ctx context.Context) error {
@@ -93,9 +101,9 @@ func (x *exporter) attempt(ctx context.Context) error {
 		return err
 	}
 
-	draft, body := filepath.Join(x.Dir, "packed-refs.draft"), &countedBody{exporter: x, r: answer.Body}
+	body := &countedBody{exporter: x, r: answer.Body}
 	bundle := bufio.NewReaderSize(body, 64<<10)
-	if err = x.writeRefs(bundle, draft); err == nil {
+	if err = x.writeRefs(bundle, x.git.path(draftRefs)); err == nil {
 		x.Progress(fmt.Sprintf("Position %d has %d refs; receiving their objects", position, x.done.Refs))
 		err = x.git.run(ctx, bundle, io.Discard, "index-pack", "--stdin")
 	}
@@ -105,31 +113,11 @@ func (x *exporter) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = x.saveLFSObjects(ctx, func(oid string) error { return x.remote.fetchLFSObject(ctx, x.Repo, oid, x.Dir) })
+	err = x.saveLFSObjects(ctx, func(oid string) error { return x.remote.fetchLFSObject(ctx, x.Repo, oid, string(x.git)) })
 	if err != nil {
 		return err
 	}
-	return os.Rename(draft, filepath.Join(x.Dir, "packed-refs"))
-}
-
-func (x *exporter) create(ctx context.Context, defaultBranch string) error {
-	if err := os.MkdirAll(x.Dir, 0o750); err != nil {
-		return err
-	}
-	if err := x.git.run(ctx, nil, io.Discard, "init", "--bare", "--template=", "--object-format=sha1"); err != nil {
-		return err
-	}
-	if git.CheckRefName(defaultBranch) != nil {
-		defaultBranch = git.DefaultBranch
-	}
-	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", defaultBranch)
-}
-
-func (x *exporter) erase() {
-	entries, _ := os.ReadDir(x.Dir) // The caller reports the error that made the export fail.
-	for _, entry := range entries {
-		_ = os.RemoveAll(filepath.Join(x.Dir, entry.Name()))
-	}
+	return x.finish(ctx)
 }
 
 func (x *exporter) writeRefs(bundle *bufio.Reader, path string) error {
@@ -144,7 +132,7 @@ func (x *exporter) writeRefs(bundle *bufio.Reader, path string) error {
 // copyRefs turns the header of a bundle into a packed-refs file.
 func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 	out, last := bufio.NewWriter(w), ""
-	_, _ = out.WriteString("# pack-refs with: sorted \n") // Flush reports a failed write.
+	_, _ = out.WriteString(packedRefsHeader) // Flush reports a failed write.
 	for {
 		raw, err := bundle.ReadSlice('\n')
 		line := strings.TrimSuffix(string(raw), "\n")
@@ -165,20 +153,20 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 	}
 }
 
-// saveLFSObjects calls save for each object that the export points to, and goes on without damaged ones.
+// saveLFSObjects calls save for each object that the export points to, and goes on without damaged or absent ones.
 func (x *exporter) saveLFSObjects(ctx context.Context, save func(oid string) error) error {
-	oids, err := x.git.pointers(ctx)
+	oids, err := x.git.allPointers(ctx)
 	if err != nil {
 		return err
 	}
-	for oid := range oids {
+	for _, oid := range slices.Sorted(maps.Keys(oids)) {
 		err := save(oid)
 		switch refusal, refused := errors.AsType[*api.Error](err); {
 		case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
 			x.done.LFSMissing++
+			x.leftOut().LFSMissing = append(x.leftOut().LFSMissing, oid)
 		case errors.Is(err, errDamagedLFS), refused && refusal.Code == api.CodeDamaged:
-			x.done.LeftOut = cmp.Or(x.done.LeftOut, new(LeftOut))
-			x.done.LeftOut.LFSObjects = append(x.done.LeftOut.LFSObjects, oid)
+			x.leftOut().LFSObjects = append(x.leftOut().LFSObjects, oid)
 		case err != nil:
 			return err
 		default:

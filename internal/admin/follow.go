@@ -14,14 +14,14 @@ import (
 )
 
 // missing returns the refs that are to be pushed, and notes those that have diverged.
-func (m *importer) missing(ctx context.Context) (refs []git.Ref, err error) {
+func (m *importer) missing(ctx context.Context, force bool) (refs []git.Ref, err error) {
 	m.done.Diverged = nil
 	for _, ref := range m.wanted {
 		present := m.target[ref.Name]
 		if present == ref.ID {
 			continue
 		}
-		if present.IsZero() || m.Force || m.isBehind(ctx, ref) {
+		if present.IsZero() || force || m.isBehind(ctx, ref) {
 			refs = append(refs, ref)
 			continue
 		}

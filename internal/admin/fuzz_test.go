@@ -16,6 +16,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = readListing(bytes.NewReader(data))
 		_, _ = copyRefs(io.Discard, bufio.NewReader(bytes.NewReader(data)))
+		make(pointers).add(data)
 		_, _ = NewSettings([]string{string(data)})
 		if readReport(bytes.NewReader(data)) == nil && !bytes.Contains(data, []byte("0000")) {
 			t.Error("half a report passed for success")

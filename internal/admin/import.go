@@ -27,6 +27,9 @@ const ImportRef = "refs/kedge/import"
 const (
 	// batchRefs bounds the refs of one push.
 	batchRefs = 20_000
+	// Of the tips that have arrived, Git is told of the last recentTips and of sampleTips others.
+	recentTips = 1000
+	sampleTips = 10_000
 	// A slice starts at firstSliceCommits, and grows by up to sliceGrowth a step.
 	firstSliceCommits = 256
 	sliceGrowth       = 4
@@ -49,6 +52,8 @@ type ImportOptions struct {
 	Replace bool
 	// Following says that the import will be run again and again. It then keeps its mirror of a URL.
 	Following bool
+	// Previous is the result of the run just before, if that ended. Only what is new, or was left out, then needs checking.
+	Previous *Imported
 	// Admit lists the object ids and the checks to waive.
 	Admit    []string
 	Progress func(string)
@@ -66,8 +71,13 @@ type Imported struct {
 	LFSObjects    int      `json:"lfs_objects"`
 	// Diverged has the refs that were left alone, because the source has moved them in a way that would drop a commit.
 	Diverged []string `json:"diverged,omitempty"`
+	// LFSMissing has the LFS objects that the refs need, and that neither the source nor the server has.
+	LFSMissing []string `json:"lfs_missing,omitempty"`
 	// Replaced is nil unless the import was to replace.
 	Replaced *Replacement `json:"replaced,omitempty"`
+
+	// lacking has the sizes of LFSMissing.
+	lacking pointers
 }
 
 // Import copies a repository's refs, and all that they reach, by ordinary
@@ -82,10 +92,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if err != nil {
 		return Imported{}, err
 	}
-	m := &importer{ImportOptions: o, remote: r, source: from, done: Imported{Repo: o.Repo}}
-	if m.wanted, err = from.refs(ctx); err != nil {
-		return m.done, err
-	}
+	m := &importer{ImportOptions: o, remote: r, source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
@@ -94,6 +101,12 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 		if err := git.CheckRefName(ref.Name); err != nil {
 			return m.done, fmt.Errorf("%w; delete it from %s with git update-ref -d, and import that folder", err, from.gitDir)
 		}
+	}
+	if !isBranch(from.defaultBranch) {
+		from.defaultBranch = ""
+	}
+	if o.Previous == nil && !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
+		o.Progress("Warning: the source's HEAD is detached, or its branch has no commit; to choose a default branch, see kedge repo set")
 	}
 	if o.Replace {
 		err = m.replace(ctx)
@@ -117,25 +130,45 @@ type importer struct {
 	// the source has too. Pushes leave out the objects that those reach.
 	target map[string]git.ID
 	known  map[git.ID]bool
+	// recent is the tips that were pushed last.
+	recent []git.ID
 	// left counts the wanted refs that the target lacks.
 	left int
+	// news is the refs that were found missing, and pointed the result of [importer.pointers].
+	news    []git.Ref
+	pointed pointers
+	// begun says that the target had a branch before this run.
+	begun *bool
 }
 
-func (m *importer) attempt(ctx context.Context) (err error) {
+// survey returns the refs that are to be pushed.
+func (m *importer) survey(ctx context.Context, force bool) (missing []git.Ref, err error) {
 	if m.target, err = m.remote.listAll(ctx, m.Repo); err != nil {
-		return err
+		return nil, err
 	}
 	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
-		return err
+		return nil, err
 	}
-	missing, err := m.missing(ctx)
+	return m.missing(ctx, force)
+}
+
+func (m *importer) attempt(ctx context.Context) error {
+	missing, err := m.survey(ctx, m.Force)
 	if err != nil {
 		return err
 	}
-	m.left = len(missing)
-	begun := len(m.target) > 0
-	if begun && m.left > 0 {
+	m.left, m.news = len(missing), slices.Clone(missing)
+	if len(m.target) > 0 && m.left > 0 {
 		m.Progress(fmt.Sprintf("Carrying on: %d of %d refs are left", m.left, len(m.wanted)))
+	}
+	if m.begun == nil {
+		m.begun = new(slices.ContainsFunc(slices.Collect(maps.Keys(m.target)), isBranch))
+	}
+	// Otherwise the first branch to arrive would be the default one until the end, or for good if that never comes.
+	if !*m.begun && m.Previous == nil && m.source.defaultBranch != "" && !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
+		if err := m.remote.reserveDefaultBranch(ctx, m.Repo, m.source.defaultBranch); err != nil {
+			return err
+		}
 	}
 	// LFS objects go before the pointers to them, as in any push.
 	if err := m.sendLFSObjects(ctx); err != nil {
@@ -148,45 +181,67 @@ func (m *importer) attempt(ctx context.Context) (err error) {
 		}
 		missing = slices.Delete(missing, i, i+1)
 	}
-	if err := m.sendRefs(ctx, missing); err != nil {
-		return err
+	for batch := range slices.Chunk(missing, batchRefs) {
+		if err := m.sendRefs(ctx, batch); err != nil {
+			return err
+		}
 	}
 	if !m.target[ImportRef].IsZero() {
 		if err := m.push(ctx, contents{}, git.Ref{Name: ImportRef}); err != nil {
 			return err
 		}
 	}
+	if m.done.Pushes > 0 {
+		if err := m.checkRefs(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.checkLFS(ctx); err != nil {
+		return err
+	}
 	// A follower must not undo an administrator's choice.
-	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) || (m.Following && begun) {
+	if m.source.defaultBranch == "" || (m.Following && *m.begun) {
 		return nil
 	}
 	m.done.DefaultBranch = m.source.defaultBranch
 	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.defaultBranch)
 }
 
+// boundary returns known objects at which Git may stop when it looks for what some refs add. Git reads each of
+// them every time, so of very many it gets the likeliest and a sample. That can only make a pack larger.
+func (m *importer) boundary(refs []git.Ref) map[git.ID]bool {
+	chosen := make(map[git.ID]bool)
+	likely := append([]git.ID{m.target[m.source.defaultBranch], m.target[ImportRef]}, m.recent...)
+	for _, ref := range refs {
+		likely = append(likely, ref.ID, m.target[ref.Name])
+	}
+	for _, id := range likely {
+		if m.known[id] {
+			chosen[id] = true
+		}
+	}
+	bound := len(chosen) + sampleTips
+	for id := range m.known {
+		if len(chosen) == bound {
+			break
+		}
+		chosen[id] = true
+	}
+	return chosen
+}
+
 func (m *importer) isDefaultBranch(ref git.Ref) bool { return ref.Name == m.source.defaultBranch }
 
 // sendRefs halves the refs until they fit into a push.
 func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
-	if len(refs) == 0 {
-		return nil
-	}
-	tips := make([]git.ID, len(refs))
-	for i, ref := range refs {
-		tips[i] = ref.ID
-	}
-	switch size, err := m.source.estimatePackSize(ctx, tips, m.known); {
+	all := contents{tips: idsOf(refs), known: m.boundary(refs)}
+	switch size, err := m.source.estimatePackSize(ctx, all); {
 	case err != nil:
 		return err
 	case size == 0:
-		for batch := range slices.Chunk(refs, batchRefs) {
-			if err := m.pushWanted(ctx, contents{}, batch...); err != nil {
-				return err
-			}
-		}
-		return nil
-	case size <= m.SliceBytes && len(refs) <= batchRefs:
-		if err := m.pushWanted(ctx, contents{tips: tips}, refs...); !isTooLarge(err) {
+		return m.pushWanted(ctx, contents{}, refs...)
+	case size <= m.SliceBytes:
+		if err := m.pushWanted(ctx, all, refs...); !isTooLarge(err) {
 			return err
 		}
 	}
@@ -202,7 +257,8 @@ func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
 // sendRef pushes a long history in slices, moving [ImportRef] along the ref's
 // first parents. The last slice updates the ref itself.
 func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
-	commits, err := m.source.firstParents(ctx, ref.ID, m.known)
+	known := m.boundary([]git.Ref{ref})
+	commits, err := m.source.firstParents(ctx, ref.ID, known)
 	if err != nil {
 		return err
 	}
@@ -212,8 +268,8 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 		if sent+step < len(commits) {
 			send, next = m.push, git.Ref{Name: ImportRef, ID: commits[sent+step-1]}
 		}
-		slice := contents{tips: []git.ID{next.ID}}
-		size, err := m.source.estimatePackSize(ctx, slice.tips, m.known)
+		slice := contents{tips: []git.ID{next.ID}, known: known}
+		size, err := m.source.estimatePackSize(ctx, slice)
 		if err != nil {
 			return err
 		}
@@ -227,6 +283,7 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 				slice.noDeltas = true
 				err = send(ctx, slice, next)
 			}
+			known[next.ID] = true
 			sent += step
 			if err != nil || sent == len(commits) {
 				return err
@@ -264,9 +321,10 @@ func (m *importer) pushOptions(refs []git.Ref) (options []string) {
 	return options
 }
 
-// The contents of a pack are the objects that its tips reach and the target lacks.
+// The contents of a pack are the objects that its tips reach and known does not.
 type contents struct {
 	tips     []git.ID
+	known    map[git.ID]bool
 	noDeltas bool
 }
 
@@ -282,7 +340,7 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 	if len(c.tips) == 0 {
 		_, err = io.Copy(pack, emptyPack())
 	} else {
-		err = m.source.writePack(ctx, pack, c, m.known)
+		err = m.source.writePack(ctx, pack, c)
 	}
 	if err != nil {
 		return err
@@ -305,5 +363,7 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 	for _, id := range c.tips {
 		m.known[id] = true
 	}
+	m.recent = append(m.recent, c.tips...)
+	m.recent = m.recent[max(0, len(m.recent)-recentTips):]
 	return nil
 }

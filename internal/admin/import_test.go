@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -223,10 +224,12 @@ func TestLFSObjectsGoInAndOut(t *testing.T) {
 			"kept.bin": pointerTo("kept"), "lost.bin": pointerTo("never uploaded"), "text": strings.Repeat("x", 130),
 			".git/" + pathOf("kept"): "kept", ".git/" + pathOf("unused"): "unused",
 		})
-		w.run("import", "acme/art", source.Dir)
+		lost := "left out: LFS object " + filepath.Base(pathOf("never uploaded"))
+		w.incomplete(lost, "import", "acme/art", source.Dir)
 		w.run("repo", "delete", "acme/art")
 		dir := t.TempDir()
-		if got := result[admin.Exported](w, "export", "acme/art", dir); got.LFSObjects != 1 || got.LFSMissing != 1 {
+		var got admin.Exported
+		if out := w.incomplete(lost, "export", "acme/art", dir, "--json"); json.Unmarshal([]byte(out), &got) != nil || got.LFSObjects != 1 || got.LFSMissing != 1 {
 			t.Errorf("export gives %+v", got)
 		}
 		if got, err := os.ReadFile(filepath.Join(dir, pathOf("kept"))); string(got) != "kept" {

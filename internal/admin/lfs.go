@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -12,11 +11,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
+	"slices"
 	"strings"
 	"sync"
 
@@ -25,16 +24,11 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A Git LFS pointer blob has a size between these.
-const (
-	minPointerBytes = 120
-	maxPointerBytes = 1024
-)
-
 // lfsUploads run at once, since each waits for two commits. It is as many as Git LFS sends.
 const lfsUploads = 8
 
-var pointerForm = regexp.MustCompile(`^version https://git-lfs\.github\.com/spec/v1\n(?:.*\n)*?oid sha256:([0-9a-f]{64})\n`)
+// lfsBatchObjects are asked about at once, as Git LFS does.
+const lfsBatchObjects = 100
 
 func lfsObjectURL(repo wal.Repo, oid string) string {
 	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
@@ -46,10 +40,26 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store := os.DirFS(filepath.Join(dir, "lfs", "objects"))
+	storage, err := m.source.output(ctx, nil, "config", "--default=", "--get", "lfs.storage")
+	if err != nil {
+		return err
+	}
+	if filepath.IsAbs(storage) {
+		dir = ""
+	}
+	store := os.DirFS(filepath.Join(dir, cmp.Or(storage, "lfs"), "objects"))
 	paths, err := fs.Glob(store, "??/??/"+strings.Repeat("?", 2*sha256.Size))
 	if err != nil {
 		return err
+	}
+	// A later round of a follower must look before the pushes make everything known.
+	needed, err := m.pointers(ctx)
+	if err != nil {
+		return err
+	}
+	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
+	if storage != "" {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return needed[filepath.Base(path)] == 0 })
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lfsUploads)
@@ -90,56 +100,56 @@ func (m *importer) sendLFSObject(ctx context.Context, store fs.FS, path string) 
 // needsLFSObject reports whether the server lacks an object, or has a damaged one.
 // It is also true if the server would refuse it, so that the upload reports why.
 func (r *Remote) needsLFSObject(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
-	question := fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":%d}]}`, oid, size)
-	header := http.Header{"Content-Type": {"application/vnd.git-lfs+json"}}
-	answer, err := r.send(ctx, http.MethodPost, lfsObjectURL(repo, "batch"), header, strings.NewReader(question))
+	told, err := r.askLFS(ctx, repo, "upload", []lfsObject{{OID: oid, Size: size}})
 	if err != nil {
 		return false, err
 	}
-	defer answer.Body.Close()
-	var batch struct {
-		Objects [1]struct{ Actions, Error map[string]any }
-	}
-	err = json.NewDecoder(answer.Body).Decode(&batch)
-	return len(batch.Objects[0].Actions)+len(batch.Objects[0].Error) > 0, err
+	return len(told[0].Actions) > 0 || told[0].Error.Code != 0, nil
 }
 
-// pointers returns the oids of the LFS objects that a repository's blobs name.
-func (d gitDir) pointers(ctx context.Context) (map[string]bool, error) {
-	var candidates bytes.Buffer
-	err := d.lines(ctx, nil, func(line string) error {
-		if id, size := parseBlobLine(line); size >= minPointerBytes && size <= maxPointerBytes {
-			candidates.WriteString(id + "\n")
+// absentLFSObjects returns, in order, those that the server would not give to a client.
+func (r *Remote) absentLFSObjects(ctx context.Context, repo wal.Repo, needed pointers) (absent []string, err error) {
+	for oids := range slices.Chunk(slices.Sorted(maps.Keys(needed)), lfsBatchObjects) {
+		objects := make([]lfsObject, len(oids))
+		for i, oid := range oids {
+			objects[i] = lfsObject{OID: oid, Size: needed[oid]}
 		}
-		return nil
-	}, "cat-file", "--batch-all-objects", "--unordered", "--batch-check")
+		if objects, err = r.askLFS(ctx, repo, "download", objects); err != nil {
+			return nil, err
+		}
+		for _, o := range objects {
+			if o.Error.Code == http.StatusNotFound {
+				absent = append(absent, o.OID)
+			}
+		}
+	}
+	return absent, nil
+}
+
+// An lfsObject is an item of a batch, or of its answer.
+type lfsObject struct {
+	OID     string             `json:"oid"`
+	Size    int64              `json:"size"`
+	Actions map[string]any     `json:"actions,omitzero"`
+	Error   struct{ Code int } `json:"error,omitzero"`
+}
+
+func (r *Remote) askLFS(ctx context.Context, repo wal.Repo, operation string, objects []lfsObject) ([]lfsObject, error) {
+	question, err := json.Marshal(map[string]any{"operation": operation, "objects": objects})
 	if err != nil {
 		return nil, err
 	}
-	oids := make(map[string]bool)
-	return oids, d.stream(ctx, &candidates, func(r *bufio.Reader) error {
-		for {
-			line, err := r.ReadString('\n')
-			if errors.Is(err, io.EOF) {
-				return nil
-			}
-			_, size := parseBlobLine(line)
-			blob := make([]byte, size+len("\n"))
-			if _, err := io.ReadFull(r, blob); err != nil {
-				return err
-			}
-			if match := pointerForm.FindSubmatch(blob); match != nil {
-				oids[string(match[1])] = true
-			}
-		}
-	}, "cat-file", "--buffer", "--batch")
-}
-
-// parseBlobLine reads "ID blob SIZE". For any other line the size is zero.
-func parseBlobLine(line string) (id string, size int) {
-	id, digits, _ := strings.Cut(strings.TrimSpace(line), " blob ")
-	size, _ = strconv.Atoi(digits)
-	return id, size
+	header := http.Header{"Content-Type": {"application/vnd.git-lfs+json"}}
+	answer, err := r.send(ctx, http.MethodPost, lfsObjectURL(repo, "batch"), header, bytes.NewReader(question))
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	var batch struct{ Objects []lfsObject }
+	if err = json.NewDecoder(answer.Body).Decode(&batch); err == nil && len(batch.Objects) != len(objects) {
+		err = fmt.Errorf("asked about %d LFS objects, and was told of %d", len(objects), len(batch.Objects))
+	}
+	return batch.Objects, err
 }
 
 // fetchLFSObject puts an object where git-lfs looks for it in the repository dir.

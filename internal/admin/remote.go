@@ -71,3 +71,16 @@ func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name strin
 	}
 	return nil
 }
+
+// reserveDefaultBranch names the default branch of a repository that has no branch yet, or does not exist.
+// Without admin access it does nothing, and [Remote.setDefaultBranch] reports that later.
+func (r *Remote) reserveDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
+	_, err := r.Configure(ctx, string(repo), map[string]any{"default_branch": name})
+	if isNotFound(err) {
+		_, err = r.Create(ctx, string(repo), &api.Settings{DefaultBranch: name})
+	}
+	if isTransient(err) {
+		return err
+	}
+	return nil
+}

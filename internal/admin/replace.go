@@ -66,10 +66,17 @@ func (m *importer) replace(ctx context.Context) error {
 	page, err := m.remote.Events(ctx, string(m.Repo), url.Values{"before": {fmt.Sprint(position + 1)}, "limit": {"1"}})
 	if err != nil || len(page.Events) == 0 {
 		m.Progress("The restore was made, but its changes cannot be listed now; see kedge log")
-		return nil
+	} else {
+		m.done.Replaced.Updates = page.Events[0].Updates
+		m.done.Replaced.Omitted = page.Events[0].Omitted
 	}
-	m.done.Replaced.Updates = page.Events[0].Updates
-	m.done.Replaced.Omitted = page.Events[0].Omitted
+	err = retry(ctx, m.Progress, func() int { return 0 }, m.checkLFS)
+	if err == nil {
+		err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error { return m.checkReplaced(ctx, position) })
+	}
+	if err != nil {
+		return fmt.Errorf("the restore was made at position %d, and a second would undo the pushes since; but its check failed: %w", position, err)
+	}
 	return nil
 }
 
@@ -107,13 +114,11 @@ func (m *importer) writeBundle(ctx context.Context, w io.Writer) error {
 	if err := header.Flush(); err != nil || len(tips) == 0 {
 		return err
 	}
-	return m.source.writePack(ctx, w, contents{tips: tips}, known)
+	return m.source.writePack(ctx, w, contents{tips: tips, known: known})
 }
 
 func (m *importer) sendBundle(ctx context.Context, since wal.Position, bundle io.Reader) (wal.Position, error) {
-	if slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
-		m.done.DefaultBranch = m.source.defaultBranch
-	}
+	m.done.DefaultBranch = m.source.defaultBranch
 	query := url.Values{"default_branch": {m.done.DefaultBranch}, "admit": {strings.Join(m.Admit, ",")}, "since": {fmt.Sprint(since)}}
 	path := api.Prefix + "repos/" + string(m.Repo) + "/bundle?" + query.Encode()
 	answer, err := m.remote.send(ctx, http.MethodPut, path, http.Header{"Content-Type": {"application/x-git-bundle"}}, bundle)

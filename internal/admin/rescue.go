@@ -9,7 +9,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -17,7 +16,7 @@ import (
 	"kedge.dev/kedge/internal/repo/rescue"
 )
 
-// LeftOut is what an export lacks because the bucket has lost files.
+// LeftOut is what an export lacks.
 type LeftOut struct {
 	LostFiles []string `json:"lost_files,omitempty"`
 	// Refs maps the names of those that lack an object to their values.
@@ -26,10 +25,16 @@ type LeftOut struct {
 	Log []string `json:"log,omitempty"`
 	// LFSObjects are damaged.
 	LFSObjects []string `json:"lfs_objects,omitempty"`
+	// LFSMissing were never uploaded, have been lost, or went with their repository during the export.
+	LFSMissing []string `json:"lfs_missing,omitempty"`
+	// Fault is what Git found wrong with the result.
+	Fault string `json:"fault,omitempty"`
 }
 
 // Any reports whether the export lacks anything. A lost file may have held nothing that it needs.
-func (l *LeftOut) Any() bool { return l != nil && len(l.Refs)+len(l.Log)+len(l.LFSObjects) > 0 }
+func (l *LeftOut) Any() bool {
+	return l != nil && len(l.Refs)+len(l.Log)+len(l.LFSObjects)+len(l.LFSMissing)+len(l.Fault) > 0
+}
 
 // Rescue takes over from an export that met a lost file, and exports every ref that is whole.
 func Rescue(ctx context.Context, b bucket.Bucket, o ExportOptions, workDir string) (Exported, error) {
@@ -40,7 +45,7 @@ func Rescue(ctx context.Context, b bucket.Bucket, o ExportOptions, workDir strin
 	if err != nil {
 		return Exported{}, err
 	}
-	x := &exporter{ExportOptions: o, git: gitDir(o.Dir)}
+	x := &exporter{ExportOptions: o}
 	if err := x.rescue(ctx, remains); err != nil {
 		x.erase()
 		return Exported{}, err
@@ -78,18 +83,21 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 		if err != nil {
 			return err
 		}
-		return saveLFSObject(content, oid, x.Dir)
+		return saveLFSObject(content, oid, string(x.git))
 	})
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(x.Dir, "packed-refs"), packedRefs(whole), 0o600)
+	if err := os.WriteFile(x.git.path(draftRefs), packedRefs(whole), 0o600); err != nil {
+		return err
+	}
+	return x.finish(ctx)
 }
 
 func packedRefs(refs []git.Ref) []byte {
-	var text bytes.Buffer
+	text := bytes.NewBufferString(packedRefsHeader)
 	for _, ref := range refs {
-		fmt.Fprintln(&text, ref.ID, ref.Name)
+		fmt.Fprintln(text, ref.ID, ref.Name)
 	}
 	return text.Bytes()
 }

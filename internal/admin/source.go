@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,7 +19,9 @@ import (
 // A source is a repository on this machine that is being imported.
 type source struct {
 	gitDir
-	// defaultBranch is a full ref name, or empty if HEAD is detached.
+	// refs are those to import, in order.
+	refs []git.Ref
+	// defaultBranch is a full ref name, or empty if HEAD is detached. The branch need not exist.
 	defaultBranch string
 	// mirror says that the folder is our own copy of a URL.
 	mirror bool
@@ -28,6 +32,12 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 		return fetchSource(ctx, o)
 	}
 	s := &source{gitDir: gitDir(o.From)}
+	// Git would go on to the folders above, and find whichever repository encloses this one.
+	if _, err := s.output(ctx, nil, "rev-parse", "--resolve-git-dir", ".git"); err != nil {
+		if _, err := s.output(ctx, nil, "rev-parse", "--resolve-git-dir", "."); err != nil {
+			return nil, fmt.Errorf("%s is not a Git repository (%w)", o.From, err)
+		}
+	}
 	switch kind, err := s.output(ctx, nil, "rev-parse", "--is-shallow-repository", "--show-object-format"); {
 	case err != nil:
 		return nil, err
@@ -37,15 +47,13 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 		return nil, errors.New("only SHA-1 repositories can be imported")
 	}
 	s.defaultBranch, _ = s.output(ctx, nil, "symbolic-ref", "--quiet", "HEAD") // It fails if HEAD is detached.
-	return s, nil
+	return s, s.readRefs(ctx)
 }
 
 // fetchSource mirrors a URL, in a folder where a second attempt will find it.
 func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 	dir := filepath.Join(o.WorkDir, fmt.Sprintf("import-%.12x.git", sha256.Sum256([]byte(string(o.Repo)+" "+o.From))))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
+	isNew := os.Mkdir(dir, 0o700) == nil
 	from := o.From
 	if _, err := os.Stat(from); err == nil { // A bundle, which Git will look for from inside dir.
 		if from, err = filepath.Abs(from); err != nil {
@@ -53,39 +61,122 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 		}
 	}
 	s := &source{gitDir: gitDir(dir), mirror: true}
-	heads, err := s.output(ctx, nil, "ls-remote", "--symref", "--", from, "HEAD")
-	if err != nil {
-		_ = os.Remove(dir) // It stays if an earlier attempt left work in it.
-		return nil, fmt.Errorf("the source is neither a folder nor a URL that git can fetch: %w", err)
-	}
-	if target, symbolic := strings.CutPrefix(heads, "ref: "); symbolic {
-		s.defaultBranch, _, _ = strings.Cut(target, "\t")
-	}
-	if err := s.run(ctx, nil, io.Discard, "init", "--bare", "--template="); err != nil {
+	if err := s.initBare(ctx); err != nil {
 		return nil, err
 	}
+	offered, head, err := s.list(ctx, from)
+	if err != nil {
+		if isNew {
+			_ = os.RemoveAll(dir) // It only takes room.
+		}
+		return nil, fmt.Errorf("the source is neither a folder nor a URL that git can fetch: %w", err)
+	}
 	o.Progress("Fetching the source into " + dir)
-	fetch := s.command(ctx, "fetch", "--prune", "--no-auto-gc", "--no-write-fetch-head", "--", from, "+refs/*:refs/*")
+	// Without --update-shallow, Git skips the refs whose history is cut, and succeeds.
+	fetch := s.command(ctx, "fetch", "--prune", "--update-shallow", "--no-auto-gc", "--no-write-fetch-head", "--", from, "+refs/*:refs/*")
 	fetch.Stderr = o.GitOutput
 	if err := fetch.Run(); err != nil {
 		return nil, errors.New("git could not fetch the source; run the same command to try again")
 	}
-	return s, nil
+	if _, err := os.Stat(s.path("shallow")); err == nil {
+		return nil, errors.Join(errors.New("the source is a shallow clone; import a repository that has all its history"), os.RemoveAll(dir))
+	}
+	if err := s.readRefs(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkFetched(ctx, from, offered); err != nil {
+		return nil, err
+	}
+	s.defaultBranch, err = s.defaultBranchAt(ctx, from, head)
+	return s, err
 }
 
-// refs returns the refs to import, in order. Kedge has no symbolic refs but HEAD.
-func (s *source) refs(ctx context.Context) (refs []git.Ref, err error) {
-	err = s.lines(ctx, nil, func(line string) error {
-		if line == "" {
-			return nil
+// list returns the names of a URL's refs, and its HEAD, which has a name only if the URL says which.
+func (s *source) list(ctx context.Context, url string) (names map[string]bool, head git.Ref, err error) {
+	names = make(map[string]bool)
+	err = s.lines(ctx, nil, func(line string) (err error) {
+		value, name, _ := strings.Cut(line, "\t")
+		switch target, symbolic := strings.CutPrefix(value, "ref: "); {
+		case name == "HEAD" && symbolic:
+			head.Name = target
+		case name == "HEAD":
+			if head.ID, err = git.ParseID(value); err != nil {
+				return errors.New("only SHA-1 repositories can be imported")
+			}
+		case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}") && name != ImportRef:
+			names[name] = true
 		}
-		ref, err := parseRef(line)
-		if ref.Name != ImportRef {
-			refs = append(refs, ref)
+		return nil
+	}, "ls-remote", "--symref", "--", url)
+	return names, head, err
+}
+
+// checkFetched fails if the mirror lacks a ref that the URL offered before the fetch, and still does.
+func (s *source) checkFetched(ctx context.Context, url string, offered map[string]bool) error {
+	for _, ref := range s.refs {
+		delete(offered, ref.Name)
+	}
+	if len(offered) == 0 {
+		return nil
+	}
+	still, _, err := s.list(ctx, url)
+	var absent []git.Ref
+	for name := range offered {
+		if still[name] {
+			absent = append(absent, git.Ref{Name: name})
 		}
+	}
+	if err != nil || len(absent) == 0 {
 		return err
-	}, "for-each-ref", "--format=%(if)%(symref)%(then)%(else)%(objectname) %(refname)%(end)")
-	return refs, err
+	}
+	return fmt.Errorf("git did not fetch %d refs of the source: %s", len(absent), nameSome(absent))
+}
+
+// defaultBranchAt returns the branch that a clone of the URL would be on, if that is known.
+func (s *source) defaultBranchAt(ctx context.Context, url string, head git.Ref) (string, error) {
+	if head.Name != "" {
+		return head.Name, nil
+	}
+	if !head.ID.IsZero() { // A bundle has no symbolic refs.
+		same := slices.DeleteFunc(slices.Clone(s.refs), func(ref git.Ref) bool { return ref.ID != head.ID || !isBranch(ref.Name) })
+		if len(same) != 1 {
+			return "", nil
+		}
+		return same[0].Name, nil
+	}
+	// Only a clone is told of a default branch that has no commit. It fetches nothing.
+	const unknown = "kedge-unknown"
+	clone := gitDir(s.path("unborn"))
+	_ = os.RemoveAll(string(clone)) // If one is left, the next step says so.
+	defer os.RemoveAll(string(clone))
+	err := s.run(ctx, nil, io.Discard, "-c", "init.defaultBranch="+unknown, "clone", "--bare", "--single-branch", "--no-tags", "--template=", "--", url, "unborn")
+	if err != nil {
+		return "", err
+	}
+	name, err := clone.output(ctx, nil, "symbolic-ref", "HEAD")
+	if name == "refs/heads/"+unknown {
+		name = ""
+	}
+	return name, err
+}
+
+func isBranch(name string) bool { return strings.HasPrefix(name, "refs/heads/") }
+
+// readRefs takes a symbolic ref for an ordinary one, as a clone does. Kedge has none but HEAD.
+func (s *source) readRefs(ctx context.Context) error {
+	return s.eachRef(ctx, func(r *bufio.Reader) error {
+		lines := bufio.NewScanner(r)
+		for lines.Scan() {
+			ref, err := parseRef(lines.Text())
+			if err != nil {
+				return err
+			}
+			if ref.Name != ImportRef {
+				s.refs = append(s.refs, ref)
+			}
+		}
+		return lines.Err()
+	})
 }
 
 // existing returns those of the ids that the source has.
@@ -100,10 +191,9 @@ func (s *source) existing(ctx context.Context, ids []git.ID) (map[git.ID]bool, e
 	return found, err
 }
 
-// estimatePackSize estimates the size of a pack of the objects that are reachable
-// from tips but not from known. It is zero only if there are none.
-func (s *source) estimatePackSize(ctx context.Context, tips []git.ID, known map[git.ID]bool) (int64, error) {
-	size, err := s.output(ctx, revisions(tips, known), "rev-list", "--objects", "--disk-usage", "--stdin")
+// estimatePackSize is zero only if the pack would have no objects.
+func (s *source) estimatePackSize(ctx context.Context, c contents) (int64, error) {
+	size, err := s.output(ctx, revisions(c.tips, c.known), "rev-list", "--objects", "--disk-usage", "--stdin")
 	if err != nil {
 		return 0, err
 	}
@@ -120,10 +210,10 @@ func (s *source) firstParents(ctx context.Context, tip git.ID, known map[git.ID]
 	return line, err
 }
 
-func (s *source) writePack(ctx context.Context, w io.Writer, c contents, known map[git.ID]bool) error {
+func (s *source) writePack(ctx context.Context, w io.Writer, c contents) error {
 	args := []string{"pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet"}
 	if c.noDeltas {
 		args = append(args, "--depth=0", "--no-use-bitmap-index")
 	}
-	return s.run(ctx, revisions(c.tips, known), w, args...)
+	return s.run(ctx, revisions(c.tips, c.known), w, args...)
 }

@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,17 +20,34 @@ import (
 // A gitDir is the folder of a repository that stock Git works on.
 type gitDir string
 
+func (d gitDir) path(name string) string { return filepath.Join(string(d), name) }
+
+// keptVariables start the names of those of Git's variables that say how to reach a URL, or where Git and
+// its configuration are. Any other might point it at another repository, hide refs or choose a format.
+var keptVariables = []string{
+	"GIT_SSH", "GIT_SSL_", "GIT_PROXY_", "GIT_HTTP_", "GIT_CURL_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT", "GIT_USER_AGENT", "GIT_SMART_HTTP",
+	"GIT_ALLOW_PROTOCOL", "GIT_PROTOCOL_FROM_USER", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_TRACE",
+}
+
 func (d gitDir) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", string(d)}, args...)...)
-	// Inside a hook, these would point Git at some other repository.
+	// The folder was named on purpose, which is what safe.bareRepository asks for.
+	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", string(d), "-c", "safe.bareRepository=all"}, args...)...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		name, _, _ := strings.Cut(variable, "=")
-		return name == "GIT_DIR" || name == "GIT_WORK_TREE" || name == "GIT_OBJECT_DIRECTORY"
+		kept := slices.ContainsFunc(keptVariables, func(start string) bool { return strings.HasPrefix(variable, start) })
+		return strings.HasPrefix(variable, "GIT_") && !kept
 	})
-	// Copy the stored history, without replacement objects or grafts.
-	cmd.Env = append(cmd.Env, "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=")
+	// Copy the stored history, without replacement objects or grafts. Messages are read, so they must be English.
+	cmd.Env = append(cmd.Env, "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=", "LANGUAGE=en",
+		"GIT_DEFAULT_REF_FORMAT=files", "GIT_DEFAULT_HASH=sha1")
 	return cmd
 }
+
+func (d gitDir) initBare(ctx context.Context) error {
+	return d.run(ctx, nil, io.Discard, "init", "--bare", "--template=")
+}
+
+// skipped matches what Git says when it goes on without something.
+var skipped = regexp.MustCompile(`(?m)^(error: |warning: ignoring ).*`)
 
 func (d gitDir) run(ctx context.Context, stdin io.Reader, stdout io.Writer, args ...string) error {
 	var stderr bytes.Buffer
@@ -41,8 +60,15 @@ func (d gitDir) run(ctx context.Context, stdin io.Reader, stdout io.Writer, args
 		return fmt.Errorf("git %s: %s", args[0], bytes.TrimSpace(stderr.Bytes()))
 	case err != nil:
 		return fmt.Errorf("git %s: %w", args[0], err)
+	case args[0] == "for-each-ref" && skipped.Match(stderr.Bytes()):
+		return fmt.Errorf("git cannot read every ref of %s; mend or delete these: %s", d, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return nil
+}
+
+// eachRef hands read a line "ID NAME" for each ref, in order. It fails if Git skips a damaged one.
+func (d gitDir) eachRef(ctx context.Context, read func(*bufio.Reader) error) error {
+	return d.stream(ctx, nil, read, "for-each-ref", "--format=%(objectname) %(refname)")
 }
 
 // output returns a command's short answer.

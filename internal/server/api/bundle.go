@@ -42,6 +42,9 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}
+	if oldest := history.OldestReadable(s.State); at < oldest {
+		return history.Expired(s.State, oldest, at)
+	}
 	undone, err := history.Undo(x.ctx, s.State, s.ReadFile, at)
 	if err != nil {
 		return err

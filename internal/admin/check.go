@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/server/api"
+)
+
+// An import asks the server what it has before it says that it has succeeded.
+
+// checkRefs requires that another run would have nothing to push. What others have pushed meanwhile is theirs.
+func (m *importer) checkRefs(ctx context.Context) error {
+	absent, err := m.survey(ctx, false)
+	if err != nil || len(absent) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d refs were sent, but the server does not list them so now: %s; run the same command again", len(absent), nameSome(absent))
+}
+
+// checkReplaced requires that the repository had exactly the source's refs at a position.
+func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
+	found, err := m.remote.listAll(ctx, m.Repo)
+	if err != nil {
+		return err
+	}
+	for _, ref := range m.wanted {
+		if found[ref.Name] == ref.ID {
+			delete(found, ref.Name)
+		} else {
+			found[ref.Name] = ref.ID
+		}
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	// A later change explains a difference.
+	differing := make(map[string]git.Ref)
+	for name, id := range found {
+		differing[api.Shown(name)] = git.Ref{Name: name, ID: id}
+	}
+	err = m.remote.Log(ctx, LogOptions{Repo: m.Repo, Since: &at}, func(e browse.Event) error {
+		for _, u := range e.Updates {
+			delete(differing, u.Ref)
+		}
+		if e.Omitted > 0 || !slices.Contains([]string{"push", "configure", "restore"}, e.Kind) {
+			clear(differing)
+		}
+		return nil
+	})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusGone {
+		return nil // The position has expired, so there is nothing left to compare.
+	}
+	if err != nil || len(differing) == 0 {
+		return err
+	}
+	return fmt.Errorf("the repository differs from the source in %d refs: %s", len(differing), nameSome(slices.Collect(maps.Values(differing))))
+}
+
+func nameSome(refs []git.Ref) string {
+	const namedRefs = 20
+	var names []string
+	for _, ref := range refs[:min(len(refs), namedRefs)] {
+		names = append(names, ref.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+// checkLFS notes the LFS objects that the source's refs need and the server lacks.
+func (m *importer) checkLFS(ctx context.Context) error {
+	needed, err := m.pointers(ctx)
+	if err != nil {
+		return err
+	}
+	absent, err := m.remote.absentLFSObjects(ctx, m.Repo, needed)
+	if err != nil {
+		return err
+	}
+	if len(absent) > 0 && m.Previous == nil {
+		// The source may have pointers that no ref reaches.
+		if needed, err = m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)); err != nil {
+			return err
+		}
+		absent = slices.DeleteFunc(absent, func(oid string) bool { return needed[oid] == 0 })
+	}
+	m.done.LFSMissing, m.done.lacking = absent, make(pointers)
+	for _, oid := range absent {
+		m.done.lacking[oid] = needed[oid]
+	}
+	return nil
+}
+
+// pointers returns at least those that this run is to answer for.
+func (m *importer) pointers(ctx context.Context) (found pointers, err error) {
+	switch {
+	case m.pointed != nil:
+		return m.pointed, nil
+	case m.Previous == nil:
+		found, err = m.source.allPointers(ctx)
+	case len(m.news) == 0:
+		found = make(pointers)
+	default:
+		found, err = m.source.reachablePointers(ctx, revisions(idsOf(m.news), m.boundary(m.news)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if m.Previous != nil {
+		maps.Copy(found, m.Previous.lacking)
+	}
+	m.pointed = found
+	return found, nil
+}
+
+func idsOf(refs []git.Ref) []git.ID {
+	ids := make([]git.ID, len(refs))
+	for i, ref := range refs {
+		ids[i] = ref.ID
+	}
+	return ids
+}
