@@ -22,7 +22,7 @@ func Explain(err error) string {
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
 	case errors.Is(err, wal.ErrOldVersion):
-		return "the repository was written by an older Kedge; export it with that build, and import it with this one"
+		return "the repository was written by an older Kedge; export it through a server of that build, and import it with this one"
 	case errors.Is(err, wal.ErrFormat):
 		return "the repository's stored data is damaged; the server's log says where"
 	case errors.Is(err, scratch.ErrDamaged):

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
@@ -113,5 +114,24 @@ func TestPositionOfADeletedRepositoryNamesTheWayBack(t *testing.T) {
 	const advice = "kedge repo undelete acme/app --deletion 9 --as"
 	if _, err := Undo(t.Context(), s, fetch, 8); !errors.Is(err, ErrExpired) || !strings.Contains(err.Error(), advice) {
 		t.Errorf("got %v; want the advice %q", err, advice)
+	}
+}
+
+// A segmentsOnly meter has memory for nothing but the segment that is being read.
+type segmentsOnly struct{ cost.Free }
+
+var errNoMemory = errors.New("no memory")
+
+func (segmentsOnly) Reserve(purpose string, bytes int64) error {
+	if purpose != segmentPurpose && bytes > int64(len(branch)+git.IDBytes) {
+		return errNoMemory
+	}
+	return nil
+}
+
+func TestUndoneRefsAreChargedToTheRequest(t *testing.T) {
+	s, fetch, _ := story(t)
+	if _, err := Undo(cost.With(t.Context(), segmentsOnly{}), s, fetch, 1); !errors.Is(err, errNoMemory) {
+		t.Errorf("got %v", err)
 	}
 }

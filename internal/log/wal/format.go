@@ -68,8 +68,8 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 	}
 	switch version := data[len(magic)]; {
 	case version < formatVersion:
-		return nil, fmt.Errorf("%w (version %d, not %d): with that build, run kedge export on each repository; "+
-			"then run this build's kedge import, into a new bucket", ErrOldVersion, version, formatVersion)
+		return nil, fmt.Errorf("%w (version %d, not %d): run kedge export on each repository, through a server of that build; "+
+			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades and keys\" in docs/operations.md shows", ErrOldVersion, version, formatVersion)
 	case version > formatVersion:
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
 			ErrVersion, magic, version, formatVersion)
