@@ -76,9 +76,15 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := r.Await(ctx, func(s *wal.State) bool { return s.Base >= head.Index.Checkpoint.Position })
+	snapshot, err := r.AwaitBase(ctx, head.Index.Checkpoint.Position)
 	if err == nil {
 		snapshot.Release()
 	}
 	return err
+}
+
+// AwaitBase returns a snapshot once the replica has moved to a checkpoint that the index has had, or to a later
+// one. If an older index is put back meanwhile, that may never happen, and the snapshot has an earlier Base.
+func (r *Replica) AwaitBase(ctx context.Context, checkpoint wal.Position) (*Snapshot, error) {
+	return r.Await(ctx, func(s *wal.State) bool { return s.Base >= min(checkpoint, r.head.Index.Checkpoint.Position) })
 }

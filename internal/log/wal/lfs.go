@@ -26,12 +26,14 @@ type Ancestor struct {
 	Undeleted bool `cbor:"3,keyasint,omitempty"`
 	// Unfinished is what [Facts.Unfinished] was at Through.
 	Unfinished []Position `cbor:"4,keyasint,omitempty"`
+	// Uploads is what [Facts.Uploads] was then.
+	Uploads int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Lineage returns where the repository's LFS objects are, in the order in which to
 // look: first itself, and then its ancestors. They are also the ancestors of a fork that is made now.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads}}, s.Ancestors...)
 }
 
 // Has reports whether a key that was listed under the ancestor's prefix is an LFS object that it had.
@@ -69,6 +71,7 @@ func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
 	}
 	if i := slices.Index(s.Unfinished, f.Stamp); i >= 0 {
 		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
+		s.Uploads++
 	}
 	return verdict(Accepted)
 }

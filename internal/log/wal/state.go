@@ -73,6 +73,8 @@ type Facts struct {
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
 	// Unfinished is the stamps of LFS uploads that are under way or have failed, oldest first.
 	Unfinished []Position `cbor:"26,keyasint,omitempty"`
+	// Uploads counts those that have finished. The bucket has at least as many objects, unless it has lost some.
+	Uploads int64 `cbor:"93,keyasint,omitempty"`
 
 	// BranchesAndTags is how many of the refs are either.
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`

@@ -63,11 +63,15 @@ func checkpoint(ctx context.Context, j *job, without ...string) error {
 		if last >= goal {
 			return nil
 		}
-		snap, err := j.replica.Await(ctx, func(s *wal.State) bool { return s.Base >= last })
+		snap, err := j.replica.AwaitBase(ctx, last)
 		if err != nil {
 			return err
 		}
 		defer snap.Release()
+		if snap.Base < last {
+			goal = 0 // It was of an abandoned log.
+			return errOvertaken
+		}
 		if snap.Base >= goal {
 			return nil
 		}

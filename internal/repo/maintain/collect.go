@@ -60,7 +60,7 @@ func (c collector) horizon(s *wal.State) wal.Position {
 // write no more than was pushed.
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
 	horizon := c.horizon(snap.State)
-	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.inHurry() {
+	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.mayPostpone(snap.State) {
 		return c.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
 	if collecting(snap.State) {

@@ -255,10 +255,64 @@ func TestCollectingAForkLeavesLivePacksShared(t *testing.T) {
 		main := parent.push("main", git.ID{}, adding(blob(1, litterBytes)))
 		parent.delete("old", parent.push("old", git.ID{}, adding(blob(2, 100), main)))
 		fork := parent.fork(child)
-		if report := fork.gc(); report.WrittenBytes > litterBytes/10 {
-			t.Errorf("the fork wrote %d bytes", report.WrittenBytes)
+		fork.runJob(func(ctx context.Context, j *job) error {
+			err := gc(ctx, j) // As the sweep of idle repositories does.
+			if j.report.WrittenBytes > litterBytes/10 {
+				t.Errorf("the fork wrote %d bytes", j.report.WrittenBytes)
+			}
+			return err
+		})
+		w.outliveRetention()
+		parent.gc()
+		if report := parent.fork(grandchild).gc(); report.WrittenBytes > litterBytes/10 {
+			t.Errorf("on request, a fork with no garbage wrote %d bytes", report.WrittenBytes)
 		}
 		w.checkFork(child, main)
+		w.checkFork(grandchild, main)
+	})
+}
+
+func TestRequestedCollectionOfAForkRemovesWhatItInherited(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		secret := parent.push("main", main, adding(blob(2, 100), main))
+		fork := parent.fork(child)
+		fork.push("main", secret, change{id: main})
+		w.outliveRetention()
+		parent.sweepAll() // It leaves the pack shared, which must not pass for clean.
+		fork.gc()
+		if fork.stores(secret) {
+			t.Error("the fork still has what it forced away")
+		}
+		w.checkFork(child, main)
+		w.checkFork(testRepo, secret)
+	})
+}
+
+func TestCollectingADeletedParentCostsLittleForEachFork(t *testing.T) {
+	const forks, callsForEach = 40, 40
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		parent.push("main", git.ID{}, adding(blob(1, 100)))
+		for i := range forks {
+			parent.fork(wal.Repo(fmt.Sprint("ann/app", i))).log(wal.Entry{Delete: &wal.Delete{}})
+		}
+		parent.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		for i := range forks {
+			parent.on(wal.Repo(fmt.Sprint("ann/app", i))).gc()
+		}
+		cold, lines := w.start(), 0
+		tooMany := cold.pauseAt(forks*callsForEach, anyCall, func() {})
+		must(cold.GC(w.Context(), testRepo, Options{}, func(line string) {
+			if strings.Contains(line, fmt.Sprint(forks, " forks")) {
+				lines++
+			}
+		}))
+		if keys, _ := w.usage(testRepo.DataPrefix()); tooMany() || keys > 0 || lines == 0 {
+			t.Errorf("too many calls: %v; %d keys are left; it spoke of the forks %d times", tooMany(), keys, lines)
+		}
 	})
 }
 

@@ -60,7 +60,7 @@ func (r *Report) addGarbage(v *survey, start, end int) {
 func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress func(string)) (Report, error) {
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
-	j.report.DryRun = o.DryRun
+	j.report.DryRun, j.thorough = o.DryRun, true
 	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return j.report, cmp.Or(err, ErrNoRepository)
 	}
@@ -170,7 +170,7 @@ func (c collector) collectAll(ctx context.Context) error {
 		if clean+len(v.packs) < len(snap.Packs) {
 			collected = wal.Collected{}
 		}
-		start, end := v.anyGarbage()
+		start, end := v.anyGarbage(c.thorough)
 		err = c.condemn(ctx, v, start, end)
 		known = names(slices.Concat(snap.Packs, v.staged))
 		return err
@@ -213,19 +213,24 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 		if last.Horizon < history.Oldest(s) {
 			return 0, nil // The changes can no longer be read.
 		}
-		mayDiscard := func(u wal.Update) bool {
-			return !u.Old.IsZero() && (u.Forced || u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"))
-		}
 		for e, err := range history.After(ctx, s, c.replica.ReadFile, last.Horizon) {
 			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, mayDiscard)) {
 				return 0, err
 			}
 		}
 	}
-	if i := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return !p.Repacked || p.Newest > last.Position }); i >= 0 {
+	mayHaveGarbage := func(p *wal.Pack) bool {
+		return !p.Repacked || p.Newest > last.Position || (c.thorough && borrowed(s, p))
+	}
+	if i := slices.IndexFunc(s.Packs, mayHaveGarbage); i >= 0 {
 		return i, nil
 	}
 	return len(s.Packs), nil
+}
+
+// mayDiscard reports whether an update may have made something unreachable.
+func mayDiscard(u wal.Update) bool {
+	return !u.Old.IsZero() && (u.Forced || u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"))
 }
 
 // dryRun fills in the report of a dry run. It cannot read the bucket's clock

@@ -82,7 +82,7 @@ func writeLayer(ctx context.Context, w io.Writer, files []*pack.File, first int)
 	return packer.WriteLayer(ctx, w, pack.NewSet(pack.NewCache(scanCacheBytes), files...), first)
 }
 
-// checkLayer makes the layer again.
+// checkLayer makes the layer again. If that differs, the stored one may still be right.
 func checkLayer(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
 	files, err := snap.Files(ctx, snap.Packs[:d.Packs])
 	if err != nil {
@@ -92,8 +92,12 @@ func checkLayer(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data
 	if err := writeLayer(ctx, &again, files, d.From); err != nil {
 		return err
 	}
-	if !bytes.Equal(again.Bytes(), data) {
+	if bytes.Equal(again.Bytes(), data) {
+		return nil
+	}
+	right, err := packer.CheckLayer(ctx, pack.NewSet(pack.NewCache(scanCacheBytes), files...), d.From, data)
+	if err == nil && !right {
 		return fmt.Errorf("%w: it does not match the stored commits", ErrDamaged)
 	}
-	return nil
+	return err
 }

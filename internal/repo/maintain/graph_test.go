@@ -1,6 +1,8 @@
 package maintain
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +13,10 @@ import (
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -129,4 +133,59 @@ func TestVerifyFindsALayerThatIsWrong(t *testing.T) {
 			t.Fatalf("verify gave %v, want it to report the layer", err)
 		}
 	})
+}
+
+func TestVerifyJudgesALayerByWhatItSays(t *testing.T) {
+	for name, story := range map[string]struct {
+		alter  func(c *history.Commit, changes []history.Change) (_ []history.Change, listed bool)
+		deltas func(right []byte) []byte
+		sound  bool
+	}{
+		"fewer changes are listed":  {sound: true, alter: func(*history.Commit, []history.Change) ([]history.Change, bool) { return nil, false }},
+		"a delta is made otherwise": {sound: true, deltas: func(right []byte) []byte { return right }},
+		"a change is missing":       {alter: func(_ *history.Commit, all []history.Change) ([]history.Change, bool) { return all[1:], true }},
+		"a parent is missing": {alter: func(c *history.Commit, all []history.Change) ([]history.Change, bool) {
+			c.Parents = nil
+			return all, true
+		}},
+		"a delta is wrong": {deltas: func(right []byte) []byte { return append(right[:len(right)-1], '?') }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s, files := w.start(), []object{blob(1, 100), blob(1, 101)}
+				first := adding(files[0])
+				second := adding(files[1], first.id)
+				s.push("main", git.ID{}, change{second.id, slices.Concat(first.objects, second.objects)})
+				var data bytes.Buffer
+				s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+					graph := history.NewGraph(w.Context(), pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs))...), nil)
+					places := must(graph.Places())
+					at := func(o object) history.Place { return must(places.Find(o.id())) }
+					layer, commits := history.NewLayerWriter(&data, places), []change{first, second}
+					slices.SortFunc(commits, func(a, b change) int { return cmp.Compare(at(a.objects[0]), at(b.objects[0])) })
+					for _, c := range commits {
+						commit, listed := must(graph.Commit(c.id)), true
+						changes := []history.Change{{At: at(c.objects[1]), Previous: history.Nowhere}, {At: at(c.objects[2]), Previous: history.Nowhere}}
+						if story.alter != nil {
+							changes, listed = story.alter(commit, changes)
+						}
+						must(0, layer.Add(at(c.objects[0]), commit, changes, listed))
+					}
+					if story.deltas != nil {
+						var stream bytes.Buffer
+						delta := story.deltas(pack.Delta(files[0].body, files[1].body))
+						must(0, pack.Deflate(&stream, delta))
+						must(0, layer.AddDeltas(at(files[1]), files[1].id(), []history.Delta{{Base: at(files[0]), Size: int64(len(delta)), Stream: stream.Bytes()}}))
+					}
+					must(0, layer.Close())
+				})
+				s.runJob(func(ctx context.Context, j *job) error {
+					return publishDerived(ctx, j, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(data.Bytes()))
+				})
+				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); (err == nil) != story.sound || errors.Is(err, ErrDamaged) == story.sound {
+					t.Errorf("verify gave %v", err)
+				}
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,6 +20,8 @@ const (
 	// picks at random. A requested one looks at all.
 	routineHolders = 64
 	holderChecks   = 8
+	// Thousands of forks take minutes, so progress is told after every holdersPerLine.
+	holdersPerLine = 256
 )
 
 // sharedKeys returns, sorted, what a fork with these parts needs to hold.
@@ -83,7 +86,13 @@ func (l lender) releaseHolds(ctx context.Context, limit int) error {
 		}
 		var group errgroup.Group
 		group.SetLimit(holderChecks)
-		for _, hold := range holds {
+		for i, hold := range holds {
+			if ctx.Err() != nil {
+				return cmp.Or(group.Wait(), ctx.Err())
+			}
+			if i%holdersPerLine == 0 {
+				l.progressf("Asked %d of %d forks what they still use", i, len(holds))
+			}
 			group.Go(func() error {
 				keep := l.stillNeeded(ctx, hold)
 				if len(keep) == len(hold.Keys) {
@@ -173,7 +182,10 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	if err != nil {
 		return err
 	}
-	for _, hold := range holds {
+	for i, hold := range holds {
+		if i%holdersPerLine == 0 {
+			l.progressf("Checked %d of %d released holds", i, len(holds))
+		}
 		needed, err := l.neededOfCopiedHold(ctx, hold)
 		if err != nil {
 			return err

@@ -9,10 +9,13 @@ import (
 // One processor searches for deltas, looks for garbage, or adds commits to the graph, at the pace of about a thousand small
 // pushes a second. Upkeep is in a hurry while the log is faster than that, which is hurryEntries in hurryTime.
 // Repacks then only copy, even those that have begun, and are previewed. Generations are closed and swept, but
-// unreachable objects stay, and the graph waits. Later work makes up for it.
+// unreachable objects stay, and the graph waits. Later work makes up for it, and if the hurry
+// does not end, a collection is made all the same once it is a retention window late, or minPostponement.
 const (
 	hurryEntries = 4096
 	hurryTime    = 4 * time.Second
+
+	minPostponement = time.Hour
 )
 
 // A pace is where and when the log's speed was last judged.
@@ -47,4 +50,10 @@ func (j *job) inHurry() bool {
 	}
 	_, hurried := j.hurried.Load(j.repo)
 	return hurried
+}
+
+// mayPostpone reports whether a collection that is due should wait for the end of a hurry.
+func (c collector) mayPostpone(s *wal.State) bool {
+	overdue := s.Timeline.Reached(c.now.Add(-c.retain - max(c.retain, minPostponement)))
+	return c.inHurry() && overdue <= max(s.Expired, s.Born)
 }

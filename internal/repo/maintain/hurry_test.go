@@ -53,3 +53,33 @@ func TestHurryOutlastsTheWorker(t *testing.T) {
 		}
 	})
 }
+
+func TestHurryPostponesCollectionOnlyForAnotherWindow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.hurried.Store(testRepo, new(time.Timer))
+		s.pushMany(git.ID{}, 10, 1)
+		garbage := s.push("old", git.ID{}, adding(blob(1, litterBytes)))
+		s.delete("old", garbage)
+		for _, stays := range []bool{true, false} {
+			w.outliveRetention()
+			s.log(wal.Entry{Revoke: &wal.Revoke{}})
+			s.background(testRepo, routine.round)
+			s.log(wal.Entry{Revoke: &wal.Revoke{}})
+			s.background(testRepo, routine.heavyWork)
+			if s.stores(garbage) != stays {
+				t.Errorf("want the garbage to stay: %v", stays)
+			}
+		}
+	})
+}
+
+func TestRequestedCollectionIsNeverInAHurry(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.hurried.Store(testRepo, new(time.Timer))
+		s.litter()
+		s.gc()
+		w.checkFreed()
+	})
+}

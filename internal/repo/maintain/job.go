@@ -61,6 +61,8 @@ type job struct {
 	large bool
 	// unasked says that the job is background work.
 	unasked bool
+	// thorough says that someone asked for this very collection, perhaps to be rid of a secret.
+	thorough bool
 }
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {

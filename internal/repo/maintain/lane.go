@@ -2,13 +2,16 @@ package maintain
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // Work runs in two lanes, so that a long merge or collection never holds up the checkpoints that
@@ -17,6 +20,13 @@ import (
 const (
 	lightSlots = 8
 	heavySlots = 2
+)
+
+// Heavy work for which nobody asked gets minBudget, a second for each budgetBytesPerSecond that the repository
+// has, and one for each file. Real histories take under a tenth of that.
+const (
+	minBudget            = 10 * time.Minute
+	budgetBytesPerSecond = 50 << 10
 )
 
 type lanes struct {
@@ -37,6 +47,27 @@ func newLanes() lanes {
 // runHeavy runs fn once this server is doing no other heavy work on the repository, and has a slot for it.
 func (l lanes) runHeavy(ctx context.Context, repo wal.Repo, fn func() error) error {
 	return l.heavyByRepo.run(ctx, string(repo), func() error { return l.heavy.run(ctx, repo, fn) })
+}
+
+// runOnBudget is runHeavy for work that must make way for others in the end, whatever was pushed.
+func (j *job) runOnBudget(ctx context.Context, files int, fn func(context.Context) error) error {
+	return j.lanes.runHeavy(ctx, j.repo, func() error {
+		budget := minBudget
+		err := j.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+			budget += time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs))) * time.Second
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		limited, cancel := context.WithTimeout(ctx, budget)
+		defer cancel()
+		err = fn(limited)
+		if err != nil && limited.Err() != nil && ctx.Err() == nil {
+			return fmt.Errorf("given up after %v; to go on for as long as it takes, run kedge repo gc %s: %w", budget, j.repo, err)
+		}
+		return err
+	})
 }
 
 type sharedLane struct{ byOwner, all *lane }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -90,5 +91,24 @@ func TestStandInForOneSwapRunsNoRound(t *testing.T) {
 		if written := testutil.ToFloat64(standIn.metrics.writtenBytes.WithLabelValues(string(taskCheckpoint))); written > 0 {
 			w.Errorf("the stand-in wrote %.0f bytes of a checkpoint; want that left to the primary", written)
 		}
+	})
+}
+
+func TestPrimaryIsNotReplacedByItsOwnSwap(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, running := w.start(), &worker{committed: make(chan struct{}, 1)}
+		s.workers[testRepo] = running
+		for range dueEntries {
+			s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		}
+		if _, replaced := s.readProgress(testRepo, running); !replaced {
+			t.Error("commits of which this server is never told are taken for its own")
+		}
+		head := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{}))
+		time.AfterFunc(urgentGap/2, func() { s.OnCommit(testRepo, head, commit.Added{}) })
+		if _, replaced := s.readProgress(testRepo, running); replaced {
+			t.Error("a swap that was read before it was answered is taken for another's")
+		}
+		time.Sleep(urgentGap)
 	})
 }

@@ -60,7 +60,7 @@ func (r routine) position(ctx context.Context) (wal.Position, error) {
 
 // heavyWork follows a round. Collection comes first, so that garbage is not merged.
 func (r routine) heavyWork(ctx context.Context) error {
-	return r.heavyThenSweep(ctx, func() (*sweepPlan, error) {
+	return r.heavyThenSweep(ctx, func(ctx context.Context) (*sweepPlan, error) {
 		plan, err := r.collectIfDue(ctx)
 		return plan, errors.Join(err, merger(r).mergeAll(ctx, false), derive(ctx, r.job, false))
 	})
@@ -82,7 +82,7 @@ func (r routine) snapshotWork(ctx context.Context) error {
 // quietWork is done once, when a repository that had rounds needs no more.
 func (r routine) quietWork(ctx context.Context) error {
 	errFold := r.foldLeftovers(ctx)
-	return errors.Join(errFold, r.heavyThenSweep(ctx, func() (plan *sweepPlan, err error) {
+	return errors.Join(errFold, r.heavyThenSweep(ctx, func(ctx context.Context) (plan *sweepPlan, err error) {
 		if err = merger(r).mergeAll(ctx, true); err == nil {
 			plan, err = r.closeIfChanged(ctx)
 		}
@@ -110,10 +110,10 @@ func (r routine) foldLeftovers(ctx context.Context) error {
 }
 
 // heavyThenSweep does work in the heavy lane, and after a grace carries out its plan, if it has one.
-func (r routine) heavyThenSweep(ctx context.Context, work func() (*sweepPlan, error)) error {
+func (r routine) heavyThenSweep(ctx context.Context, work func(context.Context) (*sweepPlan, error)) error {
 	var plan *sweepPlan
-	err := r.lanes.runHeavy(ctx, r.repo, func() (err error) {
-		plan, err = work()
+	err := r.runOnBudget(ctx, 0, func(ctx context.Context) (err error) {
+		plan, err = work(ctx)
 		return err
 	})
 	if plan == nil || !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {

@@ -169,7 +169,11 @@ func (s *Service) readProgress(repo wal.Repo, t *worker) (at wal.Position, repla
 		at, err = r.position(ctx)
 		return err
 	})
-	return at, at >= s.lastBacklog(t).position()+dueEntries
+	isAhead := func() bool { return at >= s.lastBacklog(t).position()+dueEntries }
+	if isAhead() {
+		clock.Sleep(s.ctx, urgentGap) // The read may have seen a swap of this server's that is not yet answered.
+	}
+	return at, isAhead()
 }
 
 // runRounds returns once the repository is quiet, or has another primary.

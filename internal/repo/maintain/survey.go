@@ -101,12 +101,12 @@ func (v *survey) mostlyGarbage() (start, end int) {
 }
 
 // anyGarbage returns the run from the first pack that has garbage to the last
-// pack of all, since even a clean one may hold deltas on the garbage. A fork
-// keeps a borrowed pack that is mostly live, since a copy of its own costs more.
-func (v *survey) anyGarbage() (start, end int) {
+// pack of all, since even a clean one may hold deltas on the garbage. Unless it is
+// thorough, a fork keeps a borrowed pack that is mostly live, since a copy of its own costs more.
+func (v *survey) anyGarbage(thorough bool) (start, end int) {
 	for ; start < len(v.packs); start++ {
 		garbage := v.garbageBytes(start)
-		worthSharing := borrowed(v.state, v.packs[start]) && garbage < v.liveBytes[start]
+		worthSharing := !thorough && borrowed(v.state, v.packs[start]) && garbage < v.liveBytes[start]
 		if garbage != 0 && !worthSharing {
 			break
 		}

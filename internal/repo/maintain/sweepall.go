@@ -1,10 +1,12 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 const (
@@ -39,7 +42,8 @@ type inventory struct {
 	// incarnation that has any, or zero.
 	keys    int
 	lfsBorn wal.Position
-	newest  time.Time
+	// checkpointed is when the last checkpoint was written, or zero.
+	oldest, newest, checkpointed time.Time
 }
 
 func (inv *inventory) add(o bucket.Info) {
@@ -51,13 +55,20 @@ func (inv *inventory) add(o bucket.Info) {
 	if o.Modified.After(inv.newest) {
 		inv.newest = o.Modified
 	}
+	if inv.oldest.IsZero() || o.Modified.Before(inv.oldest) {
+		inv.oldest = o.Modified
+	}
+	if wal.KindOf(o.Key) == wal.KindMemory && o.Modified.After(inv.checkpointed) {
+		inv.checkpointed = o.Modified
+	}
 }
 
 // SweepAll does for idle repositories what activity does for the others. It
 // visits at most perSecond of them a second, in order, and keeps its place in
 // the bucket, so the next call carries on where an interrupted one stopped.
 //
-// A repository with nothing to collect costs one read, and a tombstone none.
+// A repository with nothing to collect costs one read, and its records if it is too small for a
+// checkpoint. A tombstone costs none.
 func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (report SweepReport, err error) {
 	after, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
@@ -69,17 +80,16 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 	}
 	limiter := rate.NewLimiter(rate.Limit(perSecond), 1)
 	limiter.Allow() // The first visit does not wait, but takes its token.
+	v := newVisits(ctx, &report, progress)
+	defer v.abandon()
 	for inv, err := range s.inventories(ctx, string(after)) {
 		if err != nil {
 			return report, err
 		}
-		collected, err := s.visit(ctx, inv, now, &report)
-		if err != nil && ctx.Err() == nil {
-			report.Failed++
-			progress(fmt.Sprintf("Skipping %s: %v", inv.repo, err))
-		}
+		began := now
+		clean := v.run(inv.repo, func(ctx context.Context) (*Report, error) { return s.visit(ctx, inv, began) })
 		report.Visited++
-		if collected || report.Visited%cursorRepos == 0 {
+		if !clean || report.Visited%cursorRepos == 0 {
 			if now, err = s.saveCursor(ctx, inv.repo.DataPrefix()+pastGenerations); err != nil {
 				return report, err
 			}
@@ -89,6 +99,7 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 			return report, err
 		}
 	}
+	v.awaitAll()
 	isAbandoned := func(u bucket.Upload) bool {
 		if now.Sub(u.Begun) <= abandonedAfter {
 			return false
@@ -139,32 +150,73 @@ func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inven
 	}
 }
 
-func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, report *SweepReport) (collected bool, err error) {
-	if now.Sub(inv.newest) <= s.config.Retain+time.Second {
-		return false, nil
-	}
+// visit returns nil if it did not collect.
+func (s *Service) visit(ctx context.Context, inv inventory, now time.Time) (*Report, error) {
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.repo, commit.Head{})
 	if err != nil {
-		return false, err
+		return nil, err
+	}
+	// Pushes that are few but steady keep a repository from being idle, and bring it no routine work either.
+	idle := now.Sub(inv.newest) > s.config.Retain+time.Second
+	untended := now.Sub(cmp.Or(inv.checkpointed, inv.oldest)) > max(s.config.Retain, maxClosingGap)+time.Second
+	if !idle && !untended {
+		return nil, s.expireBranchesOf(ctx, inv.repo, head.Index, now)
 	}
 	if clean, err := s.nothingToCollect(ctx, head.Index, inv); clean || err != nil {
-		return false, err
+		return nil, err
 	}
 	j := s.newJob(inv.repo, requestedAttempts, nil)
 	defer j.close()
-	if err := s.lanes.runHeavy(ctx, inv.repo, func() error { return gc(ctx, j) }); err != nil {
-		return false, err
+	if err := j.runOnBudget(ctx, inv.keys, func(ctx context.Context) error { return gc(ctx, j) }); err != nil {
+		return nil, err
 	}
-	report.Collected++
-	report.DeletedBytes += j.report.DeletedBytes
-	return true, nil
+	return &j.report, nil
+}
+
+// expireBranchesOf does not wait for a collection, since a branch may last for less than the retention window.
+func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.Index, now time.Time) error {
+	if !ix.MaybeHooksOrExpiry {
+		return nil
+	}
+	j := s.newJob(repo, backgroundAttempts, nil)
+	defer j.close()
+	err := j.log(ctx, taskExpire, func(s *wal.State) *wal.Entry {
+		if len(s.Settings.Expiries) == 0 || s.Timeline.Latest.Position >= s.Changed {
+			return nil
+		}
+		return &wal.Entry{Revoke: &wal.Revoke{}} // It gives a time to the last change.
+	})
+	if err != nil {
+		return err
+	}
+	return collector{j, now}.expireBranches(ctx)
+}
+
+// onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.
+func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err error) {
+	j := s.newJob(repo, backgroundAttempts, nil)
+	defer j.close()
+	err = j.step(ctx, taskSweep, func(_ context.Context, snap *replica.Snapshot) error {
+		harmless := map[wal.Position]bool{}
+		for _, e := range snap.Events() {
+			if !slices.ContainsFunc(e.Updates, mayDiscard) {
+				harmless[e.Position] = true
+			}
+		}
+		grew = wal.Position(len(harmless)) == snap.Position
+		return nil
+	})
+	return grew, err
 }
 
 // nothingToCollect guesses, from the index, that collecting would gain nothing.
 func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inventory) (bool, error) {
 	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeHooksOrExpiry {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
-		return inv.keys == len(ix.Tail) && !backlogOf(ix).due(), nil
+		if few := inv.keys == len(ix.Tail) && !backlogOf(ix).due(); !few || ix.Position <= 1 {
+			return few, nil
+		}
+		return s.onlyGrew(ctx, inv.repo)
 	}
 	if ix.Checkpoint.Position < ix.Position {
 		return false, nil

@@ -8,13 +8,25 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
+
+const (
+	// maxPointerBytes is from the specification of Git LFS.
+	maxPointerBytes  = 1024
+	maxNamedPointers = 10
+)
+
+// lfsPointer matches the forms that Git LFS reads but would not write, too.
+var lfsPointer = regexp.MustCompile(`(?s)^\s*version http.*\noid sha256:([0-9a-f]{64})\s+size \+?0*[1-9]`)
 
 // An lfsObject is a stored LFS object.
 type lfsObject struct {
@@ -54,19 +66,80 @@ func readLFS(ctx context.Context, b bucket.Bucket, object lfsObject, w io.Writer
 }
 
 // verifyLFS checks that each LFS object which the repository would serve has the
-// hash in its key. The log names none of them, so it cannot tell that one is lost.
+// hash in its key, and that none is lost.
 func (v *verifier) verifyLFS(ctx context.Context) error {
 	v.progressf("Checking LFS objects")
-	group, ctx := errgroup.WithContext(ctx)
+	served := map[string]bool{}
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
-	for object, err := range servedLFS(ctx, v.config.Bucket, v.snap.State) {
+	for object, err := range servedLFS(reading, v.config.Bucket, v.snap.State) {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		v.found.LFSObjects++
-		group.Go(func() error { return verifyLFSObject(ctx, v.config.Bucket, object) })
+		served[object.OID] = true
+		group.Go(func() error { return verifyLFSObject(reading, v.config.Bucket, object) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return v.verifyNoLFSLost(ctx, served)
+}
+
+// verifyNoLFSLost needs two signs of a loss, since the log counts uploads and does not name them. A pointer with
+// no object may never have had one here, and an object that is short of the count may have been uploaded again.
+func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) error {
+	lost, err := countLostLFS(ctx, v.config.Bucket, v.snap.State)
+	if lost == 0 || err != nil {
+		return err
+	}
+	files, err := v.snap.Files(ctx, v.snap.Packs)
+	if err != nil {
+		return err
+	}
+	source := v.newSource(files)
+	var dangling []string
+	for _, f := range files {
+		for o, err := range f.All() {
+			var body []byte
+			if err == nil && o.Type == git.TypeBlob && o.Size <= maxPointerBytes {
+				body, err = source.Body(o)
+			}
+			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+				return err
+			}
+			if match := lfsPointer.FindSubmatch(body); match != nil && !served[string(match[1])] {
+				served[string(match[1])] = true // It is named once.
+				dangling = append(dangling, string(match[1]))
+			}
+		}
+	}
+	if len(dangling) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; put them back "+
+		"with: kedge repair %s --bucket URL --from COPY, or from a clone with: git lfs push --all origin",
+		ErrDamaged, lost, len(dangling), strings.Join(dangling[:min(len(dangling), maxNamedPointers)], ", "), v.repo)
+}
+
+// countLostLFS returns by how many the stored objects are short of the uploads that were logged.
+func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int64, _ error) {
+	for _, a := range s.Lineage() {
+		short := a.Uploads
+		if short == 0 {
+			continue
+		}
+		for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
+			if err != nil {
+				return 0, err
+			}
+			if key, ok := a.Has(object.Key); ok && key.Stamp != a.Born { // With that stamp it is a copy, and no upload.
+				short--
+			}
+		}
+		lost += max(short, 0)
+	}
+	return lost, nil
 }
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {

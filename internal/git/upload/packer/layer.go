@@ -73,8 +73,8 @@ func (l *lister) listTree(commit *history.Commit) ([]history.Change, error) {
 	return l.changes, err
 }
 
-// WriteLayer writes the [history.Layer] of the packs from the first'th on. The same packs always give the
-// same bytes. Every prefix of them must be closed.
+// WriteLayer writes the [history.Layer] of the packs from the first'th on. Every prefix of them must be closed.
+// How much it lists, and which deltas it makes, depends on the build and on what was cached.
 func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) error {
 	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil)}, ctx: ctx}
 	places, err := j.Graph.Places()

@@ -1,0 +1,11 @@
+# `verify` called a repository sound that had lost an LFS object
+
+2027-01-05. **Fixed.** Class: wrong answer.
+
+- **Showed:** An acknowledged object that the default branch pointed to was deleted from the bucket. `verify` exited 0.
+- **Cause:** It checked the objects that it could list. The log did not say how many there should be.
+- **Fix:** The log counts finished uploads, and a fork inherits the counts. If the bucket has fewer, `verify` names the pointers that have
+  no object, and fails. Pointers alone prove nothing, since their objects may be kept elsewhere.
+- **Test:** `TestVerifyFindsALostLFSObject` in `internal/repo/maintain`.
+- **Cost:** Format 3 gains a count in the facts and in each ancestor. One more listing. A repository that has lost an object, had it
+  uploaded again, and also has pointers that never had one, fails until `kedge repair` puts back the first copy.
