@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -22,6 +23,8 @@ type advancing struct {
 	// resets counts the times that the read state was thrown away. Work that was
 	// begun before one is thrown away too.
 	resets int
+	// advanced is when the read state last moved towards the head.
+	advanced time.Time
 	rebasing
 }
 
@@ -113,10 +116,19 @@ func (r *Replica) advanceOnceLocked() error {
 	head, resets := r.head, r.resets
 	r.mu.Unlock()
 	next, err := b.catchUp(r.ctx, from, head)
+	if err == nil {
+		if err = b.claimReceipts(next.state.ReceiptBytes()); err != nil {
+			releaseTables(next.tables)
+		}
+	}
 	if from == nil && err == nil {
 		r.suspectInherited(next.state)
 	}
 	r.mu.Lock()
+	defer r.recountReceiptsLocked()
+	if errors.Is(err, errReceipts) {
+		r.wanted = false // It is tried again for a request, and not for each new head.
+	}
 	if from != nil && errors.Is(err, wal.ErrDiverged) {
 		r.restartDivergedLocked()
 		return nil
@@ -129,6 +141,7 @@ func (r *Replica) advanceOnceLocked() error {
 		return nil
 	}
 	r.publishLocked(next)
+	r.advanced = time.Now()
 	if r.resting && r.wanted {
 		r.resting = false
 		r.updateFeedLocked()

@@ -101,6 +101,13 @@ func (b builder) restore(ctx context.Context, next *step) error {
 	if err != nil {
 		return err
 	}
+	var storedBytes int64
+	for _, segment := range manifest.Receipts {
+		storedBytes += segment.Link.Size
+	}
+	if err := b.claimReceipts(receiptGrowth * storedBytes); err != nil {
+		return err
+	}
 	return next.state.LoadReceipts(ctx, b.ReadFile)
 }
 

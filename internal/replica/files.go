@@ -26,6 +26,10 @@ type Files struct {
 	repo wal.Repo
 	// busy says that other servers are reading the same files at about the same time.
 	busy atomic.Bool
+	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.
+	heapBytes atomic.Int64
+	// receiptBytes is the [wal.State.ReceiptBytes] of its read state, or of the one that is being built.
+	receiptBytes atomic.Int64
 	// previews has each localPack that may soon be listed, by name.
 	previews sync.Map
 
@@ -132,9 +136,9 @@ func (h *holding) release() {
 }
 
 // inHeap counts bytes in memory until the result is released.
-func (s *Set) inHeap(bytes int) *holding {
-	s.heapBytes.Add(int64(bytes))
-	return newHolding(func() { s.heapBytes.Add(-int64(bytes)) })
+func (f *Files) inHeap(bytes int) *holding {
+	f.countHeap(int64(bytes))
+	return newHolding(func() { f.countHeap(-int64(bytes)) })
 }
 
 // A wholeFile is all the bytes of a link, in memory or mapped.
@@ -178,7 +182,7 @@ func (f *Files) loadIntoMemory(ctx context.Context, link bucket.Link) (wholeFile
 	if err != nil {
 		return wholeFile{}, err
 	}
-	return wholeFile{holding: f.set.inHeap(len(data)), data: data}, nil
+	return wholeFile{holding: f.inHeap(len(data)), data: data}, nil
 }
 
 // repair mends a file under a request that is reading it, and may have sent half its answer.

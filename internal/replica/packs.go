@@ -36,7 +36,7 @@ func (f *Files) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 	if data, ok := inline[p.name]; ok {
 		if file, err := pack.Open(data); err == nil {
 			p.file = file
-			p.holding = f.set.inHeap(len(data))
+			p.holding = f.inHeap(len(data))
 			return p
 		}
 	}
@@ -62,6 +62,8 @@ type packList struct {
 	// folded is what was in memory of the packs that repacks have lately replaced. Their
 	// objects are still served from there, so that a fold makes no request wait.
 	folded pack.Tails
+	// unfoldedBytes is the size of the pushed packs that are small enough to be kept in memory.
+	unfoldedBytes int64
 }
 
 // next returns the list for a later state, and lets go of the packs that it lacks.
@@ -73,7 +75,7 @@ func (l packList) next(files *Files, state *wal.State, inline map[string][]byte)
 	// This is the path that nearly every batch of pushes takes. It opens and indexes only the new packs.
 	var added []*pack.File
 	for _, listed := range state.Packs[len(l.listed):] {
-		p := l.add(files.newPack(listed, inline))
+		p := l.add(listed, files.newPack(listed, inline))
 		added = append(added, p.file)
 	}
 	l.of = state
@@ -89,7 +91,10 @@ func (l packList) next(files *Files, state *wal.State, inline map[string][]byte)
 	return l
 }
 
-func (l *packList) add(p *localPack) *localPack {
+func (l *packList) add(listed *wal.Pack, p *localPack) *localPack {
+	if !listed.Repacked && listed.Link.Size <= smallFileBytes {
+		l.unfoldedBytes += listed.Link.Size
+	}
 	l.listed = append(l.listed, p)
 	if p.stored != nil {
 		l.stored = append(l.stored, p)
@@ -114,7 +119,7 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		if p == nil {
 			p = files.newPack(listed, inline)
 		}
-		all = append(all, next.add(p).file)
+		all = append(all, next.add(listed, p).file)
 		if !listed.Condemned {
 			live = append(live, p.file)
 		}

@@ -33,8 +33,8 @@ type Replica struct {
 
 	// costly says that the replica is large or busy, so evicting it would cost much.
 	costly atomic.Bool
-	// stateBytes is the [wal.State.MemoryBytes] of its read state, and receiptBytes the ReceiptBytes.
-	stateBytes, receiptBytes atomic.Int64
+	// stateBytes is the [wal.State.MemoryBytes] of its read state.
+	stateBytes atomic.Int64
 
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.

@@ -92,6 +92,7 @@ type Set struct {
 	// stateBytes and receiptBytes are the sums of theirs.
 	stateBytes, receiptBytes atomic.Int64
 	forkGuard                atomic.Pointer[func(context.Context, wal.Repo) error]
+	standIn                  atomic.Pointer[func(wal.Repo, int)]
 
 	ctx, feeding      context.Context
 	stop, stopFeeding context.CancelFunc
@@ -354,10 +355,12 @@ func (s *Set) tick() {
 		expired := func(oldest *resident) bool { return time.Since(oldest.idleSince) >= s.config.IdleAfter }
 		s.evict(&s.idle, expired)
 		s.evict(&s.idleCostly, expired)
+		s.evictCostly()
 		s.blocks.Tick()
 		set := s.all()
 		for _, r := range set {
 			r.tick()
+			r.askIfOverdue()
 		}
 		for _, r := range s.unusedFor(restAfter) {
 			if !s.Leading(r.repo) {

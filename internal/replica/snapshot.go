@@ -63,13 +63,13 @@ func (r *Replica) setCurrentLocked(v *readState) {
 	}
 	r.current = v
 	var named []wal.Derived
-	var stateBytes, receiptBytes int64
+	var stateBytes int64
 	if v != nil {
 		named = v.state.Derived
-		stateBytes, receiptBytes = v.state.MemoryBytes(), v.state.ReceiptBytes()
+		stateBytes = v.state.MemoryBytes()
 	}
 	r.set.stateBytes.Add(stateBytes - r.stateBytes.Swap(stateBytes))
-	r.set.receiptBytes.Add(receiptBytes - r.receiptBytes.Swap(receiptBytes))
+	r.recountReceiptsLocked()
 	r.derived.keepOnly(named)
 	r.notifyLocked()
 }

@@ -75,14 +75,14 @@ func (p *storedPack) setTail(tail []byte) (_ []byte, err error) {
 		}
 	}
 	p.tail = tail
-	p.files.set.heapBytes.Add(int64(len(tail)))
+	p.files.countHeap(int64(len(tail)))
 	return tail, nil
 }
 
 func (p *storedPack) free() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.files.set.heapBytes.Add(-int64(len(p.tail)))
+	p.files.countHeap(-int64(len(p.tail)))
 	if p.head != nil {
 		p.head.Release()
 	}

@@ -65,6 +65,7 @@ func TestHurryPostponesCollectionOnlyForAnotherWindow(t *testing.T) {
 			w.outliveRetention()
 			s.log(wal.Entry{Revoke: &wal.Revoke{}})
 			s.background(testRepo, routine.round)
+			time.Sleep(time.Minute) // The next entry then gives those a time.
 			s.log(wal.Entry{Revoke: &wal.Revoke{}})
 			s.background(testRepo, routine.heavyWork)
 			if s.stores(garbage) != stays {

@@ -54,6 +54,8 @@ type Service struct {
 
 	mu      sync.Mutex
 	workers map[wal.Repo]*worker
+	// foldingFor and mergingFor have the repositories whose primaries this server is standing in for.
+	foldingFor, mergingFor sync.Map
 }
 
 // New returns a Service, which does nothing until it is called, or a fork is pushed to.
@@ -67,6 +69,7 @@ func New(config Config) *Service {
 	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes()}, workers: make(map[wal.Repo]*worker)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Replicas.GuardForks(s.guardFork)
+	config.Replicas.OnOverdue(s.onOverdue)
 	return s
 }
 

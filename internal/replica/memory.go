@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// Until a fold and a checkpoint, a replica keeps each small pack, and about entryBytes for each entry.
+	entryBytes = 1 << 10
+	// A primary that lets overdueBytes of that pile up may be unable to fold, as when its disk is full.
+	overdueBytes = 64 << 20
+	// A receipt takes about receiptGrowth times its stored bytes in memory.
+	receiptGrowth = 3
+)
+
+var (
+	errUnfolded = fmt.Errorf("too many pushes are waiting to be folded: %w", cost.ErrBusy)
+	errReceipts = fmt.Errorf("the repositories in use here have too many idempotency keys: %w", cost.ErrBusy)
+)
+
+func (f *Files) countHeap(bytes int64) {
+	f.heapBytes.Add(bytes)
+	f.set.heapBytes.Add(bytes)
+}
+
+// evictCostly bounds the replicas that no flood of others pushes out, since anyone can make one by pushing a few
+// times. Those that have been idle longest go first, and one that is between two requests stays.
+func (s *Set) evictCostly() {
+	s.evict(&s.idleCostly, func(*resident) bool { return s.idleCostly.Len() > maxReplicas })
+	s.mu.Lock()
+	var evicted []*resident
+	roomBytes := s.config.MemoryBytes / 8
+	for e := s.idleCostly.Back(); e != nil; e = e.Prev() {
+		r := e.Value.(*resident)
+		bytes := r.heapBytes.Load()
+		if time.Since(r.idleSince) >= tickInterval && bytes > roomBytes {
+			evicted = append(evicted, r)
+		} else {
+			roomBytes = max(0, roomBytes-bytes)
+		}
+	}
+	for _, r := range evicted {
+		s.idleCostly.Remove(r.idleElement)
+		delete(s.byRepo, r.repo)
+	}
+	s.mu.Unlock()
+	for _, r := range evicted {
+		r.drop()
+	}
+}
+
+// claimReceipts counts the receipts that a replica is about to have, or refuses them. Keys are taken by
+// other servers too, and a replica that a stream holds open is never evicted, so nothing else bounds their sum.
+//
+// Beside the open replica that has most, the others may have a quarter of the memory. Beyond that, only
+// an owner that has less than the average may have more.
+func (f *Files) claimReceipts(bytes int64) error {
+	s, limitBytes := f.set, f.set.config.MemoryBytes/4
+	if had := f.receiptBytes.Load(); bytes <= had || s.receiptBytes.Load()+bytes-had <= limitBytes {
+		f.countReceipts(bytes)
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owner := path.Dir(string(f.repo))
+	byOwner, total, most := map[string]int64{owner: bytes}, bytes, bytes
+	for _, r := range s.byRepo {
+		if has := r.receiptBytes.Load(); has > 0 && r.users > 0 && r.Files != f {
+			byOwner[path.Dir(string(r.repo))] += has
+			total, most = total+has, max(most, has)
+		}
+	}
+	if total-most > limitBytes && byOwner[owner] >= limitBytes/int64(len(byOwner)) {
+		return errReceipts
+	}
+	f.countReceipts(bytes)
+	return nil
+}
+
+func (f *Files) countReceipts(bytes int64) {
+	f.set.receiptBytes.Add(bytes - f.receiptBytes.Swap(bytes))
+}
+
+// recountReceiptsLocked ends any claim that the read state has not made good.
+func (r *Replica) recountReceiptsLocked() {
+	var bytes int64
+	if r.current != nil {
+		bytes = r.current.state.ReceiptBytes()
+	}
+	r.countReceipts(bytes)
+}
+
+// OnOverdue gives the set a function that is called, about once a second, for a repository whose primary is far behind with
+// its folds or checkpoints. Place is how many other replicas have a better claim to stand in. It must not block.
+func (s *Set) OnOverdue(standIn func(repo wal.Repo, place int)) { s.standIn.Store(&standIn) }
+
+// unfoldedBytes is the memory that a fold and a checkpoint would free.
+func (v *readState) unfoldedBytes() int64 {
+	if v == nil || v.state.Life != wal.Alive {
+		return 0
+	}
+	return v.packs.unfoldedBytes + entryBytes*int64(v.state.Position-v.head.Index.Checkpoint.Position)
+}
+
+// askIfOverdue leaves a repository alone once nothing happens in it, or folds that fail would keep its replica for ever.
+func (r *Replica) askIfOverdue() {
+	r.mu.Lock()
+	overdue := r.current.unfoldedBytes() >= min(overdueBytes, r.set.config.MemoryBytes/8) && time.Since(r.advanced) < quietTime
+	r.mu.Unlock()
+	if overdue {
+		r.askStandIn()
+	}
+}
+
+func (r *Replica) askStandIn() {
+	standIn, peers := r.set.standIn.Load(), r.set.config.Peers
+	if standIn == nil {
+		return
+	}
+	place, warm := 0, peers.WarmPeers(string(r.repo))
+	for _, m := range peers.Rank(string(r.repo)) {
+		if m == peers.Self() {
+			break
+		}
+		if slices.Contains(warm, m) {
+			place++
+		}
+	}
+	(*standIn)(r.repo, place)
+}
+
+// checkRoomForPush refuses once nobody has managed to fold a quarter of the server's memory.
+func (r *Replica) checkRoomForPush() error {
+	r.mu.Lock()
+	full := r.current.unfoldedBytes() >= r.set.config.MemoryBytes/4
+	r.mu.Unlock()
+	if !full {
+		return nil
+	}
+	r.askStandIn()
+	return errUnfolded
+}

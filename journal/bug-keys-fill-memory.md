@@ -1,0 +1,10 @@
+# Idempotency keys of repositories that were held open could exhaust a server
+
+2027-01-05. **Fixed.** Class: crash or hang.
+
+- **Showed:** By reading, and then in a test: a server read the keys of every repository that a stream held open, with no bound.
+- **Cause:** Only the server that takes a key counts it, and only against one owner's share. An open replica is never evicted.
+- **Fix:** A replica claims room before it reads its keys, and before it keeps more. Beside the one that has most, open replicas get a
+  quarter of the memory. Beyond that, owners with more than an even share get 503.
+- **Test:** `TestReplicasThatAreHeldOpenHaveNoRoomForEveryKey` in `internal/replica`.
+- **Cost:** While a server is in that state it refuses reads of those repositories too.
