@@ -256,6 +256,7 @@ func TestBlocksThatCameWhileAReadWaitedAreNotReadAgain(t *testing.T) {
 		f.Prefetch(2*blockBytes, (blocks-1)*blockBytes)
 		synctest.Wait()
 		s.limits[forRequest].Release(s.laneBytes)
+		synctest.Wait()
 		if read := s.blocksRead(); read != blocks || !waiting.done || waiting.err != nil {
 			t.Errorf("%d blocks cost %d: %+v", blocks, read, waiting)
 		}
