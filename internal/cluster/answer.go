@@ -13,9 +13,11 @@ type answer struct {
 	ctx     context.Context
 	cluster *Cluster
 	member  Member
-	sent    time.Time
-	body    io.ReadCloser
-	seal    *seal
+	// own is this server's password when it called.
+	own  *password
+	sent time.Time
+	body io.ReadCloser
+	seal *seal
 
 	buffer []byte
 	unread []byte // the rest of the latest frame, in buffer
@@ -33,6 +35,13 @@ func (a *answer) next(maxBytes int64) error {
 			return http.ErrBodyReadAfterClose
 		}
 		return a.cluster.failed(a.ctx, a.member, err)
+	}
+	if own := a.cluster.directory.password.Load(); a.seal.frames > 1 && own != a.own {
+		// A stream outlasts a challenge only if its peer passes.
+		if err := a.cluster.Ping(a.ctx, a.member); err != nil {
+			return err
+		}
+		a.own = own
 	}
 	if a.seal.frames == 1 {
 		a.cluster.roster.answered(a.member.Name, a.sent)

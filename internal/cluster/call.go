@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"time"
 )
 
@@ -22,6 +23,16 @@ const (
 	urlHeader   = "Kedge-Peer-Url"
 	nonceHeader = "Kedge-Peer-Nonce" // the caller's nonce, or the callee's salt
 	proofHeader = "Kedge-Peer-Proof"
+	// tagsHeader has the tags of the caller's password and the callee's, and the call's number.
+	tagsHeader = "Kedge-Peer-Tags"
+)
+
+// With these a callee refuses a call that may succeed if it is made anew.
+const (
+	statusUnproved = http.StatusPreconditionFailed
+	statusReplayed = http.StatusConflict
+
+	maxCallAttempts = 3
 )
 
 // ErrUnreachable means that a peer gave no answer that can be trusted, in time
@@ -87,36 +98,62 @@ func (c *Cluster) Stream(ctx context.Context, member Member, name string, body [
 func urlPath(name string) string { return path.Join(PathPrefix, name) }
 
 func (c *Cluster) send(ctx context.Context, member Member, name string, body []byte, use connectionUse) (*answer, error) {
-	request, callKey, err := c.newRequest(ctx, member, name, body)
-	if err != nil {
-		return nil, fmt.Errorf("call %s: %w", name, err)
+	if len(body) > maxBodyBytes {
+		return nil, fmt.Errorf("call %s: body exceeds %d bytes", name, maxBodyBytes)
 	}
-	request.Close = use == closeConnection
-	sent := time.Now()
-	response, err := c.transport.RoundTrip(request)
-	if err != nil {
-		return nil, c.failed(ctx, member, err)
+	for attempt := 1; ; attempt++ {
+		own := c.directory.password.Load()
+		request, callKey, err := c.newRequest(ctx, member, name, body)
+		if err != nil {
+			return nil, c.failed(ctx, member, err)
+		}
+		request.Close = use == closeConnection
+		sent := time.Now()
+		response, err := c.transport.RoundTrip(request)
+		if err != nil {
+			return nil, c.failed(ctx, member, err)
+		}
+		if response.StatusCode == http.StatusOK {
+			seal := answerSeal(callKey, response.Header.Get(nonceHeader))
+			return &answer{ctx: ctx, cluster: c, member: member, own: own, sent: sent, body: response.Body, seal: seal}, nil
+		}
+		_ = response.Body.Close()
+		switch status := response.StatusCode; {
+		case status == statusUnproved && attempt < maxCallAttempts:
+			err = errors.Join(c.readPassword(ctx, member.Name), c.restoreEntry(ctx))
+		case status == statusUnproved:
+			err = errUnproved
+			c.warnUnproved.Do(func() {
+				c.log.Warn("a server is not taken for a peer", "server", member.Name, "url", member.URL, "error", err)
+			})
+		case status != statusReplayed || attempt >= maxCallAttempts:
+			err = fmt.Errorf("HTTP %s", response.Status)
+		}
+		if err != nil {
+			return nil, c.failed(ctx, member, err)
+		}
 	}
-	if response.StatusCode != http.StatusOK {
-		return nil, c.failed(ctx, member, errors.Join(fmt.Errorf("HTTP %s", response.Status), response.Body.Close()))
-	}
-	seal := answerSeal(callKey, response.Header.Get(nonceHeader))
-	return &answer{ctx: ctx, cluster: c, member: member, sent: sent, body: response.Body, seal: seal}, nil
 }
 
 func (c *Cluster) newRequest(ctx context.Context, to Member, name string, body []byte) (*http.Request, []byte, error) {
-	if len(body) > maxBodyBytes {
-		return nil, nil, fmt.Errorf("body exceeds %d bytes", maxBodyBytes)
+	callee, err := c.passwordOf(ctx, to.Name)
+	if err != nil {
+		return nil, nil, err
 	}
+	own := c.directory.password.Load()
 	e := envelope{
 		method:    http.MethodPost,
 		target:    urlPath(name),
 		from:      c.self,
 		to:        to.Name,
 		nonce:     rand.Text(),
+		fromTag:   own.tag,
+		toTag:     callee.tag,
+		number:    c.calls.Add(1),
 		bodyBytes: int64(len(body)) + frameOverheadBytes,
 	}
 	proof, callKey := e.sign(c.peerKeys[0])
+	callKey = bindKey(callKey, own, callee)
 	sealed := requestSeal(callKey).appendFrame(nil, frameLast, body)
 	request, err := http.NewRequestWithContext(ctx, e.method, to.URL+e.target, bytes.NewReader(sealed))
 	if err != nil {
@@ -126,6 +163,7 @@ func (c *Cluster) newRequest(ctx context.Context, to Member, name string, body [
 		nameHeader:  {url.PathEscape(e.from.Name)},
 		urlHeader:   {e.from.URL},
 		nonceHeader: {e.nonce},
+		tagsHeader:  {e.fromTag + " " + e.toTag + " " + strconv.FormatUint(e.number, 10)},
 		proofHeader: {hex.EncodeToString(proof)},
 		// This is not sent. It lets net/http try again when a pooled connection
 		// turns out to be closed, which says nothing about the peer.

@@ -17,7 +17,8 @@
 // a peer has a [Watchdog] ping it meanwhile.
 //
 // Calls between peers travel on the main port, under /peer/, sealed with keys
-// that are derived from the cluster's secret (seal.go).
+// that are derived from the cluster's secret (seal.go), and from what shows that
+// both ends use the same bucket (proof.go).
 package cluster
 
 import (
@@ -29,9 +30,11 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
@@ -73,6 +76,9 @@ type Config struct {
 	OnHint func(repo string, position uint64)
 	// OnCall, unless nil, is given the context of each call once it is known to be from a peer.
 	OnCall func(context.Context)
+	// OnPingable, unless nil, is given the handler of pings before Join looks for peers.
+	// Servers that start together meet sooner if it is served at once.
+	OnPingable func(http.Handler)
 	// ForgetAfter is how long a server must be silent before its entry is
 	// removed from the bucket. The default is ten minutes.
 	ForgetAfter time.Duration
@@ -93,12 +99,18 @@ type Cluster struct {
 	transport *http.Transport
 	routes    sync.Map // of route, by URL path
 
+	passwords    passwords
+	calls        atomic.Uint64
+	challenged   signal
+	warnUnproved rate.Sometimes
+
 	// probeTurns is shared by all probes that are past their first attempts.
 	probeTurns *time.Ticker
 
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
-	leave sync.Once
+	running context.Context
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	leave   sync.Once
 }
 
 // Join enters the cluster that the bucket belongs to. It fails if the bucket
@@ -114,7 +126,11 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	}
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c.stop = stop
+	c.running, c.stop = running, stop
+	if config.OnPingable != nil {
+		config.OnPingable(c.Handler())
+	}
+	c.tasks.Go(func() { c.renewPassword(running) })
 	met := make(chan struct{})
 	c.tasks.Go(func() { c.discover(running, sync.OnceFunc(func() { close(met) })) })
 	c.tasks.Go(func() { c.probeDoubtful(running) })
@@ -139,15 +155,17 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	log := cmp.Or(config.Log, slog.Default())
 	c := &Cluster{
-		id:         id,
-		self:       config.Self,
-		log:        log,
-		roster:     newRoster(config.Self, config.Zone, log),
-		onCall:     config.OnCall,
-		hints:      newHints(config.OnHint),
-		peerKeys:   config.Keys.Derive("peer " + id),
-		transport:  newTransport(config.TLS),
-		probeTurns: time.NewTicker(probeTurnInterval),
+		id:           id,
+		self:         config.Self,
+		log:          log,
+		roster:       newRoster(config.Self, config.Zone, log),
+		onCall:       config.OnCall,
+		hints:        newHints(config.OnHint),
+		peerKeys:     config.Keys.Derive("peer " + id),
+		transport:    newTransport(config.TLS),
+		challenged:   newSignal(),
+		warnUnproved: rate.Sometimes{Interval: time.Minute},
+		probeTurns:   time.NewTicker(probeTurnInterval),
 	}
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
 	c.Handle(pingPath, c.answerPing)

@@ -14,12 +14,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 )
 
 const (
-	clusterIDKey  = "cluster/id"
+	// IDKey is where the bucket has the cluster's id.
+	IDKey         = "cluster/id"
 	membersPrefix = "cluster/members/"
 
 	maxIDAttempts = 20
@@ -31,6 +34,8 @@ const (
 	// unknownAtOnce is how many entries are read before looking again at who
 	// is still unknown. With gossip, the first peer met tells of all the others.
 	unknownAtOnce = 4
+	// In a cluster of up to smallCluster entries a server meets all the others, so that no later call waits for a password.
+	smallCluster = 16
 
 	// The pause between listings doubles from the minimum while they bring
 	// nothing new. Its ceiling grows with the cluster, so that even a large one
@@ -47,16 +52,16 @@ const (
 // this is the first server ever to start.
 func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {
 	for attempt := 1; ; attempt++ {
-		id, _, err := b.Get(ctx, clusterIDKey, bucket.Absent)
+		id, _, err := b.Get(ctx, IDKey, bucket.Absent)
 		if errors.Is(err, bucket.ErrNotFound) {
 			id = []byte(rand.Text())
-			_, err = b.Swap(ctx, clusterIDKey, bucket.Absent, id)
+			_, err = b.Swap(ctx, IDKey, bucket.Absent, id)
 			if err != nil && attempt < maxIDAttempts && clock.Sleep(ctx, idRetryPause) {
 				continue
 			}
 		}
 		if err != nil {
-			return "", fmt.Errorf("read %s: %w", clusterIDKey, err)
+			return "", fmt.Errorf("read %s: %w", IDKey, err)
 		}
 		return string(id), nil
 	}
@@ -73,23 +78,75 @@ type directory struct {
 	ownKey      string
 	// read holds the versions of the entries that need not be read again.
 	read map[string]bucket.Version
+
+	// password is this server's. It is changed, and the entry written, only under mu.
+	password atomic.Pointer[password]
+	mu       sync.Mutex
+	left     bool
+}
+
+// An entry is a server's status, and the password that only the bucket may tell (proof.go).
+type entry struct {
+	status
+	Password string `cbor:"32,keyasint"`
 }
 
 func newDirectory(b bucket.Bucket, r *roster, forgetAfter time.Duration) *directory {
-	return &directory{bucket: b, roster: r, forgetAfter: forgetAfter, ownKey: entryKey(r.ownStatus().Name)}
+	d := &directory{bucket: b, roster: r, forgetAfter: forgetAfter, ownKey: entryKey(r.ownStatus().Name)}
+	d.password.Store(newPassword(rand.Text()))
+	return d
 }
 
 func entryKey(name string) string { return membersPrefix + url.PathEscape(name) }
 
+func (d *directory) readEntry(ctx context.Context, key string) (e entry, version bucket.Version, err error) {
+	data, info, err := d.bucket.Get(ctx, key, bucket.Absent)
+	if err != nil {
+		return entry{}, bucket.Absent, err
+	}
+	if cbor.Unmarshal(data, &e) != nil || e.check() != nil || e.Password == "" {
+		return entry{}, info.Version, fmt.Errorf("%s is no server's entry: %w", key, bucket.ErrNotFound)
+	}
+	return e, info.Version, nil
+}
+
 func (d *directory) register(ctx context.Context) error {
-	entry := encode(d.roster.ownStatus())
-	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(entry), int64(len(entry))); err != nil {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.left {
+		return nil
+	}
+	data := encode(entry{status: d.roster.ownStatus(), Password: d.password.Load().text})
+	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(data), int64(len(data))); err != nil {
 		return fmt.Errorf("write %s: %w", d.ownKey, err)
 	}
 	return nil
 }
 
+// restore writes this server's entry if the bucket lacks it. One that is draining leaves its successor's alone.
+func (d *directory) restore(ctx context.Context) error {
+	e, _, err := d.readEntry(ctx, d.ownKey)
+	self := d.roster.ownStatus()
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+	case err != nil, e.Password == d.password.Load().text, self.Draining && e.Run > self.Run:
+		return err
+	}
+	return d.register(ctx)
+}
+
+// renew gives this server another password.
+func (d *directory) renew(ctx context.Context) error {
+	d.mu.Lock()
+	d.password.Store(newPassword(rand.Text()))
+	d.mu.Unlock()
+	return d.restore(ctx)
+}
+
 func (d *directory) deregister(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.left = true
 	if err := d.bucket.Delete(ctx, d.ownKey); err != nil {
 		return fmt.Errorf("delete %s: %w", d.ownKey, err)
 	}
@@ -184,11 +241,14 @@ func (c *Cluster) discoverOnce(ctx context.Context) (met bool, err error) {
 		return false, err
 	}
 	unknown, err := c.directory.reconcile(ctx, entries)
+	c.forgetPasswords(entries)
 	// Newest first, as the likeliest to be alive; ties are broken at random.
 	mathrand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
 	slices.SortStableFunc(unknown, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
 	for {
-		unknown = slices.DeleteFunc(unknown, c.directory.gossiped)
+		if len(entries) > smallCluster {
+			unknown = slices.DeleteFunc(unknown, c.directory.gossiped)
+		}
 		group := unknown[:min(unknownAtOnce, len(unknown))]
 		if !c.meetGroup(ctx, group) {
 			return met, err
@@ -204,10 +264,10 @@ func (c *Cluster) meetGroup(ctx context.Context, group []bucket.Info) bool {
 	versions := make([]bucket.Version, len(group))
 	for i, entry := range group {
 		meetings.Go(func() {
-			data, info, err := c.directory.bucket.Get(ctx, entry.Key, bucket.Absent)
+			e, version, err := c.directory.readEntry(ctx, entry.Key)
+			versions[i] = version
 			if err == nil {
-				versions[i] = info.Version
-				err = c.meet(ctx, data)
+				err = c.meet(ctx, e)
 			}
 			if err != nil {
 				c.log.Debug("cannot meet peer", "entry", entry.Key, "error", err)
@@ -223,16 +283,27 @@ func (c *Cluster) meetGroup(ctx context.Context, group []bucket.Info) bool {
 	return met.Load()
 }
 
-// meet tries to reach the server of an entry, by gossip or else by a ping. If
-// both fail it stays in the roster, silent, and probes go on trying.
-func (c *Cluster) meet(ctx context.Context, entry []byte) error {
-	s, err := decodeStatus(entry)
-	if err != nil {
+// meet pings the server of an entry. If that fails it stays in the roster, silent, and probes go on
+// trying. Gossip comes second, since it cannot tell a peer from a server on a copy of the bucket.
+func (c *Cluster) meet(ctx context.Context, e entry) error {
+	c.passwords.byName.LoadOrStore(e.Name, newPassword(e.Password))
+	c.roster.heardOf(e.status)
+	if err := c.ping(ctx, e.member(), closeConnection); err != nil {
 		return err
 	}
-	c.roster.heardOf(s)
-	if c.gossip.join(s) == nil {
-		return nil
+	if peer, gossiped := c.roster.lookup(e.Name); !gossiped {
+		_ = c.gossip.join(peer) // A probe tries again.
 	}
-	return c.ping(ctx, s.member(), closeConnection)
+	return nil
+}
+
+// forgetPasswords drops those of servers that have no entry, and are not in the roster.
+func (c *Cluster) forgetPasswords(entries []bucket.Info) {
+	for key := range c.passwords.byName.Range {
+		name := key.(string)
+		_, listed := slices.BinarySearchFunc(entries, entryKey(name), func(e bucket.Info, key string) int { return strings.Compare(e.Key, key) })
+		if peer, _ := c.roster.lookup(name); !listed && peer.Name == "" {
+			c.passwords.byName.Delete(name)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,10 +50,15 @@ func (c *Cluster) HandleStream(name string, handler func(ctx context.Context, fr
 func (c *Cluster) Handler() http.Handler { return http.HandlerFunc(c.serve) }
 
 func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
-	from, callKey, ok := c.authenticate(r)
+	e, callKey, ok := c.authenticate(r)
 	if !ok {
 		w.Header().Set("Connection", "close") // rather than read a stranger's body
 		http.Error(w, "this path is for the servers of this cluster", http.StatusForbidden)
+		return
+	}
+	callKey, err := c.admit(r.Context(), e, callKey)
+	if err != nil {
+		refuse(w, err)
 		return
 	}
 	if c.onCall != nil {
@@ -69,24 +75,36 @@ func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	frames := &frameWriter{w: w, control: http.NewResponseController(w), seal: answerSeal(callKey, salt)}
 	kind := frameLast
-	payload, err := c.dispatch(r, from, body, frames)
+	payload, err := c.dispatch(r, e.from, body, frames)
 	if err != nil {
 		kind, payload = frameFailed, []byte(err.Error())
 		payload = payload[:min(len(payload), maxErrorBytes)]
 	}
 	if err := frames.send(kind, payload); err != nil {
-		c.log.Debug("cannot answer peer", "peer", from.Name, "error", err)
+		c.log.Debug("cannot answer peer", "peer", e.from.Name, "error", err)
 	}
 }
 
+// refuse answers a call that has the cluster's secret, and is not admitted.
+func refuse(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	if errors.Is(err, errUnproved) {
+		status = statusUnproved
+	} else if errors.Is(err, errReplayed) {
+		status = statusReplayed
+	}
+	w.Header().Set("Connection", "close")
+	http.Error(w, http.StatusText(status), status)
+}
+
 // authenticate checks a request's headers against each of the keys.
-func (c *Cluster) authenticate(r *http.Request) (from Member, callKey []byte, ok bool) {
+func (c *Cluster) authenticate(r *http.Request) (e envelope, callKey []byte, ok bool) {
 	name, nameErr := url.PathUnescape(r.Header.Get(nameHeader))
 	claimed, proofErr := hex.DecodeString(r.Header.Get(proofHeader))
 	if nameErr != nil || proofErr != nil || r.ContentLength > maxBodyBytes+frameOverheadBytes {
-		return Member{}, nil, false
+		return envelope{}, nil, false
 	}
-	e := envelope{
+	e = envelope{
 		method:    r.Method,
 		target:    r.URL.RequestURI(),
 		from:      Member{Name: name, URL: r.Header.Get(urlHeader)},
@@ -94,12 +112,15 @@ func (c *Cluster) authenticate(r *http.Request) (from Member, callKey []byte, ok
 		nonce:     r.Header.Get(nonceHeader),
 		bodyBytes: r.ContentLength,
 	}
+	if _, err := fmt.Sscan(r.Header.Get(tagsHeader), &e.fromTag, &e.toTag, &e.number); err != nil {
+		return envelope{}, nil, false
+	}
 	for _, key := range c.peerKeys {
 		if proof, callKey := e.sign(key); hmac.Equal(proof, claimed) {
-			return e.from, callKey, true
+			return e, callKey, true
 		}
 	}
-	return Member{}, nil, false
+	return envelope{}, nil, false
 }
 
 func (c *Cluster) dispatch(r *http.Request, from Member, body []byte, w *frameWriter) ([]byte, error) {

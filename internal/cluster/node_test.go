@@ -62,7 +62,12 @@ func withTLS(c *Config, server *httptest.Server) {
 
 func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *node {
 	n, joined := new(node), make(chan struct{})
+	var early atomic.Pointer[http.Handler]
 	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pings := early.Load(); pings != nil && r.URL.Path == PingPath {
+			(*pings).ServeHTTP(w, r)
+			return
+		}
 		<-joined
 		if m := n.middleware.Load(); m != nil {
 			(*m)(w, r, n.Handler())
@@ -70,7 +75,7 @@ func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *n
 			n.Handler().ServeHTTP(w, r)
 		}
 	}))
-	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler)}
+	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler), OnPingable: func(h http.Handler) { early.Store(&h) }}
 	for _, option := range append([]option{withSecret(testSecret)}, options...) {
 		option(&config, n.server)
 	}
@@ -84,6 +89,7 @@ func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *n
 		panic(err)
 	}
 	close(joined)
+	early.Store(nil)
 	t.Cleanup(n.crash)
 	return n
 }

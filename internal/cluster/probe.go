@@ -11,6 +11,8 @@ import (
 
 const (
 	pingPath = "ping"
+	// PingPath is where [Config.OnPingable] must be mounted.
+	PingPath = PathPrefix + pingPath
 
 	// pingTimeout is generous, since a peer that is only busy should be back in
 	// the rankings the moment it gets round to answering.

@@ -26,8 +26,8 @@ import (
 // answer's key comes from the call's key and a random salt of the callee's,
 // which keeps it unique even if the request is a replay.
 //
-// Nothing stops a replay, which would take clocks or state. Calls must be
-// harmless to repeat anyway, and whoever replays one cannot read the answer.
+// The MAC also covers the call's number, which the callee takes only once, and the
+// tags of both servers' passwords, which go into the call's key (proof.go).
 
 // maxBodyBytes bounds the body of a call, and of a buffered answer.
 const maxBodyBytes = 256 << 20
@@ -54,17 +54,19 @@ type envelope struct {
 	from           Member
 	to             string
 	nonce          string
+	fromTag, toTag string
+	number         uint64
 	bodyBytes      int64
 }
 
 // sign returns the proof that travels and the key that does not.
 func (e envelope) sign(peerKey []byte) (proof, callKey []byte) {
 	text := make([]byte, 0, 256)
-	for _, field := range []string{e.method, e.target, e.from.Name, e.from.URL, e.to, e.nonce} {
+	for _, field := range []string{e.method, e.target, e.from.Name, e.from.URL, e.to, e.nonce, e.fromTag, e.toTag} {
 		text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
 	}
 	mac := hmac.New(sha512.New, peerKey)
-	mac.Write(binary.AppendVarint(text, e.bodyBytes))
+	mac.Write(binary.AppendVarint(binary.AppendUvarint(text, e.number), e.bodyBytes))
 	sum := mac.Sum(nil)
 	return sum[:sha512.Size/2], sum[sha512.Size/2:]
 }

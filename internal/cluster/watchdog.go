@@ -54,6 +54,13 @@ func NewWatchdog(ctx context.Context, pinger Pinger) *Watchdog {
 	return &Watchdog{ctx: ctx, pinger: pinger}
 }
 
+// Challenge is [Cluster.Challenge], if the peers are those of a Cluster.
+func (w *Watchdog) Challenge() {
+	if c, ok := w.pinger.(interface{ Challenge() }); ok {
+		c.Challenge()
+	}
+}
+
 // Heard notes that a peer has just answered a call, which saves a ping.
 func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.Now()) }
 

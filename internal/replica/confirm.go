@@ -187,7 +187,8 @@ func (f follower) Confirmed(known, head commit.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if head.Version != known.Version && !head.After(known) {
-		// Someone has put an older index back. The bucket is the truth.
+		// Someone has put an older index back, or a peer has told of another store's. The bucket is the truth.
+		r.set.watchdog.Challenge()
 		r.head, r.rolledBack = head, true
 		r.restartDivergedLocked()
 		return

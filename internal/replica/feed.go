@@ -144,6 +144,7 @@ func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
 
 // spreadOwnHead is spreadHead for a head that this server has committed.
 func (s *Set) spreadOwnHead(repo wal.Repo, head commit.Head) {
+	s.noteSwap(repo, head.Index)
 	if s.feeds.fed(repo) && len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas {
 		s.feeds.withhold(repo, head)
 	} else {

@@ -159,10 +159,12 @@ func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict
 	var (
 		outcome wal.Outcome
 		verdict wal.Verdict
+		judge   *wal.State
 	)
 	decided := func() bool {
 		if r.current != nil && outcome == wal.Pending {
-			outcome, verdict = r.current.state.OutcomeSince(p.ID, known.Index.Position)
+			judge = r.current.state
+			outcome, verdict = judge.OutcomeSince(p.ID, known.Index.Position)
 		}
 		return outcome != wal.Pending
 	}
@@ -177,7 +179,10 @@ func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict
 	if outcome == wal.Forgotten {
 		return wal.Verdict{}, errors.New("the log has moved too far to tell")
 	}
-	return verdict, nil
+	stopPolling()
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	return verdict, r.Witness(ctx, judge)
 }
 
 // submit can ignore a failure. The entry may have been logged all the same, and only the

@@ -39,6 +39,8 @@ type Replica struct {
 	mu sync.Mutex
 	// head is the latest version of the index that is known to have existed.
 	head commit.Head
+	// swapped is the last index that this server wrote, or nil.
+	swapped *wal.Index
 	// rolledBack says that the log has not grown since an older index was put back.
 	// Until it does, a head of the abandoned log would pass for a later one.
 	rolledBack bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -17,6 +18,9 @@ const (
 	// maxStartWait is how long a starting server waits for the bucket.
 	maxStartWait = time.Minute
 	watchGap     = time.Second
+
+	otherStore = "the bucket is not the one that this server started on: " + cluster.IDKey + " is missing or has changed. " +
+		"See where --bucket leads. If the bucket was replaced on purpose, restart the server"
 )
 
 // A startup handler makes requests wait until the server has its routes, and refuses
@@ -26,14 +30,21 @@ type startup struct {
 	// routes is set before done is closed.
 	routes http.Handler
 	done   chan struct{}
+	// pings answers peers meanwhile, once it is set.
+	pings atomic.Pointer[http.Handler]
 }
 
 func (s *startup) finish(routes http.Handler) {
 	s.routes = routes
 	close(s.done)
+	s.pings.Store(nil)
 }
 
 func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if pings := s.pings.Load(); pings != nil && r.URL.Path == cluster.PingPath {
+		(*pings).ServeHTTP(w, r)
+		return
+	}
 	if err := s.await(r.Context()); err != nil {
 		http.Error(w, replica.Explain(err), http.StatusServiceUnavailable)
 		return
@@ -85,7 +96,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
-	for {
+	for astray := false; ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -95,6 +106,10 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 		}
 		// Storage is only asked after it has failed, so an idle server is silent.
 		s.cluster.SetReady(!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil)
+		if s.pinned.Astray() && !astray {
+			s.Log.Error(otherStore)
+		}
+		astray = s.pinned.Astray()
 	}
 }
 
@@ -104,7 +119,16 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "draining", http.StatusServiceUnavailable)
 	case s.flow.Exhausted():
 		http.Error(w, "out of memory", http.StatusServiceUnavailable)
-	case s.bucket.Ready(r.Context()) != nil:
+	default:
+		s.serveStorageReady(w, r)
+	}
+}
+
+func (s *server) serveStorageReady(w http.ResponseWriter, r *http.Request) {
+	switch err := s.bucket.Ready(r.Context()); {
+	case s.pinned.Astray():
+		http.Error(w, otherStore, http.StatusServiceUnavailable)
+	case err != nil:
 		http.Error(w, "storage is unreachable", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")

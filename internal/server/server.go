@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -110,6 +111,8 @@ type server struct {
 	Config
 	metrics     *prometheus.Registry
 	bucket      *bucket.Monitor
+	pinned      *bucket.Pinned
+	startup     *startup
 	dataKey     auth.Sealer
 	cache       *cache.Cache
 	cluster     *cluster.Cluster
@@ -138,16 +141,17 @@ func Run(ctx context.Context, config Config) error {
 		Name: "kedge_build_info", Help: "Always 1. Its labels say which build this is.",
 		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
 	}).Set(1)
-	s.bucket = bucket.Monitored(bucket.NewMetered(config.Bucket, s.metrics))
-	startup := &startup{storage: s.bucket, done: make(chan struct{})}
-	web, failed := s.serve(s.Listener, startup)
+	s.pinned = bucket.NewPinned(bucket.NewMetered(config.Bucket, s.metrics))
+	s.bucket = bucket.Monitored(s.pinned)
+	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
+	web, failed := s.serve(s.Listener, s.startup)
 	stop, err := s.start(ctx)
 	if err != nil {
 		return errors.Join(err, web.Close())
 	}
 	defer stop()
 	defer web.Close()
-	startup.finish(s.routes())
+	s.startup.finish(s.routes())
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err
@@ -184,7 +188,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
-			OnCall: func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
+			OnCall:     func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
+			OnPingable: func(pings http.Handler) { s.startup.pings.Store(&pings) },
 			OnHint: func(repo string, position uint64) {
 				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)
@@ -196,6 +201,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.cache.Close())
 	}
+	s.pinned.Pin(cluster.IDKey, s.cluster.ID())
 	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
 		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
 	}

@@ -175,6 +175,9 @@ func TestFleet(t *testing.T) {
 			{"all restart cold", func() { f.restart(f.members) }, bill{560, 540, 87, 13.5, 775, 42.5, 40, 0.1, 98, 330, 49}},
 			{"after that", func() {}, bill{500, 530, 47, 15, 241, 25, 25, 0.1, 95, 255, 38}},
 		} {
+			// The receiver of each push reads the index once more, before it acknowledges (journal/bug-copied-bucket-joins.md).
+			p.today.bucketRequestsPerSecond += loopsPerSecond
+			p.today.peakIndexReads += loopsPerSecond
 			m := f.during(phase, p.event)
 			checkBill(f.t, p.name, m.bill(follower), p.today)
 			if percent := 100 * float64(most(m.sent)) / float64(total(m.sent)); percent > maxSenderPercent {

@@ -72,6 +72,13 @@ func NewMemory() *Memory { return &Memory{contents: new(contents)} }
 // and none at first. Each server in a test can then suffer its own faults.
 func (m *Memory) Client() *Memory { return &Memory{contents: m.contents} }
 
+// Copy returns another bucket that starts with the same objects.
+func (m *Memory) Copy() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{contents: &contents{objects: *m.objects.Copy()}}
+}
+
 // Intercept passes later calls on this handle through hook. Nil removes it.
 func (m *Memory) Intercept(hook Hook) { m.hook.Store(&hook) }
 

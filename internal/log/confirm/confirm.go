@@ -128,6 +128,8 @@ type Read struct {
 	done   chan struct{}
 	head   commit.Head
 	err    error
+	// fromPeer says that the head is a peer's word.
+	fromPeer bool
 }
 
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
@@ -146,6 +148,17 @@ func (r *Reader) Stop() {
 
 // Next returns a read that has not yet been sent, and soon will be.
 func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
+
+// OwnHead is Next and Head for a caller who takes no peer's word.
+func (r *Reader) OwnHead(ctx context.Context) (commit.Head, error) {
+	for {
+		// A later read, by a peer, may answer for this one.
+		read := r.nextWithin(outsideShare)
+		if head, err := read.Head(ctx); err != nil || !read.fromPeer {
+			return head, err
+		}
+	}
+}
 
 func (r *Reader) nextWithin(hops int) *Read {
 	r.mu.Lock()
@@ -269,15 +282,21 @@ func (r *Reader) send(read *Read) {
 	if shared {
 		head, err = r.ask(via, condition)
 	}
+	if shared && err == nil && head.Version != known.Version && !head.After(known) {
+		// Either the bucket was restored, or the peer reads another.
+		r.service.config.Watchdog.Challenge()
+		shared = false
+	}
 	if !shared || (err != nil && !read.Done()) {
+		shared = false
 		sent = time.Now()
 		r.service.fromBucket.Inc()
 		head, err = commit.ReadHead(ctx, r.service.config.Bucket, r.repo, condition)
 	}
-	r.answer(read, known, head, time.Since(sent), err)
+	r.answer(read, known, head, shared, time.Since(sent), err)
 }
 
-func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration, err error) {
+func (r *Reader) answer(read *Read, known, head commit.Head, fromPeer bool, took time.Duration, err error) {
 	r.answering.Lock()
 	defer r.answering.Unlock()
 	if read.Done() {
@@ -308,6 +327,7 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 	for _, answered := range r.sent[first : last+1] {
 		answered.head = head
 		answered.err = err
+		answered.fromPeer = fromPeer
 		close(answered.done)
 	}
 	r.sent = slices.Delete(r.sent, first, last+1)

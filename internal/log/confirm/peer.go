@@ -24,6 +24,8 @@ const (
 	// is called by more than 40. The last-ranked have least else to do for the repository.
 	groupSize = 20
 	maxHops   = 2
+	// outsideShare, in place of a number of hops, is for a read that no peer may make, and that so takes nothing from those that one may.
+	outsideShare = -1
 
 	// A peer has patience, and twice the time of the caller's latest read up to a second, for
 	// each hop to the root. So when the root stalls, only those who ask it turn to the bucket.
@@ -89,6 +91,9 @@ func (r *router) mayHedge() bool {
 // choose returns the route for a read that may pass through so many peers. It reports false
 // if this server should read the bucket.
 func (r *router) choose(hops int) (route, bool) {
+	if hops == outsideShare {
+		return route{}, false
+	}
 	defer r.all.add()
 	if r.withinShare() {
 		r.direct.add()

@@ -50,6 +50,9 @@ func (ix *Index) rewind(to Position) Fingerprint {
 	return at
 }
 
+// Includes reports whether the tail shows that the index continues the log with that fingerprint.
+func (ix *Index) Includes(f Fingerprint) bool { return ix.rewind(f.Position) == f }
+
 // Contradicts reports whether ix can be seen not to be old or a later version of
 // it. If old is further back than the tail, only [Index.RecordsAfter] can tell.
 func (ix *Index) Contradicts(old *Index) bool {

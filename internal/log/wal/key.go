@@ -30,6 +30,10 @@ func ParseRepo(name string) (Repo, error) {
 		return "", fmt.Errorf("%.220q is not a repository name: use OWNER/NAME, each of up to 100 letters, digits, "+
 			"'_', '-' and single dots; neither may start with '-', nor OWNER with '.', nor NAME end in '.git'", name)
 	}
+	// versitygw leaves whatever has this name out of its listings.
+	if strings.HasSuffix(name, "/.sgwtmp") {
+		return "", fmt.Errorf("%q is not a repository name: some stores keep .sgwtmp for themselves", name)
+	}
 	return Repo(name), nil
 }
 

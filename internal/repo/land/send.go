@@ -91,8 +91,11 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 			tried = append(tried, to)
 			wait = 0
 		}
-		switch outcome, receipt := awaitAnswer(ctx, r, &o.Landing, wait); outcome {
+		switch outcome, receipt, judge := awaitAnswer(ctx, r, &o.Landing, wait); outcome {
 		case wal.Decided:
+			if err := r.Witness(ctx, judge); err != nil {
+				return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+			}
 			return receipt, nil
 		case wal.Forgotten:
 			return nil, fmt.Errorf("%w: the log has moved too far to tell", replica.ErrUnknown)
@@ -129,13 +132,17 @@ func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte) error
 }
 
 // awaitAnswer looks for a landing's answer in the replica, and waits a little if it is not there.
-func awaitAnswer(ctx context.Context, r *replica.Replica, landing *wal.Landing, wait time.Duration) (outcome wal.Outcome, receipt *wal.Receipt) {
+// Judge is the state that had it.
+func awaitAnswer(
+	ctx context.Context, r *replica.Replica, landing *wal.Landing, wait time.Duration,
+) (outcome wal.Outcome, receipt *wal.Receipt, judge *wal.State) {
 	await := func(wait time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
 		s, err := r.Await(ctx, func(s *wal.State) bool {
 			if outcome == wal.Pending && s.Position >= landing.Since {
 				outcome, receipt = s.Answer(landing)
+				judge = s
 			}
 			return outcome != wal.Pending
 		})
@@ -150,7 +157,7 @@ func awaitAnswer(ctx context.Context, r *replica.Replica, landing *wal.Landing, 
 		r.BeginConfirm()
 		await(wait)
 	}
-	return outcome, receipt
+	return outcome, receipt, judge
 }
 
 // serve is the stacker's side of a call.

@@ -195,7 +195,7 @@ func (k *stacker) yield(s *replica.Snapshot, waiters []*waiter) bool {
 	// The rival may be unable to tell this server that it has landed, so this reads the index.
 	landing := &wal.Landing{ID: lost.ID, Since: lost.Since}
 	for end := time.Now().Add(yieldTime); time.Now().Before(end) && k.ctx.Err() == nil; {
-		if outcome, _ := awaitAnswer(k.ctx, k.replica, landing, pollGap); outcome != wal.Pending {
+		if outcome, _, _ := awaitAnswer(k.ctx, k.replica, landing, pollGap); outcome != wal.Pending {
 			break
 		}
 	}

@@ -1,0 +1,79 @@
+package bucket_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+func TestAnotherStoreIsNotTakenForOurs(t *testing.T) {
+	get := func(ctx context.Context, b bucket.Bucket) error {
+		_, _, err := b.Get(ctx, "k", bucket.Absent)
+		return err
+	}
+	for name, call := range map[string]func(context.Context, bucket.Bucket) error{
+		"get":    get,
+		"read":   func(ctx context.Context, b bucket.Bucket) error { return b.ReadAt(ctx, "k", make([]byte, 1), 0) },
+		"delete": func(ctx context.Context, b bucket.Bucket) error { return b.Delete(ctx, "k") },
+		"ready":  func(ctx context.Context, b bucket.Bucket) error { return bucket.Monitored(b).Ready(ctx) },
+		"list": func(ctx context.Context, b bucket.Bucket) error {
+			_, err := b.List(ctx, "k", "", 1)
+			return err
+		},
+		"create": func(ctx context.Context, b bucket.Bucket) error {
+			_, err := b.Swap(ctx, "new", bucket.Absent, nil)
+			return err
+		},
+		"get what it has too": func(ctx context.Context, b bucket.Bucket) error {
+			time.Sleep(time.Minute)
+			_, _, err := b.Get(ctx, "both", bucket.Absent)
+			return err
+		},
+	} {
+		for _, otherID := range []string{"", "theirs"} {
+			t.Run(name+"/"+otherID, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					ours, theirs := buckettest.NewMemory(), buckettest.NewMemory()
+					for _, key := range []string{"id", "k", "both"} {
+						put(t, ours, key, []byte("ours"))
+					}
+					put(t, theirs, "both", nil)
+					if otherID != "" {
+						put(t, theirs, "id", []byte(otherID))
+					}
+					address := &struct{ bucket.Bucket }{theirs}
+					b := bucket.NewPinned(address)
+					b.Pin("id", "ours")
+					wantError(t, call(t.Context(), b), bucket.ErrOtherStore)
+					wantError(t, b.Put(t.Context(), "litter", strings.NewReader(""), 0), bucket.ErrOtherStore)
+					address.Bucket = ours
+					must(t, call(t.Context(), b))
+					_, _, err := b.Get(t.Context(), "missing", bucket.Absent)
+					wantError(t, err, bucket.ErrNotFound)
+				})
+			})
+		}
+	}
+}
+
+func TestCheckThatHangsHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		put(t, store, "id", []byte("ours"))
+		b := bucket.NewPinned(store)
+		b.Pin("id", "ours")
+		store.Intercept(func(ctx context.Context, _ buckettest.Call, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		go b.Delete(t.Context(), "k")
+		synctest.Wait()
+		store.Intercept(nil)
+		must(t, bucket.Monitored(b).Ready(t.Context()))
+	})
+}
