@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: "The bucket has lost or damaged a file, and its repository takes no pushes. The servers' logs name it."
 
+      - alert: KedgeWorkBrokenOff
+        expr: increase(kedge_panics_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} broke off some work ({{ $labels.cause }}). Its log says more."
+
       - alert: KedgeDiskDamage
         expr: increase(kedge_replica_repairs_total[1h]) > 0
         labels: {severity: ticket}

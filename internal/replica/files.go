@@ -2,12 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
@@ -88,20 +92,23 @@ func (f *Files) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) 
 // Store puts a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be read again.
 func (f *Files) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
-	var local sync.WaitGroup
+	return scratch.Guard(func() error { return f.store(ctx, link, content) })
+}
+
+func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+	var local errgroup.Group
 	if link.Size <= smallFileBytes {
 		f.set.blocks.Remember(link.Key, bytes.Clone(content.Bytes()))
 	} else if file, err := f.openStored(link, content.Bytes()); err == nil { // Failing costs only a read.
 		defer file.Release()
 		defer file.Linger()
-		local.Go(func() { file.Fill(content.Bytes()) })
+		local.Go(guard.Func(func() error { file.Fill(content.Bytes()); return nil }))
 	}
 	if f.busy.Load() && !bucket.IsBackground(ctx) {
 		ctx = bucket.Hedge(ctx)
 	}
 	err := f.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
-	local.Wait()
-	if err != nil {
+	if err := cmp.Or(err, local.Wait()); err != nil {
 		return err
 	}
 	// The bucket was sent checked bytes, but the cache and the caller have used the mapping.

@@ -28,6 +28,7 @@ type Replica struct {
 	// served caches work that fetches can share.
 	served  upload.Cache
 	derived derivedFiles
+	answers answers
 	// updatesInFlight counts the refs of the large pushes that this server has submitted.
 	updatesInFlight *semaphore.Weighted
 
@@ -181,6 +182,7 @@ func (r *Replica) resetLocked() {
 
 // tick does the replica's periodic work.
 func (r *Replica) tick() {
+	r.markIfDue()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.gone })

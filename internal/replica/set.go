@@ -56,6 +56,8 @@ type Config struct {
 	DirectReads   int
 	// IdleAfter is how long an unused replica is kept. The default is ten minutes.
 	IdleAfter time.Duration
+	// Retain is the retention window, which long answers must be marked well within. The default is a day.
+	Retain time.Duration
 	// Neighbours is [cluster.Cluster.Neighbours]. By default all servers are in one zone.
 	Neighbours func() []cluster.Member
 	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
@@ -130,6 +132,7 @@ func New(config Config) *Set {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	config.Retain = cmp.Or(config.Retain, 24*time.Hour)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
@@ -82,6 +83,8 @@ type Snapshot struct {
 
 	replica *Replica
 	current *readState
+	// keepsObjects says that it is among the replica's answers.
+	keepsObjects atomic.Bool
 
 	mu   sync.Mutex
 	pins []*holding
@@ -115,6 +118,9 @@ func (s *Snapshot) Clone() *Snapshot {
 
 // Release ends the use of the snapshot, and of all that came from it.
 func (s *Snapshot) Release() {
+	if s.keepsObjects.Load() {
+		s.replica.answers.end(s)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.pins {

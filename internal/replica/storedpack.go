@@ -145,8 +145,21 @@ func (p *storedPack) Hold(ctx context.Context, start, end int64) (release func()
 
 // Repair implements [pack.Source].
 func (p *storedPack) Repair(ctx context.Context) bool {
-	return p.head != nil && p.files.repair(ctx, p.head)
+	if p.head == nil || p.swept.Load() {
+		return false
+	}
+	if p.files.repair(ctx, p.head) {
+		return true
+	}
+	// This finds out whether the pack has been swept.
+	_ = p.read(ctx, 0, 1, func(ctx context.Context) error {
+		return p.files.set.config.Bucket.ReadAt(ctx, p.Link.Key, make([]byte, 1), p.Link.Offset)
+	})
+	return false
 }
+
+// IsGone implements [pack.Swept].
+func (p *storedPack) IsGone() bool { return p.swept.Load() }
 
 // Found implements [pack.Source].
 func (p *storedPack) Found() { p.prefetch() }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -30,6 +31,13 @@ type observer struct {
 }
 
 func newObserver(r prometheus.Registerer, storage *bucket.Monitor, log *slog.Logger) *observer {
+	guard.LogTo(log)
+	for cause, count := range map[string]func() int64{"bug": guard.Bugs, "bad_page": guard.BadPages} {
+		promauto.With(r).NewCounterFunc(prometheus.CounterOpts{
+			Name: "kedge_panics_total", Help: "Work that was broken off, by a bug or by a mapped file that could not be read.",
+			ConstLabels: prometheus.Labels{"cause": cause},
+		}, func() float64 { return float64(count()) })
+	}
 	return &observer{
 		log: log, storage: storage,
 		open: promauto.With(r).NewGauge(prometheus.GaugeOpts{

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
@@ -81,6 +82,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
 	s.flow = flow.New(flow.Config{MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, Wait: s.bucket.Wait, Metrics: s.metrics})
 	s.flow.Guard(web, s.identify)
+	web.Handler = guard.Handler(web.Handler)
 	if s.AccessLog != nil {
 		web.Handler = s.logAccess(web.Handler)
 	}

@@ -237,7 +237,7 @@ func (s *server) assemble(others peers) {
 		neighbours = s.cluster.Neighbours
 	}
 	s.replicas = replica.New(replica.Config{
-		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Neighbours: neighbours,
+		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Retain: s.Retain, Neighbours: neighbours,
 		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(),
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed or read before the routes are served.

@@ -179,14 +179,13 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		j = newJob(ctx, r.input.Bytes(), o, work)
 		return j.run(out)
 	})
-	var file *pack.File
-	if err == nil && stored.Len() > 0 {
-		file, err = pack.Open(stored.Bytes())
-	}
-	if err == nil && len(j.specials)+len(j.suspects) > 0 {
-		// These checks read the stored pack, so they count only if it is intact.
-		err = j.checkStored(file)
-		err = cmp.Or(stored.Check(), err)
+	var next Result
+	if err == nil {
+		err = scratch.Guard(func() (err error) {
+			next.File, err = j.openStored(stored)
+			changed = !bytes.Equal(r.Bytes(), next.Bytes())
+			return err
+		})
 	}
 	err = cmp.Or(r.input.Check(), err)
 	if err != nil {
@@ -198,15 +197,27 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		}
 		return false, err
 	}
-	next := Result{File: file}
 	r.needs = j.needs
-	if bytes.Equal(r.Bytes(), next.Bytes()) {
+	if !changed {
 		output.Close()
 		return false, nil
 	}
 	if r.output != nil {
 		r.output.Close()
 	}
-	r.File, r.stored, r.output = file, stored, output
+	r.File, r.stored, r.output = next.File, stored, output
 	return true, nil
+}
+
+// openStored returns the pack that the job has written, if any, once it has passed the last checks.
+func (j *job) openStored(stored *scratch.Spool) (file *pack.File, err error) {
+	if stored.Len() > 0 {
+		file, err = pack.Open(stored.Bytes())
+	}
+	if err == nil && len(j.specials)+len(j.suspects) > 0 {
+		// These checks read the stored pack, so they count only if it is intact.
+		err = j.checkStored(file)
+		err = cmp.Or(stored.Check(), err)
+	}
+	return file, err
 }

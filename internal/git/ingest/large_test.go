@@ -17,6 +17,8 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 )
 
 func TestLargeObjectsStayOffTheHeap(t *testing.T) {
@@ -160,5 +162,27 @@ func TestTrailerIsFoundHoweverThePackArrives(t *testing.T) {
 			t.Fatalf("with %d bytes in the first piece: %v", cut, err)
 		}
 		result.Close()
+	}
+}
+
+// A cutter cuts the scratch files short when the push is about to be resolved, by several workers if there are processors for them.
+type cutter struct {
+	cost.Free
+	cut func()
+}
+
+func (c cutter) Widen(int) { c.cut() }
+
+func TestScratchFileThatIsCutShortFailsOnlyItsPush(t *testing.T) {
+	var objects []object
+	for seed := range byte(8) {
+		noise := make([]byte, 300<<10)
+		rand.NewChaCha8([32]byte{seed}).Read(noise)
+		objects = append(objects, blob(string(noise)))
+	}
+	dir := t.TempDir()
+	ctx := cost.With(t.Context(), cutter{cut: func() { scratchtest.Cut(t, dir) }})
+	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{TempDir: dir}); !errors.Is(err, scratch.ErrDamaged) {
+		t.Errorf("it ended with %v", err)
 	}
 }

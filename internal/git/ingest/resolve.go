@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -84,7 +85,7 @@ func (j *job) each(count int, fn func(*worker, int) error) error {
 	}
 	var group errgroup.Group
 	for _, w := range j.workers {
-		group.Go(func() error { return run(w) })
+		group.Go(guard.Func(func() error { return run(w) }))
 	}
 	return group.Wait()
 }

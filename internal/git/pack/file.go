@@ -200,12 +200,23 @@ func (f *File) tryRepair(ctx context.Context, err error) bool {
 	return err != nil && f.source != nil && errors.Is(err, ErrCorrupt) && f.source.Repair(ctx)
 }
 
+// goneIfSwept sends the reader of a damaged pack to the packs that have replaced it, if it is gone.
+func (f *File) goneIfSwept(err error) error {
+	if err == nil {
+		return nil
+	}
+	if source, ok := f.source.(Swept); ok && errors.Is(err, ErrCorrupt) && source.IsGone() {
+		return fmt.Errorf("%w, and what was here is damaged: %s", ErrGone, err.Error())
+	}
+	return err
+}
+
 func (f *File) load(ctx context.Context, n int, o *Object) error {
 	err := f.loadOnce(ctx, n, o)
 	if f.tryRepair(ctx, err) {
 		return f.loadOnce(ctx, n, o)
 	}
-	return err
+	return f.goneIfSwept(err)
 }
 
 func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
@@ -270,7 +281,7 @@ func (f *File) find(ctx context.Context, id *git.ID, o *Object) (bool, error) {
 	if found && o.Offset < f.tailStart() && !o.IsLargeBlob() {
 		f.source.Found()
 	}
-	return found, err
+	return found, f.goneIfSwept(err)
 }
 
 func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool, err error) {
@@ -369,7 +380,7 @@ func (o Object) entry(ctx context.Context) (Entry, error) {
 	if o.File.tryRepair(ctx, err) {
 		return o.entryOnce(ctx)
 	}
-	return e, err
+	return e, o.File.goneIfSwept(err)
 }
 
 func (o Object) prepare(ctx context.Context, from int64) error {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -31,12 +32,12 @@ func (s *Set) Gather(ids []git.ID) error {
 		if here.touch(id) == nil {
 			continue
 		}
-		waits.Go(func() error {
+		waits.Go(guard.Func(func() error {
 			if err := s.touch(id); !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
 				return err
 			}
 			return nil
-		})
+		}))
 	}
 	return waits.Wait()
 }

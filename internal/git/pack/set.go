@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -211,7 +212,7 @@ func (s *Set) Complete() (*Set, error) {
 	group.SetLimit(maxIndexLoads)
 	for _, f := range s.single {
 		if !f.hasIndex.Load() {
-			group.Go(func() error { return f.loadIndex(ctx) })
+			group.Go(guard.Func(func() error { return f.loadIndex(ctx) }))
 		}
 	}
 	if err := group.Wait(); !s.movesOn(err) {

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 )
 
 const (
@@ -126,13 +127,22 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled bool, err error) {
 	work := &Space{dir: s.dir, limitBytes: s.limitBytes, meter: s.meter}
 	defer work.Close()
-	err = job(out, work)
+	err = Guard(func() error { return job(out, work) })
 	for _, spool := range work.spools {
 		if damage := spool.Check(); damage != nil {
 			return false, damage
 		}
 	}
 	return work.spilled, err
+}
+
+// Guard is [guard.Run] for work on mapped scratch files. If one cannot be read, the error is [ErrDamaged].
+func Guard(work func() error) error {
+	err := guard.Run(work)
+	if errors.Is(err, guard.ErrBadPage) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
 }
 
 // Make returns n zero values that last until s is closed. T must hold no

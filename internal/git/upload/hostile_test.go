@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -216,5 +217,21 @@ func TestRequestMayNameAnIDForEachOfManyRefs(t *testing.T) {
 	}
 	if reserved := meter.bytes.Load(); reserved < count*git.IDBytes {
 		t.Errorf("only %d bytes were reserved", reserved)
+	}
+}
+
+type panickingMeter struct{ cost.Free }
+
+func (panickingMeter) Work(int64) error { panic("out of cheese") }
+
+// An answer that is not closed goes on sending keep-alives, to a request that has ended.
+func TestAnswerIsClosedAfterAPanic(t *testing.T) {
+	t.Parallel()
+	var p storedPack
+	tip := p.commit(p.add(git.TypeTree, ""))
+	h := newHost(t, gittest.New(t))
+	_, err := h.try(cost.With(t.Context(), panickingMeter{}), &snapshot{objects: p.set(t)}, 2, v2Request("fetch", "want "+tip.String(), "done"))
+	if !errors.Is(err, guard.ErrBug) {
+		t.Errorf("it ended with %v", err)
 	}
 }

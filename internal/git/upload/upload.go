@@ -16,6 +16,7 @@ import (
 	"iter"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -92,14 +93,17 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 		return err
 	}
 	out := newResponse(w)
-	switch req.Command {
-	case CommandListRefs:
-		return out.close(s.listRefs(ctx, out, repo, req, cache))
-	case CommandFetch:
-		return out.close(s.fetch(ctx, out, repo, req, cache))
-	default:
-		return out.close(nil)
-	}
+	// The response must be closed in any case, or its keep-alives would go on.
+	return out.close(guard.Run(func() error {
+		switch req.Command {
+		case CommandListRefs:
+			return s.listRefs(ctx, out, repo, req, cache)
+		case CommandFetch:
+			return s.fetch(ctx, out, repo, req, cache)
+		default:
+			return nil
+		}
+	}))
 }
 
 func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {

@@ -76,6 +76,7 @@ func Follow(ctx context.Context, caller *access.Caller, fn func(*Repository) err
 func read(ctx context.Context, caller *access.Caller, take replica.Source, at wal.Position, fn func(*Repository) error) error {
 	var r *Repository
 	return caller.WithSnapshot(ctx, take, func() bool { return r.streaming }, func(snapshot *replica.Snapshot) error {
+		snapshot.KeepObjects()
 		r = open(ctx, caller, snapshot)
 		if err := r.rewind(at); err != nil {
 			return err

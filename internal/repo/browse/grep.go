@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -131,7 +132,7 @@ func (s *search) flush() error {
 	var group errgroup.Group
 	var taken atomic.Int64
 	for n := range searchers {
-		group.Go(func() (err error) {
+		group.Go(guard.Func(func() (err error) {
 			purpose := fmt.Sprint("searcher ", n)
 			defer meter.Release(purpose)
 			for err == nil && !s.hasEnough() {
@@ -142,7 +143,7 @@ func (s *search) flush() error {
 				err = s.file(&s.batch[i], purpose)
 			}
 			return err
-		})
+		}))
 	}
 	err := group.Wait()
 	meter.Widen(1)

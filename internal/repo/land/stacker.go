@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -90,7 +91,7 @@ func (k *stacker) run() {
 	k.replica = k.Replicas.Open(k.repo)
 	defer k.replica.Close()
 	for !k.retire() {
-		if err := k.replica.WithSnapshot(k.ctx, k.replica.Recent, nil, k.round); err != nil {
+		if err := guard.Run(func() error { return k.replica.WithSnapshot(k.ctx, k.replica.Recent, nil, k.round) }); err != nil {
 			k.Log.Debug("stacking failed", "repo", k.repo, "branch", k.name, "error", err)
 			k.dismiss(err, func(*waiter) bool { return true })
 		}

@@ -34,6 +34,8 @@ type collector struct {
 	*job
 	// now is a time that the bucket's clock has reached.
 	now time.Time
+	// answering, unless zero, is when the oldest answer began that is still being sent.
+	answering time.Time
 }
 
 func collecting(s *wal.State) bool {
@@ -44,7 +46,7 @@ func collecting(s *wal.State) bool {
 // horizon returns the position up to which events are older than the retention
 // window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) horizon(s *wal.State) wal.Position {
-	horizon := s.Timeline.Reached(c.now.Add(-c.retain))
+	horizon := s.Timeline.Reached(c.windowEnd().Add(-c.retain))
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
 			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.retain-hookGrace))))

@@ -66,7 +66,7 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	}
 	err := s.lanes.runHeavy(ctx, repo, func() error {
 		if o.DryRun {
-			return collector{j, time.Now()}.dryRun(ctx)
+			return collector{job: j, now: time.Now()}.dryRun(ctx)
 		}
 		return gc(ctx, j)
 	})
@@ -117,7 +117,11 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 			return err
 		}
 		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
+		if err != nil {
+			return err
+		}
 		c.now = head.Modified
+		c, err = c.heedingAnswers(ctx)
 		return err
 	})
 	return c, err
@@ -239,13 +243,17 @@ func (c collector) dryRun(ctx context.Context) error {
 	if err := c.readRetention(ctx); err != nil {
 		return err
 	}
-	err := c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+	c, err := c.heedingAnswers(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		head, err := commit.ReadHead(ctx, c.config.Bucket, c.repo, commit.Head{})
 		if err != nil {
 			return err
 		}
 		horizon := c.horizon(snap.State)
-		if head.Modified.Unix() < c.now.Add(-c.retain).Unix() {
+		if head.Modified.Unix() < c.windowEnd().Add(-c.retain).Unix() {
 			horizon = snap.Position
 		}
 		if snap.Life != wal.Alive && snap.Changed <= horizon {

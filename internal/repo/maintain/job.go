@@ -109,7 +109,7 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 	defer snap.Release()
 	j.forked = len(snap.Holds) > 0
 	j.large = snap.Bytes() > largeTreeBytes
-	return fn(ctx, snap)
+	return scratch.Guard(func() error { return fn(ctx, snap) })
 }
 
 // retryable reports whether a step that failed with err may succeed on a newer snapshot.

@@ -165,7 +165,11 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 		if err := c.readRetention(ctx); err != nil {
 			return err
 		}
-		err := c.collectYoung(ctx, snap)
+		heeding, err := c.heedingAnswers(ctx)
+		if err != nil {
+			return err
+		}
+		err = heeding.collectYoung(ctx, snap)
 		closed = err == nil
 		return err
 	})

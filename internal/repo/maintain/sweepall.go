@@ -189,7 +189,7 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 	if err != nil {
 		return err
 	}
-	return collector{j, now}.expireBranches(ctx)
+	return collector{job: j, now: now}.expireBranches(ctx)
 }
 
 // onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -209,7 +210,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		growing = prefix
 		v.found.Objects += f.Len()
 		v.noteEmptyDeltas(packs[i], f)
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			err := before.Verify(ctx, before, f, nil)
 			if err == nil {
 				err = verifyClosed(ctx, prefix, f)
@@ -221,7 +222,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 				return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
 			}
 			return nil
-		})
+		}))
 	}
 	return group.Wait()
 }

@@ -34,6 +34,7 @@ func (x *exchange) bundle() error {
 		return problem(http.StatusForbidden, "a bundle holds all refs, and the token is limited to a view")
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
+		s.KeepObjects()
 		return x.sendBundle(s, cmp.Or(at, s.Position))
 	})
 }
@@ -49,9 +50,14 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	files, err := s.Files(x.ctx, s.Packs)
-	if err != nil {
-		return err
+	// Only these follow a repack. A deleted repository has none of them, but nothing repacks it.
+	objects := s.Objects(x.ctx)
+	if s.Life != wal.Alive {
+		files, err := s.Files(x.ctx, s.Packs)
+		if err != nil {
+			return err
+		}
+		objects = pack.NewSet(objects.Cache(), files...)
 	}
 	x.setPosition(at)
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
@@ -68,7 +74,7 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, pack.NewSet(s.Objects(x.ctx).Cache(), files...), s.GraphLayers(x.ctx), tips); err != nil {
+	if err := upload.WritePack(x.ctx, out, objects, s.GraphLayers(x.ctx), tips); err != nil {
 		return err
 	}
 	return out.Flush()

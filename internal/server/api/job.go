@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/base/guard"
 )
 
 // keepAliveGap is how often an idle stream sends a keep-alive.
@@ -67,7 +69,11 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 	})
 	ctx, cancel := x.untilDrain()
 	defer cancel()
-	report, err := work(ctx, func(text string) { say(JobLine[Report]{Progress: text}) })
+	var report Report
+	err := guard.Run(func() (err error) { // The ticks must stop, or they would write to a request that has ended.
+		report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: text}) })
+		return err
+	})
 	if err != nil && x.watching.Err() != nil {
 		err = errStopping
 	}

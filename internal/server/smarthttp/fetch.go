@@ -94,6 +94,7 @@ func (x *exchange) fetch() error {
 		var repo upload.Repository = x.viewOf(s)
 		serve := func(w io.Writer) error { return x.UploadPack.Serve(x.ctx, w, repo, request, s.UploadCache()) }
 		if request.Command != upload.CommandListRefs {
+			s.KeepObjects()
 			return serve(x.w)
 		}
 		if x.shortens(s.State) {

@@ -13,6 +13,17 @@ import (
 // test on a system without /proc.
 func Flip(t testing.TB, dir string, offset int64) (flipped bool) {
 	t.Helper()
+	return each(t, dir, func(path string) bool { return flip(path, offset) })
+}
+
+// Cut is Flip that empties the files, so that their mappings can no longer be read.
+func Cut(t testing.TB, dir string) (cut bool) {
+	t.Helper()
+	return each(t, dir, func(path string) bool { return os.Truncate(path, 0) == nil })
+}
+
+func each(t testing.TB, dir string, harm func(path string) bool) (harmed bool) {
+	t.Helper()
 	paths, _ := filepath.Glob("/proc/[0-9]*/fd/*")
 	if len(paths) == 0 {
 		t.Skip("this system has no /proc")
@@ -24,10 +35,10 @@ func Flip(t testing.TB, dir string, offset int64) (flipped bool) {
 	for _, path := range paths {
 		target, _ := os.Readlink(path)
 		if strings.HasPrefix(target, dir) && strings.HasPrefix(filepath.Base(target), "scratch-") {
-			flipped = flip(path, offset) || flipped
+			harmed = harm(path) || harmed
 		}
 	}
-	return flipped
+	return harmed
 }
 
 func flip(path string, offset int64) bool {

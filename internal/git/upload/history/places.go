@@ -55,7 +55,7 @@ func (p *Places) find(id git.ID) (pack.Object, Place, error) {
 	object, err := p.objects.Oldest(id)
 	start, ok := p.startOf[object.File]
 	if err == nil && !ok {
-		err = fmt.Errorf("object %s is outside the snapshot's packs", id)
+		err = fmt.Errorf("object %s is outside the snapshot's packs: %w", id, pack.ErrGone)
 	}
 	return object, start + Place(object.Row), err
 }

@@ -1,0 +1,143 @@
+package maintain
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// underAnswer has a cold server begin to answer for a branch, which is then deleted.
+func (w *world) underAnswer(story func(primary, reader *server, snap *replica.Snapshot, tip git.ID)) {
+	primary, reader := w.start(), w.startWith(func(_ *server, c *replica.Config) { c.Retain = w.retain })
+	main := primary.push("main", git.ID{}, adding(blob(1, 100)))
+	tip := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), main))
+	reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		snap.KeepObjects()
+		primary.delete("topic", tip)
+		story(primary, reader, snap, tip)
+	})
+}
+
+func (w *world) checkNoMarks() {
+	w.Helper()
+	if keys, _ := w.usage(testRepo.AnswerPrefix()); keys > 0 {
+		w.Errorf("%d marks are left", keys)
+	}
+}
+
+func TestAnswerOutlastsTheRetentionWindow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		var collector *server
+		var topic git.ID
+		w.underAnswer(func(primary, _ *server, snap *replica.Snapshot, tip git.ID) {
+			for range 3 {
+				w.outliveRetention()
+				primary.gc()
+			}
+			if err := upload.WritePack(w.Context(), new(bytes.Buffer), snap.Objects(w.Context()), nil, []git.ID{tip}); err != nil {
+				t.Error(err)
+			}
+			collector, topic = primary, tip
+		})
+		time.Sleep(time.Second)
+		w.checkNoMarks()
+		collector.gc()
+		if collector.stores(topic) {
+			t.Error("the branch is kept after the answer has ended")
+		}
+	})
+}
+
+func TestMarkOfADeadServerLapses(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, reader *server, _ *replica.Snapshot, tip git.ID) {
+			w.outliveRetention()
+			primary.gc()
+			if !primary.stores(tip) {
+				t.Fatal("the branch was collected under its answer")
+			}
+			reader.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("killed") })
+			w.outliveRetention()
+			primary.gc()
+			if primary.stores(tip) {
+				t.Error("the branch is kept for a server that has died")
+			}
+			w.checkNoMarks()
+		})
+	})
+}
+
+// withDamagedSweptIndex gives a story the objects of a pack whose index is on the reader's disk. Harm sweeps the pack, and damages that disk.
+func withDamagedSweptIndex(t *testing.T, story func(objects *pack.Set, files []git.ID, harm func())) {
+	inWorld(t, func(w *world) {
+		primary, dir := w.start(), w.TempDir()
+		reader := w.startWith(func(_ *server, c *replica.Config) {
+			c.Cache = must(cache.Open(dir, 0))
+			w.Cleanup(func() { _ = c.Cache.Close() })
+		})
+		var ids []git.ID
+		var files []object
+		for i := range 12_000 {
+			files = append(files, blob(i, 20))
+			ids = append(ids, files[i].id())
+		}
+		var entries []byte
+		for i, id := range ids {
+			entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: id}.Append(entries)
+		}
+		folder := object{kind: git.TypeTree, body: entries}
+		top := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nwork\n", folder.id())}
+		primary.push("main", git.ID{}, change{id: top.id(), objects: append(files, folder, top)})
+		reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+			story(must(snap.Objects(w.Context()).Complete()), append(ids, top.id()), sync.OnceFunc(func() {
+				primary.gc()
+				for _, path := range must(filepath.Glob(filepath.Join(dir, "*", "*"))) {
+					must(0, os.Truncate(path, 0))
+				}
+			}))
+		})
+	})
+}
+
+func TestObjectsAreFoundAgainIfTheirIndexIsDamagedAndSwept(t *testing.T) {
+	withDamagedSweptIndex(t, func(objects *pack.Set, ids []git.ID, harm func()) {
+		harm()
+		for _, id := range ids[:100] {
+			if _, _, err := objects.Read(id); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+}
+
+type harmingWriter func()
+
+func (harm harmingWriter) Write(p []byte) (int, error) {
+	harm()
+	return len(p), nil
+}
+
+func TestCloneEndsWholeIfItsIndexIsDamagedAndSwept(t *testing.T) {
+	var wrong error
+	withDamagedSweptIndex(t, func(objects *pack.Set, ids []git.ID, harm func()) {
+		wrong = upload.WritePack(context.Background(), harmingWriter(harm), objects, nil, ids[len(ids)-1:])
+	})
+	knownbug.Shows(t, "damaged-index-of-swept-pack", wrong)
+}
