@@ -41,14 +41,18 @@ func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), s.Born) }
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
 func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position) iter.Seq2[wal.Event, error] {
+	if err := retained(s, after); err != nil {
+		return func(yield func(wal.Event, error) bool) { yield(wal.Event{}, err) }
+	}
+	return Between(ctx, s, fetch, after, s.Position)
+}
+
+// Between is After for a webhook, which knows what is kept for it, even of an earlier repository.
+func Between(ctx context.Context, s *wal.State, fetch wal.ReadFile, after, through wal.Position) iter.Seq2[wal.Event, error] {
 	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
 		defer cost.Of(ctx).Release(segmentPurpose)
-		if err := retained(s, after); err != nil {
-			yield(wal.Event{}, err)
-			return
-		}
 		for n := range len(s.History) + 1 {
-			events, err := stretch(ctx, s, fetch, n, after, s.Position)
+			events, err := stretch(ctx, s, fetch, n, after, through)
 			if !emit(slices.All(events), err, yield) {
 				return
 			}

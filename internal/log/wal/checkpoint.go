@@ -186,10 +186,12 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	s.Base, s.receiptSegments = m.Position, m.Receipts
 	s.rebaseDeleted(m)
 	s.restoreTables = slices.DeleteFunc(slices.Clone(s.restoreTables), func(t restoreTables) bool { return t.position <= m.Position })
-	if m.Position < s.Born {
-		return // The checkpoint is of an earlier repository of this name.
-	}
-	s.Refs, s.Tables, s.History = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables, m.History
 	stored := func(e Event) bool { return e.Position <= m.Position }
+	if m.Position >= s.Born {
+		s.Refs, s.Tables = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables
+	} else if len(s.History) == 0 && !slices.ContainsFunc(s.events.items, stored) {
+		return // The checkpoint is of an earlier repository of this name, and no hook has kept its events.
+	}
+	s.History = m.History
 	s.events = queue[Event]{items: slices.DeleteFunc(slices.Clone(s.events.items), stored)}
 }

@@ -1,6 +1,9 @@
 package wal
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // MaxHooks bounds a repository's webhooks.
 const MaxHooks = 16
@@ -32,6 +35,44 @@ type Hook struct {
 	// Quiet, if it is after Cursor, says that no event lies between the two. Those
 	// positions may expire, and the receiver has missed nothing.
 	Quiet Position `cbor:"6,keyasint,omitempty"`
+	// Until is zero but in [LogFacts.Parting]. There it is the position of the repository's
+	// deletion, and the events after Oldest are kept.
+	Until  Position `cbor:"7,keyasint,omitempty"`
+	Oldest Position `cbor:"8,keyasint,omitempty"`
+}
+
+// maxParting bounds [LogFacts.Parting], which is in every manifest. Beyond it the oldest are given up.
+const maxParting = 64 * MaxHooks
+
+// keepPartingHooks lets the hooks of a deleted repository finish once its name is used again.
+func (s *State) keepPartingHooks() {
+	for _, h := range s.Hooks {
+		if h.Cursor < s.Deleted {
+			h.Until, h.Oldest = s.Deleted, max(s.Expired, max(s.Born, 1)-1)
+			s.Parting = append(slices.Clip(s.Parting), h)
+		}
+	}
+	s.Parting = s.Parting[max(0, len(s.Parting)-maxParting):]
+}
+
+// Retains reports whether any event from first to last must be kept, for readers or for a parting hook.
+func (f *Facts) Retains(first, last Position) bool {
+	return (last > f.Expired && last >= f.Born) ||
+		slices.ContainsFunc(f.Parting, func(h Hook) bool { return last > max(h.Done(), h.Oldest) && first <= h.Until })
+}
+
+// Behind returns the hooks that have events to deliver now. An undeleted repository's hook
+// waits for its earlier self, whose secret it has, so that its receiver gets all events in order.
+func (f *Facts) Behind() (behind []Hook) {
+	for _, h := range slices.Concat(f.Parting, f.Hooks) {
+		waits := slices.ContainsFunc(behind, func(earlier Hook) bool {
+			return earlier.Until != 0 && earlier.Until <= h.Cursor && earlier.Secret == h.Secret
+		})
+		if h.Cursor < cmp.Or(h.Until, f.Changed) && !waits {
+			behind = append(behind, h)
+		}
+	}
+	return behind
 }
 
 // Done returns the position up to which no event awaits delivery.
@@ -52,16 +93,21 @@ func (w *Webhooks) markHooksQuiet(lastEvent, now Position) {
 	}
 }
 
-// Hook returns the hook with an id.
-func (w *Webhooks) Hook(id string) (Hook, bool) {
-	if i := w.findHook(id); i >= 0 {
-		return w.Hooks[i], true
+// Hook returns the hook with an id, even a parting one.
+func (f *Facts) Hook(id string) (Hook, bool) {
+	if hooks, i := f.findHook(id); i >= 0 {
+		return (*hooks)[i], true
 	}
 	return Hook{}, false
 }
 
-func (w *Webhooks) findHook(id string) int {
-	return slices.IndexFunc(w.Hooks, func(h Hook) bool { return h.ID == id })
+// findHook returns the list that has a hook and its index there, or else -1.
+func (f *Facts) findHook(id string) (hooks *[]Hook, i int) {
+	named := func(h Hook) bool { return h.ID == id }
+	if i := slices.IndexFunc(f.Hooks, named); i >= 0 {
+		return &f.Hooks, i
+	}
+	return &f.Parting, slices.IndexFunc(f.Parting, named)
 }
 
 // Subscribe adds a hook for the events after it. It is tied to a generation, so
@@ -93,26 +139,31 @@ type Unsubscribe struct {
 }
 
 func (u *Unsubscribe) apply(s *State, _ *Entry) (Verdict, error) {
-	i := s.findHook(u.ID)
+	hooks, i := s.findHook(u.ID)
 	if i < 0 {
 		return verdict(Outdated)
 	}
-	s.Hooks, s.HooksChanged = slices.Concat(s.Hooks[:i], s.Hooks[i+1:]), s.Position
+	*hooks, s.HooksChanged = slices.Concat((*hooks)[:i], (*hooks)[i+1:]), s.Position
 	return verdict(Accepted)
 }
 
-// Acknowledge moves a hook's cursor on. It is no event, so it is never sent.
+// Acknowledge moves a hook's cursor on, and ends a parting hook that has finished.
+// It is no event, so it is never sent.
 type Acknowledge struct {
 	ID      string   `cbor:"1,keyasint"`
 	Through Position `cbor:"2,keyasint"`
 }
 
 func (a *Acknowledge) apply(s *State, _ *Entry) (Verdict, error) {
-	i := s.findHook(a.ID)
+	hooks, i := s.findHook(a.ID)
 	if i < 0 {
 		return verdict(Outdated)
 	}
-	s.Hooks = slices.Clone(s.Hooks)
-	s.Hooks[i].Cursor = max(s.Hooks[i].Cursor, min(a.Through, s.Position))
+	*hooks = slices.Clone(*hooks)
+	h := &(*hooks)[i]
+	h.Cursor = max(h.Cursor, min(a.Through, s.Position))
+	if h.Until != 0 && h.Cursor >= h.Until {
+		*hooks = slices.Delete(*hooks, i, i+1)
+	}
 	return verdict(Accepted)
 }

@@ -63,6 +63,7 @@ func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
+	s.Hooks, s.Parting = nil, nil
 	s.erase()
 	s.forgetDeleted(s.Position)
 	s.Purged = s.Position
@@ -83,9 +84,12 @@ func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
 
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
+	s.keepPartingHooks()
+	if len(s.Parting) == 0 {
+		s.History, s.events = nil, queue[Event]{}
+	}
 	s.Facts = Facts{LogFacts: s.LogFacts, Born: s.Position}
 	s.Refs, s.Tables = refs.NewMap(), nil
 	s.deletions = deletions{}
-	s.History, s.events = nil, queue[Event]{}
 	s.Recent = newRecent()
 }

@@ -24,7 +24,8 @@ type State struct {
 	Tables []bucket.Link
 	// DeletedRefs is in step with Recoverable.
 	DeletedRefs []DeletedRefs
-	// History and then [State.Events] have every change after Expired, oldest first.
+	// History and then [State.Events] have every change after Expired, oldest first. Before Born they
+	// can have events of an earlier repository, for [LogFacts.Parting] alone.
 	History []Segment
 	events  queue[Event]
 
@@ -99,6 +100,8 @@ type LogFacts struct {
 	Holds []Share `cbor:"22,keyasint,omitempty"`
 	// Recoverable is the deleted repositories of the name that can be undeleted, oldest first.
 	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
+	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
+	Parting []Hook `cbor:"87,keyasint,omitempty"`
 }
 
 // NewState returns the state of an empty log.

@@ -177,3 +177,33 @@ func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
 		}
 	})
 }
+
+func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: "hook"}}})
+		s.push("main", main, adding(blob(2, 10)))
+		s.gc()
+		s.log(wal.Entry{Since: s.state().Position, Delete: &wal.Delete{}})
+		s.push("main", git.ID{}, adding(blob(3, 10)))
+		s.log(wal.Entry{Since: s.state().Position, Delete: &wal.Delete{}})
+		w.outliveRetention()
+		s.gc()
+		var kinds []wal.EventKind
+		w.start().with(func(c *replica.Replica, snap *replica.Snapshot) {
+			hook, _ := snap.Hook("hook")
+			for e, err := range history.Between(t.Context(), snap.State, c.ReadFile, hook.Cursor, hook.Until) {
+				kinds = append(kinds, must(e, err).Kind)
+			}
+		})
+		if !slices.Equal(kinds, []wal.EventKind{wal.EventPush, wal.EventDelete}) {
+			t.Errorf("the hook is left the events %v", kinds)
+		}
+		time.Sleep(hookGrace)
+		s.gc()
+		if state := s.state(); len(state.Parting)+len(state.History) > 0 || state.Life != wal.Unborn {
+			t.Error("a receiver that is gone keeps events for ever")
+		}
+	})
+}

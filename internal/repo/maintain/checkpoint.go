@@ -168,8 +168,8 @@ func (c checkpointer) flushDeletedRefs() (all [][]bucket.Link, err error) {
 func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	write func(wal.Kind, []byte) (bucket.Link, error),
 ) ([]wal.Segment, error) {
-	expired := func(e wal.Event) bool { return e.Position <= s.Expired }
-	segments := slices.DeleteFunc(slices.Clone(s.History), func(g wal.Segment) bool { return g.Last <= s.Expired })
+	expired := func(e wal.Event) bool { return !s.Retains(e.Position, e.Position) }
+	segments := slices.DeleteFunc(slices.Clone(s.History), func(g wal.Segment) bool { return !s.Retains(g.First, g.Last) })
 	events := slices.DeleteFunc(slices.Clone(s.Events()), expired)
 	if len(events) == 0 {
 		return segments, nil

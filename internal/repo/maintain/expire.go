@@ -18,7 +18,7 @@ const expiryBatch = 1000
 
 // expire gives up what has had its time, other than objects. It looks at up to holders of the forks.
 func (c collector) expire(ctx context.Context, holders int) error {
-	return errors.Join(c.expireBranches(ctx), c.log(ctx, taskExpire, c.forgetDeleted),
+	return errors.Join(c.expireBranches(ctx), c.log(ctx, taskExpire, c.forgetDeleted), c.endPartingHooks(ctx),
 		lender{c.job}.releaseHolds(ctx, holders), borrower{c.job}.ensureHeld(ctx), c.log(ctx, taskExpire, c.revokeAbandoned))
 }
 
@@ -29,6 +29,21 @@ func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 		return nil
 	}
 	return &wal.Entry{Forget: &wal.Forget{Through: through}}
+}
+
+// endPartingHooks gives up the hooks of earlier repositories once their last events have had their grace.
+func (c collector) endPartingHooks(ctx context.Context) error {
+	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		for _, hook := range snap.Parting {
+			if hook.Until > snap.Timeline.Reached(c.now.Add(-c.retain-hookGrace)) {
+				break
+			}
+			if err := c.propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // revokeAbandoned revokes the intents that their servers never withdrew. An upload that is only slow starts again.

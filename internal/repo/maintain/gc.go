@@ -134,7 +134,7 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	err = c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Purged > proposedAt
-		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
+		if purged || snap.Life == wal.Alive || len(snap.Parting) > 0 || snap.Changed > c.horizon(snap.State) {
 			return nil
 		}
 		proposedAt = snap.Position

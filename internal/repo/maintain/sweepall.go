@@ -233,6 +233,9 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
+	if len(m.Facts.Parting) > 0 {
+		return false, nil
+	}
 	named := 0
 	for _, key := range append(sharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived)...) {
 		if wal.OwnerOf(key) == inv.repo {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -285,4 +286,34 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 	check(true, platform, other.Token)
 	revoke(c.Token, other.Parents[0])
 	check(false, platform, other.Token)
+}
+
+func TestWebhookOutlastsTheReuseOfItsName(t *testing.T) {
+	c, admins := start(t, 1, "--webhook-private")
+	a, r := admins[0], newReceiver(t)
+	a.create()
+	r.down.Store(true)
+	r.subscribe(a, "")
+	a.commit("main", "a", "stored in a segment")
+	a.collect(web)
+	a.commit("main", "a", "not yet stored")
+	a.ok("DELETE "+web, "")
+	a.create()
+	a.collect(web)
+	loseEverything(c)
+
+	equal(t, "the successor's hooks", len(get[Hooks](a, web+"/hooks").Hooks), 0)
+	equal(t, "the successor's first event", get[Events](a, web+"/events").Events[0].Kind, "create")
+	r.down.Store(false)
+	var kinds []string
+	testcluster.Eventually(t, "the deletion has been delivered", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		kinds = nil
+		for _, e := range r.events {
+			kinds = append(kinds, e.Kind)
+		}
+		return slices.Contains(kinds, "delete")
+	})
+	equal(t, "events", fmt.Sprint(kinds), "[push push delete]")
 }

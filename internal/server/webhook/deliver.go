@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -11,7 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/log/history"
@@ -72,19 +73,20 @@ func (s *Service) sender(repo wal.Repo, id string) func() error {
 
 // deliverNext sends some deliveries, and reports whether it has logged any.
 func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error) {
-	owner, _, _ := strings.Cut(string(repo), "/")
-	leave, err := s.posts.enter(s.ctx, owner)
+	leave, err := s.posts.enter(s.ctx, ownerOf(repo))
 	if err != nil {
 		return false, err
 	}
 	defer leave()
 	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) (failure error) {
-		hook, ok := state.Hook(id)
-		if !ok {
+		behind := state.Behind()
+		i := slices.IndexFunc(behind, func(h wal.Hook) bool { return h.ID == id })
+		if i < 0 {
 			return nil
 		}
-		from := hook.Cursor
-		for begun := time.Now(); failure == nil && hook.Cursor < state.Changed && time.Since(begun) < cursorGap; {
+		hook := behind[i]
+		from, end := hook.Cursor, cmp.Or(hook.Until, state.Changed)
+		for begun := time.Now(); failure == nil && hook.Cursor < end && time.Since(begun) < cursorGap; {
 			failure = s.deliver(state, c.ReadFile, &hook)
 		}
 		if hook.Cursor == from {
@@ -123,14 +125,17 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 
 func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {
 	oldest := history.Oldest(state)
-	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: state.Position}
+	if hook.Until != 0 {
+		oldest = hook.Oldest
+	}
+	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position)}
 	if hook.Done() < oldest {
 		d.After, d.Missed = oldest, true
 	}
 	page := browse.EventPage{Limit: maxDeliveryEvents, Events: []browse.Event{}, Wants: func(ref string) bool {
 		return hook.Pattern == "" || wal.Matches(hook.Pattern, ref)
 	}}
-	for event, err := range history.After(ctx, state, fetch, max(d.After, oldest)) {
+	for event, err := range history.Between(ctx, state, fetch, max(d.After, oldest), d.Through) {
 		if err != nil {
 			return d, err
 		}

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func (s *Service) recoverWork() {
 	var searched []cluster.Member
 	for pause := time.Duration(0); clock.Sleep(s.ctx, pause); {
 		begun, members := time.Now(), s.config.Peers.Rank("")
-		if overflowed := s.overflowed.Swap(false); overflowed || !slices.Equal(members, searched) {
+		if !slices.Equal(members, searched) {
 			searched = members
 			if err := s.search(); err != nil && s.ctx.Err() == nil {
 				s.config.Log.Warn("cannot look for undelivered events yet", "error", err)
@@ -61,8 +62,7 @@ func (s *Service) search() error {
 	for after := ""; ; {
 		page, err := s.config.Bucket.List(s.ctx, wal.HookPrefix, after, listKeys)
 		for _, marker := range page {
-			name, id := path.Split(strings.TrimPrefix(marker.Key, wal.HookPrefix))
-			repo, err := wal.ParseRepo(strings.TrimSuffix(name, "/"))
+			repo, id, err := parseMarker(marker.Key)
 			if err == nil && s.config.Peers.Rank(string(repo))[0] == s.config.Peers.Self() {
 				checks.Go(func() error { return s.check(repo, id) })
 			}
@@ -74,6 +74,12 @@ func (s *Service) search() error {
 	}
 }
 
+func parseMarker(key string) (repo wal.Repo, id string, err error) {
+	name, id := path.Split(strings.TrimPrefix(key, wal.HookPrefix))
+	repo, err = wal.ParseRepo(strings.TrimSuffix(name, "/"))
+	return repo, id, err
+}
+
 // check starts a hook's sender if it is behind, or deletes the marker of a hook
 // that is not in the log and no longer can be.
 func (s *Service) check(repo wal.Repo, id string) error {
@@ -82,7 +88,7 @@ func (s *Service) check(repo wal.Repo, id string) error {
 		digits, _, _ := strings.Cut(id, "-")
 		generation, _ := strconv.ParseUint(digits, 10, 64)
 		switch {
-		case exists && hook.Cursor < state.Changed:
+		case exists && hook.Cursor < cmp.Or(hook.Until, state.Changed):
 			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
 		case !exists && wal.Generation(generation) < state.Generation && wal.IsHookKey(repo.HookKey(id)):
 			return s.config.Bucket.Delete(s.ctx, repo.HookKey(id))

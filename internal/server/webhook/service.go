@@ -7,8 +7,9 @@
 //
 // The sender is the repository's first-ranked server. It is woken by commits. It
 // finds work that another server left undone from the hooks' markers, which it
-// lists when it starts and when the cluster's members change (recover.go). A hook
-// with nothing to send has no goroutine, and causes no request.
+// lists when it starts and when the cluster's members change (recover.go). Those only
+// make it prompt: whatever they miss is found by one server's patrol (patrol.go). A hook
+// with nothing to send has no goroutine, and no request is made for it alone.
 package webhook
 
 import (
@@ -16,8 +17,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,8 +81,6 @@ type Service struct {
 	posts  posts
 	memory memory
 	sent   *prometheus.CounterVec
-	// overflowed says that some work was dropped at maxTasks, and must be found again.
-	overflowed atomic.Bool
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -90,6 +89,15 @@ type Service struct {
 	mu sync.Mutex
 	// next maps each running task to what it is to run next, if anything.
 	next map[task]func() error
+	// tasksOf counts them by owner.
+	tasksOf map[string]int
+	// maxTasks is the constant, but in tests.
+	maxTasks int
+}
+
+func ownerOf(repo wal.Repo) string {
+	owner, _, _ := strings.Cut(string(repo), "/")
+	return owner
 }
 
 // A task sends one hook's events or, with no hook, checks which of a repository's are behind.
@@ -105,8 +113,8 @@ type task struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
-		memory: newMemory(),
-		posts:  posts{all: semaphore.NewWeighted(maxPosts), byOwner: map[string]*ownerPosts{}},
+		memory: newMemory(), tasksOf: make(map[string]int), maxTasks: maxTasks,
+		posts: posts{all: semaphore.NewWeighted(maxPosts), byOwner: map[string]*ownerPosts{}},
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
 		}, []string{"result"}),
@@ -119,7 +127,9 @@ func New(config Config) *Service {
 		}
 		return nil, err
 	})
+	config.Peers.Handle(checkCall, s.checkForPeer)
 	s.work.Go(s.recoverWork)
+	s.work.Go(s.keepPatrolling)
 	return s
 }
 
@@ -160,14 +170,21 @@ func (s *Service) handOver(repo wal.Repo) bool {
 
 // dispatch starts a sender for each hook that is behind.
 func (s *Service) dispatch(repo wal.Repo) error {
-	return s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
-		for _, hook := range state.Hooks {
-			if hook.Cursor < state.Changed {
-				s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
-			}
+	_, err := s.startSenders(repo)
+	return err
+}
+
+// startSenders is dispatch, and reports whether no hook is behind.
+func (s *Service) startSenders(repo wal.Repo) (caughtUp bool, err error) {
+	err = s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
+		behind := state.Behind()
+		for _, hook := range behind {
+			s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
 		}
+		caughtUp = len(behind) == 0
 		return nil
 	})
+	return caughtUp, err
 }
 
 func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Replica, *wal.State) error) error {
@@ -182,23 +199,41 @@ func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Replica, *wal.State)
 }
 
 // start ensures that a run of the task begins after the call, and is retried until it succeeds.
+// A task for which its owner has no room is left to the patrol.
 func (s *Service) start(t task, run func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, running := s.next[t]
-	if full := !running && len(s.next) >= maxTasks; full || s.ctx.Err() != nil {
-		s.overflowed.Store(true)
+	if full := !running && s.atShareLocked(t.repo); full || s.ctx.Err() != nil {
 		return
 	}
 	s.next[t] = run
 	if running {
 		return
 	}
+	s.tasksOf[ownerOf(t.repo)]++
 	s.work.Go(func() {
 		for next := s.takeNext(t); next != nil; next = s.takeNext(t) {
 			s.retry(t, next)
 		}
 	})
+}
+
+// atShareLocked reports whether a repository's owner has as many tasks as there are places left.
+// So one owner takes half the places, two a third each, and some are always left for the next.
+func (s *Service) atShareLocked(repo wal.Repo) bool {
+	return s.tasksOf[ownerOf(repo)] >= s.maxTasks-len(s.next)
+}
+
+// givesWay reports whether a task that has failed is to end, so that its owner's other hooks get their turns.
+func (s *Service) givesWay(t task) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.atShareLocked(t.repo) {
+		return false
+	}
+	s.next[t] = nil
+	return true
 }
 
 // takeNext returns what a task is to run next, or else forgets the task.
@@ -210,6 +245,11 @@ func (s *Service) takeNext(t task) func() error {
 		return run
 	}
 	delete(s.next, t)
+	owner := ownerOf(t.repo)
+	s.tasksOf[owner]--
+	if s.tasksOf[owner] == 0 {
+		delete(s.tasksOf, owner)
+	}
 	return nil
 }
 
@@ -227,7 +267,7 @@ func (s *Service) retry(t task, run func() error) {
 			pause = firstPause
 		}
 		s.config.Log.Warn("webhook delivery failed, and will be retried", "repo", t.repo, "hook", t.hook, "pause", pause, "error", err)
-		if !clock.Sleep(s.ctx, pause) {
+		if s.givesWay(t) || !clock.Sleep(s.ctx, pause) {
 			return
 		}
 	}

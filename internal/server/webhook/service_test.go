@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -36,7 +37,7 @@ type server struct {
 	t         *testing.T
 	self      cluster.Member
 	first     *server
-	wake      func(context.Context, cluster.Member, []byte) ([]byte, error)
+	handlers  sync.Map
 	posted    atomic.Int64
 	delivered atomic.Int64
 }
@@ -44,13 +45,14 @@ type server struct {
 func (s *server) Self() cluster.Member         { return s.self }
 func (s *server) Rank(string) []cluster.Member { return []cluster.Member{s.first.self} }
 
-func (s *server) Call(ctx context.Context, _ cluster.Member, _ string, body []byte) ([]byte, error) {
+func (s *server) Call(ctx context.Context, _ cluster.Member, name string, body []byte) ([]byte, error) {
 	time.Sleep(time.Millisecond)
-	return s.first.wake(ctx, s.self, body)
+	handler, _ := s.first.handlers.Load(name)
+	return handler.(func(context.Context, cluster.Member, []byte) ([]byte, error))(ctx, s.self, body)
 }
 
-func (s *server) Handle(_ string, handler func(context.Context, cluster.Member, []byte) ([]byte, error)) {
-	s.wake = handler
+func (s *server) Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error)) {
+	s.handlers.Store(name, handler)
 }
 
 func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {

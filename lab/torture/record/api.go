@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"kedge.dev/kedge/lab/torture/history"
@@ -62,6 +63,9 @@ func (r *Recorder) runAPI(ctx context.Context) {
 	}
 	if r.HookAddress != "" {
 		all.Go(func() { r.newActor("receiver").receive(ctx, r.Repos[len(r.Repos)-1]) })
+	}
+	if strings.HasSuffix(r.HookAddress, ":0") { // It needs a port of its own.
+		all.Go(func() { r.pushOnceToEach(ctx) })
 	}
 	all.Go(func() { r.runPolicy(ctx) })
 	all.Go(func() { r.keepStarting(ctx, "forker", forkGap, (*actor).forkBusy) })

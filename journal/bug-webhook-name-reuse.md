@@ -1,0 +1,11 @@
+# Using a deleted repository's name again dropped its undelivered events
+
+2027-01-05. **Fixed.** Class: broken promise.
+
+- **Showed:** With the receiver down for a moment, pushes and the deletion itself never came, and no post said `missed`.
+- **Cause:** A new repository erased the old one's hooks and events.
+- **Fix:** Hooks that are behind stay in the log as *parting* hooks, with the events that they lack, until they finish or their
+  week is over. The successor sees none of it. To refuse the name instead would let a dead receiver block an undelete.
+- **Test:** `TestWebhookOutlastsTheReuseOfItsName` in `internal/server/api`, `TestPartingHookKeepsItsEventsForAWhile` in
+  `internal/repo/maintain`.
+- **Cost:** New fields in the log's state. A name keeps at most 1,024 parting hooks.
