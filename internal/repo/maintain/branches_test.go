@@ -193,7 +193,7 @@ func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
 		var kinds []wal.EventKind
 		w.start().with(func(c *replica.Replica, snap *replica.Snapshot) {
 			hook, _ := snap.Hook("hook")
-			for e, err := range history.Between(t.Context(), snap.State, c.ReadFile, hook.Cursor, hook.Until) {
+			for e, err := range history.Between(w.Context(), snap.State, c.ReadFile, hook.Cursor, hook.Until) {
 				kinds = append(kinds, must(e, err).Kind)
 			}
 		})
