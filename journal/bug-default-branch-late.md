@@ -6,4 +6,4 @@
   branch the default.
 - **Cause:** Such a token's push of `main` chose nothing.
 - **Fix:** Any push of `main` makes it the default, and a writer who may not write `main` cannot choose another.
-- **Test:** `TestDefaultBranchIsChosenOnce` in `internal/log/wal`.
+- **Test:** `TestMainThatANarrowTokenMadeIsTheDefault` in `internal/log/wal`.

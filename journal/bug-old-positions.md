@@ -6,5 +6,6 @@
 - **Cause:** A listing kept every ref that had changed since, even those that were made since.
 - **Fix:** It goes back through the events and forgets a ref at its creation. Beyond 16 MiB it keeps only the first names, which
   is all that a page needs, and reads the events again if those were too few.
-- **Test:** `TestEveryPositionIsListedHoweverManyRefsHaveChanged` in `internal/repo/browse`.
+- **Test:** `TestEveryPositionIsListedHoweverManyRefsHaveChanged` in `internal/repo/browse`, and
+  `TestUndoKeepsNoRefThatCameAndWent` in `internal/log/history`, for a bundle, which needs all the refs at once.
 - **Cost:** Each page still reads all the events since the position.

@@ -89,6 +89,11 @@ func Undo(ctx context.Context, s *wal.State, fetch wal.ReadFile, at wal.Position
 				values[u.Name] = u.Old
 				keptBytes += valueBytes + int64(len(u.Name))
 			}
+			// A day of short-lived branches can be many times the refs that there ever were at once.
+			if u.New.IsZero() && values[u.Name].IsZero() {
+				delete(values, u.Name)
+				keptBytes -= valueBytes + int64(len(u.Name))
+			}
 		}
 		if err := cost.Of(ctx).Reserve("undone", keptBytes); err != nil {
 			return nil, err

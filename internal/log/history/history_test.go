@@ -135,3 +135,20 @@ func TestUndoneRefsAreChargedToTheRequest(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestUndoKeepsNoRefThatCameAndWent(t *testing.T) {
+	s, fetch, _ := story(t)
+	at, value := s.Position, git.ID{1}
+	for _, u := range []wal.Update{
+		{Name: "refs/heads/gone", New: value}, {Name: "refs/heads/gone", Old: value},
+		{Name: "refs/heads/back", New: value}, {Name: "refs/heads/back", Old: value}, {Name: "refs/heads/back", New: value},
+	} {
+		e := wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Generation: s.Generation, Push: &wal.Push{Updates: []wal.Update{u}}}
+		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
+			t.Fatal(v, err)
+		}
+	}
+	if values, err := Undo(t.Context(), s, fetch, at); err != nil || !maps.Equal(values, map[string]git.ID{"refs/heads/back": {}}) {
+		t.Errorf("got %v, %v", values, err)
+	}
+}

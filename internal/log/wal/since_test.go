@@ -235,3 +235,12 @@ func TestNameThatIsDeletedTwiceIsRememberedFromTheSecondTime(t *testing.T) {
 	}
 	s.lands(late, Stale)
 }
+
+func TestMainThatANarrowTokenMadeIsTheDefault(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Push: &Push{Updates: []Update{set(main, none, valueA)}}}, Accepted)
+	s.log(Entry{Push: &Push{Updates: []Update{set(topic, none, valueA)}, Rights: MayChooseDefault}}, Accepted)
+	if s.DefaultBranch != main {
+		t.Errorf("the default branch is %q", s.DefaultBranch)
+	}
+}
