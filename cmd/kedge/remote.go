@@ -102,6 +102,8 @@ func (f *remoteFlags) resolve() error {
 		}
 	case f.Server != "":
 		f.Bucket = ""
+	case f.given["token"]:
+		return errors.New("--token is for a server, and the environment names only a bucket; give --server, or --bucket")
 	}
 	if u, err := url.Parse(f.Server); f.Server != "" && (err != nil || u.Host == "") {
 		return errors.New("--server must be a URL such as http://127.0.0.1:7401")

@@ -101,10 +101,10 @@ func (m *importer) checkLFS(ctx context.Context) error {
 // pointers returns at least those that this run is to answer for.
 func (m *importer) pointers(ctx context.Context) (found pointers, err error) {
 	switch {
+	case m.Previous == nil:
+		return m.source.allPointers(ctx) // It is not kept, since a partial clone gains blobs as it is pushed.
 	case m.pointed != nil:
 		return m.pointed, nil
-	case m.Previous == nil:
-		found, err = m.source.allPointers(ctx)
 	case len(m.news) == 0:
 		found = make(pointers)
 	default:
@@ -113,9 +113,7 @@ func (m *importer) pointers(ctx context.Context) (found pointers, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.Previous != nil {
-		maps.Copy(found, m.Previous.lacking)
-	}
+	maps.Copy(found, m.Previous.lacking)
 	m.pointed = found
 	return found, nil
 }

@@ -36,7 +36,7 @@ func lfsObjectURL(repo wal.Repo, oid string) string {
 
 // sendLFSObjects uploads the LFS objects that are in the source's folder.
 func (m *importer) sendLFSObjects(ctx context.Context) error {
-	dir, err := m.source.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
+	dir, err := m.source.commonDir(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,9 +53,11 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 		return err
 	}
 	// A later round of a follower must look before the pushes make everything known.
-	needed, err := m.pointers(ctx)
-	if err != nil {
-		return err
+	var needed pointers
+	if storage != "" || m.Previous != nil {
+		if needed, err = m.pointers(ctx); err != nil {
+			return err
+		}
 	}
 	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
 	if storage != "" {

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -47,7 +49,28 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 		return nil, errors.New("only SHA-1 repositories can be imported")
 	}
 	s.defaultBranch, _ = s.output(ctx, nil, "symbolic-ref", "--quiet", "HEAD") // It fails if HEAD is detached.
+	if err := s.checkReadable(ctx); err != nil {
+		return nil, err
+	}
 	return s, s.readRefs(ctx)
+}
+
+// checkReadable fails for a folder of refs that cannot be read, which Git takes for an empty one.
+func (s *source) checkReadable(ctx context.Context) error {
+	dir, err := s.commonDir(ctx)
+	if err != nil {
+		return err
+	}
+	return fs.WalkDir(os.DirFS(dir), "refs", func(_ string, _ fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) {
+			return fmt.Errorf("read the refs of %s: %w", dir, err)
+		}
+		return nil // A source that is in use makes and removes folders.
+	})
+}
+
+func (s *source) commonDir(ctx context.Context) (string, error) {
+	return s.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
 }
 
 // fetchSource mirrors a URL, in a folder where a second attempt will find it.

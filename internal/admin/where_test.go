@@ -28,6 +28,8 @@ func TestFlagWinsOverTheEnvironmentEvenIfItRepeatsIt(t *testing.T) {
 	for _, flag := range []string{"--bucket", "--server", "--cluster"} {
 		way{t, c, nil}.fails("is empty", "repo", "delete", "acme/web", flag, "")
 	}
+	c.Env = []string{"KEDGE_BUCKET=" + c.Bucket}
+	way{t, c, nil}.fails("give --server", "repo", "delete", "acme/web", "--token", "of another cluster")
 	other.fails("only one of", "repo", "delete", "acme/web", "--server", c.Servers[0].URL)
 	live.run("repo", "show", "acme/web")
 }

@@ -173,6 +173,31 @@ func TestImportRefusesASourceThatItCannotReadWhole(t *testing.T) {
 	w.fails("refs/heads/release", "import", "--replace", "acme/web", source.Dir)
 }
 
+func TestImportRefusesAFolderOfRefsThatItMayNotRead(t *testing.T) {
+	if os.Getuid() == 0 {
+		t.Skip("root may read anything")
+	}
+	_, w, source := oneCommit(t)
+	source.Git("branch", "release/1")
+	closed := filepath.Join(source.Dir, ".git/refs/heads/release")
+	if err := os.Chmod(closed, 0); err != nil {
+		t.Fatal(err)
+	}
+	defer os.Chmod(closed, 0o700)
+	w.fails("refs/heads/release", "import", "acme/web", source.Dir)
+}
+
+func TestImportOfAPartialCloneNamesItsLFSObjects(t *testing.T) {
+	c, w, source := oneCommit(t)
+	source.Commit(map[string]string{"logo": lfsPointer("logo")})
+	source.Git("config", "uploadpack.allowFilter", "true")
+	partial := c.Clone(t, "--bare", "--filter=blob:none", "file://"+source.Dir)
+	// Whether Git fetches what it lacks, or fails, depends on its version.
+	if out, err := c.Kedge(append([]string{"import", "acme/art", partial.Dir}, w.flags...)...); err == nil {
+		t.Errorf("without its LFS object, the import says %s", out)
+	}
+}
+
 func TestImportCopiesASymbolicBranch(t *testing.T) {
 	c, w, source := oneCommit(t)
 	source.Git("symbolic-ref", "refs/heads/master", "refs/heads/main")
