@@ -14,7 +14,7 @@
   started. To that server this is a restore, and nothing can tell it otherwise, so it serves its own clients from the copy.
   Until its first contradiction, a read that it confirms for a very busy peer can be stale.
 - **Test:** `TestServerOnACopyOfTheBucketIsNoPeer`, `TestDeadPeersAddressPassesToAnother` and
-  `TestChallengeDropsOnlyThePeerWhoseStoreHasChanged` in `cluster`; `TestNothingIsAcknowledgedOnAPeersWord` in `replica`;
+  `TestChallengeDropsOnlyThePeerWhoseStoreHasChanged` in `cluster`; `TestNothingIsAcknowledgedOnAPeersWord` in `replica`; `TestNoAnswerComesFromALogThatTheBucketLacks` in `land`;
   `TestPeersOlderIndexIsNotBelieved` and `TestOwnHeadIsNotAnsweredByAPeersLaterRead` in `confirm`.
 - **Cost:** A forwarded push waits for one more read of the index, which is shared, and is outside the servers' budget of
   reads. If that read fails the outcome is unknown, where it was a success. The first call between two servers costs each a
