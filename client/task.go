@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"kedge.dev/kedge/token"
@@ -30,8 +31,13 @@ func (c *Client) Fork(ctx context.Context, parent, child string) error {
 }
 
 // Delete deletes a repository. An administrator can undo that within the retention window.
+// However late the request arrives, it does nothing to a later repository of the name.
 func (c *Client) Delete(ctx context.Context, repo string) error {
-	return c.do(ctx, http.MethodDelete, "repos/"+repo, nil)
+	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
+	if err == nil {
+		_, err = Call[struct{}](ctx, c, http.MethodDelete, "repos/"+repo, url.Values{"since": {strconv.FormatUint(now.Position, 10)}}, nil)
+	}
+	return err
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body any) error {

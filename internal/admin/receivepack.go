@@ -69,7 +69,14 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 	}
 	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
-	answer, err := r.send(ctx, http.MethodPost, "/"+string(repo)+".git/git-receive-pack", header, body)
+	// With the present position in its URL, the push cannot apply late.
+	path := "/" + string(repo) + ".git"
+	if now, err := r.Describe(ctx, string(repo)); err == nil {
+		path += fmt.Sprint("/~", now.Position)
+	} else if !isNotFound(err) {
+		return err
+	}
+	answer, err := r.send(ctx, http.MethodPost, path+"/git-receive-pack", header, body)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 const (
 	agent           = "git/2.39.5"
 	maxMessageBytes = 500
+	maxRedirects    = 20
 )
 
 // A Remote is a repository's URL and the token for it, if it needs one.
@@ -90,6 +91,7 @@ type Session struct {
 	ctx        context.Context
 	remote     Remote
 	challenged bool
+	redirects  int
 	conn       net.Conn
 	unwatch    func() bool
 	response   *http.Response // the last, perhaps not read to its end
@@ -143,7 +145,7 @@ func (s *Session) connect(u *url.URL) error {
 	return nil
 }
 
-// discover asks for a service's first answer, twice if it is challenged.
+// discover asks for a service's first answer, again if it is challenged or redirected.
 func (s *Session) discover(service string, header http.Header) error {
 	header.Set("Accept", "*/*")
 	header.Set("Cache-Control", "no-cache")
@@ -151,6 +153,16 @@ func (s *Session) discover(service string, header http.Header) error {
 	err := s.request(http.MethodGet, "/info/refs?service="+service, header, nil)
 	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusUnauthorized && !s.challenged {
 		s.challenged = true
+		return s.discover(service, header)
+	}
+	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusFound && s.redirects < maxRedirects {
+		// As Git does, the command stays with the new URL.
+		to, err := s.response.Location()
+		if err != nil {
+			return err
+		}
+		s.redirects++
+		s.remote.URL = strings.TrimSuffix(to.String(), "/info/refs?service="+service)
 		return s.discover(service, header)
 	}
 	return err

@@ -36,7 +36,7 @@ func (id EntryID) less(other EntryID) bool {
 //	Since       a later [Restore]                                     Stale
 //
 // [Void] and [Stale] are not refusals. A proposer whose client is still waiting may prepare
-// the entry again, with later values. Seen guards nothing: it brings the bucket's time.
+// the entry again, with later values, if nothing that it changes has changed since. Seen guards nothing: it brings the bucket's time.
 type Entry struct {
 	ID EntryID `cbor:"1,keyasint"`
 	// Generation is that of the state against which the entry was prepared.

@@ -136,6 +136,8 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 			s.LostStack = LostStack{Branch: u.Name, Position: s.Position, ID: p.Stack.Landings[i].ID, Since: p.Stack.Landings[i].Since}
 		}
 		return verdict(Moved)
+	case !u.Old.IsZero() && s.ChangedAt(current) > e.Since:
+		return verdict(Stale)
 	case !p.Stack.stands(s, u.Name):
 		return verdict(Outdated)
 	}

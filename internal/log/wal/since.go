@@ -16,7 +16,7 @@ import (
 //
 // A ref stores the position of its last change, but an absent ref stores nothing. So the
 // state remembers recent deletions. A push from before ForgottenDeletion that creates a ref is
-// stale, and is prepared again. Deletions are forgotten by age and never to make room, so no
+// stale, and its receiver asks the retained events. Deletions are forgotten by age and never to make room, so no
 // number of them can make a fresh attempt stale.
 
 const (
@@ -36,6 +36,21 @@ func (s *State) FirstChanged(since Position, updates []Update) (int, error) {
 		}
 	}
 	return -1, nil
+}
+
+// MayHaveReturned returns, by name, the updates whose refs have their old values, and may have had others since a position.
+func (s *State) MayHaveReturned(since Position, updates []Update) (map[string]int, error) {
+	deleted, found := s.deletions.after(since, updates), make(map[string]int)
+	for i, u := range updates {
+		current, _, err := s.Refs.Get(u.Name)
+		if err != nil {
+			return nil, err
+		}
+		if current.ID == u.Old && s.latestChange(u.Name, current, deleted) > since {
+			found[u.Name] = i
+		}
+	}
+	return found, nil
 }
 
 // latestChange returns a position after which a ref has not changed, but for deletions left out of deleted.

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -60,7 +61,7 @@ func (c *Caller) BeginUpload(ctx context.Context) error {
 	return err
 }
 
-// Bind says that the request is for the repository that had the name at an earlier position.
+// Bind says that the request is for the repository as it was at an earlier position, in what it changes.
 // A false position can only get the request refused.
 func (c *Caller) Bind(since wal.Position) { c.door.bind(since) }
 
@@ -127,6 +128,7 @@ func (c *Caller) Position(ctx context.Context) (wal.Position, error) {
 
 // Push applies a push in the caller's name, with the caller's rights. Its errors are those of
 // [push.Do], or a [*Denial]. MayWaiveChecks is honoured only for an administrator of all refs.
+// It is bound to the request's arrival, unless the server has chosen its old values and gives their Since.
 func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error) {
 	if err := cmp.Or(c.Require(auth.Write), c.BeginUpload(ctx)); err != nil {
 		return 0, err
@@ -152,6 +154,9 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 		r.Rights = 0
 	}
 	r.MayWaiveChecks = r.MayWaiveChecks && administers
+	if r.Since == 0 {
+		r.Arrived = func() wal.Position { return c.door.since }
+	}
 	return push.Do(ctx, &c.door, r)
 }
 
@@ -167,10 +172,14 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 }
 
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a
-// repository. If the entry loses a race with another, it is drafted again.
+// repository. If the entry loses a race with another, it is drafted again, but never
+// over a change, since the request arrived, to what it would change.
 func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (verdict wal.Verdict, err error) {
 	err = c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
 		e, err := draft(s)
+		if err == nil {
+			err = c.door.checkUnchanged(s.State, e)
+		}
 		if err == nil {
 			verdict, err = c.Propose(ctx, s.State, e)
 		}
@@ -180,6 +189,23 @@ func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.
 		return err
 	})
 	return verdict, err
+}
+
+// checkUnchanged refuses an entry that could undo what its client has done since giving it up.
+func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
+	conflict := func(what string) error {
+		return &Denial{Status: http.StatusConflict, Reason: "the " + what + " have changed since the request arrived, so it changed nothing; try again"}
+	}
+	needsRepository := e.Delete != nil || e.Configure != nil || e.Subscribe != nil
+	switch {
+	case needsRepository && s.Born > d.since:
+		return ErrNotFound
+	case e.Configure != nil && s.Settings.Revision > d.since:
+		return conflict("settings")
+	case e.Subscribe != nil && s.HooksChanged > d.since:
+		return conflict("hooks")
+	}
+	return nil
 }
 
 // Refuse makes a refusal the answer to an idempotency key, unless the key has one, and returns

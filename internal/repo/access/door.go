@@ -2,9 +2,11 @@ package access
 
 import (
 	"context"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
@@ -29,6 +31,7 @@ type door struct {
 	// Unless arrivalUsed, it can also confirm a snapshot.
 	arrival     *replica.Confirmation
 	arrivalUsed bool
+	arrived     time.Time
 	// The request is for the repository that had the name at position since, or if there
 	// was none, for the next that is made. Since is valid once bound is set.
 	since wal.Position
@@ -60,6 +63,7 @@ func (d *door) bind(since wal.Position) {
 // arrive begins the read that binds the request, unless that has been done.
 func (d *door) arrive() {
 	if d.arrival == nil {
+		d.arrived = time.Now()
 		d.arrival = d.replica.BeginConfirm()
 	}
 }
@@ -158,11 +162,20 @@ func (d *door) ConfirmOptimistically(ctx context.Context) (*replica.Snapshot, re
 	}, nil
 }
 
-// ProposeAfter checks the token at the last moment before the entry leaves. The log checks
+// mayLeave checks that a change is still allowed, and still wanted. The request was bound before
+// this is asked, so whatever its client does after closing its connection comes after that position.
+func (d *door) mayLeave(ctx context.Context) error {
+	if err := d.checkToken(ctx); err != nil {
+		return err
+	}
+	return hangup.Check(ctx)
+}
+
+// ProposeAfter checks the token and the client at the last moment before the entry leaves. The log checks
 // the rest: base has passed this door, and the entry does not apply after a later deletion.
 func (d *door) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error) {
 	return d.withinLimits(ctx, base, &e, func() (wal.Verdict, error) {
-		return d.replica.ProposeIf(ctx, base, e, prepare, d.checkToken)
+		return d.replica.ProposeIf(ctx, base, e, prepare, d.mayLeave)
 	})
 }
 

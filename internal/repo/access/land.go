@@ -11,17 +11,34 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 )
 
 // Land lands a change in the caller's name. Its errors are those of [land.Lander.Do], or a [*Denial].
+// It is bound to the request's arrival, unless it has an earlier Since.
 func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) {
 	if err := cmp.Or(c.MayLand(r.Branch), c.BeginUpload(ctx), c.overRate); err != nil {
 		return land.Result{}, err
 	}
+	if err := c.door.bindToArrival(ctx); err != nil {
+		return land.Result{}, err
+	}
+	r = c.bound(r)
 	r.Grant = c.Grant
 	r.Accounts = AccountsOf(c.Grant)
 	return c.door.gate.Lander.Do(ctx, &c.door, r)
+}
+
+// CheckLate is [land.CheckLate] for the caller's request, which the snapshot must have come from.
+func (c *Caller) CheckLate(ctx context.Context, s *replica.Snapshot, r land.Request) error {
+	return land.CheckLate(ctx, s, c.bound(r))
+}
+
+func (c *Caller) bound(r land.Request) land.Request {
+	r.Since = min(cmp.Or(r.Since, c.door.since), c.door.since)
+	r.Arrived = c.door.arrived
+	return r
 }
 
 // MayLand fails unless the caller's token may write a branch, or the ref by which Git lands on it.

@@ -106,6 +106,9 @@ type Request struct {
 	Options  []string
 	Once     *wal.Once
 	DryRun   bool
+	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
+	Since   wal.Position
+	Arrived time.Time
 	// Grant and Accounts are the sender's.
 	Grant    *auth.Grant
 	Accounts []wal.Account
@@ -251,9 +254,8 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return result, err
 	}
 	defer offer.Close()
-	o := &order{Repo: t.Repo(), Change: r.Change, Grant: r.Grant, file: offer.File(), Landing: wal.Landing{
-		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Actor: r.Grant.Subject, Source: r.Source, Options: r.Options},
-	}}
+	o := newOrder(t.Repo(), r)
+	o.file, o.Landing.Actor = offer.File(), r.Grant.Subject
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
 		k, err := l.try(ctx, t, s, o, r.DryRun)
@@ -354,6 +356,9 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 	}
 	if code := s.AdmitLanding(o.Branch, &o.Landing); code != wal.Accepted {
 		return nil, refusal(code)
+	}
+	if err := o.catchUp(ctx, s); err != nil {
+		return nil, err
 	}
 	k, err := l.newStack(ctx, s, o.Branch)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
@@ -44,6 +45,23 @@ type order struct {
 	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
 	Pack []byte
 	file *pack.File
+	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
+	Checked   wal.Position
+	Overtaken bool
+	// Age is the time since began when the order is sent, since servers' clocks differ.
+	Age   time.Duration
+	began time.Time
+}
+
+func newOrder(repo wal.Repo, r Request) *order {
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, Landing: wal.Landing{
+		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
+	}}
+}
+
+func (o *order) encode() ([]byte, error) {
+	o.Age = time.Since(o.began)
+	return cbor.Marshal(o)
 }
 
 // untilTried sends a landing, and sends it again under a new id if the log says that it was withdrawn.
@@ -70,8 +88,8 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, ExtraReturnError
 
 // send has a landing answered, by whichever server can.
 func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
-	body, err := cbor.Marshal(o)
-	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body)))); err != nil {
+	body, err := o.encode()
+	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body))), hangup.Check(ctx)); err != nil {
 		return nil, err
 	}
 	cost.Of(ctx).Pause()
@@ -80,7 +98,12 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 	r := l.Replicas.Open(o.Repo)
 	defer r.Close()
 	var tried []cluster.Member
-	for ctx.Err() == nil {
+	for hangup.Check(ctx) == nil {
+		if time.Since(o.began)-o.Age > pollGap {
+			if body, err = o.encode(); err != nil {
+				break
+			}
+		}
 		to, wait := l.nextStacker(o.Repo, tried), pollGap
 		err = l.call(ctx, to, body)
 		switch {
@@ -102,7 +125,7 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 		case wal.Pending:
 		}
 	}
-	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, ctx.Err()))
+	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, hangup.Check(ctx)))
 }
 
 // nextStacker prefers the repository's committer, which is the first to know each new value of a branch.
@@ -170,6 +193,8 @@ func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]by
 	if err != nil {
 		return nil, fmt.Errorf("malformed landing: %w", err)
 	}
+	o.began = time.Now().Add(-o.Age)
+	call := ctx
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()
 	ctx, done := l.TakeTurns(ctx, branch{repo: o.Repo}.owner(), "orders")
@@ -185,7 +210,7 @@ func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]by
 		return nil, err
 	}
 	endTrial(ctx)
-	return nil, l.wait(ctx, o)
+	return nil, l.wait(ctx, o, func() bool { return hangup.Check(call) != nil })
 }
 
 // prepare does what could otherwise hold up a stack: it catches up with the receiver, and reads the
@@ -202,6 +227,7 @@ func (l *Lander) prepare(ctx context.Context, o *order) error {
 		return err
 	}
 	defer s.Release()
+	_ = o.catchUp(ctx, s) // As below.
 	if k, err := l.newStack(ctx, s, o.Branch); err == nil && o.Strategy != Edit && !k.tip.id.IsZero() {
 		_, _ = k.part(k.newDraft(o), o.Source) // The stack will meet any failure again, and log it.
 	}

@@ -103,6 +103,9 @@ func (k *stack) add(o *order) error {
 	}
 	d := k.newDraft(o)
 	tip, merged, err := k.make(d, o.Change)
+	if err == nil && o.Overtaken && tip.id != k.tip.id {
+		return o.tooLate()
+	}
 	if err == nil {
 		err = d.collect(tip.id)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -45,12 +46,14 @@ type stacker struct {
 type waiter struct {
 	*order
 	arrived time.Time
-	done    chan error
+	// gone reports whether whoever sent the order has closed its connection.
+	gone func() bool
+	done chan error
 }
 
 // wait returns once the log has answered a landing.
-func (l *Lander) wait(ctx context.Context, o *order) error {
-	w, key := &waiter{order: o, arrived: time.Now(), done: make(chan error, 1)}, branch{o.Repo, o.Branch}
+func (l *Lander) wait(ctx context.Context, o *order, gone func() bool) error {
+	w, key := &waiter{order: o, arrived: time.Now(), gone: gone, done: make(chan error, 1)}, branch{o.Repo, o.Branch}
 	l.mu.Lock()
 	k := l.stackers[key]
 	if l.ctx.Err() != nil {
@@ -109,6 +112,8 @@ func (k *stacker) retire() bool {
 
 // round lets go of the landings that a snapshot has answered, and proposes a stack of the others.
 func (k *stacker) round(s *replica.Snapshot) error {
+	// The stack applies only to the branch as this snapshot has it, so not after what a client does once it has gone.
+	k.dismiss(hangup.ErrGone, func(w *waiter) bool { return w.gone() })
 	waiters := k.dismiss(nil, func(w *waiter) bool {
 		outcome, _ := s.Answer(&w.Landing)
 		return w.Landing.Since <= s.Position && outcome != wal.Pending
@@ -224,7 +229,7 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 			err = refusal(wal.Withdrawn)
 		} else if code != wal.Accepted {
 			err = refusal(code)
-		} else {
+		} else if err = w.catchUp(stack.ctx, s); err == nil {
 			err = stack.add(w.order)
 		}
 		refused, isRefusal := errors.AsType[*Refusal](err)

@@ -103,7 +103,7 @@ func (c collector) deleteBranches(ctx context.Context, s *wal.State, batch []wal
 	c.progressf("Deleting %d expired branches", len(batch))
 	_, err := push.Do(ctx, c.replica, push.Request{
 		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
-		Since: s.Position, Untouched: true,
+		Since: s.Position,
 	})
 	if _, refused := errors.AsType[*push.Refusal](err); refused {
 		return fmt.Errorf("%w: %w", errOvertaken, err)

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // receive checks the push while the replica is being confirmed. A push that passes
@@ -112,14 +113,15 @@ func effectiveLimits(limits ingest.Limits, settings wal.Settings) ingest.Limits 
 
 // recheck checks the push against the present generation.
 func (p *pusher) recheck(ctx context.Context) error {
-	snapshot, err := p.replica.Recent(ctx)
-	if err != nil {
+	if err := p.bind(ctx); err != nil {
 		return err
 	}
-	p.snapshot.Release()
-	p.snapshot = snapshot
-	if err := p.advanceSince(); err != nil {
-		p.replica.Repair(err)
+	err := p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+		p.snapshot.Release()
+		p.snapshot = s.Clone()
+		return p.advanceSince(ctx, s)
+	})
+	if err != nil {
 		return err
 	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
@@ -128,21 +130,4 @@ func (p *pusher) recheck(ctx context.Context) error {
 	}
 	p.replica.Repair(err)
 	return err
-}
-
-// advanceSince moves Since to the snapshot's position, or refuses the push for what
-// has happened in between.
-func (p *pusher) advanceSince() error {
-	if p.snapshot.Deleted > p.Since {
-		return ErrDeleted
-	}
-	if p.Untouched {
-		if i, err := p.snapshot.FirstChanged(p.Since, p.Updates); err != nil {
-			return err
-		} else if i >= 0 {
-			return refuse(i, "%v", wal.Moved)
-		}
-	}
-	p.Since = p.snapshot.Position
-	return nil
 }

@@ -7,7 +7,7 @@
 //     is durable when package commit has written its record and swapped the index. Until it is submitted it
 //     can be refused; afterwards a failure means that the outcome is unknown.
 //  4. If the verdict is that the entry is stale, check the push against a newer
-//     snapshot (recheck), and go back to step 2.
+//     snapshot (recheck), and go back to step 2, unless one of its refs has changed meanwhile (late.go).
 //
 // [Restore] replaces all the refs with a backup's, and checks its objects in the same way.
 //
@@ -77,12 +77,15 @@ type Request struct {
 	Stack *wal.Stack
 	// Since, unless zero, is the confirmed position from which the caller worked the
 	// push out. Otherwise it is the position at which the call begins. The push is
-	// refused if the repository has been deleted since.
+	// refused if the repository has been deleted since, or one of its refs has changed, even back to the old value.
 	Since wal.Position
-	// Untouched also refuses it if one of its refs has changed since, even back to
-	// the old value, where otherwise it is proposed again.
-	Untouched bool
-	Rights    wal.DefaultBranchRights
+	// Arrived, unless nil, returns a position that takes the place of a later Since.
+	// It is called once the target has given a confirmed snapshot.
+	Arrived func() wal.Position
+	// Listed, unless nil, is a position that the log had reached before the client was shown
+	// its old values. A false one can only get the push refused.
+	Listed *wal.Position
+	Rights wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
@@ -112,6 +115,9 @@ func Do(ctx context.Context, c Target, r Request) (wal.Position, error) {
 
 // log has the log accept a push that has been checked.
 func (p *pusher) log(ctx context.Context) (wal.Position, error) {
+	if err := p.bind(ctx); err != nil {
+		return 0, err
+	}
 	verdict, err := p.untilDecided(ctx)
 	switch {
 	case err != nil:
@@ -161,6 +167,8 @@ type pusher struct {
 	confirm replica.Pending
 	// sinceUnconfirmed says that Since is the unconfirmed snapshot's position.
 	sinceUnconfirmed bool
+	// bound says that Since is final, but for being moved over what does not concern the push.
+	bound bool
 	// uploaded is the result's pack, if that is in the bucket.
 	uploaded *wal.Pack
 	// intended is the keys for which an intent may have been logged.
@@ -224,9 +232,6 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 
 // intend protects a key from the sweep, unless its generation has closed.
 func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
-	if err := p.awaitConfirmation(); err != nil {
-		return false, err
-	}
 	p.intended = append(p.intended, key)
 	intent := wal.Entry{Actor: p.Actor, Since: p.snapshot.Position, Intend: &wal.Intend{Key: key}}
 	verdict, err := p.replica.ProposeAfter(ctx, p.snapshot.State, intent, nil)
@@ -240,14 +245,5 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since = p.Since
-	prepare := upload
-	if p.confirm != nil {
-		prepare = func() (err error) {
-			if upload != nil {
-				err = upload()
-			}
-			return cmp.Or(p.awaitConfirmation(), err)
-		}
-	}
-	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, prepare)
+	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, upload)
 }

@@ -114,6 +114,11 @@ func (x *exchange) createCommit() (err error) {
 			result, err := x.caller.Land(x.ctx, landing)
 			return accepted(result.Position, result.ID), c.explain(err)
 		}
+		if c.anyOld {
+			if err := x.caller.CheckLate(x.ctx, r.Now, landing); err != nil {
+				return nil, c.explain(err)
+			}
+		}
 		receipt, err := x.pushCommit(c, r, landing, parent)
 		lostRace = errors.Is(err, replica.ErrOvertaken)
 		return receipt, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/revocation"
@@ -40,6 +41,9 @@ func (x *exchange) changeLimits() error {
 	}
 	var request LimitChange
 	if err := x.decode(&request); err != nil {
+		return err
+	}
+	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
 	err := x.Gate.Limits.Set(x.ctx, request.Account, request.Limits)

@@ -143,7 +143,9 @@ func accepted(position wal.Position, id git.ID) *wal.Receipt {
 
 // push makes a push that was worked out from r.
 func (x *exchange) push(c change, r *browse.Repository, request push.Request) (*wal.Receipt, error) {
-	request.Since = r.Now.Position
+	if c.anyOld {
+		request.Since = r.Now.Position
+	}
 	request.Limits = x.Limits
 	position, err := x.caller.Push(x.ctx, request)
 	if err != nil {
@@ -164,8 +166,12 @@ func (c change) explain(err error) error {
 	switch {
 	case !isRefusal:
 		return err
-	case refused.Verdict.Code == wal.Moved && c.anyOld:
+	case (refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.Outdated) && c.anyOld:
 		return replica.ErrOvertaken
+	case refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.Outdated:
+		e := c.refusal(refused.Verdict)
+		e.Message = refused.Reason
+		return e
 	case refused.Verdict.Position > 0 || errors.Is(err, push.ErrDeleted):
 		return c.refusal(refused.Verdict)
 	}

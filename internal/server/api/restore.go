@@ -24,13 +24,6 @@ func (x *exchange) restore() error {
 	if names := x.query.Get("admit"); names != "" {
 		request.Options = []string{push.AdmitOption + names}
 	}
-	since, err := x.position("since")
-	if err != nil {
-		return err
-	}
-	if since > 0 {
-		x.caller.Bind(since)
-	}
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}

@@ -41,11 +41,11 @@ var routes = []route{
 	{"POST", "repos", anyToken, (*exchange).createNamedRepo, ""},
 	{"PUT", repoPath, write, (*exchange).createRepo, ""},
 	{"GET", repoPath, read, (*exchange).describeRepo, ""},
-	{"DELETE", repoPath, admin, (*exchange).deleteRepo, ""},
+	{"DELETE", repoPath, admin, (*exchange).deleteRepo, "since"},
 	{"GET", repoPath + "/deletions", admin, (*exchange).listDeletions, ""},
 	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, ""},
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
-	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, ""},
+	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since"},
 	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run"},
 	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
 	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
@@ -64,14 +64,14 @@ var routes = []route{
 	{"GET", repoPath + "/bundle", read, (*exchange).bundle, "at"},
 	{"GET", repoPath + "/events", read, (*exchange).events, "after wait stream ref order before limit"},
 
-	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, keyHeader},
+	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, "since " + keyHeader},
 	{"POST", repoPath + "/commits", write, (*exchange).createCommit, keyHeader},
 	{"POST", repoPath + "/merges", write, (*exchange).merge, keyHeader},
 	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since"},
 	{"POST", repoPath + "/forks", read, (*exchange).fork, ""},
 
 	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
-	{"POST", repoPath + "/hooks", admin, (*exchange).createHook, ""},
+	{"POST", repoPath + "/hooks", admin, (*exchange).createHook, "since"},
 	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook, ""},
 
 	{"POST", "tokens", anyToken, (*exchange).mintToken, ""},
@@ -101,11 +101,23 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 		err = x.decodeNothing()
 	}
 	if err == nil {
+		err = x.bind()
+	}
+	if err == nil {
 		err = route.serve(x)
 	}
 	if err != nil {
 		x.fail(err)
 	}
+}
+
+// bind lets a client say when it made its request, which may have lain unread since.
+func (x *exchange) bind() error {
+	since, err := x.position("since")
+	if since > 0 {
+		x.caller.Bind(since)
+	}
+	return err
 }
 
 func (x *exchange) admit(route route) (err error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/hangup"
 )
 
 const (
@@ -69,7 +70,8 @@ func (c *Controller) Guard(web *http.Server, identify Identifier) {
 	web.Protocols = new(http.Protocols)
 	web.Protocols.SetHTTP1(true)
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, countedUnder(conn))
+		counted := countedUnder(conn)
+		return hangup.Watch(context.WithValue(ctx, connKey{}, counted), counted.raw)
 	}
 }
 

@@ -60,7 +60,8 @@ func Match(r *http.Request) (Route, bool) {
 	if at < 0 {
 		return Route{}, false
 	}
-	parts := strings.SplitN(strings.TrimPrefix(r.URL.Path[:at], "/"), "/", 4)
+	path, _, _ := strings.Cut(r.URL.Path[:at], "/~") // What follows is for Git's pushes.
+	parts := strings.SplitN(strings.TrimPrefix(path, "/"), "/", 4)
 	hasView := (len(parts) == 4 && parts[2] == "only") || (len(parts) == 3 && parts[2] == auth.ActiveView)
 	if len(parts) != 2 && !hasView {
 		return Route{}, false

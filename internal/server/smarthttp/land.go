@@ -25,6 +25,9 @@ func (x *exchange) land(c *commands, pack io.Reader, report *report) error {
 	if err != nil {
 		return &push.Refusal{Update: push.AllUpdates, Reason: err.Error()}
 	}
+	if x.listed != nil {
+		request.Since = max(*x.listed, 1)
+	}
 	request.Pack = pack
 	request.Progress = report.progress(c)
 	result, err := x.caller.Land(x.ctx, request)

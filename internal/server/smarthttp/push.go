@@ -64,7 +64,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, x.land(c, body, report)
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		Updates: c.updates, Options: c.options,
+		Updates: c.updates, Options: c.options, Listed: x.listed,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),

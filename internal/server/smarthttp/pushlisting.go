@@ -40,6 +40,9 @@ func (x *exchange) trims(s *wal.State) bool {
 func (x *exchange) listForPush() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
+		if x.redirectListing(s) {
+			return nil
+		}
 		if s.Life != wal.Alive {
 			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(&replica.Snapshot{State: wal.NewState(s.Repo)}), s.UploadCache(), pushCapabilities, nil)
 		}

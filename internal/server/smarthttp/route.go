@@ -2,19 +2,24 @@ package smarthttp
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A Route is what a request's URL asks for.
 type Route struct {
 	repo, view, service string
 	listing, active     bool
+	// listed, unless nil, is the position in the URL, and direct says that the URL is not to get one. See pushposition.go.
+	listed *wal.Position
+	direct bool
 }
 
 // Match reports whether a request is for Git: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then one of Git's endpoints.
+// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then perhaps /~ or /~POSITION, then one of Git's endpoints.
 //
 // Any other path with such an ending may be that of a file, on some other route. It
 // matches only if the rest of the request shows that it is from Git, whose user may
@@ -29,6 +34,13 @@ func Match(r *http.Request) (route Route, ok bool) {
 		path, route.service = path[:slash], path[slash+1:]
 	default:
 		return route, false
+	}
+	if rest, last, marked := strings.Cut(path, "/~"); marked {
+		if n, err := strconv.ParseUint(last, 10, 64); err == nil {
+			path, route.listed = rest, new(wal.Position(n))
+		} else if last == "" {
+			path, route.direct = rest, true
+		}
 	}
 	route.repo = strings.TrimPrefix(path, "/")
 	switch parts := strings.SplitN(route.repo, "/", 4); {

@@ -3,6 +3,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -40,7 +41,17 @@ func (c *Client) Describe(ctx context.Context, repo string) (api.Repo, error) {
 
 // Delete deletes a repository.
 func (c *Client) Delete(ctx context.Context, repo string) (api.Logged, error) {
-	return Call[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, nil, nil)
+	since, err := c.fromNow(ctx, repo)
+	if err != nil {
+		return api.Logged{}, err
+	}
+	return Call[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, since, nil)
+}
+
+// fromNow returns the query that keeps a change from applying late, or twice.
+func (c *Client) fromNow(ctx context.Context, repo string) (url.Values, error) {
+	now, err := c.Describe(ctx, repo)
+	return url.Values{"since": {fmt.Sprint(now.Position)}}, err
 }
 
 // Deletions returns the deleted repositories of a name that can be undeleted.
@@ -55,7 +66,11 @@ func (c *Client) Undelete(ctx context.Context, repo string, request api.Undelete
 
 // Configure changes the settings that are given, by their names in JSON.
 func (c *Client) Configure(ctx context.Context, repo string, changes map[string]any) (api.SettingsAt, error) {
-	return Call[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", nil, changes)
+	since, err := c.fromNow(ctx, repo)
+	if err != nil {
+		return api.SettingsAt{}, err
+	}
+	return Call[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", since, changes)
 }
 
 // Refs returns a page of refs.

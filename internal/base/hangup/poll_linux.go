@@ -1,0 +1,17 @@
+package hangup
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// isClosed sees a close even behind bytes that have not been read.
+func isClosed(socket int) bool {
+	for {
+		asked := []unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}
+		if _, err := unix.Poll(asked, 0); !errors.Is(err, unix.EINTR) {
+			return asked[0].Revents != 0
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package land
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A landing is made on whatever the branch has become, so no old value stops one whose client has given
+// up and moved on. If the client has closed its connection, the socket says so. For when that close never
+// arrives, a landing is checked against the branch's events since its request began:
+//
+//   - one with an old value does not apply once the branch has left that;
+//   - one with a source does not apply once the branch has been rewritten, or has had that source landed;
+//   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late.
+
+// lateAfter is how long edits may race others for the same files. Those that race must all land, and
+// nothing but time tells them from those whose client has gone without a word.
+const lateAfter = time.Second
+
+// CheckLate refuses edits with no old value and no key, if they would overwrite what was written while they lay waiting.
+func CheckLate(ctx context.Context, s *replica.Snapshot, r Request) error {
+	o := newOrder(s.Repo, r)
+	o.Old = nil
+	if err := o.catchUp(ctx, s); err != nil || !o.Overtaken {
+		return err
+	}
+	return o.tooLate()
+}
+
+// catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once.
+func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
+	races := o.Strategy == Edit && o.Old == nil && (o.Landing.Once != nil || time.Since(o.began) < lateAfter)
+	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || races {
+		return nil
+	}
+	if s.Deleted > o.Checked {
+		return refusal(wal.NoRepository)
+	}
+	ref, exists, err := s.Refs.Get(o.Branch)
+	if err == nil && (!exists || s.ChangedAt(ref) > o.Checked) {
+		o.Overtaken, err = o.findOvertaking(ctx, s)
+	}
+	if err == nil {
+		o.Checked = s.Position
+	}
+	return err
+}
+
+func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {
+	for event, err := range history.After(ctx, s.State, s.ReadFile, max(o.Checked+1, s.Born)-1) {
+		if errors.Is(err, history.ErrExpired) {
+			return false, withdrawn("the request began before the retention window; try again")
+		} else if err != nil {
+			return false, err
+		}
+		i := slices.IndexFunc(event.Updates, func(u wal.Update) bool { return u.Name == o.Branch && u.Old != u.New })
+		if i < 0 {
+			continue
+		}
+		if overtakes, err := o.isOvertakenBy(ctx, s.Objects(ctx), event.Updates[i], event.Landed); overtakes || err != nil {
+			return overtakes, err
+		}
+	}
+	return false, nil
+}
+
+func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Update, landed []wal.Landed) (bool, error) {
+	switch {
+	case o.Old != nil:
+		return u.Old == *o.Old, nil
+	case u.Forced || u.New.IsZero():
+		return true, nil
+	case o.Strategy != Edit:
+		return slices.ContainsFunc(landed, func(l wal.Landed) bool { return l.Source == o.Source }), nil
+	}
+	var trees [2]git.ID
+	for i, id := range []git.ID{u.Old, u.New} {
+		if id.IsZero() {
+			continue
+		}
+		c, err := newDraft(ctx, objects, nil, nil).commit(id)
+		if err != nil {
+			return false, err
+		}
+		trees[i] = c.Tree
+	}
+	paths, err := compose.Conflicts(objects, trees[0], trees[1], o.Edits)
+	return len(paths) > 0, err
+}
+
+// tooLate is the refusal of an order that has been overtaken.
+func (o *order) tooLate() *Refusal {
+	r := refusal(wal.Outdated)
+	switch {
+	case o.Old != nil:
+		r.Reason = "the branch has changed, and changed back, since the request began"
+	case o.Strategy != Edit:
+		r.Reason = "since the request began, the branch has been rewritten or has had this source landed; try again if you still mean it"
+	default:
+		r = withdrawn("the commit was delayed, and its files or its branch have been replaced since it arrived; try again, " +
+			"or give it an idempotency key")
+	}
+	return r
+}
+
+func withdrawn(reason string) *Refusal {
+	return &Refusal{Verdict: wal.Verdict{Code: wal.Withdrawn}, Reason: reason}
+}

@@ -1,0 +1,93 @@
+package push
+
+import (
+	"context"
+	"errors"
+
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A push can lie in a paused server or a proxy while its client repeats it elsewhere, and then puts
+// its refs back, so that the old values match once more. So a push is bound once, to the earliest
+// position that is known for it, and is never prepared again over a change to its refs or its repository.
+
+var errTooOld = refuse(AllUpdates, "the push began before the retention window, so nothing shows that its refs have not changed; push again")
+
+// bind settles Since, and refuses the push for what happened between its listing and then.
+func (p *pusher) bind(ctx context.Context) error {
+	if err := p.awaitConfirmation(); err != nil || p.bound {
+		return err
+	}
+	p.bound = true
+	if p.Arrived != nil {
+		p.Since = min(p.Since, p.Arrived())
+	}
+	if p.Listed == nil || *p.Listed >= p.Since {
+		return nil
+	}
+	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+		if s.Deleted > *p.Listed {
+			return ErrDeleted
+		}
+		// The client may have been shown a later position than Listed. So a ref may have
+		// come to its old value since, as long as it has not also left it.
+		return p.findChange(ctx, s, *p.Listed)
+	})
+}
+
+// advanceSince moves Since to a snapshot's position, or refuses the push for what has happened in between.
+func (p *pusher) advanceSince(ctx context.Context, s *replica.Snapshot) error {
+	if s.Deleted > p.Since {
+		return ErrDeleted
+	}
+	if i, err := s.FirstChanged(p.Since, p.Updates); err != nil {
+		return err
+	} else if i >= 0 {
+		return p.refuseChanged(s, i)
+	}
+	if s.ForgottenDeletion > p.Since {
+		if err := p.findChange(ctx, s, p.Since); err != nil {
+			return err
+		}
+	}
+	p.Since = max(p.Since, s.Position)
+	return nil
+}
+
+// findChange refuses the push if the events after a position show that a ref has left its old value, and has it again.
+func (p *pusher) findChange(ctx context.Context, s *replica.Snapshot, after wal.Position) error {
+	doubtful, err := s.MayHaveReturned(after, p.Updates)
+	if err != nil || len(doubtful) == 0 {
+		return err
+	}
+	for event, err := range history.After(ctx, s.State, s.ReadFile, max(after+1, s.Born)-1) {
+		if errors.Is(err, history.ErrExpired) {
+			return errTooOld
+		} else if err != nil {
+			return err
+		}
+		for _, u := range event.Updates {
+			if i, ok := doubtful[u.Name]; ok && u.Old == p.Updates[i].Old && u.New != u.Old {
+				return p.refuseChanged(s, i)
+			}
+		}
+	}
+	return nil
+}
+
+// refuseChanged refuses an update whose ref has changed. The refusal is not the log's, so it has no position.
+func (p *pusher) refuseChanged(s *replica.Snapshot, update int) error {
+	current, _, err := s.Refs.Get(p.Updates[update].Name)
+	switch {
+	case err != nil:
+		return err
+	case current.ID != p.Updates[update].Old:
+		return refusalOf(wal.Verdict{Code: wal.Moved, Update: uint32(update)})
+	}
+	return &Refusal{
+		Update: update, Reason: "the ref has changed, and changed back, since the request began; try again if you still mean it",
+		Verdict: wal.Verdict{Code: wal.Outdated, Update: uint32(update)},
+	}
+}

@@ -1,0 +1,190 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/child"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// beforePost returns a remote through a proxy, which calls do with the path and the body of each push before it passes that on.
+func beforePost(t *testing.T, c *cluster, name string, do func(path string, body []byte)) string {
+	server, _ := url.Parse(c.Servers[0].URL)
+	next := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(server) }}
+	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			do(r.URL.Path, body)
+		}
+		next.ServeHTTP(w, r)
+	})))
+	t.Cleanup(proxy.Close)
+	return testcluster.WithToken(proxy.URL+"/"+name+".git", c.Token)
+}
+
+func TestPushThatGitPostedTwiceAppliesOnce(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:release")
+	again := make(chan func() string, 1)
+	r.Git("push", beforePost(t, c, "acme/web", func(path string, body []byte) {
+		again <- func() string {
+			_, answer := c.Servers[1].Do(http.MethodPost, path, c.Token, bytes.NewReader(body), "Content-Type", pushType)
+			return answer
+		}
+	}), ":release")
+	r.Git("push", remote, "main:release")
+	checkSays(t, (<-again)(), "ng refs/heads/release")
+	checkRef(t, r, remote, "refs/heads/release", "main")
+}
+
+// Between the two, Git uploads its LFS objects, which the next repository of the name would lack.
+func TestPushIsForTheRepositoryThatGitListed(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	r := c.Init(t)
+	r.Commit(files{"f": "1"})
+	for name, methods := range map[string][]string{"acme/deleted": {"PUT", "DELETE"}, "acme/reused": {"PUT", "DELETE", "PUT"}} {
+		r.Fails("deleted", "push", beforePost(t, c, name, func(string, []byte) {
+			for _, method := range methods {
+				c.Servers[0].Do(method, "/api/v1/repos/"+name, c.Token, nil)
+			}
+		}), "main")
+		r.Git("push", c.Servers[0].Remote(name), "main")
+	}
+}
+
+func TestRedirectOfAPush(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+
+	asked := filepath.Join(t.TempDir(), "asked")
+	helper := fmt.Sprintf(`credential.helper=!f() { [ $1 = get ] && echo >>%s && echo username=x && echo password=%s; }; f`, asked, c.Token)
+	r.Commit(files{"f": noise(2 << 20)})
+	r.Git("-c", helper, "-c", "credential.useHttpPath=true", "push", s.URL+"/acme/web.git/only/agent", "main")
+	if lines, _ := os.ReadFile(asked); len(lines) != 1 {
+		t.Errorf("Git asked for its password %d times", len(lines))
+	}
+
+	r.Git("-c", "http.followRedirects=false", "push", s.Remote("acme/web")+"/~", "main:direct")
+	if status, answer := s.Do(http.MethodPost, "/acme/web.git/~.git/info/lfs/objects/batch", c.Token,
+		strings.NewReader(`{"operation": "download", "objects": []}`), "Content-Type", "application/vnd.git-lfs+json"); status != http.StatusOK {
+		t.Errorf("LFS at that URL: %d %s", status, answer)
+	}
+
+	// The URL in Git's warning may be kept for longer than its repository.
+	s.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
+	r.Git("push", s.Remote("acme/web")+"/~1", "main")
+	checkSame(t, c, r, s.Remote("acme/web")+"/~1")
+}
+
+// guide returns the block of the operator's guide that has a word in it.
+func guide(t *testing.T, word string) string {
+	text, _ := os.ReadFile("../../docs/operations.md")
+	for _, block := range regexp.MustCompile(`(?m)(^ {4}.*\n)+`).FindAllString(string(text), -1) {
+		if strings.Contains(block, word) {
+			return block
+		}
+	}
+	t.Fatalf("the guide has no settings with %s", word)
+	return ""
+}
+
+// runBalancer runs a program with the guide's settings. It uses the second server only if the first fails.
+func runBalancer(t *testing.T, program, first, second string) (address string) {
+	path := "/usr/sbin/" + program
+	if _, err := os.Stat(path); err != nil {
+		t.Skipf("%s is not installed", program)
+	}
+	dir, address := t.TempDir(), child.FreeAddress()
+	file := filepath.Join(dir, "settings")
+	args := []string{"-db", "-f", file}
+	settings := fmt.Sprintf("global\nmaxconn 100\ndefaults\n%sfrontend in\nbind %s\n%sdefault_backend kedge\nbackend kedge\nserver a %s\nserver b %s backup\n",
+		guide(t, "retry-on"), address, guide(t, "http-request"), first, second)
+	if program == "nginx" {
+		args = []string{"-p", dir, "-e", "log", "-c", file}
+		settings = fmt.Sprintf(`daemon off; master_process off; pid pid; error_log log; events {}
+			http { access_log off; client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
+			upstream kedge { server %s max_fails=0; server %s backup; keepalive 8; } server { listen %s; %s } }`, first, second, address, guide(t, "proxy_pass"))
+	}
+	if err := os.WriteFile(file, []byte(settings), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), path, args...)
+	cmd.Stderr = t.Output()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() })
+	testcluster.Eventually(t, program+" listens", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return address
+}
+
+func TestTheGuidesBalancers(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	for _, program := range []string{"nginx", "haproxy"} {
+		t.Run(program+" carries Git", func(t *testing.T) {
+			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
+			remote := testcluster.WithToken("http://"+address+"/acme/"+program+".git", c.Token)
+			checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
+		})
+
+		t.Run(program+" repeats nothing", func(t *testing.T) {
+			var requests atomic.Int64
+			dying := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodGet {
+					requests.Add(1)
+					panic(http.ErrAbortHandler)
+				}
+			}))
+			defer dying.Close()
+			address := runBalancer(t, program, dying.Listener.Addr().String(), dying.Listener.Addr().String())
+			// Each GET leaves a connection to be used again, on which proxies repeat the most readily.
+			for _, method := range []string{"DELETE", "GET", "DELETE", "GET", "PUT"} {
+				request, _ := http.NewRequestWithContext(t.Context(), method, "http://"+address+"/api/v1/repos/acme/web", nil)
+				request.Close = true
+				if response, err := http.DefaultClient.Do(request); err == nil {
+					response.Body.Close()
+				}
+			}
+			if requests.Load() != 3 {
+				t.Errorf("three changes arrived %d times", requests.Load())
+			}
+		})
+
+		t.Run(program+" passes a close on", func(t *testing.T) {
+			var arrived, closed atomic.Bool
+			paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				arrived.Store(true)
+				<-r.Context().Done()
+				closed.Store(true)
+			}))
+			t.Cleanup(paused.Close) // After the balancer has ended.
+			address := runBalancer(t, program, paused.Listener.Addr().String(), paused.Listener.Addr().String())
+			post := beginPost(t, &server{Address: address}, "/acme/web.git/git-receive-pack", c.Token, pushType, 4, []byte("0000"))
+			testcluster.Eventually(t, "the request arrives", arrived.Load)
+			post.Close()
+			testcluster.Eventually(t, "the close arrives", closed.Load)
+		})
+	}
+}
