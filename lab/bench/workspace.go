@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	// createSliceRefs are created by one push. A server may take many more for
-	// an import, and leave them out of the listings that it trims.
-	createSliceRefs = 100
+	// createSliceRefs are created by one push, and deleteSliceRefs deleted.
+	createSliceRefs = 500
 	deleteSliceRefs = 1000
 	// maxParallelSetUp bounds the pushes, or the servers, handled at once.
 	maxParallelSetUp = 16

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,7 +14,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/lab/wire"
 )
 
 // hugeRefs is enough refs for a push's listing to be trimmed.
@@ -127,7 +130,7 @@ func moveMain(t *testing.T, c *cluster, r *repo, name string, times int) {
 	}
 }
 
-// startHuge makes a repository whose push listing is trimmed, and which has the
+// startHuge makes a repository whose push listing the active view trims, and which has the
 // unlisted branches idle/0 and so on, each at a commit of its own.
 func startHuge(t *testing.T, idle int) (*cluster, *repo) {
 	t.Helper()
@@ -145,10 +148,31 @@ func startHuge(t *testing.T, idle int) (*cluster, *repo) {
 	}
 	pack := ann.Pipe(nil, "pack-objects", "--all", "--stdout")
 	checkSays(t, postPush(c.Servers[0], c.Token, "acme/mono", pushBody(pack, commands...)), "ok refs/")
-	if _, listing := c.Servers[1].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "idle") {
+	if _, listing := c.Servers[1].Do(http.MethodGet, "/acme/mono.git/active/info/refs?service=git-receive-pack", c.Token, nil); strings.Contains(listing, "idle") {
 		t.Fatalf("the listing is not trimmed: %.500s", listing)
 	}
 	return c, ann
+}
+
+// startTrimmed is startHuge for a repository whose owner has chosen the active view.
+func startTrimmed(t *testing.T, idle int) (*cluster, *repo) {
+	t.Helper()
+	c, ann := startHuge(t, idle)
+	configure(t, c, "acme/mono", `{"active_by_default": true}`)
+	return c, ann
+}
+
+func TestPushToAPlainURLSkipsNoRef(t *testing.T) {
+	c, ann := startHuge(t, 2)
+	remote := c.Servers[1].Remote("acme/mono")
+	ann.Git("branch", "old/7", "idle/0")
+	ann.Git("push", remote, ":")
+	checkRef(t, ann, remote, "refs/heads/old/7", "idle/0")
+	ann.Git("branch", "-D", "idle/1")
+	ann.Git("push", "--prune", remote, "refs/heads/idle/*:refs/heads/idle/*")
+	checkRef(t, ann, remote, "refs/heads/idle/1", "")
+	ann.Git("push", "--mirror", remote)
+	checkSame(t, c, ann, remote)
 }
 
 func TestIdleBranchCanBeChangedAtTheFirstTry(t *testing.T) {
@@ -162,7 +186,7 @@ func TestIdleBranchCanBeChangedAtTheFirstTry(t *testing.T) {
 		"lease":  {"--force-with-lease", "HEAD"},
 		"delete": {"--delete"},
 	}
-	c, _ := startHuge(t, 2*len(gets)*len(changes))
+	c, _ := startTrimmed(t, 2*len(gets)*len(changes))
 	here, there, n := c.Servers[1].Remote("acme/mono"), c.Servers[2].Remote("acme/mono"), -1
 	for _, version := range []string{"0", "2"} {
 		for get, getArgs := range gets {
@@ -194,7 +218,7 @@ func TestIdleBranchCanBeChangedAtTheFirstTry(t *testing.T) {
 }
 
 func TestUnlistedBranchIsListedOnceRefused(t *testing.T) {
-	c, ann := startHuge(t, 2)
+	c, ann := startTrimmed(t, 2)
 	here, there := c.Servers[1].Remote("acme/mono"), c.Servers[2].Remote("acme/mono")
 	ann.Fails("listed from now on", "push", here, "+main:refs/heads/idle/0")
 	ann.Git("push", there, "+main:refs/heads/idle/0")
@@ -210,7 +234,7 @@ func TestUnlistedBranchIsListedOnceRefused(t *testing.T) {
 }
 
 func TestOwnRefsOutlastOthersInTheListing(t *testing.T) {
-	c, ann := startHuge(t, 0)
+	c, ann := startTrimmed(t, 0)
 	bob := c.Mint(auth.Grant{Subject: "bob"})
 	ann.Git("push", testcluster.WithToken(c.Servers[1].Remote("acme/mono"), bob), "main:refs/heads/bobs")
 	for n := range 40 {
@@ -249,6 +273,7 @@ func TestFewBranchesAndTagsAreAllListed(t *testing.T) {
 		t.Fatal(answer)
 	}
 	for _, name := range []string{"acme/mirror", "acme/fork"} {
+		configure(t, c, name, `{"active_by_default": true}`)
 		bob := c.Clone(t, c.Servers[1].Remote(name))
 		bob.Commit(files{"a": "2"})
 		bob.Git("tag", "new")
@@ -265,7 +290,7 @@ func TestFewBranchesAndTagsAreAllListed(t *testing.T) {
 }
 
 func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
-	c, ann := startHuge(t, 0)
+	c, ann := startTrimmed(t, 0)
 	const tags = 2000 // Git's time is quadratic in this.
 	createRefs(t, c, "acme/mono", "refs/tags/v%d", tags, ann.ID("main"))
 	createLocally(t, ann, "refs/tags/v%d", tags)
@@ -286,6 +311,30 @@ func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
 	if _, listing := c.Servers[0].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "refs/tags/v") {
 		t.Error("the listing of another subject has grown")
 	}
+}
+
+// Git would take minutes to send so many. The server stops reading before it comes to the last.
+func TestPushOfTooManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
+	c, ann := startTrimmed(t, 0)
+	id := ann.ID("main")
+	createRefs(t, c, "acme/mono", "refs/tags/a%d", 300, id)
+	createRefs(t, c, "acme/mono", "refs/tags/z%d", 300, id)
+	commands := slices.Repeat([]string{fmt.Sprint(zero, " ", id, " refs/tags/a0")}, push.MaxUpdates+1)
+	answer := postPush(c.Servers[1], c.Token, "acme/mono", pushBody(nil, commands...))
+	checkSays(t, answer, "listed from now on")
+	_, listing := c.Servers[2].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil)
+	if got := strings.Count(listing, " refs/tags/"); got != 600 {
+		t.Errorf("%d tags are listed, want all", got)
+	}
+}
+
+// A depth-1 clone has a shallow commit for each distinct tip, and names them all in each push.
+func TestPushFromACloneWithManyShallowCommits(t *testing.T) {
+	c := start(t, config{})
+	id := seed(t, c, c.Servers[0].Remote("acme/web"), files{"a": "1"}).ID("main")
+	body := bytes.Repeat(wire.AppendPacket(nil, fmt.Sprint("shallow ", id)), 150_000)
+	body = append(body, pushBody(nil, fmt.Sprint(zero, " ", id, " refs/heads/x"))...)
+	checkSays(t, postPush(c.Servers[0], c.Token, "acme/web", body), "ok refs/heads/x")
 }
 
 func TestLongListingsAreCompressedForAFarClient(t *testing.T) {

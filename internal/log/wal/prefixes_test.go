@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -34,5 +35,26 @@ func TestListedPrefixesAreBoundedAndPrivate(t *testing.T) {
 	}
 	if len(r.listed) != maxListedPrefixes {
 		t.Errorf("the state has %d prefixes", len(r.listed))
+	}
+}
+
+func TestLaterRefusalsTakeNoRefOutOfAListing(t *testing.T) {
+	r := newRecent()
+	name := func(round, i int) string { return fmt.Sprint("refs/heads/work/", round, "/", i, " ") }
+	const actors, rounds = 40, 120
+	for round := range rounds {
+		var prefixes []string
+		for i := range MaxTouchedPrefixes {
+			prefixes = append(prefixes, name(round, i))
+		}
+		r.addPrefixes(&Entry{Actor: fmt.Sprint(round % actors)}, prefixes)
+	}
+	for round := range rounds {
+		listed := r.Prefixes(fmt.Sprint(round%actors), time.UnixMilli(0))
+		for i := range MaxTouchedPrefixes {
+			if !slices.ContainsFunc(listed, func(prefix string) bool { return strings.HasPrefix(name(round, i), prefix) }) {
+				t.Fatalf("%s is no longer listed", name(round, i))
+			}
+		}
 	}
 }

@@ -229,7 +229,7 @@ func (r *Repository) Advice() string {
 	if r.Now.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || r.view != "" {
 		return ""
 	}
-	return fmt.Sprintf("Lists of refs have grown long: Git reads up to %d branches and tags at each fetch or clone. "+
+	return fmt.Sprintf("Lists of refs have grown long: Git reads up to %d branches and tags at each fetch, clone or push. "+
 		"The active view lists those that were used last, and still answers any by name. "+
 		"Add /active to the URL, or mint CI's token with --view active, or make it the default: "+
 		"kedge repo set %s active_by_default=true. Then git ls-remote, --bare, --tags, --prune and describe see fewer refs.",

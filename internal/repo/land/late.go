@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A landing is made on whatever the branch has become, so no old value stops one whose client has given
@@ -102,7 +103,7 @@ func (o *order) tooLate() *Refusal {
 	r := refusal(wal.Outdated)
 	switch {
 	case o.Old != nil:
-		r.Reason = "the branch has changed, and changed back, since the request began"
+		r.Verdict.Code, r.Reason = wal.Moved, push.ChangedBack
 	case o.Strategy != Edit:
 		r.Reason = "since the request began, the branch has been rewritten or has had this source landed; try again if you still mean it"
 	default:

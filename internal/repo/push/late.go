@@ -13,6 +13,9 @@ import (
 // its refs back, so that the old values match once more. So a push is bound once, to the earliest
 // position that is known for it, and is never prepared again over a change to its refs or its repository.
 
+// ChangedBack is the reason for refusing an update whose ref has its old value again.
+const ChangedBack = "ref did not keep the expected value: it has changed, and changed back, since the request began"
+
 var errTooOld = refuse(AllUpdates, "the push began before the retention window, so nothing shows that its refs have not changed; push again")
 
 // bind settles Since, and refuses the push for what happened between its listing and then.
@@ -80,14 +83,12 @@ func (p *pusher) findChange(ctx context.Context, s *replica.Snapshot, after wal.
 // refuseChanged refuses an update whose ref has changed. The refusal is not the log's, so it has no position.
 func (p *pusher) refuseChanged(s *replica.Snapshot, update int) error {
 	current, _, err := s.Refs.Get(p.Updates[update].Name)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case current.ID != p.Updates[update].Old:
-		return refusalOf(wal.Verdict{Code: wal.Moved, Update: uint32(update)})
 	}
-	return &Refusal{
-		Update: update, Reason: "the ref has changed, and changed back, since the request began; try again if you still mean it",
-		Verdict: wal.Verdict{Code: wal.Outdated, Update: uint32(update)},
+	refusal := &Refusal{Update: update, Reason: wal.Moved.String(), Verdict: wal.Verdict{Code: wal.Moved, Update: uint32(update)}}
+	if current.ID == p.Updates[update].Old {
+		refusal.Reason = ChangedBack
 	}
+	return refusal
 }

@@ -37,7 +37,7 @@ func TestLateCreationIsJudgedAfterItsDeletionIsForgotten(t *testing.T) {
 				}), slow.Pack)
 				_, err := push.Do(t.Context(), c, slow)
 				refusal, _ := errors.AsType[*push.Refusal](err)
-				if got := refusal != nil && refusal.Verdict.Code == wal.Outdated; got != refused || (err != nil && !got) {
+				if got := refusal != nil && refusal.Verdict.Code == wal.Moved; got != refused || (err != nil && !got) {
 					t.Errorf("got %v; want a refusal: %v", err, refused)
 				}
 			})

@@ -166,9 +166,9 @@ func (c change) explain(err error) error {
 	switch {
 	case !isRefusal:
 		return err
-	case (refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.Outdated) && c.anyOld:
+	case refused.Verdict.Code == wal.Moved && c.anyOld:
 		return replica.ErrOvertaken
-	case refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.Outdated:
+	case refused.Verdict.Code == wal.Moved:
 		e := c.refusal(refused.Verdict)
 		e.Message = refused.Reason
 		return e

@@ -87,9 +87,14 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	refusal, ok := errors.AsType[*push.Refusal](err)
 	if !ok {
 		status, message := x.explain(err)
-		return &push.Refusal{Update: push.AllUpdates, Reason: message, BadPack: status == http.StatusBadRequest}
+		refusal = &push.Refusal{Update: push.AllUpdates, Reason: message, BadPack: status == http.StatusBadRequest}
+		if status != http.StatusForbidden { // Refs that exist may have counted against a limit.
+			return refusal
+		}
 	}
-	x.explainUnlisted(c.updates, refusal, report)
+	if !c.lands() {
+		x.explainUnlisted(c.updates, refusal, report)
+	}
 	switch code := refusal.Verdict.Code; {
 	case code == wal.Moved && !c.updates[refusal.Update].Old.IsZero():
 		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
@@ -101,10 +106,10 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 
 // explainUnlisted advises a client whose push may have been refused because the listing
 // left out a ref. That can cause any kind of refusal: Git sends the tags that it was not
-// shown, and a token may not be allowed to write them.
+// shown, which may be too many or bring too much, and a token may not be allowed to write them.
 func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, report *report) {
 	createsSome := slices.ContainsFunc(updates, func(u wal.Update) bool { return u.Old.IsZero() })
-	if !createsSome || refusal.Update == push.AllUpdates {
+	if !createsSome {
 		return
 	}
 	take := x.caller.ReadRecentToWrite
@@ -114,14 +119,14 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 	widened := false
 	// The push is refused in any case, so a failure here only loses the advice.
 	_ = x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) (err error) {
-		refused := updates[refusal.Update]
+		refused := updates[max(refusal.Update, 0)]
 		if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
 			if _, shown, _ := x.viewOf(s).Ref(refused.Name); !shown {
 				report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
 			}
 		}
 		if x.trims(s.State) {
-			widened, err = x.widenListing(s.State, updates)
+			widened, err = x.widenListing(s.State, updates, errors.Is(refusal, push.ErrTooManyRefs))
 		}
 		return err
 	})

@@ -12,8 +12,8 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// maxShallowLines bounds lines that are read and ignored.
-const maxShallowLines = 100_000
+// maxShallowLines bounds lines that are read and ignored. A depth-1 clone has one for each distinct tip.
+const maxShallowLines = 4_000_000
 
 // commands is the part of a push that comes before its pack.
 type commands struct {
@@ -34,7 +34,10 @@ func readCommands(body io.Reader) (*commands, error) {
 			return c, badRequest("cannot read the push's commands: %v", err)
 		case kind == pktline.KindFlush:
 			return c, c.readOptions(r)
-		case bytes.HasPrefix(line, []byte("shallow ")) && shallows < maxShallowLines:
+		case bytes.HasPrefix(line, []byte("shallow ")) && len(c.updates) == 0:
+			if shallows == maxShallowLines {
+				return c, badRequest("the clone has over %d shallow commits; push from one of fewer branches", maxShallowLines)
+			}
 			// The client's shallow boundary is ignored: the push must connect to
 			// stored history, wherever the client's own history ends.
 			shallows++

@@ -15,8 +15,9 @@ import (
 )
 
 // A client must be shown a ref's value before it can update it, but does not say which
-// refs it will push. A repository with more than [wal.MaxOrdinaryRefs] trims its listing to
-// the active view (active.go), and:
+// refs it will push. And --prune, --mirror and a push of matching branches silently skip whatever it is
+// not shown. So a listing is whole unless someone has chosen the active view (active.go). Then a
+// repository with more than [wal.MaxOrdinaryRefs] trims its listing to that view, and:
 //
 //   - all branches and tags, unless there are more than MaxOrdinaryRefs of those too;
 //   - the refs whose absence from the listing recently got the caller's push refused;
@@ -31,7 +32,10 @@ const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic o
 	"object-format=sha1 agent=kedge"
 
 // trims reports whether the push listing is trimmed for this caller.
-func (x *exchange) trims(s *wal.State) bool {
+func (x *exchange) trims(s *wal.State) bool { return x.shortens(s) && x.mayTrim(s) }
+
+// mayTrim reports whether it would be, with the active view.
+func (x *exchange) mayTrim(s *wal.State) bool {
 	return x.view == "" && s.RefCount > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
 }
 

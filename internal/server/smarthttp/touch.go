@@ -37,7 +37,7 @@ const (
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
 func (x *exchange) logFetchedRefs(s *replica.Snapshot, request *upload.Request) error {
-	if !x.trims(s.State) || x.caller.Require(auth.Write) != nil {
+	if !x.mayTrim(s.State) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
 	names := request.Prefixes
@@ -127,7 +127,8 @@ func (x *exchange) touch(s *wal.State, names []string) error {
 //
 // The refs are logged as a few prefixes, for this caller alone. So a push of any
 // size adds little to the state, and displaces nothing from the listings of others.
-func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened bool, err error) {
+// If more says that the push has refs which were not read, all refs are listed.
+func (x *exchange) widenListing(s *wal.State, updates []wal.Update, more bool) (widened bool, err error) {
 	var names []string
 	for _, u := range updates {
 		_, exists, err := s.Refs.Get(u.Name)
@@ -143,6 +144,9 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update) (widened boo
 		return false, nil
 	}
 	touch := &wal.Touch{Prefixes: coveringPrefixes(names, wal.MaxTouchedPrefixes)}
+	if more {
+		touch.Prefixes = []string{"refs/"}
+	}
 	_, err = x.caller.Propose(x.ctx, s, wal.Entry{Touch: touch})
 	return err == nil, err
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/torture/history"
@@ -133,13 +134,21 @@ func (a *actor) pushBlind(to route, p *proposal) *history.Event {
 func (a *actor) pushListed(to route, p *proposal, due history.Time, propose func()) *history.Event {
 	session, hangUp := a.connect(to)
 	defer hangUp()
-	if listing := a.listForPush(session, to, p.family); listing.Outcome != history.OK {
+	listing := a.listForPush(session, to, p.family)
+	if listing.Outcome != history.OK {
 		return listing
 	}
 	propose()
 	e, pack := p.event(), p.pack()
 	e.Start = due
-	a.perform(to, e, func() error { return session.Push(p.updates, pack) })
+	a.perform(to, e, func() error {
+		err := session.Push(p.updates, pack)
+		if err != nil && strings.Contains(err.Error(), "changed back") {
+			// This refusal alone is about all the time since the listing. A ref must have had another value in that.
+			e.Start = min(e.Start, listing.Start)
+		}
+		return err
+	})
 	p.family.learn(e)
 	return e
 }
