@@ -1,0 +1,14 @@
+# A landing or a commit that its client had given up was merged onto a newer branch
+
+2027-01-05. **Partly fixed.** Class: lost data.
+
+- **Showed:** A late commit with no key and no `old` overwrote a newer file. A late merge landed again after it had been repeated and reverted, or the branch had been reset.
+- **Cause:** These are made on whatever the branch has become, so no old value stops them.
+- **Fix:** The stacker asks each sender's socket after it has taken its snapshot, and a stack applies only if its branch has not changed since that. For when
+  no close arrives, a landing is checked against the branch's events since its request began. It does not apply once the branch has left its `old`, been rewritten, or had
+  the same source landed. Edits that have waited a second get 503 rather than overwrite a file that was written after they arrived.
+  **What is left** has no fix: commits that race for one file must all land, and one whose client has gone without a close is just such a commit, but
+  for its age. So within that second it can still overwrite. A key, or `old`, rules that out.
+- **Test:** `TestLandingIsNotMergedAgainOnceItsClientHasClosed`, `TestSlowCommitLandsOverOtherFiles`, and the commits and merges of
+  `TestLateRequestIsNotPreparedAgainOverAChange`, in `server`.
+- **Cost:** A landing that races a force-push of its branch gets 409. Commits with no key that race for the same file for over a second get 503. An order to a stacker has three more fields.
