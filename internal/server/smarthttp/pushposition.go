@@ -17,7 +17,7 @@ import (
 
 // stockGit matches the User-Agent of Git itself. Other clients lose their credentials at a
 // redirect, or post to the first URL, so they get none.
-var stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\d`)
+var stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 
 // redirectListing sends a push's listing to a URL with the present position, unless this one has a usable one.
 func (x *exchange) redirectListing(s *replica.Snapshot) bool {
