@@ -15,8 +15,8 @@ import (
 // POST but the URL at which it found it. So the listing is redirected to a URL that ends in "/~POSITION".
 // No ref has a tilde in it, so that is never part of a view. A URL that ends in "/~" is not redirected.
 
-// stockGit matches the User-Agent of Git itself. Other clients lose their credentials at a
-// redirect, or post to the first URL, so they get none.
+// stockGit matches the User-Agent of Git itself. JGit, libgit2 and Dulwich cannot follow this
+// redirect, and nothing says whether an unknown client can, so the others get none.
 var stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 
 // redirectListing sends a push's listing to a URL with the present position, unless this one has a usable one.
