@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
@@ -167,7 +168,9 @@ func TestLateRequestIsNotPreparedAgainOverAChange(t *testing.T) {
 }
 
 // deaf keeps a request's context from learning of anything, as that of a server which has just woken has yet to.
-func deaf(r *http.Request) *http.Request { return r.WithContext(context.WithoutCancel(r.Context())) }
+func deaf(r *http.Request) *http.Request {
+	return r.WithContext(cost.With(context.WithoutCancel(r.Context()), cost.Free{}))
+}
 
 func TestRequestDoesNotApplyOnceItsClientHasClosed(t *testing.T) {
 	cases := lateCases()

@@ -150,7 +150,7 @@ func TestNoParameterIsIgnored(t *testing.T) {
 				refused("more than once", request+"?"+name+"=1&"+name+"=1")
 			}
 		}
-		if r.method != "GET" && r.parameters != keyHeader {
+		if r.method != "GET" && !strings.Contains(r.parameters, keyHeader) {
 			refused(keyHeader, request, keyHeader, "k")
 		}
 	}
