@@ -33,9 +33,8 @@ forks copy everything. So the sweep now asks the fork again after it has deleted
 
 ## What remains
 
-- A server that saw nothing of the abandoned log, and kept its replica (ten minutes, unless it is paused), reads an index that
-  continues its own. It cannot tell, and takes pushes on its earlier look until the fork's next collection. Only the two
-  options that lost would close this. Run `kedge repo gc` on such a fork at once.
+- A server that saw nothing of the abandoned log reads an index that continues its own. So it now
+  [looks again](bug-restored-fork-swept.md) after any pause of 2 s between pushes. The release and the restore would both have to fit in less.
 - A deletion, or the release of part of a hold, that is on its way when the index is put back cannot be called back.
 - LFS objects that were swept before the copy are gone, and nothing names them.
 - A server that cannot read a fork's ancestor takes no first push to the fork.

@@ -106,6 +106,25 @@ func TestForkThatLostItsHoldCopiesWhatItBorrows(t *testing.T) {
 	}
 }
 
+func TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = time.Second
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork, unaware := parent.fork(child), w.start().on(child)
+		main = unaware.push("main", main, adding(blob(2, 10), main))
+		time.Sleep(time.Second)
+		restore := fork.backUp()
+		fork.destroy()
+		parent.gc()
+		restore()
+		fork.checkUnheld()
+		main = unaware.push("main", main, adding(blob(3, 10), main))
+		parent.destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
+
 func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
@@ -181,7 +200,7 @@ func TestPushesToAForkCostNoMoreRequestsAfterTheFirst(t *testing.T) {
 		var counts []int64
 		for _, s := range []*server{parent, parent.fork(child)} {
 			main := s.push("main", base, adding(blob(2, 10), base))
-			time.Sleep(time.Minute)
+			time.Sleep(time.Second)
 			var calls atomic.Int64
 			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
 				calls.Add(1)
