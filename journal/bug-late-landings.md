@@ -10,5 +10,5 @@
   **What is left** has no fix: commits that race for one file must all land, and one whose client has gone without a close is just such a commit, but
   for its age. So within that second it can still overwrite. A key, or `old`, rules that out.
 - **Test:** `TestLandingIsNotMergedAgainOnceItsClientHasClosed`, `TestSlowCommitLandsOverOtherFiles`, and the commits and merges of
-  `TestLateRequestIsNotPreparedAgainOverAChange`, in `server`.
+  `TestLateRequestIsNotPreparedAgainOverAChange`, in `server`. `TestUnreadRequestWithNoKeyAndNoPosition` is expected to fail.
 - **Cost:** A landing that races a force-push of its branch gets 409. Commits with no key that race for the same file for over a second get 503. An order to a stacker has three more fields.

@@ -9,15 +9,8 @@
   a deletion, it assumed that there was none. And a request's context hears of a close too late, or never if the body is unread.
 - **Fix:** A request is bound once, to its arrival or to an earlier position that it names. It is never prepared again over a change to its refs, its settings,
   its hooks or its repository. Where the state has forgotten, the retained events decide. Just before an entry leaves, the socket is asked (`base/hangup`).
-  `?since=` gives the API a position, and `kedge repo delete`, `set`, `restore`, `import` and the Go client's `Delete` send one.
+  `?since=` gives the API a position, and `kedge repo delete`, `set`, `restore`, `import` and the Go client's `Delete` send one. [One case has no fix](bug-unread-request.md).
 - **Test:** `TestLateRequestIsNotPreparedAgainOverAChange`, `TestRequestDoesNotApplyOnceItsClientHasClosed`, `TestRequestWithAPositionMayLieUnread` and
   `TestLateDeletionOfNothingSparesTheNextRepository` in `server`; `TestLateCreationIsJudgedAfterItsDeletionIsForgotten` in `push`.
 - **Cost:** A push whose ref goes away and comes back while it is under way is refused, and used to land. Of two changes to the settings or the hooks that race, one gets 409.
   A pack's upload no longer overlaps the confirming read.
-
-## The case that has no fix
-
-A request has no key and no position, has not been read, and its client's close never arrives. Take two histories. In one, the client sent it long ago, gave
-it up, and has since made the branch again. In the other, the client made the branch again and then sent it. In both the server reads the same bytes from
-an open connection, and the same log. It must apply the second, so it applies the first. Only something in the request can tell them apart: a key, `?since=`, or
-the position in a push's URL. `TestRequestWithAPositionMayLieUnread` sends such requests with one.

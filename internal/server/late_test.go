@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
@@ -253,6 +255,25 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 			h.happen(w.other)
 			h.send(whole)
 			h.wantNoChange("unread")
+		})
+	}
+}
+
+// No server can tell this request from a new one.
+func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
+	for name, bug := range map[string]string{"refs": "unread-request", "commit": "late-landings"} {
+		t.Run(name, func(t *testing.T) {
+			c := lateCases()[name]
+			c.slow = false
+			h := c.hold(newWorld(t))
+			h.happen(h.other)
+			h.send(whole)
+			h.answer(bufio.NewReader(h.conn))
+			var wrong error
+			if h.facts() != h.before {
+				wrong = errors.New("it undoes what its client did after giving it up")
+			}
+			knownbug.Shows(t, bug, wrong)
 		})
 	}
 }

@@ -94,6 +94,38 @@ func TestRedirectOfAPush(t *testing.T) {
 	checkSame(t, c, r, s.Remote("acme/web")+"/~1")
 }
 
+func TestWhoIsRedirected(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	const path, end = "/acme/web.git/only/agent", "/~0/info/refs?service=git-receive-pack"
+	for _, test := range []struct{ agent, host, header, want string }{
+		{"git/2.39.5", "git.example.com", "", ".." + end},
+		{"git/2.55.GIT", s.Address, "", ".." + end},
+		{"JGit/6.10.0", s.Address, "", s.URL + path + end},
+		{"go-git/5.x", s.Address, "", s.URL + path + end},
+		{"git/dulwich/0.21.2", s.Address, "", s.URL + path + end},
+		{"git/2.0 (libgit2 1.5.1)", "git.example.com", "X-Forwarded-Proto", "https://git.example.com" + path + end},
+		{"JGit/6.10.0", "git.example.com", "", ""},
+		{"JGit/6.10.0", s.Address, "X-Forwarded-For", ""},
+		{"git/isomorphic-git@1.27.1", s.Address, "", ""},
+	} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+path+"/info/refs?service=git-receive-pack", nil)
+		request.Host = test.host
+		request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "User-Agent": {test.agent}}
+		if test.header != "" {
+			request.Header.Set(test.header, "https")
+		}
+		response, err := c.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if got := response.Header.Get("Location"); got != test.want {
+			t.Errorf("%v is sent to %q", test, got)
+		}
+	}
+}
+
 // guide returns the block of the operator's guide that has a word in it.
 func guide(t *testing.T, word string) string {
 	text, _ := os.ReadFile("../../docs/operations.md")

@@ -2,12 +2,15 @@ package smarthttp
 
 import (
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"regexp"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // A push's POST can lie unread in a paused server or a proxy while Git posts it again, or its user moves
@@ -15,16 +18,15 @@ import (
 // POST but the URL at which it found it. So the listing is redirected to a URL that ends in "/~POSITION".
 // No ref has a tilde in it, so that is never part of a view. A URL that ends in "/~" is not redirected.
 
-// stockGit matches the User-Agent of Git itself. JGit, libgit2 and Dulwich cannot follow this
-// redirect, and nothing says whether an unknown client can, so the others get none.
-var stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
+// These match the User-Agents of the clients that are known to follow the redirect. Any other gets none.
+var (
+	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
+	// otherClients need a whole URL.
+	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
+)
 
 // redirectListing sends a push's listing to a URL with the present position, unless this one has a usable one.
 func (x *exchange) redirectListing(s *replica.Snapshot) bool {
-	if x.direct || !stockGit.MatchString(x.r.UserAgent()) {
-		return false
-	}
-	// Relative, so that it holds behind any proxy, and keeps the credentials in Git's URL.
 	up := "../"
 	if x.listed != nil {
 		// Someone may have kept the URL from Git's warning.
@@ -34,10 +36,32 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		}
 		up = "../../"
 	}
-	x.w.Header().Set("Location", fmt.Sprintf("%s~%d/info/refs?service=%s", up, s.Position, receivePack))
+	to := &url.URL{Path: fmt.Sprintf("%s~%d/info/refs", up, s.Position), RawQuery: "service=" + receivePack}
+	switch agent := x.r.UserAgent(); {
+	case x.direct:
+		return false
+	case stockGit.MatchString(agent):
+		// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
+	case otherClients.MatchString(agent) && knowsOwnURL(x.r):
+		to = (&url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: x.r.URL.Path}).ResolveReference(to)
+	default:
+		return false
+	}
+	x.w.Header().Set("Location", to.String())
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.ResponseWriter.WriteHeader(http.StatusFound)
 	return true
+}
+
+// knowsOwnURL reports whether a request shows the URL that its client used. Behind a proxy
+// that says nothing, a guess could send the client, and its token, from HTTPS to HTTP.
+func knowsOwnURL(r *http.Request) bool {
+	if r.Header.Get("X-Forwarded-Proto") != "" {
+		return true
+	}
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	unproxied := r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == ""
+	return unproxied && (r.TLS != nil || (local != nil && local.String() == r.Host))
 }
 
 // maxListedLag is more than any log gains while a client follows a redirect.
