@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -196,4 +197,30 @@ func TestEmptyFileIsStoredWhole(t *testing.T) {
 	if o, ok, err := result.File.Find(blob("").id()); !ok || o.Depth > 0 {
 		t.Errorf("it has the depth %d: %v", o.Depth, err)
 	}
+}
+
+func TestPaddedStreamIsRefused(t *testing.T) {
+	padded := func(blocks int) []byte {
+		return seal(1, []byte("\x30\x78\x01"+strings.Repeat("\x00\x00\x00\xff\xff", blocks)+"\x01\x00\x00\xff\xff\x00\x00\x00\x01"))
+	}
+	receive(t, padded(10), ingest.Options{})
+	checkRefused(t, padded(10_000), ingest.Options{}, "no compressor pads it so")
+}
+
+// Each push is harmless alone. Together they name 2^40 files.
+func TestTreeThatNoClientCanCheckOutIsRefused(t *testing.T) {
+	top := tree(blob("x").as("100644", "f"))
+	live := setOf(t, blob("x"), top)
+	wrong := errors.New("a tree with 2^40 files was accepted")
+	for range 40 {
+		top = tree(top.as("40000", "a") + top.as("40000", "b"))
+		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(top)), ingest.Options{Live: live})
+		if err != nil {
+			wrong = nil
+			break
+		}
+		t.Cleanup(result.Close)
+		live = live.With(result.File)
+	}
+	knownbug.Shows(t, "tree-that-cannot-be-checked-out", wrong)
 }

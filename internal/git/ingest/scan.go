@@ -23,6 +23,9 @@ import (
 const (
 	// minEntryBytes is a one-byte header and an empty zlib stream.
 	minEntryBytes = 9
+	// A zlib stream may take twice its content and streamSlackBytes. It is stored as it is, so a
+	// padded one would cost every later reader of the object memory and time that its size does not show.
+	streamSlackBytes = 4 << 10
 	// maxKeptBytes bounds each item of job.inflated.
 	maxKeptBytes = 16 << 10
 	readBytes    = 64 << 10
@@ -152,6 +155,9 @@ func (j *job) scanEntry(i int, offset int64) error {
 	}
 	if err != nil {
 		return cmp.Or(cost.Check(j.ctx), corruptAt(offset, err))
+	}
+	if int64(streamBytes) > 2*h.Size+streamSlackBytes {
+		return refuse("the object at byte %d of the pack takes %s to hold %s; no compressor pads it so", offset, inUnits(int64(streamBytes)), inUnits(h.Size))
 	}
 	j.entries[i] = entry{start: offset, end: offset + int64(headerBytes+streamBytes), isDelta: h.IsDelta()}
 	return j.listUnderBase(i, h)

@@ -1,0 +1,8 @@
+# A writer can push a tree that no client can check out
+
+2027-01-05. **Open.** Class: broken promise.
+
+- **Showed:** Forty small trees, each of which names the one before twice, hold 2^40 files. They are accepted, as stock Git accepts them. Clones succeed, and so do checkouts of other branches. The server's own walks are bounded.
+- **Cause:** A pack's index bounds the depth and length of the paths under each tree, and not their number.
+- **Fix:** Not made. Counting within one push is passed by sending a level at a time, and counting stored trees would read the whole repository at each push. It needs a count in each row of the index, and so a new format of packs.
+- **Test:** `TestTreeThatNoClientCanCheckOutIsRefused` in `git/ingest`, expected to fail.
