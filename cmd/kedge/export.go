@@ -80,6 +80,9 @@ func (e incomplete) Error() string {
 	for _, oid := range e.LFSMissing {
 		lines = append(lines, "left out: LFS object "+oid+", which was never uploaded, is lost, or was deleted with the repository")
 	}
+	if len(e.LFSMissing) > 0 {
+		lines = append(lines, "kedge verify tells whether an LFS object was lost")
+	}
 	if e.Fault != "" {
 		lines = append(lines, "reading it back failed: "+e.Fault)
 	}

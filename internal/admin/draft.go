@@ -23,6 +23,8 @@ const (
 	// The refs take their place last, so a draft that was cut short has none.
 	draftRefs        = "packed-refs.draft"
 	packedRefsHeader = "# pack-refs with: sorted \n"
+	// exportedKey, in an export's configuration, tells an import that its HEAD is meant even if it has no commit.
+	exportedKey = "kedge.exported"
 )
 
 func (x *exporter) create(ctx context.Context, defaultBranch string) error {
@@ -38,6 +40,9 @@ func (x *exporter) create(ctx context.Context, defaultBranch string) error {
 		x.head = git.DefaultBranch
 	}
 	if err := x.git.initBare(ctx); err != nil {
+		return err
+	}
+	if err := x.git.run(ctx, nil, io.Discard, "config", "--local", exportedKey, "true"); err != nil {
 		return err
 	}
 	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", x.head)

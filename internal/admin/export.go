@@ -155,7 +155,7 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 
 // saveLFSObjects calls save for each object that the export points to, and goes on without damaged or absent ones.
 func (x *exporter) saveLFSObjects(ctx context.Context, save func(oid string) error) error {
-	oids, err := x.git.allPointers(ctx)
+	oids, err := x.git.evenPaddedPointers(ctx)
 	if err != nil {
 		return err
 	}

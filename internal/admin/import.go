@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -105,8 +106,13 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if !isBranch(from.defaultBranch) {
 		from.defaultBranch = ""
 	}
-	if o.Previous == nil && !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
-		o.Progress("Warning: the source's HEAD is detached, or its branch has no commit; to choose a default branch, see kedge repo set")
+	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
+		if o.Previous == nil {
+			o.Progress("Warning: the source's HEAD is detached, or its branch has no commit; to choose a default branch, see kedge repo set")
+		}
+		if err := retry(ctx, o.Progress, func() int { return 0 }, m.weighUnbornHead); err != nil {
+			return m.done, err
+		}
 	}
 	if o.Replace {
 		err = m.replace(ctx)
@@ -139,6 +145,38 @@ type importer struct {
 	pointed pointers
 	// begun says that the target had a branch before this run.
 	begun *bool
+}
+
+// weighUnbornHead decides what a HEAD with no commit is worth. It may be a default branch that was reserved or deleted, whose place
+// no other may take. But git init leaves one too, so it never displaces what the repository has.
+func (m *importer) weighUnbornHead(ctx context.Context) error {
+	if m.source.defaultBranch == "" {
+		return nil
+	}
+	if described, err := m.remote.Describe(ctx, string(m.Repo)); err == nil {
+		branches, err := m.remote.Refs(ctx, string(m.Repo), url.Values{"prefix": {"refs/heads/"}, "limit": {"1"}})
+		if err != nil {
+			return err
+		}
+		if len(branches.Refs) > 0 || described.DefaultBranch != git.DefaultBranch {
+			m.source.defaultBranch = ""
+			return nil
+		}
+	} else if !isNotFound(err) {
+		return err
+	}
+	// Nobody chose master for a repository that was made by git init, and then given main.
+	hasMain := slices.ContainsFunc(m.wanted, func(ref git.Ref) bool { return ref.Name == git.DefaultBranch })
+	if m.source.defaultBranch == "refs/heads/master" && hasMain {
+		exported, err := m.source.output(ctx, nil, "config", "--local", "--default=", "--get", exportedKey)
+		if err != nil {
+			return err
+		}
+		if exported == "" {
+			m.source.defaultBranch = git.DefaultBranch
+		}
+	}
+	return nil
 }
 
 // survey returns the refs that are to be pushed.

@@ -3,33 +3,27 @@ package admin
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"kedge.dev/kedge/internal/git"
 )
 
-// A Git LFS pointer blob has a size between these.
-const (
-	minPointerBytes = 110
-	maxPointerBytes = 1024
-)
-
-// pointerForm takes all that git-lfs does: its older versions, CRLF, and blank lines anywhere.
-var pointerForm = regexp.MustCompile(`^version (?:https://(?:git-lfs|hawser)\.github\.com/spec/v1|http://git-media\.io/v/2)\r?\n` +
-	`(?:.*\n)*?oid sha256:([0-9a-f]{64})\r?\n(?:.*\n)*?size \+?([0-9]+)(?:\r?\n|$)`)
+// minPointerBytes is less than any Git LFS pointer has.
+const minPointerBytes = 110
 
 // pointers are the sizes of LFS objects, by their oids.
 type pointers map[string]int64
 
-// add notes the object that a blob points to, if any. Nobody asks for an empty one.
+// add notes the object that a blob points to, if any.
 func (p pointers) add(blob []byte) {
-	if match := pointerForm.FindSubmatch(bytes.TrimSpace(blob)); match != nil {
-		if size, err := strconv.ParseInt(string(match[2]), 10, 64); err == nil && size > 0 {
-			p[string(match[1])] = size
-		}
+	if oid, size, ok := git.ParseLFSPointer(blob); ok {
+		p[oid] = size
 	}
 }
 
@@ -50,7 +44,7 @@ func (d gitDir) reachablePointers(ctx context.Context, revisions io.Reader) (fou
 func (d gitDir) pointersAmong(ctx context.Context, ids io.Reader, flags ...string) (pointers, error) {
 	var candidates bytes.Buffer
 	err := d.lines(ctx, ids, func(line string) error {
-		if id, size := parseBlobLine(line); size >= minPointerBytes && size <= maxPointerBytes {
+		if id, size := parseBlobLine(line); size >= minPointerBytes && size <= git.LFSPointerBytes {
 			candidates.WriteString(id + "\n")
 		}
 		return nil
@@ -58,21 +52,38 @@ func (d gitDir) pointersAmong(ctx context.Context, ids io.Reader, flags ...strin
 	if err != nil {
 		return nil, err
 	}
+	return d.readPointers(ctx, &candidates)
+}
+
+// evenPaddedPointers reads every blob, however long. Git LFS neither makes, pushes nor fetches a long pointer,
+// but a checkout follows it, so a backup needs its object.
+func (d gitDir) evenPaddedPointers(ctx context.Context) (pointers, error) {
+	return d.readPointers(ctx, nil, "--batch-all-objects", "--unordered")
+}
+
+func (d gitDir) readPointers(ctx context.Context, ids io.Reader, flags ...string) (pointers, error) {
 	found := make(pointers)
-	return found, d.stream(ctx, &candidates, func(r *bufio.Reader) error {
+	return found, d.stream(ctx, ids, func(r *bufio.Reader) error {
 		for {
 			line, err := r.ReadString('\n')
 			if errors.Is(err, io.EOF) {
 				return nil
-			}
-			_, size := parseBlobLine(line)
-			blob := make([]byte, size+len("\n"))
-			if _, err := io.ReadFull(r, blob); err != nil {
+			} else if err != nil {
 				return err
 			}
-			found.add(blob)
+			size, err := strconv.Atoi(strings.TrimSpace(line[strings.LastIndexByte(line, ' ')+1:]))
+			if err != nil {
+				return fmt.Errorf("git cat-file: %.120q", line)
+			}
+			start, err := r.Peek(min(size, git.LFSPointerBytes+1))
+			if err == nil && strings.Contains(line, " blob ") {
+				found.add(start)
+			}
+			if _, failure := r.Discard(size + len("\n")); err != nil || failure != nil {
+				return cmp.Or(err, failure)
+			}
 		}
-	}, "cat-file", "--buffer", "--batch")
+	}, append([]string{"cat-file", "--buffer", "--batch"}, flags...)...)
 }
 
 // parseBlobLine reads "ID blob SIZE". For any other line the size is zero.

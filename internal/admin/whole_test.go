@@ -81,6 +81,8 @@ func TestExportHasTheObjectOfEveryFormOfPointer(t *testing.T) {
 	forms := map[string]*strings.Replacer{
 		"crlf": strings.NewReplacer("\n", "\r\n"), "blank": strings.NewReplacer("version", "\n version", "oid", "\noid"),
 		"hawser": strings.NewReplacer("git-lfs.", "hawser."), "old": strings.NewReplacer(current, "http://git-media.io/v/2", " 3\n", " 3"),
+		"padded":   strings.NewReplacer(" 6\n", " 6"+strings.Repeat("\n", 100_000)),
+		"early":    strings.NewReplacer("version", "ext-0-zip sha256:"+oidOf("other")+"\nversion"),
 		"extended": strings.NewReplacer("oid", "ext-0-zip sha256:"+oidOf("other")+"\noid"),
 	}
 	files := map[string]string{"empty": lfsPointer("")}
@@ -210,7 +212,7 @@ func TestImportCopiesASymbolicBranch(t *testing.T) {
 
 func TestImportKeepsADefaultBranchThatHasNoCommit(t *testing.T) {
 	c, w, source := oneCommit(t)
-	w.run("import", "acme/replaced", source.Dir)
+	w.run("repo", "create", "acme/replaced")
 	source.Git("symbolic-ref", "HEAD", "refs/heads/trunk")
 	w.run("import", "acme/replaced", source.Dir, "--replace")
 	w.run("import", "acme/path", source.Dir)
@@ -229,6 +231,34 @@ func TestImportKeepsADefaultBranchThatHasNoCommit(t *testing.T) {
 	if w.defaultBranch("acme/bundle") != "refs/heads/next" {
 		t.Error("the HEAD of a bundle was lost")
 	}
+}
+
+func TestHeadThatGitInitLeftIsNoDefaultBranch(t *testing.T) {
+	c, w, source := oneCommit(t)
+	want := func(repo, branch string) {
+		t.Helper()
+		if got := w.defaultBranch(repo); got != "refs/heads/"+branch {
+			t.Errorf("the default branch of %s is %s, not %s", repo, got, branch)
+		}
+	}
+	source.Git("symbolic-ref", "HEAD", "refs/heads/master")
+	writer := way{t, c, []string{"--server", c.Servers[0].URL, "--token", c.Mint(auth.Grant{Access: auth.Write}), "--work-dir", t.TempDir()}}
+	writer.run("import", "acme/web", source.Dir)
+	want("acme/web", "main")
+
+	source.Git("symbolic-ref", "HEAD", "refs/heads/unborn")
+	w.run("import", "acme/web", source.Dir)
+	want("acme/web", "main")
+	w.run("import", "acme/web", source.Dir, "--replace")
+	want("acme/web", "main")
+	w.run("repo", "create", "acme/reserved", "default_branch=master")
+	w.run("import", "acme/reserved", source.Dir)
+	want("acme/reserved", "master")
+
+	backup := t.TempDir()
+	w.run("export", "acme/reserved", backup)
+	w.run("import", "acme/restored", backup)
+	want("acme/restored", "master")
 }
 
 func TestImportBringsOrNamesEveryLFSObject(t *testing.T) {

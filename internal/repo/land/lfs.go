@@ -2,7 +2,6 @@ package land
 
 import (
 	"context"
-	"regexp"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -10,25 +9,17 @@ import (
 )
 
 const (
-	// maxPointerBytes is from the specification of Git LFS.
-	maxPointerBytes = 1024
 	// maxLFSLookups lets a landing ask as much of the bucket as one LFS batch may.
 	maxLFSLookups = 1000
 
 	lfsAdvice = `in a clone of the source, run "git lfs fetch --all origin COMMIT" and "git lfs push --all TARGET_URL COMMIT", and then `
 )
 
-// lfsPointer does not match a pointer to an empty object, which clients never upload.
-var lfsPointer = regexp.MustCompile(`(?s)^version https://git-lfs.*\noid sha256:([0-9a-f]{64})\s+size [1-9]`)
-
 // lfsObjectsOf returns the oids that the LFS pointers among some objects name, in order and once each.
 func lfsObjectsOf(objects []object) (oids []string) {
 	for _, o := range objects {
-		if o.kind != git.TypeBlob || len(o.body) > maxPointerBytes {
-			continue
-		}
-		if match := lfsPointer.FindSubmatch(o.body); match != nil {
-			oids = append(oids, string(match[1]))
+		if oid, _, ok := git.ParseLFSPointer(o.body); ok && o.kind == git.TypeBlob {
+			oids = append(oids, oid)
 		}
 	}
 	slices.Sort(oids)

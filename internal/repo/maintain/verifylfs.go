@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"regexp"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -19,14 +18,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-const (
-	// maxPointerBytes is from the specification of Git LFS.
-	maxPointerBytes  = 1024
-	maxNamedPointers = 10
-)
-
-// lfsPointer matches the forms that Git LFS reads but would not write, too.
-var lfsPointer = regexp.MustCompile(`(?s)^\s*version http.*\noid sha256:([0-9a-f]{64})\s+size \+?0*[1-9]`)
+const maxNamedPointers = 10
 
 // An lfsObject is a stored LFS object.
 type lfsObject struct {
@@ -102,15 +94,15 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 	for _, f := range files {
 		for o, err := range f.All() {
 			var body []byte
-			if err == nil && o.Type == git.TypeBlob && o.Size <= maxPointerBytes {
+			if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
 				body, err = source.Body(o)
 			}
 			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 				return err
 			}
-			if match := lfsPointer.FindSubmatch(body); match != nil && !served[string(match[1])] {
-				served[string(match[1])] = true // It is named once.
-				dangling = append(dangling, string(match[1]))
+			if oid, _, ok := git.ParseLFSPointer(body); ok && !served[oid] {
+				served[oid] = true // It is named once.
+				dangling = append(dangling, oid)
 			}
 		}
 	}

@@ -57,6 +57,23 @@ func TestALandingFromAForkNeedsItsObjectsInTheTarget(t *testing.T) {
 	landFork(t, c, false, http.StatusUnprocessableEntity, "1001 LFS objects")
 }
 
+func TestALandingFromAForkKnowsEveryFormOfPointer(t *testing.T) {
+	t.Parallel()
+	c, work := forked(t)
+	for name, form := range map[string]*strings.Replacer{
+		"blank":  strings.NewReplacer("version", "\nversion"),
+		"hawser": strings.NewReplacer("git-lfs.", "hawser."),
+		"zero":   strings.NewReplacer("size ", "size 0"),
+		"padded": strings.NewReplacer(" 6\n", " 6"+strings.Repeat("\n", 2000)),
+	} {
+		work.Commit(map[string]string{name: form.Replace(pointerTo(name))})
+		work.Git("push", "--no-verify", "origin", "main")
+		landFork(t, c, false, http.StatusUnprocessableEntity, oidOf(name))
+		put(t, c.Servers[0], c.Token, "acme/web", name, http.StatusOK)
+	}
+	landFork(t, c, false, http.StatusCreated, "")
+}
+
 func TestTheAdviceOfARefusedLandingWorks(t *testing.T) {
 	if _, err := exec.LookPath("git-lfs"); err != nil {
 		t.Skip("git-lfs is not installed")

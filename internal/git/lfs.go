@@ -1,0 +1,28 @@
+package git
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+)
+
+// LFSPointerBytes is how much of a blob Git LFS reads to tell whether it is a pointer.
+const LFSPointerBytes = 1024
+
+// lfsPointer takes all that Git LFS does: its older versions, CRLF, and blank lines and extensions anywhere.
+// It also takes keys that Git LFS does not know, as the specification and other clients do.
+var lfsPointer = regexp.MustCompile(`^(?:(?:ext-.*|\r)?\n)*version (?:https://(?:git-lfs|hawser)\.github\.com/spec/v1|http://git-media\.io/v/2)\r?\n` +
+	`(?:.*\n)*?oid sha256:([0-9a-f]{64})\r?\n(?:.*\n)*?size \+?([0-9]+)(?:\r?\n|$)`)
+
+// ParseLFSPointer returns the LFS object that a blob points to. An empty one does not count, since nobody uploads
+// or asks for it. Of a long blob, it needs only a byte more than [LFSPointerBytes].
+func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
+	start := bytes.TrimSpace(blob[:min(len(blob), LFSPointerBytes)])
+	match := lfsPointer.FindSubmatch(start)
+	// A checkout takes a pointer that is padded with space, but not a text that only begins with one.
+	if match == nil || (len(blob) > LFSPointerBytes && len(match[0]) < len(start)) {
+		return "", 0, false
+	}
+	size, err := strconv.ParseInt(string(match[2]), 10, 64)
+	return string(match[1]), size, err == nil && size > 0
+}
