@@ -29,11 +29,18 @@ func (e entry) copyKey(logged wal.Position) string {
 	return copyPrefix + sortable(int64(logged)) + "-" + e.until + "-" + e.key
 }
 
-// relog logs the entries that have a copy from after a position, unless the list has them.
+// relog logs the entries that have a copy from after the list's last change, unless the list has them.
 // It reports whether there are such copies, whoever has logged them.
-func (l *List) relog(ctx context.Context, changed wal.Position) (bool, error) {
+func (l *List) relog(ctx context.Context) (bool, error) {
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	before, err := c.Confirm(ctx)
+	if err != nil {
+		return false, err
+	}
+	before.Release() // Only its facts are used.
 	var copied []entry
-	for o, err := range bucket.Objects(ctx, l.config.Bucket, copyPrefix, copyPrefix+sortable(int64(changed)+1)) {
+	for o, err := range bucket.Objects(ctx, l.config.Bucket, copyPrefix, copyPrefix+sortable(int64(before.Changed)+1)) {
 		if err != nil {
 			return false, fmt.Errorf("%w: list the copies of revocations: %w", replica.ErrUnconfirmed, err)
 		}
@@ -41,13 +48,8 @@ func (l *List) relog(ctx context.Context, changed wal.Position) (bool, error) {
 			copied = append(copied, e)
 		}
 	}
-	if len(copied) == 0 {
-		return false, nil
-	}
-	c := l.config.Replicas.Open(logRepo)
-	defer c.Close()
 	for batch := range slices.Chunk(copied, maxRelogged) {
-		// Most copies are only newer than the caller's snapshot. This one is read after the listing, and has those.
+		// Most copies are only newer than that snapshot. This one is read after the listing, and has those.
 		_, err := change(ctx, c, pruneActor, func(s *wal.State) (updates []wal.Update, _ error) {
 			seen := make(map[entry]bool)
 			for _, e := range batch {
@@ -66,7 +68,7 @@ func (l *List) relog(ctx context.Context, changed wal.Position) (bool, error) {
 			return false, err
 		}
 	}
-	return true, nil
+	return len(copied) > 0, nil
 }
 
 // entryOfCopy reports false for a key that is not of copyKey's making.

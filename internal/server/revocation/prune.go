@@ -28,7 +28,7 @@ type pruning struct {
 // pruneSoonLocked drops all that has expired, in the background. Only the primary does, since
 // other servers would race to delete the same refs.
 func (l *List) pruneSoonLocked() {
-	if l.ctx.Err() != nil || !l.config.Replicas.Leading(logRepo) {
+	if l.ctx.Err() != nil || l.config.Passive || !l.config.Replicas.Leading(logRepo) {
 		return
 	}
 	if !l.pruning.running.TryLock() {

@@ -66,8 +66,6 @@ type List struct {
 	// readLock lets one read run at a time, and guards head, the index that was last read.
 	readLock *semaphore.Weighted
 	head     commit.Head
-	// whole says that the list at head has been compared with the copies. It is guarded likewise.
-	whole bool
 	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
 	recent     recent
@@ -164,39 +162,24 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 			return err
 		}
 		changed := head.Version != l.head.Version
+		// This comes first, so that no check sees a list that has lost entries.
+		if (changed || l.cached.confirmedAt().IsZero()) && !l.config.Passive {
+			copied, err := l.relog(ctx)
+			if err != nil {
+				return err
+			}
+			changed = changed || copied
+		}
 		if changed {
-			l.whole = false
 			if err := l.loadLocked(ctx, func(*replica.Snapshot) error { return nil }); err != nil {
 				return err
 			}
-		}
-		if !l.whole && !l.config.Passive {
-			if err := l.completeLocked(ctx); err != nil {
-				return err
-			}
-			if changed {
-				l.pruneSoonLocked()
-			}
+			l.pruneSoonLocked()
 		}
 		l.head = head
 		l.cached.confirm(asOf)
 		return nil
 	})
-}
-
-// completeLocked gives the list back what it has lost to an older index.
-func (l *List) completeLocked(ctx context.Context) error {
-	var changed wal.Position
-	if s := l.cached.borrow(); s != nil {
-		changed = s.Changed
-		s.Release()
-	}
-	beyond, err := l.relog(ctx, changed)
-	if beyond {
-		err = l.loadLocked(ctx, func(*replica.Snapshot) error { return nil })
-	}
-	l.whole = err == nil
-	return err
 }
 
 func (l *List) withReadLock(ctx context.Context, read func(context.Context) error) error {

@@ -397,7 +397,17 @@ func TestRevocationOutlastsAnOlderIndex(t *testing.T) {
 			if _, errPut := bucket.Write(t.Context(), b, logRepo.IndexKey(), backup); errGet != nil || errPut != nil {
 				t.Fatal(errGet, errPut)
 			}
-			if first != "check" {
+			// The token stays refused while the list is being mended.
+			var admitted atomic.Bool
+			b.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				if revoked, _ := running.cached.revokes(token); !revoked {
+					admitted.Store(true)
+				}
+				return apply()
+			})
+			if first == "check" {
+				_ = running.Check(t.Context(), token) // Its answer is judged below.
+			} else {
 				revoke(t, running, "later", "")
 			}
 			for _, l := range []*List{start(t, b), running} {
@@ -407,6 +417,9 @@ func TestRevocationOutlastsAnOlderIndex(t *testing.T) {
 				if err := l.Check(t.Context(), of("innocent")); err != nil {
 					t.Error(err)
 				}
+			}
+			if admitted.Load() {
+				t.Errorf("%s: for a moment the token was not revoked", first)
 			}
 		})
 	}

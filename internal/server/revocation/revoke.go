@@ -47,12 +47,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
 	// What the log has lost must be found before the list changes again.
-	before, err := c.Confirm(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	before.Release() // Only its facts are used.
-	if _, err := l.relog(ctx, before.Changed); err != nil {
+	if _, err := l.relog(ctx); err != nil {
 		return Result{}, err
 	}
 	k := keyOf(r.Under, r.ID)
