@@ -113,6 +113,9 @@ var meantToFail = map[string]string{
 	"tree-bomb-searches": `^413`,
 	"json-bomb":          `needs either new or delete`,
 	"hooks":              `hook not found`,
+	// This answer comes only once the revocation has been logged.
+	"revocation-flood":   `its token may still work`,
+	"minted-revocations": `its token may still work`,
 }
 
 // Each request is sent once, whole, and only the start of its answer is read.

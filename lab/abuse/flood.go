@@ -234,7 +234,7 @@ func (f *flood) request(token string, t turn) (head string, body []byte) {
 	if _, service, ok := strings.Cut(line, "/git-"); ok {
 		head += "Content-Type: application/x-git-" + service + "-request\r\n"
 	}
-	if strings.HasPrefix(line, "GET") && f.unsent == 0 {
+	if (strings.HasPrefix(line, "GET") || strings.HasPrefix(line, "DELETE")) && f.unsent == 0 {
 		body = nil
 	} else {
 		head += fmt.Sprintf("Content-Length: %d\r\n", len(body)+f.unsent)
