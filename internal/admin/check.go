@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // An import asks the server what it has before it says that it has succeeded.
@@ -22,6 +24,16 @@ func (m *importer) checkRefs(ctx context.Context) error {
 	absent, err := m.survey(ctx, false)
 	if err != nil || len(absent) == 0 {
 		return err
+	}
+	token, err := client.Call[api.Token](ctx, &m.remote.Client, http.MethodGet, "tokens/self", nil, nil)
+	if err != nil {
+		return err
+	}
+	// For what a view hides, the server's acknowledgement is all that there is.
+	shown := (&auth.Grant{View: token.View}).ShownPrefix()
+	absent = slices.DeleteFunc(absent, func(ref git.Ref) bool { return !strings.HasPrefix(ref.Name, shown) })
+	if len(absent) == 0 {
+		return nil
 	}
 	return fmt.Errorf("%d refs were sent, but the server does not list them so now: %s; run the same command again", len(absent), nameSome(absent))
 }
@@ -57,7 +69,8 @@ func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
 		return nil
 	})
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusGone {
-		return nil // The position has expired, so there is nothing left to compare.
+		m.Progress(fmt.Sprintf("Warning: %d refs differ from the source now, and the log no longer says whether later pushes changed them", len(differing)))
+		return nil
 	}
 	if err != nil || len(differing) == 0 {
 		return err
@@ -102,7 +115,11 @@ func (m *importer) checkLFS(ctx context.Context) error {
 func (m *importer) pointers(ctx context.Context) (found pointers, err error) {
 	switch {
 	case m.Previous == nil:
-		return m.source.allPointers(ctx) // It is not kept, since a partial clone gains blobs as it is pushed.
+		// It is not kept, since a partial clone gains blobs as it is pushed.
+		if found, err = m.source.allPointers(ctx); err != nil { // The damage may be where no ref reaches.
+			return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
+		}
+		return found, nil
 	case m.pointed != nil:
 		return m.pointed, nil
 	case len(m.news) == 0:

@@ -44,14 +44,6 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if filepath.IsAbs(storage) {
-		dir = ""
-	}
-	store := os.DirFS(filepath.Join(dir, cmp.Or(storage, "lfs"), "objects"))
-	paths, err := fs.Glob(store, "??/??/"+strings.Repeat("?", 2*sha256.Size))
-	if err != nil {
-		return err
-	}
 	// A later round of a follower must look before the pushes make everything known.
 	var needed pointers
 	if storage != "" || m.Previous != nil {
@@ -59,10 +51,36 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 			return err
 		}
 	}
-	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
-	if storage != "" {
-		paths = slices.DeleteFunc(paths, func(path string) bool { return needed[filepath.Base(path)] == 0 })
+	own := filepath.Join(dir, "lfs")
+	if storage == "" {
+		return m.sendLFSFolder(ctx, own, nil)
 	}
+	if !filepath.IsAbs(storage) {
+		storage = filepath.Join(dir, storage)
+	}
+	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
+	err = m.sendLFSFolder(ctx, storage, func(oid string) bool { return needed[oid] == 0 })
+	if err != nil || sameFolder(own, storage) {
+		return err
+	}
+	// The setting may be the user's and not the source's. An export has its objects here in any case.
+	return m.sendLFSFolder(ctx, own, nil)
+}
+
+func sameFolder(a, b string) bool {
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+}
+
+// sendLFSFolder takes a nil skip to send every object.
+func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid string) bool) error {
+	store := os.DirFS(filepath.Join(dir, "objects"))
+	paths, err := fs.Glob(store, "??/??/"+strings.Repeat("?", 2*sha256.Size))
+	if err != nil {
+		return err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return skip != nil && skip(filepath.Base(path)) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lfsUploads)
 	var reporting sync.Mutex

@@ -75,7 +75,7 @@ func (d gitDir) eachRef(ctx context.Context, read func(*bufio.Reader) error) err
 func (d gitDir) output(ctx context.Context, stdin io.Reader, args ...string) (string, error) {
 	var stdout strings.Builder
 	err := d.run(ctx, stdin, &stdout, args...)
-	return strings.TrimSpace(stdout.String()), err
+	return strings.TrimSuffix(stdout.String(), "\n"), err // A name may end in other kinds of space.
 }
 
 // stream hands a command's output to read, as it is written.

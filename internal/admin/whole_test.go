@@ -303,6 +303,65 @@ func TestFollowerNamesAnLFSObjectUntilItHasCome(t *testing.T) {
 	}
 }
 
+func TestRestoreFindsTheBackupsLFSObjectsWhereverTheUserKeepsTheirOwn(t *testing.T) {
+	c, w, source := oneCommit(t)
+	source.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	w.run("import", "acme/art", source.Dir)
+	backup, config := t.TempDir(), filepath.Join(t.TempDir(), "config")
+	write(t, config, "[lfs]\nstorage = "+t.TempDir()+"\n")
+	c.Env = []string{"GIT_CONFIG_GLOBAL=" + config}
+	w.run("export", "acme/art", backup)
+	w.run("import", "acme/restored", backup)
+	if !w.hasLFS("acme/restored", "logo") {
+		t.Error("the object was left out")
+	}
+
+	// Other repositories may keep theirs in this one's folder.
+	source.Git("config", "lfs.storage", filepath.Join(source.Dir, ".git", "lfs"))
+	write(t, lfsFile(filepath.Join(source.Dir, ".git", "lfs"), "another's"), "another's")
+	w.run("import", "acme/shared", source.Dir)
+	if !w.hasLFS("acme/shared", "logo") || w.hasLFS("acme/shared", "another's") {
+		t.Error("the wrong LFS objects came from a shared folder")
+	}
+}
+
+func TestImportIsNotStoppedByDamageThatNoRefReaches(t *testing.T) {
+	_, w, source := oneCommit(t)
+	source.Commit(map[string]string{"logo": lfsPointer("logo")})
+	write(t, filepath.Join(source.Dir, "draft"), strings.Repeat("y\n", 250))
+	id := source.Git("hash-object", "-w", "draft")
+	path := filepath.Join(source.Dir, ".git", "objects", id[:2], id[2:])
+	data, err := os.ReadFile(path)
+	if err := errors.Join(err, os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	write(t, path, string(data[:len(data)-6]))
+	w.incomplete(oidOf("logo"), "import", "acme/art", source.Dir)
+}
+
+func TestDefaultBranchMayEndInAnUnusualSpace(t *testing.T) {
+	_, w, source := oneCommit(t)
+	const name = "refs/heads/main\u00a0"
+	source.Git("update-ref", name, "main")
+	source.Git("symbolic-ref", "HEAD", name)
+	w.run("import", "acme/web", source.Dir)
+	if got := w.defaultBranch("acme/web"); got != name {
+		t.Errorf("the default branch is %q", got)
+	}
+	w.run("export", "acme/web", t.TempDir())
+}
+
+func TestImportDoesNotMissWhatItsTokensViewHides(t *testing.T) {
+	c, w, source := oneCommit(t)
+	w.run("import", "acme/web", source.Dir)
+	source.Git("branch", "agent/1/try")
+	source.Git("tag", "v1")
+	behind(t, c, c.Mint(auth.Grant{View: "agent/1/"}), func(*http.Request) {}).run("import", "acme/web", source.Dir)
+	if got, want := source.Listed(c.Servers[0].Remote("acme/web")), source.Listed(source.Dir); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 // A proxy sends the changes to another repository, so they succeed and this one lacks them.
 func TestImportChecksWhatTheServerHas(t *testing.T) {
 	c, w, source := oneCommit(t)
