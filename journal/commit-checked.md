@@ -21,7 +21,7 @@ The last way was dropped. It adds a listing to a quiet change whenever another s
 of its server's calls, failed on that. Two others were not built. Racing again after some seconds is what made 300 servers lose their one committer. Looking after
 every fourth swap of the log, whoever wins it, needs no state, but costs every quiet repository a listing for four pushes.
 
-**Still open:** the last row, which needs a cluster split into dozens of groups. And a winner that can swap and cannot list adopts nothing, and its announcers' pushes end as unknown: 6 of 30 did, and none before the change.
+**[Fixed since](bug-peerless-server-starves.md):** the last row, which needs a cluster split into dozens of groups. And a winner that can swap and cannot list adopts nothing, and its announcers' pushes end as unknown: 6 of 30 did, and none before the change.
 
 ## A stuck committer outlasted its pushes
 

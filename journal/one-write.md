@@ -1,6 +1,7 @@
 # One write in a push's way
 
 2027-01-05. This stands, but hedging [has moved and grown](slow-loops.md). It replaces [prewrites](foretelling.md).
+The index now keeps a carried record's bytes [until it has been seen](bug-restored-in-mid-push.md).
 
 ## The problem
 

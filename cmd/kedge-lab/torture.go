@@ -129,7 +129,7 @@ func (c *tortureFailover) Run(ctx context.Context) error {
 type tortureDrill struct {
 	tortureCommon
 	tortureCluster
-	Names      []string      `arg:"" optional:"" help:"Default: all but those that are known to fail. Give \"help\" for a list."`
+	Names      []string      `arg:"" optional:"" help:"Default: all of them. Give \"help\" for a list."`
 	Duration   time.Duration `default:"40s" help:"How long each drill goes on starting rounds. Outages and floods take the time that they need."`
 	Teams      int           `default:"8" help:"Teams of five clients in the mixed load."`
 	Rate       float64       `default:"800" help:"The most operations a second."`
@@ -143,9 +143,7 @@ func (c *tortureDrill) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Names == nil {
-		var open []string
-		c.Names, open = torture.Drills()
-		fmt.Printf("left out, because they are known to fail: %v\n", open)
+		c.Names = torture.Drills()
 	}
 	load := record.Config{Name: "r", Seed: c.Seed, Repos: c.Repos, Teams: c.Teams, Rate: c.Rate}
 	for _, name := range c.Names {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A busy repository often swaps busyLead times during one read of its index.
-	busyLead = 2
 	// RecentAge is the greatest age of a head that [Replica.RecentHead] returns.
 	RecentAge = time.Second
 	// Only a busy log gets sharedReplayPositions ahead of its checkpoint.
@@ -27,8 +25,6 @@ type Confirmation struct {
 	replica *Replica
 	read    *confirm.Read
 	begun   time.Time
-	// lead is how many swaps are expected to land while the read is on its way.
-	lead uint64
 }
 
 // BeginConfirm starts a read of the index, for a caller who has other work to do meanwhile.
@@ -36,9 +32,6 @@ func (r *Replica) BeginConfirm() *Confirmation {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := &Confirmation{replica: r, read: r.index.Next(), begun: time.Now()}
-	if r.busyLocked() { // Asked now, since late news would make a quiet replica look busy.
-		c.lead = busyLead
-	}
 	return c
 }
 
@@ -60,17 +53,21 @@ func (c *Confirmation) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
 	snapshot, err := r.reach(ctx, head)
-	if err != nil || snapshot.Head.Index.Swaps <= head.Index.Swaps+c.lead {
-		return snapshot, err
+	for err == nil && !snapshot.Head.Within(head) {
+		// News has overtaken the read. Either it is newer, or it is late and of a log that
+		// a restore has abandoned. A read that is sent now will tell.
+		var later *Snapshot
+		if head, err = r.ConfirmHead(ctx); err == nil {
+			later, err = r.reach(ctx, head)
+		}
+		if err == nil && snapshot.Head.Within(head) && later.Continues(snapshot.State) {
+			later.Release() // It may have overtaken this read in turn.
+			break
+		}
+		snapshot.Release()
+		snapshot = later
 	}
-	// News has overtaken the read. Either it is newer, or it is late and of a log that
-	// a restore has abandoned. A read that is sent now will tell.
-	snapshot.Release()
-	head, err = r.ConfirmHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return r.reach(ctx, head)
+	return snapshot, err
 }
 
 // Confirm returns a snapshot that has every push that was acknowledged, by any
@@ -186,6 +183,9 @@ func (f follower) Confirmed(known, head commit.Head) {
 	r := f.replica
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.doubted.Version == head.Version && r.doubted.After(head) {
+		head = r.doubted // Nothing else will say that its carried record is durable.
+	}
 	if head.Version != known.Version && !head.After(known) {
 		// Someone has put an older index back, or a peer has told of another store's. The bucket is the truth.
 		r.set.watchdog.Challenge()
@@ -201,7 +201,9 @@ func (f follower) Confirmed(known, head commit.Head) {
 func (r *Replica) learnLocked(head commit.Head) {
 	switch {
 	case r.rolledBack:
+		r.doubted = head
 	case r.head.Known() && head.After(r.head) && head.Index.Contradicts(r.head.Index):
+		r.doubted = head
 		r.index.Next() // One of the two logs is abandoned, and only the bucket can say which.
 	default:
 		r.setHeadLocked(head)

@@ -125,7 +125,10 @@ func TestEntryWhoseSwapMayYetLandIsUnknown(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		swaps := make(chan func() error, 1000)
 		writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Swap },
-			func(_ context.Context, apply func() error) error {
+			func(ctx context.Context, apply func() error) error {
+				if _, _, err := reader.store.Get(ctx, testRepo.IndexKey(), bucket.Absent); err != nil {
+					return apply() // The first swap links nothing.
+				}
 				swaps <- apply
 				return errStore
 			})

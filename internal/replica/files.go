@@ -115,6 +115,12 @@ func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Sp
 	return content.Check()
 }
 
+// Lacks reports whether a file that was stored for an entry is known to have gone before it was linked.
+// Whoever would use one again after a stale verdict asks first.
+func (f *Files) Lacks(ctx context.Context, key string) bool {
+	return errors.Is(bucket.Look(ctx, f.set.config.Bucket, key), bucket.ErrNotFound)
+}
+
 // openStored opens a large file as its readers will. Tail is the end of its content.
 func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
 	if wal.KindOf(link.Key) == wal.KindPack {

@@ -132,7 +132,7 @@ func (r *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 		e.Push = &push
 	}
 	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
-		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Modified.Unix()}
+		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Reached().Unix()}
 	}
 	return wal.Propose(&e)
 }
@@ -225,11 +225,11 @@ func (r *Replica) pollLocked() (stop func()) {
 }
 
 // Install makes a checkpoint of base the repository's. It reports whether the repository
-// now has that one, or a rival's that is as new.
+// now has that one, or a rival's that is as new. Files is the keys that were written for it.
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [ErrUnknown]. That committer is the primary, and writes its own.
-func (r *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
+func (r *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint, files ...string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	r.mu.Lock()
@@ -244,7 +244,7 @@ func (r *Replica) Install(ctx context.Context, base *wal.State, checkpoint wal.C
 	} else if err != nil {
 		return false, err
 	}
-	head, err := r.set.commits.Install(ctx, r.repo, checkpoint, latest)
+	head, err := r.set.commits.Install(ctx, r.repo, checkpoint, latest, files...)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", ErrUnknown, err)
 	}

@@ -45,6 +45,8 @@ type Replica struct {
 	// rolledBack says that the log has not grown since an older index was put back.
 	// Until it does, a head of the abandoned log would pass for a later one.
 	rolledBack bool
+	// doubted is the last head that was not taken for news, in case a read bears it out.
+	doubted commit.Head
 	// current is the replica's content, or nil before it is built. Its head is never
 	// later than head.
 	current *readState

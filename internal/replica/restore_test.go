@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -29,6 +30,18 @@ func (s *server) backUp() (restore func()) {
 			must(0, store.Put(ctx, key, bytes.NewReader(data), int64(len(data))))
 		}
 	}
+}
+
+// links applies a call, and reports whether it was a swap that added to the log.
+func (s *server) links(call buckettest.Call, apply func() error) (bool, error) {
+	position := func() wal.Position {
+		return must(commit.ReadHead(s.t.Context(), s.store.Client(), testRepo, commit.Head{})).Index.Position
+	}
+	if call.Op != buckettest.Swap {
+		return false, apply()
+	}
+	before, err := position(), apply()
+	return position() > before, err
 }
 
 func (s *server) lacks(b blob) {
@@ -113,8 +126,8 @@ func TestLateNewsOfAnAbandonedLogDoesNotBringItBack(t *testing.T) {
 		// The answer to the reader's swap is slow, and so are its packs.
 		answered, arrived := make(chan struct{}), make(chan struct{})
 		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			err := apply()
-			if call.Op == buckettest.Swap {
+			linked, err := reader.links(call, apply)
+			if linked {
 				<-answered
 			} else if packReads(call) {
 				<-arrived
@@ -144,8 +157,8 @@ func TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed(t *testing.T) {
 		// to its reads of the index then take longer still.
 		var swapped atomic.Bool
 		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			err := apply()
-			if call.Op == buckettest.Swap {
+			linked, err := reader.links(call, apply)
+			if linked {
 				swapped.Store(true)
 				time.Sleep(10 * time.Millisecond)
 			} else if indexReads(call) && swapped.Load() {
@@ -174,8 +187,8 @@ func TestAbandonedHeadDoesNotMakeAQuietReplicaLookBusy(t *testing.T) {
 		reader.serves()
 		var swapped atomic.Bool
 		reader.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			err := apply()
-			if call.Op == buckettest.Swap {
+			linked, err := reader.links(call, apply)
+			if linked {
 				swapped.Store(true)
 				time.Sleep(10 * time.Millisecond)
 			} else if indexReads(call) && swapped.Load() {
@@ -190,5 +203,38 @@ func TestAbandonedHeadDoesNotMakeAQuietReplicaLookBusy(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		restore()
 		reader.lacks(lost)
+	})
+}
+
+func TestAbandonedHeadThatOvertakesABusyReplicasReadIsNotServed(t *testing.T) {
+	inWorld(t, func(t *testing.T, _, s *server) {
+		for i := range 30 {
+			s.push(newBlob(byte(i), 100))
+		}
+		restore := s.backUp()
+		// The swap's answer comes after the restore, and before that of a read which was sent after the restore.
+		landed, readSent, pushed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		var restored atomic.Bool
+		land, send := sync.OnceFunc(func() { close(landed) }), sync.OnceFunc(func() { close(readSent) })
+		s.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			linked, err := s.links(call, apply)
+			if linked {
+				land()
+				<-readSent
+			} else if indexReads(call) && restored.Load() {
+				send()
+				<-pushed
+			}
+			return err
+		})
+		lost := newBlob(100, 100)
+		go func() {
+			defer close(pushed)
+			s.push(lost)
+		}()
+		<-landed
+		restore()
+		restored.Store(true)
+		s.lacks(lost)
 	})
 }

@@ -38,7 +38,8 @@ func (s *scene) trap(n int) *trap {
 	turns := make(chan int, 1)
 	turns <- 0
 	s.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-		if !strings.Contains(call.Key, "/"+s.name+"/") {
+		// A committer lists markers beside the request, which does not wait for that.
+		if !strings.Contains(call.Key, "/"+s.name+"/") || (call.Op == buckettest.List && strings.HasPrefix(call.Key, wal.MarkerPrefix)) {
 			return apply()
 		}
 		turn := <-turns

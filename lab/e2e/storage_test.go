@@ -120,15 +120,15 @@ func TestPushThatLandedUnseenIsNotCalledRejected(t *testing.T) {
 	remote := c.Servers[0].Remote("acme/web")
 	ann := seed(t, c, remote, files{"a": "1"})
 	ann.Commit(files{"a": "2"})
-	swap, said := c.Fault("hold-reply,ops=swap,key=index/"), make(chan error, 1)
-	record := c.Fault("hold,ops=put,key=.record")
+	// The look for the record is the last call before the swap that links it.
+	look, said := c.Fault("hold-reply,ops=get,key=.record"), make(chan error, 1)
 	go func() {
 		_, err := ann.Try(nil, "push", remote, "main")
 		said <- err
 	}()
-	record.Await(1)
-	reads := c.Fault("cut,ops=get")
-	record.End()
+	look.Await(1)
+	swap, reads := c.Fault("hold-reply,ops=swap,key=index/"), c.Fault("cut,ops=get")
+	look.End()
 	swap.Await(1)
 	text := fmt.Sprint(<-said)
 	checkSays(t, text, "may or may not have been applied")

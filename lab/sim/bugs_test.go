@@ -118,7 +118,7 @@ var bugs = []bug{
 	{
 		// A committer drops the bytes of a record that nobody has written.
 		"swap-past-carried", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/committer.go", "case c.head.carries() && !c.swapping:", "case false:"}},
+		[]edit{{"log/commit/committer.go", "case c.mustStoreLocked() && !c.swapping:", "case false:"}},
 	},
 	{
 		// A committer that takes over writes other bytes under the carried record's key.

@@ -153,7 +153,7 @@ func flood(s *server, roll dice, _ time.Duration) {
 	}
 	ctx, store := context.Background(), s.bucket.Client()
 	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-		return s.referee.watch(call, apply)
+		return s.referee.watch(call, s.now(), apply)
 	})
 	head := must(commit.ReadHead(ctx, store, repo, commit.Head{}))
 	if carried, ok := head.Index.Carried(); ok { // As any committer must, before it swaps.

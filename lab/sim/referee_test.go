@@ -39,7 +39,8 @@ type referee struct {
 	heldUntil          heldUntil
 	// drafted is the position from which each of an administrator's entries was made.
 	drafted map[string]wal.Position
-	undeleter
+	// putBackAt is when the bucket was restored, if it was.
+	putBackAt time.Duration
 	recoveries
 }
 
@@ -72,7 +73,6 @@ func newReferee(w *world) *referee {
 		recoveries: recoveries{
 			restores: map[string]*restoreAttempt{}, deletedRepos: map[wal.Position]*deletedRepo{}, restoreTables: map[wal.Position][]bucket.Link{},
 		},
-		undeleter: undeleter{deleted: map[string][]byte{}},
 	}
 }
 
@@ -88,11 +88,11 @@ func (r *referee) checkpoint() wal.Position {
 	return r.index.Checkpoint.Position
 }
 
-// watch lets a call take effect, and checks what it did.
-func (r *referee) watch(call buckettest.Call, apply func() error) error {
+// watch lets a call that was sent at some time take effect, and checks what it did.
+func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.Op == buckettest.Delete && r.w.restores && !r.mayDeleteLocked(call.Key) {
+	if call.Op == buckettest.Delete && r.crossesRestoreLocked(sent) {
 		return nil
 	}
 	if err := apply(); err != nil {
@@ -129,14 +129,23 @@ func (r *referee) swappedLocked() {
 	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
 	index := must(wal.DecodeIndex(data))
 	carried, _ := index.Carried()
-	if len(data)-len(carried.Carried) >= wal.MaxIndexBytes || len(data) >= 64<<10 || index.Swaps != r.index.Swaps+1 {
+	inIndex := len(carried.Carried)
+	for _, record := range index.Kept() {
+		inIndex += len(record.Carried)
+		if !r.written[record.Link(repo).Key] {
+			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
+		}
+	}
+	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 64<<10 || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
-	if index.Checkpoint.Position > index.Stored() {
+	if index.Checkpoint.Position > index.Seen() {
 		r.w.violation("the checkpoint at %d passes a carried record", index.Checkpoint.Position)
 	}
-	if last, ok := r.index.Carried(); ok {
-		must(r.fetch(ctx, last.Link(repo))) // The index has let go of its bytes, so the bucket must have the same.
+	for _, last := range r.index.Tail {
+		if last.Carried != nil && !index.Carries(repo, last.Link(repo).Key) {
+			must(r.fetch(ctx, last.Link(repo))) // The index has let go of its bytes, so the bucket must have the same.
+		}
 	}
 	records, _, err := index.RecordsAfter(ctx, r.index.Fingerprint(), r.fetch)
 	if err != nil {

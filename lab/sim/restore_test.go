@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -35,24 +34,23 @@ func (r *referee) backUp() *backup {
 	return b
 }
 
-// restore puts a backup's objects back under the servers, and goes back with it.
+// restore puts a backup back under the servers, exactly, and goes back with it.
 func (r *referee) restore(b *backup) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	ctx := context.Background()
 	r.w.logf("the bucket is restored from position %d to %d", r.index.Position, b.index.Position)
 	r.w.count("restored bucket", 1)
-	r.undeletable, r.undeletableUntil = map[string]bool{}, r.w.now()+recoveryTime
-	if err := r.w.bucket.Delete(ctx, repo.IndexKey()); err != nil {
-		panic(err)
+	r.putBackAt = r.w.now()
+	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
+		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
+			must(0, r.w.bucket.Delete(ctx, o.Key))
+			delete(r.stored, o.Key)
+		}
 	}
-	maps.Copy(b.objects, r.deleted)
 	for key, data := range b.objects {
 		must(0, r.w.bucket.Put(ctx, key, bytes.NewReader(data), int64(len(data))))
 		r.stored[key] = true
-	}
-	for key := range r.stored {
-		r.undeletable[key] = !r.named[key]
 	}
 	r.index, r.manifest, r.now, r.heldUntil, r.rejected = b.index, b.manifest, b.now, b.heldUntil, nil
 	maps.DeleteFunc(r.moments, func(p wal.Position, _ *moment) bool { return p > b.index.Position })
@@ -65,25 +63,10 @@ func (r *referee) restore(b *backup) {
 	r.checkNamesLocked(ctx)
 }
 
-// An undeleter plays the operator's part in a restore that overlaps a collection. No
-// server can call back a deletion that is on its way, or tell that a file which it
-// has just written was swept by a log that is now abandoned. So the operator puts
-// back what the abandoned log deletes. docs/backup.md lists that limit.
-type undeleter struct {
-	deleted map[string][]byte
-	// undeletable is what was garbage at the restore. Its deletion is undone for a while.
-	undeletable      map[string]bool
-	undeletableUntil time.Duration
-}
-
-func (r *referee) mayDeleteLocked(key string) bool {
-	if r.undeletable != nil {
-		return !r.undeletable[key] || r.w.now() > r.undeletableUntil
-	}
-	if data, _, err := r.w.bucket.Get(context.Background(), key, bucket.Absent); err == nil && strings.HasPrefix(key, wal.DataPrefix) {
-		r.deleted[key] = data
-	}
-	return true
+// crossesRestoreLocked reports whether a deletion was on its way when the bucket was restored. No server can
+// call one back, so the operator must see to it that none lands. docs/backup.md lists that limit.
+func (r *referee) crossesRestoreLocked(sent time.Duration) bool {
+	return r.putBackAt > 0 && sent <= r.putBackAt
 }
 
 // backUpDuringStorm returns a backup from some time in the next storm, when asked.

@@ -34,7 +34,7 @@ const (
 
 // callStore is the [buckettest.Hook] of one server.
 func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func() error) error {
-	d := s.dice(s.Name, string(call.Op), call.Key)
+	d, sent := s.dice(s.Name, string(call.Op), call.Key), s.now()
 	time.Sleep(d.between(1, 10*time.Microsecond))
 	m := s.mishapOf(d, call)
 	if m != "" {
@@ -47,7 +47,7 @@ func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func
 		return err
 	}
 	err := s.exchange(ctx, d, call, m, func() error {
-		err := s.referee.watch(call, apply)
+		err := s.referee.watch(call, sent, apply)
 		s.logf("%s %s %s %s: %v", s.Name, call.Op, call.Key, m, err)
 		return err
 	})

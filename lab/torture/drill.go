@@ -22,8 +22,6 @@ type drill struct {
 	script script
 	// alone leaves out the mixed load.
 	alone bool
-	// open marks a drill that Kedge is known to fail. It runs only if it is named.
-	open bool
 	// faults are dealt at random meanwhile, if there are any.
 	faults *rig.Schedule
 	// needs are requests that must have succeeded and faults that must have
@@ -35,7 +33,7 @@ var drills = []drill{
 	{name: "late-entries", script: (*record.Recorder).LateEntries, needs: []string{"land-late", "delete-repository", "unmarked"}},
 	{name: "restored-index", script: (*record.Recorder).RestoreIndexes, needs: []string{"restore-index", "revive-abandoned"}},
 	{name: "restored-bucket", script: (*record.Recorder).RestoreBucket, alone: true, needs: []string{"restore-bucket", "revive-abandoned"}},
-	{name: "restored-in-mid-push", script: (*record.Recorder).RestoreInMidPush, alone: true, open: true, needs: []string{"restore-bucket"}},
+	{name: "restored-in-mid-push", script: (*record.Recorder).RestoreInMidPush, alone: true, needs: []string{"restore-bucket"}},
 	{name: "restored-parent", script: (*record.Recorder).RestoreParents, needs: []string{"restore-index", "fork"}},
 	{name: "skewed-clocks", script: (*record.Recorder).SkewedClocks, needs: []string{"expired", "use-revoked"}},
 	{
@@ -69,23 +67,19 @@ var drills = []drill{
 	},
 }
 
-// Drills returns the names that Trial.Drill takes: of the drills that Kedge should pass, and of those that it is known to fail.
-func Drills() (usual, open []string) {
+// Drills returns the names that Trial.Drill takes.
+func Drills() (names []string) {
 	for _, d := range drills {
-		if d.open {
-			open = append(open, d.name)
-		} else {
-			usual = append(usual, d.name)
-		}
+		names = append(names, d.name)
 	}
-	return usual, open
+	return names
 }
 
 // Drill runs one drill. It goes on starting rounds for the duration, and finishes the last.
 func (t Trial) Drill(ctx context.Context, name string, duration time.Duration) error {
 	i := slices.IndexFunc(drills, func(d drill) bool { return d.name == name })
 	if i < 0 {
-		return fmt.Errorf("drill %q is not one of %v", name, slices.Concat(Drills()))
+		return fmt.Errorf("drill %q is not one of %v", name, Drills())
 	}
 	d := drills[i]
 	t.Check.Needs = d.needs

@@ -23,7 +23,7 @@ func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 
 var (
 	// shortDrills need few cores too.
-	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "skewed-clocks", "damaged-spools", "answers", "landings"}
+	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "restored-in-mid-push", "skewed-clocks", "damaged-spools", "answers", "landings"}
 	longDrills  = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
 )
 
@@ -34,8 +34,7 @@ func TestLongDrills(t *testing.T) {
 	if !*longDrills {
 		t.Skip("ask for it with -long-drills")
 	}
-	usual, _ := Drills()
-	tryDrills(t, slices.DeleteFunc(usual, func(name string) bool { return slices.Contains(shortDrills, name) }))
+	tryDrills(t, slices.DeleteFunc(Drills(), func(name string) bool { return slices.Contains(shortDrills, name) }))
 }
 
 func tryDrills(t *testing.T, names []string) {

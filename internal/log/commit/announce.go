@@ -33,6 +33,8 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
+	// A listing is given up after listTimeout, and a marker that has waited for that long is put in the reminder.
+	listTimeout = 2 * time.Second
 )
 
 // A marker is an object that holds proposals for anyone to commit. Its key
@@ -46,6 +48,8 @@ type marker struct {
 	key string
 	// open counts the proposals that are not known to be in the log.
 	open int
+	// written is when it was stored, by our clock.
+	written time.Time
 }
 
 func markerKey(repo wal.Repo, stamp wal.Position) string {
@@ -91,6 +95,7 @@ func (c *committer) announceLocked() {
 		if took := time.Since(begun); err == nil {
 			// A server that wins no swap has only this from which to tell a slow winner from none.
 			return func() {
+				m.written = time.Now()
 				c.noteWriteLocked(took, len(body))
 				c.writeTime = max(minWriteTime, (c.writeTime+min(took, 4*c.writeTime))/2)
 			}
@@ -105,12 +110,62 @@ func (c *committer) announceLocked() {
 	})
 }
 
+// reminderKey is the one key that a winner can find without a listing. It holds the keys of one server's markers that
+// nobody has adopted. It has a marker's form, so that it is swept like one.
+func reminderKey(repo wal.Repo) string {
+	return markerKey(repo, 0) + wal.Nonce{}.String() + "-" + wal.Nonce{}.String()
+}
+
+// remindLocked names in the reminder those of some markers that have waited for long. It is called once in each yield.
+func (c *committer) remindLocked(markers []*marker) {
+	markers = slices.DeleteFunc(markers, func(m *marker) bool { return m.written.IsZero() || time.Since(m.written) < listTimeout })
+	if len(markers) == 0 {
+		return
+	}
+	var keys []string
+	for _, m := range markers {
+		keys = append(keys, m.key)
+	}
+	keys = slices.Compact(keys)
+	body := strings.Join(keys[:min(len(keys), maxListedMarkers)], "\n")
+	c.startLocked(func(ctx context.Context) func() {
+		// A marker that has been adopted is gone, though its server may be slow to read the verdicts.
+		if bucket.Look(ctx, c.config.Bucket, keys[len(keys)-1]) == nil {
+			_ = c.config.Bucket.Put(ctx, reminderKey(c.repo), strings.NewReader(body), int64(len(body))) // The next yield tries again.
+		}
+		return func() {}
+	})
+}
+
+// findMarkers lists the markers from a stamp on. A server that cannot list reads the reminder instead.
+func (c *committer) findMarkers(ctx context.Context, oldest wal.Position, timeout time.Duration) ([]bucket.Info, error) {
+	listing, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reminder := reminderKey(c.repo)
+	markers, errList := c.config.Bucket.List(listing, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), maxListedMarkers)
+	if errList == nil {
+		return slices.DeleteFunc(markers, func(m bucket.Info) bool { return m.Key == reminder }), nil
+	}
+	body, info, err := c.config.Bucket.Get(ctx, reminder, bucket.Absent)
+	if err != nil {
+		return nil, errList
+	}
+	markers = nil
+	for key := range strings.SplitSeq(string(body), "\n") {
+		if wal.IsMarkerKey(key) && strings.HasPrefix(key, c.repo.MarkerPrefix()) {
+			markers = append(markers, bucket.Info{Key: key, Modified: info.Modified})
+		}
+	}
+	_ = c.config.Bucket.Delete(ctx, reminder) // One that stays is only read again.
+	return markers, nil
+}
+
 // adoption is the winner's side of announcing.
 type adoption struct {
 	listing, deleting   bool
 	lastList, lastFound time.Time
-	// unlistedWins counts the swaps that have been won since the last listing began.
-	unlistedWins int
+	// unlisted says that a swap has been won since the last listing began.
+	unlisted bool
 	// seen holds the markers that were adopted within adoptedTime.
 	seen map[string]time.Time
 	// announcers counts their writers.
@@ -170,9 +225,8 @@ func (c *committer) adoptLocked() {
 	justWon := c.justWonLocked()
 	// On a slow store the losers cannot wait until this server is busy. One win may be a quiet repository's.
 	contested := justWon && (time.Since(c.lastLoss) < linger || (c.slowLocked() && (c.wins > 1 || c.config.Peers.Isolated())))
-	// Losers wait for as long as the log moves, so even a winner that is never busy must look now and then.
-	// Servers with no peers may each win once and never lose, so they look every time.
-	unchecked := justWon && (c.unlistedWins >= busyWins || (c.unlistedWins > 0 && c.config.Peers.Isolated()))
+	// Losers wait for as long as the log moves, and many servers may each win once and never lose. So every win looks.
+	unchecked := justWon && c.unlisted
 	eager := contested || time.Since(c.lastFound) < eagerTime
 	winning := c.busyLocked() || contested || unchecked || c.pacingLocked()
 	if c.listing || !winning || len(c.unread) > 0 {
@@ -185,11 +239,12 @@ func (c *committer) adoptLocked() {
 		return
 	}
 	c.listing, c.lastList = true, time.Now()
-	c.unlistedWins = 0
+	c.unlisted = false
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
+	timeout := c.stretchLocked(listTimeout)
 	now, needTime := c.bucketTime, time.Since(c.bucketTimeRead) > adoptedTime
 	c.startLocked(func(ctx context.Context) func() {
-		markers, err := c.config.Bucket.List(ctx, c.repo.MarkerPrefix(), markerKey(c.repo, oldest), maxListedMarkers)
+		markers, err := c.findMarkers(ctx, oldest, timeout)
 		needTime = needTime && len(markers) > 0
 		if needTime {
 			// The index has just been written, so its date is the bucket's time now.
@@ -234,7 +289,8 @@ func (c *committer) noteListingLocked(markers []bucket.Info, now time.Time) {
 }
 
 func (c *committer) adoptMarkerLocked(key string) {
-	if _, ok := c.seen[key]; ok || c.retired.Load() {
+	own := writerOfMarker(key) == c.nonce.String() // It has those proposals, if anyone still waits for them.
+	if _, ok := c.seen[key]; ok || own || c.retired.Load() {
 		return
 	}
 	if c.seen == nil {

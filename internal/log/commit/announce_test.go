@@ -164,3 +164,84 @@ func (l *watchedLog) submit(s *server) time.Duration {
 	s.Submit(ctx, testRepo, p, known)
 	return time.Since(begun)
 }
+
+// The others take turns, so each wins once, never loses and is never busy. They are not isolated, since each may have a peer or two.
+func TestDistantServerIsAdoptedByWinnersThatTakeTurns(t *testing.T) {
+	const turns = 24
+	inWorld(t, 1+turns, func(w *world) {
+		log, distant := watchLog(w), w.servers[0]
+		w.splitWithoutIsolating()
+		near := distant.fault
+		distant.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			time.Sleep(500 * time.Millisecond)
+			return near(ctx, call, apply)
+		}
+		ctx, cancel := context.WithCancel(w.Context())
+		var others sync.WaitGroup
+		others.Go(func() {
+			for i := 0; clock.Sleep(ctx, 300*time.Millisecond); i++ {
+				others.Go(func() { log.wantCommitted(w.servers[1+i%turns]) })
+			}
+		})
+		for range 5 {
+			time.Sleep(time.Second)
+			log.wantCommitted(distant)
+		}
+		cancel()
+		others.Wait()
+	})
+}
+
+func TestEveryPushLandsInAClusterOfManyParts(t *testing.T) {
+	const servers, perSecond, seconds = 150, 20, 20
+	inWorld(t, servers, func(w *world) {
+		log, random := watchLog(w), rand.New(rand.NewPCG(1, 1))
+		w.splitWithoutIsolating()
+		var clients sync.WaitGroup
+		for range perSecond * seconds {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second/perSecond)))
+			s := w.servers[random.IntN(servers)]
+			clients.Go(func() { log.wantCommitted(s) })
+		}
+		clients.Wait()
+	})
+}
+
+// splitWithoutIsolating has each server commit for itself, without knowing that it has no peer.
+func (w *world) splitWithoutIsolating() {
+	w.split(len(w.servers))
+	for _, s := range w.servers {
+		s.peerless.Store(false)
+	}
+}
+
+func TestWinnerThatCannotListStillAdopts(t *testing.T) {
+	for name, list := range map[string]buckettest.Hook{
+		"refused": fail,
+		"unanswered": func(ctx context.Context, _ buckettest.Call, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 3, func(w *world) {
+				log, winner := watchLog(w), w.servers[0]
+				winner.peerless.Store(false)
+				next := winner.fault
+				winner.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.List {
+						return list(ctx, call, apply)
+					}
+					return next(ctx, call, apply)
+				}
+				defer winner.keepBusy()()
+				var clients sync.WaitGroup
+				for i := range 20 {
+					time.Sleep(300 * time.Millisecond)
+					clients.Go(func() { log.wantCommitted(w.servers[1+i%2]) })
+				}
+				clients.Wait()
+			})
+		})
+	}
+}

@@ -45,22 +45,23 @@ func TestOnlyASmallPushToABusyLogTakesOneWrite(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
 		a.warmUp()
+		// Each also looks for what the index keeps of those before it.
 		for _, c := range []struct {
-			name     string
-			proposal wal.Proposal
-			pause    time.Duration
-			want     float64
+			name          string
+			proposal      wal.Proposal
+			pause         time.Duration
+			writes, looks float64
 		}{
-			{"a small push", newPush(100, nil), 0, 1},
-			{"the largest that fits", newPush(wal.MaxCarryingBytes-wal.MaxIndexBytes, nil), 0, 1},
-			{"a larger push", newPush(wal.MaxCarryingBytes, nil), 0, 2},
-			{"a push with a key", newPush(100, &wal.Once{Key: wal.Digest{1}}), 0, 2},
-			{"another entry", newProposal(), 0, 2},
-			{"a small push to a quiet log", newPush(100, nil), 2 * busyGap, 2},
+			{"a small push", newPush(100, nil), 0, 1, 0},
+			{"the largest that fits", newPush(wal.MaxCarryingBytes-wal.MaxIndexBytes, nil), 0, 1, 0},
+			{"a larger push", newPush(wal.MaxCarryingBytes, nil), 0, 3, 2},
+			{"a push with a key", newPush(100, &wal.Once{Key: wal.Digest{1}}), 0, 2, 0},
+			{"another entry", newProposal(), 0, 3, 2},
+			{"a small push to a quiet log", newPush(100, nil), 2 * busyGap, 3, 1},
 		} {
 			time.Sleep(c.pause)
-			if got := a.writesTaken(c.proposal); got != c.want {
-				w.Errorf("%s took %v writes, want %v", c.name, got, c.want)
+			if got, want := a.writesTaken(c.proposal), (c.writes*float64(writeTime)+c.looks*float64(readTime))/float64(writeTime); got != want {
+				w.Errorf("%s took %v writes, want %v", c.name, got, want)
 			}
 		}
 	})
@@ -119,8 +120,9 @@ func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {
 			return apply()
 		}
 		defer a.keepCarrying()()
-		if writes := a.writesTaken(newPush(wal.MaxCarryingBytes, nil)); writes > 3.2 {
-			w.Errorf("a push that goes record first took %v writes, want its two and the swap in flight", writes)
+		const most = 4 + 3*float64(readTime)/float64(writeTime) // There is a look between any two swaps.
+		if writes := a.writesTaken(newPush(wal.MaxCarryingBytes, nil)); writes > most {
+			w.Errorf("a push that goes record first took %v writes, want its three and the swap in flight", writes)
 		}
 	})
 }

@@ -30,11 +30,11 @@ const (
 //
 //	queue     waiting for a record
 //	writing   their record is on its way to the bucket
-//	ready     their record is durable; the next swap links all such records
+//	ready     their record is durable; after one more swap it is looked for, and then linked (seen.go)
 //
-// So an entry costs two writes and the wait for the swap in flight, and swaps run back to
-// back however many there are. Taking turns, with one record and then its swap, would halve
-// the swaps and double the wait. A busy committer's small pushes cost only one write: they
+// So an entry costs three writes, a read and the wait for the swap in flight. Each swap
+// serves one set of records as the first of their two, and another as the second.
+// A busy committer's small pushes cost only one write: they
 // go from the queue straight into a swap, whose record is written beside it (carry.go).
 //
 // There is no goroutine that loops. Every event takes the lock, notes what happened and
@@ -51,6 +51,12 @@ type committer struct {
 	stale, reading bool
 	// storing says that the head's carried record is being written.
 	storing bool
+	// durable is a version of the index whose carried record is known to have been written.
+	durable bucket.Version
+	// kept is what the last look found of the head's kept records.
+	kept keptSighting
+	// early is the look that was begun as the last swap was answered, if any.
+	early *earlyLook
 
 	queue        []*request
 	waitingBytes int
@@ -81,6 +87,8 @@ type request struct {
 	checkpoint *wal.Checkpoint
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
+	// files is the checkpoint's.
+	files  *sighting
 	origin origin
 	// marker is the key under which the proposal is announced, if it is.
 	marker *marker
@@ -104,6 +112,10 @@ type result struct {
 type batch struct {
 	record   wal.RecordRef
 	requests []*request
+	// files is the record, and the files of its proposals.
+	files sighting
+	// data is the record, if the index could keep it and it rests on no other file.
+	data []byte
 }
 
 func newCommitter(s *Service, repo wal.Repo) *committer {
@@ -117,7 +129,10 @@ func (c *committer) add(requests []*request, known Head) bool {
 	if c.retired.Load() {
 		return false
 	}
-	if known.After(c.head) {
+	if known.Known() && known.Index.Abridged && !c.head.After(known) {
+		c.durable = known.Version
+	}
+	if known.After(c.head) && (!c.head.Known() || known.Version != c.head.Version) {
 		c.head = known
 	}
 	for _, r := range requests {
@@ -163,9 +178,10 @@ func (c *committer) pumpLocked() {
 	case !c.hasWorkLocked() && !c.pacingLocked():
 	case c.yieldingLocked():
 		c.announceLocked()
-	case c.stale || !c.head.Known():
+		c.dateLocked()
+	case c.stale || !c.head.Known() || c.head.Index.Abridged:
 		c.readLocked()
-	case c.head.carries() && !c.swapping:
+	case c.mustStoreLocked() && !c.swapping:
 		c.storeCarriedLocked()
 		c.writeRecordLocked(false)
 	default:
@@ -307,6 +323,10 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 	c.startLocked(func(ctx context.Context) func() {
 		var data []byte
 		b.record, data = wal.NewRecord(generation, proposals)
+		b.files.keys = filesOf(c.repo, b.record, proposals)
+		if len(data) < wal.MaxCarryingBytes && len(b.files.keys) == 1 {
+			b.data = data
+		}
 		c.config.OnRecord(c.repo, b.record.Link(c.repo).Key, data)
 		begun := time.Now()
 		err := c.putRecord(ctx, b.record, data)
@@ -337,6 +357,7 @@ type spill struct {
 	page       *wal.Page
 	link       bucket.Link
 	generation wal.Generation
+	files      sighting
 }
 
 // writePageLocked stores the old part of a long tail, for a later swap to link.
@@ -355,7 +376,7 @@ func (c *committer) writePageLocked() {
 				c.failAllLocked(fmt.Errorf("write page: %w", err))
 				return
 			}
-			c.page = &spill{page: page, link: link, generation: generation}
+			c.page = &spill{page: page, link: link, generation: generation, files: sighting{keys: []string{link.Key}}}
 		}
 	})
 }

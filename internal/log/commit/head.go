@@ -28,6 +28,14 @@ type Head struct {
 // Known reports whether h is a head at all.
 func (h Head) Known() bool { return h.Index != nil }
 
+// Reached returns a time by which the log had reached the head's position, or the zero time.
+func (h Head) Reached() time.Time {
+	if h.Index.ReachedUnix != 0 {
+		return time.Unix(h.Index.ReachedUnix, 0)
+	}
+	return h.Modified
+}
+
 // After reports whether h is a later version than other, or the same with its carried record known to be durable.
 func (h Head) After(other Head) bool {
 	if !h.Known() || !other.Known() {
@@ -36,13 +44,17 @@ func (h Head) After(other Head) bool {
 	return h.Index.Swaps > other.Index.Swaps || (h.Version == other.Version && other.carries() && !h.carries())
 }
 
+// Within reports whether h has no entry and no checkpoint that is later than other's, if the two are of one log.
+func (h Head) Within(other Head) bool {
+	return h.Index.Position <= other.Index.Position && h.Index.Checkpoint.Position <= other.Index.Checkpoint.Position
+}
+
 func (h Head) carries() bool { return h.Index.Stored() < h.Index.Position }
 
 // stored returns the head for someone who knows that its carried record, if any, is durable.
 func (h Head) stored() Head {
-	if h.carries() {
-		h.Index = h.Index.WithoutCarried()
-		h.encoded = h.Index.Encode()
+	if abridged := h.Index.WithoutCarried(); abridged != h.Index {
+		h.Index, h.encoded = abridged, abridged.Encode()
 	}
 	return h
 }

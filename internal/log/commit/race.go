@@ -1,10 +1,10 @@
 package commit
 
 import (
-	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -13,8 +13,8 @@ const (
 	busyWins = 4
 	busyGap  = time.Second
 	// maxPreferredLosses is how many swaps in a row a committer may lose before it yields,
-	// if it has reason to think itself the preferred one.
-	maxPreferredLosses = 2
+	// if it has reason to think itself the preferred one. The one that stood in for it needs two swaps for each of its last records.
+	maxPreferredLosses = 4
 	// To yield is to make no swap for a while. That lasts as long as yieldWrites writes,
 	// about twice what adoption takes, and longer for each further loss.
 	yieldWrites = 12
@@ -30,8 +30,14 @@ type race struct {
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
 	lastWin, lastLoss        time.Time
+	// wonEmpty says that the last swap that was won linked nothing.
+	wonEmpty bool
+	// mayDate allows one read of the index during a yield.
+	mayDate bool
 	// failed says that the last swap ended in an error that was no timeout, until the read that follows it.
 	failed bool
+	// tried is the nonce of the index that it would have written.
+	tried wal.Nonce
 	// lastForward is when a peer last chose this server as its committer.
 	lastForward time.Time
 	yieldUntil  time.Time
@@ -49,12 +55,16 @@ func (r *race) leadingLocked() bool {
 	return r.wins > 0 && r.losses == 0 && (r.wins >= busyWins || time.Since(r.lastLoss) > linger)
 }
 
-func (c *committer) wonLocked() {
+// wonLocked counts a swap that links nothing, and the one for which it made way, as one win.
+func (c *committer) wonLocked(empty bool) {
 	if !c.justWonLocked() {
 		c.wins = 0
 	}
-	c.wins++
-	c.unlistedWins++
+	if c.wins == 0 || empty || !c.wonEmpty {
+		c.wins++
+		c.unlisted = true
+	}
+	c.wonEmpty = empty
 	c.losses, c.unanswered, c.lastWin, c.yieldUntil = 0, 0, time.Now(), time.Time{}
 }
 
@@ -81,7 +91,7 @@ func (c *committer) noAnswerLocked() {
 // its place. Ceph answers the loser of a close race with a plain error. A swap that timed out
 // does not count: on a slow store, rivals must go on waiting longer until one hears that it has won.
 func (c *committer) noteUntoldLossLocked(before, now Head) {
-	if c.failed && len(c.ready) > 0 && before.Known() && now.Index.Swaps > before.Index.Swaps && !now.Index.Has(c.ready[0].record) {
+	if c.failed && now.Index.Nonce != c.tried && len(c.ready) > 0 && before.Known() && now.Index.Swaps > before.Index.Swaps && !now.Index.Has(c.ready[0].record) {
 		c.unanswered = max(0, c.unanswered-1)
 		c.lostLocked()
 	}
@@ -112,8 +122,20 @@ func (c *committer) awaitAdoptionLocked() {
 	if c.losses == 0 || !before.Known() || c.head.Index.Swaps < before.Index.Swaps+steadySwaps {
 		return
 	}
-	announced := func(r *request) bool { return r.marker != nil }
-	if slices.ContainsFunc(c.queue, announced) || slices.ContainsFunc(c.ready, func(b *batch) bool { return announced(b.requests[0]) }) {
+	var markers []*marker
+	note := func(requests []*request) {
+		for _, r := range requests {
+			if r.marker != nil && r.ctx.Err() == nil {
+				markers = append(markers, r.marker)
+			}
+		}
+	}
+	for _, b := range c.ready {
+		note(b.requests)
+	}
+	note(c.queue)
+	if len(markers) > 0 {
+		c.remindLocked(markers)
 		c.losses = 1
 		c.yieldLocked()
 	}
@@ -121,7 +143,7 @@ func (c *committer) awaitAdoptionLocked() {
 
 func (c *committer) yieldLocked() {
 	c.wins = 0
-	c.stale = true
+	c.stale, c.mayDate = true, true
 	c.yieldedAt = c.head
 	c.disownLocked()
 	c.yieldUntil = time.Now().Add(jitter(min(c.stretchLocked(maxYield), c.writeTime*yieldWrites*time.Duration(c.losses))))

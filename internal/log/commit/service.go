@@ -4,7 +4,8 @@
 // Object storage allows about thirty compare-and-swaps a second on one key, so the pushes
 // of all servers have to share them. Each server forwards its proposals to the
 // repository's first-ranked server (forward.go, gather.go), which commits them in batches
-// (committer.go), and when it is busy writes a record and its swap at once (carry.go). A
+// (committer.go), and when it is busy writes a record and its swap at once (carry.go). It
+// links no file until it has seen it in a way that no restore of the bucket can undo (seen.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
 // its proposals in the bucket for the winner to adopt (announce.go). When the store is slow,
 // everyone waits longer and races less (slow.go).
@@ -102,9 +103,9 @@ func (s *Service) Close() {
 
 // Install makes a checkpoint the repository's, if [wal.Index.Install] allows,
 // and returns a head from which the caller can see whether it did. Applied is a
-// recent head of the log from which the checkpoint was made.
-func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head) (Head, error) {
-	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint()})
+// recent head of the log from which the checkpoint was made, and files is the keys that were written for it.
+func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head, files ...string) (Head, error) {
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: &sighting{keys: files}})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,4 +140,37 @@ func (w *world) slowDown(write time.Duration) {
 			}
 		}
 	}
+}
+
+func TestSlowWritesAndThenUnansweredSwapsDoNotPauseACommitterForLong(t *testing.T) {
+	const pushTime = 12 * time.Second
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		var (
+			unanswered atomic.Bool
+			last       time.Time
+			longest    time.Duration
+		)
+		a.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap && unanswered.Load() {
+				if !last.IsZero() {
+					longest = max(longest, time.Since(last))
+				}
+				last = time.Now()
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+				time.Sleep(time.Second)
+			}
+			return apply()
+		}
+		a.submit(newProposal())
+		unanswered.Store(true)
+		time.AfterFunc(2*time.Minute, func() { unanswered.Store(false) })
+		must(a.commit(w.Context(), testRepo, Head{}, &request{proposal: newProposal()}))
+		if longest == 0 || longest > pushTime-2*time.Second {
+			w.Errorf("the committer tried no swap for %v, and a push has %v", longest, pushTime)
+		}
+	})
 }

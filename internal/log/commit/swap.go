@@ -17,6 +17,8 @@ import (
 const (
 	swapTimeoutWrites = 8
 	minSwapTimeout    = 400 * time.Millisecond
+	// It doubles with each swap that gets no answer, but must leave a push time for another.
+	maxSwapTimeout = 16 * minSwapTimeout
 )
 
 // minWriteTime is the floor of a committer's estimate of a write. Its pauses are multiples
@@ -36,24 +38,28 @@ type attempt struct {
 	carried *batch
 }
 
-// swapLocked links everything that is ready, and reports whether it has begun a swap.
+func (a attempt) empty() bool { return len(a.batches)+len(a.checkpoints) == 0 }
+
+// swapLocked links everything that has been seen, and reports whether it has begun a swap.
 func (c *committer) swapLocked() bool {
 	pacing := c.pacingLocked()
 	idle := len(c.ready)+len(c.checkpoints) == 0 && !pacing && !c.mayCarryLocked()
 	// A quiet repository's next swap may be days away, so this one waits for its page.
 	awaitingPage := c.spilling && !c.busyLocked()
-	if c.swapping || idle || awaitingPage || c.awaitingRecordLocked() {
+	if c.swapping || idle || awaitingPage || c.lookLocked() || c.awaitingRecordLocked() {
 		return false
 	}
-	a, old := c.prepareLocked(), c.head
-	empty := len(a.batches)+len(a.checkpoints) == 0
-	if empty && (!pacing || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
+	a, old, waiting := c.prepareLocked(), c.head, c.sightingsLocked()
+	if a.empty() && !c.needsSwapLocked(a) && (!pacing || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
 		c.writePageLocked()
 		return false
 	}
+	if a.empty() {
+		a.index.ReachedUnix = c.reachedLocked()
+	}
 	c.lastSwap = time.Now()
 	c.swapping = true
-	timeout := max(minSwapTimeout, min(swapTimeoutWrites*c.writeTime, c.stretchLocked(maxYield))) << min(c.unanswered, 4)
+	timeout := c.swapTimeoutLocked()
 	c.startLocked(func(ctx context.Context) func() {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -68,9 +74,13 @@ func (c *committer) swapLocked() bool {
 		begun, encoded := time.Now(), a.index.Encode()
 		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded)
 		took := time.Since(begun)
+		var early *earlyLook
+		if _, carried := a.index.Carried(); carried && err == nil {
+			early = c.lookEarly(version, keysOf(c.repo, waiting, a.index.Kept()))
+		}
 		beside.Wait()
 		return func() {
-			c.swapping = false
+			c.swapping, c.early = false, early
 			if errRecord != nil {
 				// The index may have it even so. Its pushes are then logged twice, and apply once.
 				a.batches = a.batches[:len(a.batches)-1]
@@ -82,10 +92,16 @@ func (c *committer) swapLocked() bool {
 			}
 			c.noteWriteLocked(took, len(encoded))
 			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
-			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded}.stored())
+			date(waiting, old)
+			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded})
 		}
 	})
 	return true
+}
+
+func (c *committer) swapTimeoutLocked() time.Duration {
+	first := max(minSwapTimeout, min(swapTimeoutWrites*c.writeTime, c.stretchLocked(maxYield)))
+	return min(first<<min(c.unanswered, 4), max(first, maxSwapTimeout))
 }
 
 // awaitingRecordLocked holds a swap back for a record that is about to be durable. One that was
@@ -98,25 +114,40 @@ func (c *committer) awaitingRecordLocked() bool {
 // prepareLocked builds the next index from the head and what is ready.
 func (c *committer) prepareLocked() attempt {
 	a := attempt{index: c.head.Index.Next()}
-	if p := c.page; p != nil && a.index.Spill(p.page, p.link, p.generation) {
-		a.page = p
-	}
-	c.page = a.page
-	for _, r := range c.checkpoints {
-		if a.index.Install(*r.checkpoint, r.recent) {
-			a.checkpoints = append(a.checkpoints, r)
-		} else {
-			c.answerLocked([]*request{r}, result{head: c.head})
+	if c.kept.on == c.head.Version {
+		for _, record := range c.kept.seen {
+			a.index.LetGo(record)
 		}
 	}
-	c.checkpoints = nil
+	if p := c.page; p != nil && p.files.seen(c.head) {
+		if a.index.Spill(p.page, p.link, p.generation) {
+			a.page = p
+		}
+		c.page = a.page
+	}
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(r *request) bool {
+		with := *a.index
+		switch {
+		case !with.Install(*r.checkpoint, r.recent):
+			if len(a.checkpoints) > 0 {
+				return false // A rival is in this swap, and its answer must be a head that has it.
+			}
+			c.answerLocked([]*request{r}, result{head: c.answerHeadLocked()})
+		case r.files.seen(c.head) && r.checkpoint.Position <= with.Seen() && with.RoomToCarry() >= 0:
+			*a.index, a.checkpoints = with, append(a.checkpoints, r)
+		default:
+			r.recent = with.Fingerprint() // The tail may have moved on by its turn.
+			return false
+		}
+		return true
+	})
 	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
 		switch {
 		case b.record.Generation != c.head.Index.Generation:
 			// A sweep may already have deleted this record, so its proposals
 			// need a new one.
 			c.queue = slices.Concat(b.requests, c.queue)
-		case a.index.Append(b.record):
+		case c.linkLocked(a.index, b):
 			a.batches = append(a.batches, b)
 		default:
 			return false
@@ -127,15 +158,23 @@ func (c *committer) prepareLocked() attempt {
 	return a
 }
 
+func (c *committer) linkLocked(index *wal.Index, b *batch) bool {
+	if b.files.seen(c.head) {
+		return index.RoomToCarry() >= 0 && index.Append(b.record)
+	}
+	return c.mayKeepLocked(b) && index.Keep(b.record, b.data)
+}
+
 // committedLocked answers the requests of a swap that has succeeded.
 func (c *committer) committedLocked(a attempt, head Head) {
-	if head.After(c.head) {
-		c.head = head
+	if !c.head.After(head) || c.head.Version == head.Version {
+		c.head, c.durable = head, head.Version
 	}
+	head = head.stored()
 	if c.page == a.page {
 		c.page = nil
 	}
-	c.wonLocked()
+	c.wonLocked(a.empty())
 	c.metrics.swaps.Inc()
 	if a.carried != nil {
 		c.metrics.carried.Add(float64(len(a.carried.requests)))
@@ -147,7 +186,9 @@ func (c *committer) committedLocked(a attempt, head Head) {
 			added.PackBytes += r.proposal.PackBytes
 		}
 	}
-	c.config.OnCommit(c.repo, head, added)
+	if !a.empty() || c.busyLocked() || c.pacingLocked() { // Else the swap that has the news comes next.
+		c.config.OnCommit(c.repo, head, added)
+	}
 	for _, b := range a.batches {
 		c.metrics.entries.Add(float64(len(b.requests)))
 		c.answerLocked(b.requests, result{head: head})
@@ -168,7 +209,7 @@ func (c *committer) retrySwapLocked(a attempt, err error) {
 		return
 	}
 	c.config.Log.Warn("swap got no answer", "repo", c.repo, "error", err)
-	c.failed = !errors.Is(err, context.DeadlineExceeded)
+	c.failed, c.tried = !errors.Is(err, context.DeadlineExceeded), a.index.Nonce
 	c.noAnswerLocked()
 }
 
@@ -178,9 +219,12 @@ func (c *committer) readLocked() {
 		return
 	}
 	c.reading = true
-	known := c.head
+	known, whole, waiting := c.head, c.head, c.sightingsLocked()
+	if known.Known() && known.Index.Abridged {
+		whole = Head{}
+	}
 	c.startLocked(func(ctx context.Context) func() {
-		head, err := ReadHead(ctx, c.config.Bucket, c.repo, known)
+		head, err := ReadHead(ctx, c.config.Bucket, c.repo, whole)
 		return func() {
 			c.reading = false
 			if err != nil {
@@ -188,28 +232,17 @@ func (c *committer) readLocked() {
 				return
 			}
 			c.head, c.stale = head, false
+			date(waiting, head)
 			c.noteStoredLocked()
 			c.noteUntoldLossLocked(known, head)
 			c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
 				landed := head.Index.Has(b.record)
 				if landed {
-					c.answerLocked(b.requests, result{head: c.head})
+					c.answerLocked(b.requests, result{head: c.answerHeadLocked()})
 				}
 				return landed
 			})
-			if known.Known() && head.Index.Contradicts(known.Index) {
-				c.rewriteRecordsLocked()
-			}
 			c.awaitAdoptionLocked()
 		}
 	})
-}
-
-// rewriteRecordsLocked gives up the records and the page that are waiting for a swap. The
-// bucket has been restored, and they may have gone with all else that was newer.
-func (c *committer) rewriteRecordsLocked() {
-	for _, b := range slices.Backward(c.ready) {
-		c.queue = slices.Concat(b.requests, c.queue)
-	}
-	c.ready, c.page = nil, nil
 }

@@ -56,6 +56,8 @@ type Entry struct {
 	// Since is the position of the log when the change was requested. The entry does not
 	// apply if the repository has been deleted since, or one of its refs has changed.
 	Since Position `cbor:"8,keyasint,omitempty"`
+	// Needs is the keys that were written for the entry, and that none of its links names.
+	Needs []string `cbor:"90,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Touch     *Touch     `cbor:"11,keyasint,omitempty"`
@@ -140,6 +142,26 @@ func (e *Entry) packBytes() (total int64) {
 		}
 	}
 	return total
+}
+
+// files returns the keys that were written for the entry.
+func (e *Entry) files() []string {
+	keys := slices.Clone(e.Needs)
+	var packs []*Pack
+	switch {
+	case e.Push != nil && e.Push.Pack != nil:
+		packs = []*Pack{e.Push.Pack}
+	case e.Repack != nil:
+		packs = e.Repack.Outputs
+	case e.Restore != nil:
+		keys, packs = append(keys, e.Restore.Refs.Key, e.Restore.Ancestors.Key), e.Restore.Packs
+	case e.Derive != nil && e.Derive.Add != nil:
+		keys = append(keys, e.Derive.Add.Link.Key)
+	}
+	for _, p := range packs {
+		keys = append(keys, p.Link.Key)
+	}
+	return keys
 }
 
 func (e *Entry) publishes() bool {

@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// MaxIndexBytes bounds an encoded index, apart from the record that it may carry.
+	// MaxIndexBytes bounds an encoded index, apart from the records whose bytes it has.
 	// Every read of a busy repository downloads both.
 	MaxIndexBytes = 16 << 10
-	// MaxCarryingBytes bounds it with that record.
+	// MaxCarryingBytes bounds it with those.
 	MaxCarryingBytes = 64 << 10
 
 	// A tail is spilled when it reaches spillRecords, or half the index's
 	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.
-	spillRecords = 96
-	keptRecords  = 32
+	spillRecords = 84
+	keptRecords  = 16
 )
 
 // An Index is a log's one mutable object. A value is never changed in place once it is
@@ -44,6 +44,13 @@ type Index struct {
 	MaybeHooksOrExpiry bool `cbor:"12,keyasint,omitempty"`
 	// Sum completes the log's [Fingerprint].
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
+	// LastKept says that the last record, whose bytes the index has, is kept and not carried.
+	LastKept bool `cbor:"17,keyasint,omitempty"`
+	// Abridged marks a copy from which records' bytes were left out. No such index is stored, or built on.
+	Abridged bool `cbor:"18,keyasint,omitempty"`
+	// ReachedUnix, unless zero, is the date of an earlier version with the same position. Retention is
+	// counted from such dates, and a swap that links nothing must not make the last changes young again.
+	ReachedUnix int64 `cbor:"19,keyasint,omitempty"`
 }
 
 // A Page is a stretch of records that has been spilled out of the index.
@@ -64,9 +71,11 @@ func DecodeIndex(data []byte) (*Index, error) {
 // Encode returns the page as it is stored.
 func (p *Page) Encode() []byte { return seal(magicPage, p) }
 
-// Next returns the index that follows ix, with nothing yet added. The carried record, if any, must be durable.
+// Next returns the index that follows ix, with nothing yet added. The carried record, if any,
+// must be durable. From then on it is kept.
 func (ix *Index) Next() *Index {
-	next := *ix.WithoutCarried()
+	next := *ix
+	next.LastKept = len(ix.Tail) > 0 && ix.Tail[len(ix.Tail)-1].inIndex()
 	next.Swaps++
 	next.Nonce = NewNonce()
 	next.Tail = slices.Clip(next.Tail)
@@ -75,10 +84,52 @@ func (ix *Index) Next() *Index {
 
 // Carried returns the last record, if the index carries it.
 func (ix *Index) Carried() (RecordRef, bool) {
-	if n := len(ix.Tail); n > 0 && ix.Tail[n-1].Carried != nil {
+	if n := len(ix.Tail); n > 0 && ix.Tail[n-1].inIndex() && !ix.LastKept {
 		return ix.Tail[n-1], true
 	}
 	return RecordRef{}, false
+}
+
+// Kept returns the other records whose bytes the index has. Each was written before this version was. But a
+// restore may have removed it since, so it has yet to be seen in the bucket.
+func (ix *Index) Kept() (kept []RecordRef) {
+	_, carried := ix.Carried()
+	for i, record := range ix.Tail {
+		if record.inIndex() && (!carried || i < len(ix.Tail)-1) {
+			kept = append(kept, record)
+		}
+	}
+	return kept
+}
+
+// Keep is [Index.Append] for a record that is durable and has not been seen. Data is its bytes.
+func (ix *Index) Keep(record RecordRef, data []byte) bool {
+	record.Carried = data
+	if len(data) > ix.RoomToCarry() || !ix.Append(record) {
+		return false
+	}
+	ix.LastKept = true
+	return true
+}
+
+// LetGo drops the bytes of a kept record from an index made by [Index.Next].
+func (ix *Index) LetGo(record RecordRef) {
+	if i := slices.IndexFunc(ix.Tail, func(r RecordRef) bool { return r.Nonce == record.Nonce }); i >= 0 {
+		ix.Tail = slices.Clone(ix.Tail)
+		ix.Tail[i].Carried = nil
+		ix.LastKept = ix.LastKept && i < len(ix.Tail)-1
+	}
+}
+
+// Seen returns the position up to which the log needs no bytes that only the index is sure to have.
+func (ix *Index) Seen() Position {
+	at := ix.Position
+	if first := slices.IndexFunc(ix.Tail, RecordRef.inIndex); first >= 0 {
+		for _, record := range ix.Tail[first:] {
+			at -= Position(record.Entries)
+		}
+	}
+	return at
 }
 
 // RoomToCarry returns how many bytes of proposals the index could carry in one more record.
@@ -87,10 +138,9 @@ func (ix *Index) RoomToCarry() int {
 	return MaxCarryingBytes - len(ix.Encode()) - overhead
 }
 
-// Carries reports whether key is that of the carried record, and so may not be in the bucket yet.
+// Carries reports whether key is that of a carried or kept record, and so may not be in the bucket.
 func (ix *Index) Carries(repo Repo, key string) bool {
-	record, carried := ix.Carried()
-	return carried && record.Link(repo).Key == key
+	return slices.ContainsFunc(ix.Tail, func(r RecordRef) bool { return r.inIndex() && r.Link(repo).Key == key })
 }
 
 // Stored returns the position up to which the records are known to be durable.
@@ -99,14 +149,17 @@ func (ix *Index) Stored() Position {
 	return ix.Position - Position(record.Entries)
 }
 
-// WithoutCarried returns the same version of the index, for someone who knows that its carried record is durable.
+// WithoutCarried abridges the index, for someone who knows that its carried record is durable.
 func (ix *Index) WithoutCarried() *Index {
-	if _, carried := ix.Carried(); !carried {
+	if !slices.ContainsFunc(ix.Tail, RecordRef.inIndex) {
 		return ix
 	}
 	stored := *ix
 	stored.Tail = slices.Clone(ix.Tail)
-	stored.Tail[len(ix.Tail)-1].Carried = nil
+	for i := range stored.Tail {
+		stored.Tail[i].Carried = nil
+	}
+	stored.LastKept, stored.Abridged = false, true
 	return &stored
 }
 
@@ -116,7 +169,7 @@ func (ix *Index) Append(record RecordRef) bool {
 	if record.Generation != ix.Generation || tailBytes(ix.Tail)+record.maxBytes() > maxTailBytes {
 		return false
 	}
-	ix.Tail = append(ix.Tail, record)
+	ix.Tail, ix.LastKept, ix.ReachedUnix = append(ix.Tail, record), false, 0
 	end := ix.Fingerprint().with(record)
 	ix.Position, ix.Sum = end.Position, end.Sum
 	ix.Generation += Generation(record.Closes)
@@ -161,13 +214,20 @@ func (ix *Index) Install(c Checkpoint, recent Fingerprint) bool {
 
 // Overflow returns the page that should be spilled, or nil if there is no need.
 func (ix *Index) Overflow() *Page {
+	var records []RecordRef
 	switch {
 	case len(ix.Tail) >= spillRecords:
-		return &Page{Older: ix.Older, Records: ix.Tail[:len(ix.Tail)-keptRecords]}
+		records = ix.Tail[:len(ix.Tail)-keptRecords]
 	case tailBytes(ix.Tail) > maxTailBytes*3/4:
-		return &Page{Older: ix.Older, Records: ix.Tail[:len(ix.Tail)/2]}
+		records = ix.Tail[:len(ix.Tail)/2]
 	}
-	return nil
+	if first := slices.IndexFunc(records, RecordRef.inIndex); first >= 0 {
+		records = records[:first]
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return &Page{Older: ix.Older, Records: records}
 }
 
 // Spill replaces the start of the tail, in an index made by [Index.Next], with
@@ -178,7 +238,7 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 	if g != ix.Generation || page.Older.Key != ix.Older.Key || n > len(ix.Tail) {
 		return false
 	}
-	same := func(a, b RecordRef) bool { return a.Nonce == b.Nonce && a.Entries == b.Entries }
+	same := func(a, b RecordRef) bool { return a.Nonce == b.Nonce && a.Entries == b.Entries && !b.inIndex() }
 	if !slices.EqualFunc(page.Records, ix.Tail[:n], same) {
 		return false
 	}

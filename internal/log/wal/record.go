@@ -30,9 +30,12 @@ type RecordRef struct {
 	// HooksOrExpiry says that an entry proposes a webhook, or the expiry of branches.
 	HooksOrExpiry bool
 	// Carried is the record itself, if it was linked without waiting for its write. The bucket may
-	// not have its key yet. Only the last record of an index can be carried.
+	// not have its key yet. Only the last record of an index can be carried, but later
+	// versions keep the bytes until the record has been seen in the bucket: see [Index.Kept].
 	Carried []byte
 }
+
+func (r RecordRef) inIndex() bool { return r.Carried != nil }
 
 // Link returns where the record is.
 func (r RecordRef) Link(repo Repo) bucket.Link {
@@ -50,17 +53,25 @@ type Proposal struct {
 	Bytes []byte
 	// PackBytes is the size of the packs that a push or a restore has stored apart.
 	PackBytes int64
-	// MayBeCarried is true of a push that has no idempotency key and no landings. Only its proposer gives its verdict,
+	// IsPush is true of a stack of landings too.
+	IsPush bool
+	// Files is the keys that were written for the entry. It must not be logged without them.
+	Files []string
+	// MayBeCarried is true of a push that has no files, no idempotency key and no landings. Only its proposer gives its verdict,
 	// and knows to wait for the record. A key's or a landing's answer is given by any server that has applied it.
 	MayBeCarried bool
 
 	closes, publishes, hooksOrExpiry bool
+	after                            Fingerprint
+	seen                             TimeMark
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
+	files := e.files()
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil,
-		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(),
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil,
+		MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil && len(files) == 0,
+		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, seen: e.Seen,
 	}
 }
 
@@ -74,6 +85,20 @@ func Propose(e *Entry) (Proposal, error) {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
 	}
 	return newProposal(e, data), nil
+}
+
+// DateOf returns the bucket's time by which the log had reached an index's position, if the proposal knows it, or else zero.
+func (p Proposal) DateOf(ix *Index) int64 {
+	if p.after != ix.Fingerprint() || p.seen.Position != ix.Position {
+		return 0
+	}
+	return p.seen.Unix
+}
+
+// AsStale returns what is logged in place of a proposal whose files are gone: an entry with the
+// same id, made for a log that never was. So its verdict is [Stale], unless it has one already.
+func (p Proposal) AsStale() Proposal {
+	return must(Propose(&Entry{ID: p.ID, After: Fingerprint{Sum: 1}, Revoke: &Revoke{}}))
 }
 
 // ParseProposals splits a run of proposals. It reads each one through, because

@@ -179,6 +179,8 @@ func (d *door) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, p
 	})
 }
 
+func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }
+
 func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	return d.storeWithinLimits(ctx, link.Size, func() error { return d.replica.Store(ctx, link, content) })
 }

@@ -75,7 +75,7 @@ func checkpoint(ctx context.Context, j *job, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return checkpointer{j, ctx, snap.State}.install(without)
+		return checkpointer{j, ctx, snap.State, new([]string)}.install(without)
 	})
 }
 
@@ -84,6 +84,8 @@ type checkpointer struct {
 	*job
 	ctx   context.Context
 	state *wal.State
+	// written is the keys of its new files.
+	written *[]string
 }
 
 func (c checkpointer) install(without []string) (err error) {
@@ -110,15 +112,21 @@ func (c checkpointer) install(without []string) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := c.replica.Install(c.ctx, s, made)
+	installed, err := c.replica.Install(c.ctx, s, made, *c.written...)
 	if err == nil && !installed {
 		err = errOvertaken
 	}
 	return err
 }
 
+func (c checkpointer) newKey(kind wal.Kind) string {
+	key := c.repo.NewKey(c.state.Generation, kind)
+	*c.written = append(*c.written, key)
+	return key
+}
+
 func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
-	return c.upload(c.ctx, c.repo.NewKey(c.state.Generation, kind), scratch.SpoolOf(data))
+	return c.upload(c.ctx, c.newKey(kind), scratch.SpoolOf(data))
 }
 
 func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
@@ -128,7 +136,7 @@ func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, erro
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	return c.upload(c.ctx, c.repo.NewKey(c.state.Generation, wal.KindTable), table)
+	return c.upload(c.ctx, c.newKey(wal.KindTable), table)
 }
 
 // flushRefs returns tables that hold all the refs.

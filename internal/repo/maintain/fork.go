@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -103,7 +104,12 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	err = definite(err)
 	if err == nil {
 		result.From = from
-		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork})
+		// Each copy was written after its hold was logged, so a backup that has it has the hold, and the files.
+		var copies []string
+		for _, owner := range slices.Sorted(maps.Keys(byOwner(keys))) {
+			copies = append(copies, owner.HoldKey(holder))
+		}
+		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork, Needs: copies})
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.

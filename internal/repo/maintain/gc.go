@@ -253,7 +253,7 @@ func (c collector) dryRun(ctx context.Context) error {
 			return err
 		}
 		horizon := c.horizon(snap.State)
-		if head.Modified.Unix() < c.windowEnd().Add(-c.retain).Unix() {
+		if head.Reached().Unix() < c.windowEnd().Add(-c.retain).Unix() {
 			horizon = snap.Position
 		}
 		if snap.Life != wal.Alive && snap.Changed <= horizon {

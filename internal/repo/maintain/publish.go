@@ -91,7 +91,7 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		return wal.Outdated, nil
 	}
 	for i, out := range w.outputs {
-		if out.Link.Valid() && s.MayLink(out) {
+		if out.Link.Valid() && s.MayLink(out) && !w.replica.Lacks(ctx, out.Link.Key) {
 			continue
 		}
 		key := w.repo.NewKey(s.Generation, wal.KindPack)

@@ -58,6 +58,7 @@ type Target interface {
 	WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error
 	ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error)
 	Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error
+	Lacks(ctx context.Context, key string) bool
 	Withdraw(keys []string)
 	Repair(error) bool
 }

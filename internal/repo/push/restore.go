@@ -289,7 +289,7 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 
 // store uploads a file under an intent, unless u is nil or s still protects an earlier upload.
 func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
-	if u == nil || s.Intends(u.link.Key) {
+	if u == nil || (s.Intends(u.link.Key) && !r.target.Lacks(ctx, u.link.Key)) {
 		return nil
 	}
 	key := s.Repo.NewKey(s.Generation, u.kind)

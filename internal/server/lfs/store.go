@@ -152,19 +152,19 @@ func (o *object) markKey() wal.LFSKey {
 
 // put stores content whose hash has been checked. If the repository itself has the
 // object already it takes the same key, which repairs the object for its forks too.
-func (s store) put(ctx context.Context, oid string, stamp wal.Position, content io.ReaderAt, size int64) error {
+func (s store) put(ctx context.Context, oid string, stamp wal.Position, content io.ReaderAt, size int64) (key string, err error) {
 	o, err := s.findIn(ctx, s.lineage[0], oid)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if o == nil {
 		o = &object{bucket: s.bucket, key: wal.LFSKey{Incarnation: s.lineage[0].Incarnation, OID: oid, Stamp: stamp}}
 	}
 	if err := s.bucket.Put(ctx, o.key.String(), content, size); err != nil {
-		return fmt.Errorf("store %s: %w", oid, err)
+		return "", fmt.Errorf("store %s: %w", oid, err)
 	}
 	o.setMark(ctx, false)
-	return nil
+	return o.key.String(), nil
 }
 
 // setMark ignores a failure, since the next reader will try again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"io"
 	"net/http"
 
@@ -32,18 +33,27 @@ func (x *exchange) upload() error {
 	if err := x.receive(spool, x.oid, store.maxBytes); err != nil {
 		return err
 	}
-	var stamp wal.Position
+	var (
+		stamp wal.Position
+		key   string
+	)
 	err = x.caller.StoreOutsideLog(ctx, spool.Len(), func() (err error) {
 		if store, stamp, err = x.begin(ctx); err != nil {
 			return err
 		}
-		return store.put(ctx, x.oid, stamp, spool, spool.Len())
+		key, err = store.put(ctx, x.oid, stamp, spool, spool.Len())
+		return err
 	})
 	if err != nil {
 		return err
 	}
+	again := false
 	_, err = x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
-		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}}, nil
+		if again && errors.Is(bucket.Look(ctx, store.bucket, key), bucket.ErrNotFound) {
+			return wal.Entry{}, refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
+		}
+		again = true
+		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}, Needs: []string{key}}, nil
 	})
 	return err
 }
