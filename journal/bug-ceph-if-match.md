@@ -4,6 +4,5 @@
 
 - **Showed:** The probe at the start found that no swap succeeded.
 - **Cause:** Ceph matches `If-Match` only without the ETag's quotes.
-- **Fix:** The client finds out from its first swaps which form the store needs. Ceph itself was not run again for this
-  entry.
+- **Fix:** The client finds out from its first swaps which form the store needs. `.ci/ceph` passes.
 - **Test:** `TestTagsFormIsLearnedOnce` and `TestStaleVersionIsNeverSentWithoutQuotes` in `bucket`.

@@ -5,6 +5,9 @@
 - **Showed:** One read of an index had a `Last-Modified` that was 25 hours ahead. A collection destroyed a branch that was
   deleted seconds before, and idempotency keys were forgotten.
 - **Cause:** The date was believed, though the same reply's `Date` contradicted it.
-- **Fix:** No date in a read or a listing is later than its reply's. Retention still rests on the bucket's clock: a store
-  that is wrong in both headers is believed.
-- **Test:** `TestNoDateIsLaterThanItsReply` in `bucket`.
+- **Fix:** No date in a read or a listing is later than both its reply's and the server's clock. The first fix went by the reply
+  alone, so a proxy with a slow clock made objects older. A date in the past does the same harm, so one that is over ten minutes
+  old is read again before it goes into the log, and the later counts. A store that is [wrong every time](bug-stores-clock-is-believed.md) is believed.
+- **Test:** `TestNoDateIsLaterThanItsReply` and `TestWrongDateOfAReplyMakesNoObjectOlder` in `bucket`;
+  `TestOneDateInThePastEndsNoRetention` in `replica`.
+- **Cost:** The first change to a repository that has been idle for ten minutes waits for one more read.

@@ -17,6 +17,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/dev"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
@@ -134,6 +135,10 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 			return err
 		}
 	}
+	pinned, err := cluster.Pin(ctx, probed)
+	if err != nil {
+		return fmt.Errorf("read the bucket: %w", err)
+	}
 	if err := os.MkdirAll(f.WorkDir, 0o700); err != nil {
 		return err
 	}
@@ -142,7 +147,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 		return err
 	}
 	defer os.RemoveAll(dir)
-	return command(probed, dir)
+	return command(pinned, dir)
 }
 
 func withLocalServer(ctx context.Context, store bucket.Bucket, dir string, command func(*admin.Remote) error) error {

@@ -5,32 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	// pinTrust is for how long, after a check, answers that show something are taken to be our store's.
-	pinTrust = 2 * time.Second
-	// maxTurnWait keeps a check whose answer is lost from holding up the others.
-	maxTurnWait = 100 * time.Millisecond
-)
+// maxTurnWait keeps a check whose answer is lost from holding up the others.
+const maxTurnWait = 100 * time.Millisecond
 
 // ErrOtherStore is an [ErrUnavailable] of a server whose bucket is no longer the one that it started on.
 var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another store, or to one that was emptied", ErrUnavailable)
 
 // A Pinned is a Bucket that notices when its address comes to lead to another store, as after a change of
 // a name or a gateway. It tells by one object that never changes. It reads that after each answer that an
-// empty store would give too, before each deletion, and now and then after other answers.
+// empty store or another cluster's could give too, and before each deletion.
 // Once the object is missing or different, every call fails until it is back.
 type Pinned struct {
 	inner Bucket
 	pin   atomic.Pointer[pin]
 
-	astray atomic.Bool
-	// begun counts the checks, and passed is the last that was passed.
-	begun  atomic.Uint64
-	passed atomic.Pointer[pinCheck]
+	// begun counts the checks, and last is the latest that got an answer.
+	begun atomic.Uint64
+	last  atomic.Pointer[pinCheck]
 	// turn is held during a check, so that those who come meanwhile share the next.
 	turn chan struct{}
 }
@@ -39,22 +35,24 @@ type pin struct{ key, content string }
 
 type pinCheck struct {
 	number uint64
-	at     time.Time
+	// err is nil if the check was passed.
+	err error
 }
 
 var _ Bucket = (*Pinned)(nil)
 
 // NewPinned returns a Bucket that checks nothing until [Pinned.Pin] is called.
-func NewPinned(b Bucket) *Pinned { return &Pinned{inner: b, turn: make(chan struct{}, 1)} }
-
-// Pin names the object, which has just been read.
-func (p *Pinned) Pin(key, content string) {
-	p.passed.Store(&pinCheck{at: time.Now()})
-	p.pin.Store(&pin{key, content})
+func NewPinned(b Bucket) *Pinned {
+	p := &Pinned{inner: b, turn: make(chan struct{}, 1)}
+	p.last.Store(new(pinCheck))
+	return p
 }
 
+// Pin names the object, which has just been read.
+func (p *Pinned) Pin(key, content string) { p.pin.Store(&pin{key, content}) }
+
 // Astray reports whether the last check found another store.
-func (p *Pinned) Astray() bool { return p.astray.Load() }
+func (p *Pinned) Astray() bool { return p.last.Load().err != nil }
 
 // check relies only on a read that is sent after it is called. Callers share the next one.
 func (p *Pinned) check(ctx context.Context) error {
@@ -64,36 +62,43 @@ func (p *Pinned) check(ctx context.Context) error {
 	}
 	select {
 	case p.turn <- struct{}{}:
-		defer func() { <-p.turn }()
-	case <-time.After(maxTurnWait):
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if p.passed.Load().number > before && !p.Astray() {
-		return nil
+	release := sync.OnceFunc(func() { <-p.turn })
+	defer release()
+	if last := p.last.Load(); last.number > before {
+		return last.err
 	}
-	this := &pinCheck{number: p.begun.Add(1), at: time.Now()}
+	defer time.AfterFunc(maxTurnWait, release).Stop()
+	this := &pinCheck{number: p.begun.Add(1)}
 	content, _, err := p.inner.Get(ctx, pin.key, Absent)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	p.astray.Store(err != nil || string(content) != pin.content)
-	if p.Astray() {
-		return fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, pin.key)
+	if err != nil || string(content) != pin.content {
+		this.err = fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, pin.key)
 	}
-	p.passed.Store(this)
-	return nil
+	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
+		last = p.last.Load()
+	}
+	return this.err
+}
+
+type recognizeKey struct{}
+
+// Recognize spares a Get the check of a [Pinned] bucket, if isOurs finds that no other cluster could have what was read.
+func Recognize(ctx context.Context, isOurs func(data []byte) bool) context.Context {
+	return context.WithValue(ctx, recognizeKey{}, isOurs)
 }
 
 // evidence is how well an answer shows which store gave it.
 type evidence int
 
 const (
-	// fromAny is what an empty store would say too.
+	// fromAny is what an empty store, or that of another cluster, could say too.
 	fromAny evidence = iota
-	// fromSome is what the store of another cluster could say.
-	fromSome
-	// fromOurs is a match of a version.
+	// fromOurs is a match of a version, or of something else that is unique.
 	fromOurs
 )
 
@@ -109,7 +114,7 @@ func (p *Pinned) call(ctx context.Context, send func() (evidence, error)) error 
 	case !isAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
 		return err
 	case errors.Is(err, ErrNotFound), shown == fromAny:
-	case shown == fromOurs, time.Since(p.passed.Load().at) < pinTrust && !p.Astray():
+	default:
 		return err
 	}
 	if errCheck := p.check(ctx); errCheck != nil {
@@ -129,7 +134,10 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version) (data []byt
 	}
 	err = p.call(ctx, func() (_ evidence, err error) {
 		data, info, err = p.inner.Get(ctx, key, known)
-		return fromSome, err
+		if isOurs, ok := ctx.Value(recognizeKey{}).(func([]byte) bool); ok && err == nil && isOurs(data) {
+			return fromOurs, nil
+		}
+		return fromAny, err
 	})
 	if err != nil {
 		return nil, Info{}, err
@@ -165,10 +173,8 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte)
 // List implements Bucket.
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
 	err = p.call(ctx, func() (_ evidence, err error) {
-		if found, err = p.inner.List(ctx, prefix, after, limit); len(found) == 0 {
-			return fromAny, err
-		}
-		return fromSome, err
+		found, err = p.inner.List(ctx, prefix, after, limit)
+		return fromAny, err
 	})
 	if err != nil {
 		return nil, err
@@ -188,7 +194,7 @@ func (p *Pinned) Delete(ctx context.Context, keys ...string) error {
 func (p *Pinned) Uploads(ctx context.Context, prefix string) (found []Upload, err error) {
 	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.Uploads(ctx, prefix)
-		return fromSome, err
+		return fromAny, err
 	})
 	if err != nil {
 		return nil, err

@@ -2,11 +2,15 @@ package bucket_test
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -27,6 +31,14 @@ func TestAnotherStoreIsNotTakenForOurs(t *testing.T) {
 		},
 		"create": func(ctx context.Context, b bucket.Bucket) error {
 			_, err := b.Swap(ctx, "new", bucket.Absent, nil)
+			return err
+		},
+		"get at once what it has too": func(ctx context.Context, b bucket.Bucket) error {
+			_, _, err := b.Get(ctx, "both", bucket.Absent)
+			return err
+		},
+		"list at once what it has too": func(ctx context.Context, b bucket.Bucket) error {
+			_, err := b.List(ctx, "both", "", 1)
 			return err
 		},
 		"get what it has too": func(ctx context.Context, b bucket.Bucket) error {
@@ -76,4 +88,52 @@ func TestCheckThatHangsHoldsUpNoOther(t *testing.T) {
 		store.Intercept(nil)
 		must(t, bucket.Monitored(b).Ready(t.Context()))
 	})
+}
+
+// The id is one key for all servers. A store that is slow to serve it must not be asked more often for that.
+func TestChecksAreSharedOnASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		put(t, store, "id", []byte("ours"))
+		b := bucket.NewPinned(store)
+		b.Pin("id", "ours")
+		var checks atomic.Int64
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == "id" {
+				checks.Add(1)
+				time.Sleep(time.Second)
+			}
+			return apply()
+		})
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() {
+				if _, _, err := b.Get(t.Context(), "missing", bucket.Absent); !errors.Is(err, bucket.ErrNotFound) {
+					t.Error(err)
+				}
+			})
+		}
+		callers.Wait()
+		if checks.Load() > 20 {
+			t.Errorf("the id was read %d times", checks.Load())
+		}
+	})
+}
+
+func TestStoreThatChangesAndChangesBackIsNoticed(t *testing.T) {
+	ours, theirs := buckettest.NewMemory(), buckettest.NewMemory()
+	put(t, ours, "id", []byte("ours"))
+	put(t, ours, "k", nil)
+	address := &struct{ bucket.Bucket }{theirs}
+	theirs.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+		address.Bucket = ours
+		return apply()
+	})
+	b := bucket.NewPinned(address)
+	b.Pin("id", "ours")
+	var wrong error
+	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); errors.Is(err, bucket.ErrNotFound) {
+		wrong = errors.New("an object that exists is said not to")
+	}
+	knownbug.Shows(t, "store-changes-and-changes-back", wrong)
 }

@@ -79,9 +79,14 @@ func checkPage(truncated *bool, next *string) error {
 }
 
 // notAfter caps an object's date by that of the reply. Retention is counted from such dates,
-// so one that lay in the future would end it at once.
+// so one that lay in the future would end it at once. So would one that was moved into the past,
+// and a proxy dates replies by a clock of its own. So this machine's must contradict the date too.
 func notAfter(modified time.Time, reply http.Header) time.Time {
-	if now, err := http.ParseTime(reply.Get("Date")); err == nil && modified.After(now) {
+	now, err := http.ParseTime(reply.Get("Date"))
+	if own := time.Now().UTC().Truncate(time.Second); own.After(now) {
+		now = own
+	}
+	if err == nil && modified.After(now) {
 		return now
 	}
 	return modified

@@ -134,6 +134,19 @@ func TestNoDateIsLaterThanItsReply(t *testing.T) {
 	})
 }
 
+func TestWrongDateOfAReplyMakesNoObjectOlder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := piped(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("ETag", `"v"`)
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.Header().Set("Date", time.Now().Add(-25*time.Hour).UTC().Format(http.TimeFormat))
+		})
+		if _, info, err := b.Get(t.Context(), "k", Absent); err != nil || !info.Modified.Equal(time.Now()) {
+			t.Errorf("a read gives %v, %v", info.Modified, err)
+		}
+	})
+}
+
 func TestSlowStoreIsUsedAgainAfterAnOutage(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {

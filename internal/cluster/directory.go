@@ -48,6 +48,20 @@ const (
 	maxRoundTime = time.Minute
 )
 
+// Pin is for a command that works on the bucket itself. Its calls fail if they come to be answered
+// by another store. A bucket that no server has used has no id, and is not checked.
+func Pin(ctx context.Context, b bucket.Bucket) (bucket.Bucket, error) {
+	id, _, err := b.Get(ctx, IDKey, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return b, nil
+	} else if err != nil {
+		return nil, err
+	}
+	pinned := bucket.NewPinned(b)
+	pinned.Pin(IDKey, string(id))
+	return pinned, nil
+}
+
 // readClusterID returns the random name of the bucket's cluster, choosing it if
 // this is the first server ever to start.
 func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {

@@ -88,8 +88,9 @@ func (r *Replica) ProposeIf(
 		}
 		defer r.updatesInFlight.Release(weight)
 	}
+	seen := r.index.SurelyDated(ctx, base.Timeline.Latest.Position)
 	// The id is taken after those waits, during which it could have become void.
-	proposal, err := r.stamp(base, e)
+	proposal, err := r.stamp(base, e, seen)
 	if err == nil && e.ChangesRefs() {
 		err = r.set.losses.AdmitPush(ctx, base)
 	}
@@ -107,13 +108,13 @@ func (r *Replica) ProposeIf(
 		if verdict.Code != wal.Void || stamps == maxStamps {
 			return verdict, nil
 		}
-		proposal, err = r.stamp(base, e)
+		proposal, err = r.stamp(base, e, seen)
 	}
 	return wal.Verdict{}, err
 }
 
 // stamp ties an entry to the log of base, and gives it its time and an id.
-func (r *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
+func (r *Replica) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Proposal, error) {
 	e.UnixMillis = r.set.config.Now().UnixMilli()
 	r.mu.Lock()
 	e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
@@ -122,7 +123,6 @@ func (r *Replica) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	if r.current != nil && r.current.state.Continues(base) {
 		base = r.current.state
 	}
-	seen := r.index.Dated()
 	r.mu.Unlock()
 	e.After = base.Fingerprint()
 	if e.Push != nil {

@@ -12,7 +12,12 @@ var errNotInBucket = errors.New("the bucket does not show what a peer has commit
 // Witness returns nil once this server has itself seen, in the bucket, the log that a state
 // of the replica is of. A state may rest on a peer's word, and no acknowledgement may.
 // It costs a shared read, unless this server made the swap.
-func (r *Replica) Witness(ctx context.Context, state *wal.State) error {
+func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
+	defer func() {
+		if errors.Is(err, errNotInBucket) {
+			r.set.watchdog.Challenge()
+		}
+	}()
 	r.mu.Lock()
 	swapped := r.swapped
 	r.mu.Unlock()

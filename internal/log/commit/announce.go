@@ -304,7 +304,7 @@ func (c *committer) readMarkerLocked(key string) {
 	c.reads++
 	c.startLocked(func(ctx context.Context) func() {
 		var proposals []wal.Proposal
-		body, _, err := c.config.Bucket.Get(ctx, key, bucket.Absent)
+		body, _, err := c.config.Bucket.Get(bucket.Recognize(ctx, func([]byte) bool { return true }), key, bucket.Absent)
 		unread := err != nil
 		if err == nil {
 			proposals, err = wal.ParseProposals(body)

@@ -65,6 +65,10 @@ func (h Head) Size() int { return len(h.encoded) }
 // ReadHead reads a repository's index. If known is still the present version,
 // nothing is downloaded and known is returned.
 func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (Head, error) {
+	ctx = bucket.Recognize(ctx, func(data []byte) bool {
+		index, err := decodeIndex(data)
+		return err == nil && known.Known() && known.Index.Position > 0 && index.Includes(known.Index.Fingerprint())
+	})
 	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version)
 	switch {
 	case errors.Is(err, bucket.ErrUnchanged):

@@ -36,6 +36,8 @@ const (
 	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
 	// the others adds a read in each readGap, which makes 1,000 a second.
 	DefaultDirectReads = 660
+	// ownReads is how often in a second all servers together may read one index for [Reader.OwnHead] alone.
+	ownReads = 2000
 	// More than eagerReads unanswered reads mean that the store has stalled, and each
 	// takes one of its connections. The gap then doubles with every read, up to
 	// maxGapDoublings times.
@@ -115,7 +117,13 @@ type Reader struct {
 	// dated is the latest head whose modification time is known, as of datedAt.
 	dated   commit.Head
 	datedAt time.Time
-	router  router
+	// secondLook is the last reading of a date that was doubted.
+	secondLook *secondLook
+	router     router
+	// owed is what callers of OwnHead wait for, oldest first. All but the last have been sent.
+	owed []*ownRead
+	// lastOwn is when a read was last sent for them alone.
+	lastOwn time.Time
 }
 
 // A Read is one read of the index.
@@ -128,8 +136,6 @@ type Read struct {
 	done   chan struct{}
 	head   commit.Head
 	err    error
-	// fromPeer says that the head is a peer's word.
-	fromPeer bool
 }
 
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
@@ -149,20 +155,13 @@ func (r *Reader) Stop() {
 // Next returns a read that has not yet been sent, and soon will be.
 func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
 
-// OwnHead is Next and Head for a caller who takes no peer's word.
-func (r *Reader) OwnHead(ctx context.Context) (commit.Head, error) {
-	for {
-		// A later read, by a peer, may answer for this one.
-		read := r.nextWithin(outsideShare)
-		if head, err := read.Head(ctx); err != nil || !read.fromPeer {
-			return head, err
-		}
-	}
-}
-
 func (r *Reader) nextWithin(hops int) *Read {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.nextWithinLocked(hops)
+}
+
+func (r *Reader) nextWithinLocked(hops int) *Read {
 	if r.next != nil {
 		r.next.hops = min(r.next.hops, hops)
 		return r.next
@@ -264,7 +263,7 @@ func (r *Reader) send(read *Read) {
 	dated := r.dated.Known() && known.Known() && r.dated.Index.Fingerprint() == known.Index.Fingerprint()
 	if known.Known() && !dated && time.Since(r.datedAt) > time.Second {
 		// Only a full answer has a time, and the next swap will erase it.
-		condition = commit.Head{}
+		condition = commit.Head{Index: known.Index}
 		r.datedAt = time.Now()
 	}
 	ctx := r.ctx
@@ -272,6 +271,10 @@ func (r *Reader) send(read *Read) {
 		ctx = bucket.Hedge(ctx)
 	}
 	via, shared := r.router.choose(read.hops)
+	var own *ownRead
+	if !shared {
+		own = r.takeOwnLocked(read)
+	}
 	r.mu.Unlock()
 
 	var (
@@ -288,15 +291,18 @@ func (r *Reader) send(read *Read) {
 		shared = false
 	}
 	if !shared || (err != nil && !read.Done()) {
-		shared = false
 		sent = time.Now()
 		r.service.fromBucket.Inc()
 		head, err = commit.ReadHead(ctx, r.service.config.Bucket, r.repo, condition)
 	}
-	r.answer(read, known, head, shared, time.Since(sent), err)
+	if err != nil && !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
+	}
+	r.answer(read, known, head, time.Since(sent), err)
+	r.answerOwn(own, head, err)
 }
 
-func (r *Reader) answer(read *Read, known, head commit.Head, fromPeer bool, took time.Duration, err error) {
+func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration, err error) {
 	r.answering.Lock()
 	defer r.answering.Unlock()
 	if read.Done() {
@@ -304,8 +310,6 @@ func (r *Reader) answer(read *Read, known, head commit.Head, fromPeer bool, took
 	}
 	if err == nil {
 		r.follower.Confirmed(known, head)
-	} else if !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
-		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
 	}
 
 	r.mu.Lock()
@@ -327,7 +331,6 @@ func (r *Reader) answer(read *Read, known, head commit.Head, fromPeer bool, took
 	for _, answered := range r.sent[first : last+1] {
 		answered.head = head
 		answered.err = err
-		answered.fromPeer = fromPeer
 		close(answered.done)
 	}
 	r.sent = slices.Delete(r.sent, first, last+1)

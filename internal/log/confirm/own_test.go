@@ -2,9 +2,12 @@ package confirm
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
 
@@ -38,4 +41,111 @@ func TestOwnHeadIsNotAnsweredByAPeersLaterRead(t *testing.T) {
 			t.Errorf("got %+v, %v", head.Index, err)
 		}
 	})
+}
+
+// On a busy server that is further from the store than its peer is, each own read is overtaken.
+func TestOwnHeadIsNotStarvedByAFasterPeer(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		s := w.servers[0]
+		s.readTime.Store(int64(10 * readGap))
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
+		defer cancel()
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(readGap) {
+				s.Next()
+			}
+		})
+		if _, err := s.OwnHead(ctx); err != nil || s.reads.Load() != 1 {
+			t.Errorf("%v, after %d reads", err, s.reads.Load())
+		}
+	})
+}
+
+func TestOwnReadsOfAFleetAreBoundedAndFresh(t *testing.T) {
+	for _, servers := range []int{8, 40, 400} {
+		inWorld(t, servers, func(w *world) {
+			w.swap()
+			var clients sync.WaitGroup
+			end := time.Now().Add(time.Second)
+			var (
+				mu    sync.Mutex
+				swaps = uint64(1)
+			)
+			for _, s := range w.servers {
+				s.readTime.Store(int64(readGap))
+				for range 2 {
+					clients.Go(func() {
+						for ; time.Now().Before(end); time.Sleep(readGap / 2) {
+							mu.Lock()
+							want := swaps
+							mu.Unlock()
+							if head, err := s.OwnHead(w.t.Context()); err != nil || head.Index.Swaps < want {
+								t.Errorf("after swap %d: %+v, %v", want, head.Index, err)
+							}
+						}
+					})
+				}
+			}
+			for ; time.Until(end) > 10*readGap; time.Sleep(10 * readGap) {
+				mu.Lock()
+				w.swap()
+				swaps++
+				mu.Unlock()
+			}
+			time.Sleep(time.Until(end) - time.Millisecond)
+			var reads int64
+			for _, s := range w.servers {
+				reads += s.reads.Load()
+			}
+			if reads > ownReads {
+				t.Errorf("%d servers read %d times in a second, want at most %d", servers, reads, ownReads)
+			}
+			clients.Wait()
+		})
+	}
+}
+
+// staleReads keeps a server so busy that it asks its peer. The peer's address for the bucket then comes to lead
+// to a copy, and the index changes. It returns for how long the server goes on confirming the old one.
+func staleReads(t *testing.T) (stale time.Duration) {
+	inWorld(t, 2, func(w *world) {
+		s, peer := w.servers[0], w.servers[1]
+		s.service.config.DirectReads = 4
+		w.swap()
+		for begun := time.Now(); time.Since(begun) < 5*time.Second/2; time.Sleep(readGap) {
+			s.sees(1)
+		}
+		peer.service.config.Bucket = w.store.Copy()
+		w.swap()
+		for begun := time.Now(); stale < 10*time.Second; time.Sleep(readGap) {
+			head, err := s.Next().Head(w.t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if head.Index.Swaps == 2 {
+				break
+			}
+			stale = time.Since(begun) + readGap
+		}
+		for range 100 {
+			s.sees(2)
+		}
+	})
+	return stale
+}
+
+func TestPeerOnACopyIsSoonFoundOut(t *testing.T) {
+	if stale := staleReads(t); stale > maxTrust {
+		t.Errorf("an old index was confirmed for %v", stale)
+	}
+}
+
+func TestPeerOnACopyConfirmsNothing(t *testing.T) {
+	var wrong error
+	if stale := staleReads(t); stale > 0 {
+		wrong = fmt.Errorf("an old index was confirmed for %v", stale)
+	}
+	knownbug.Shows(t, "address-moves-to-a-copy", wrong)
 }

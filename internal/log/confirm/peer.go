@@ -32,6 +32,8 @@ const (
 	patience = 50 * time.Millisecond
 	// A peer that has failed is passed over for shunTime.
 	shunTime = time.Second
+	// A server that has a share reads for itself after maxTrust, which finds out a peer that has come to read a copy.
+	maxTrust = 2 * time.Second
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -44,6 +46,7 @@ type router struct {
 	repo   wal.Repo
 	// all is the reads of the last second, and direct those that came out of this server's share.
 	all, direct window
+	lastDirect  time.Time
 	// readTime is how long this server's latest read took, by a peer or not.
 	readTime time.Duration
 	// shunned has the time at which each peer failed to answer.
@@ -73,10 +76,15 @@ func (w *window) count() int {
 }
 
 // withinShare reports whether the next read may come out of this server's share. One that
-// needs twice its share leaves it unused: most of its reads go to a peer in any case.
+// needs twice its share hardly uses it: most of its reads go to a peer in any case.
 func (r *router) withinShare() bool {
 	share := r.share()
-	return r.direct.count() < share && r.all.count()/2 < share
+	return r.direct.count() < share && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
+}
+
+// ownGap is the least time between two reads that are outside the share.
+func (r *router) ownGap() time.Duration {
+	return time.Second / time.Duration(max(ownReads/len(r.config.Peers.Rank(string(r.repo))), 1))
 }
 
 func (r *router) share() int { return r.config.DirectReads / len(r.config.Peers.Rank(string(r.repo))) }
@@ -97,6 +105,7 @@ func (r *router) choose(hops int) (route, bool) {
 	defer r.all.add()
 	if r.withinShare() {
 		r.direct.add()
+		r.lastDirect = time.Now()
 		return route{}, false
 	}
 	rank := r.config.Peers.Rank(string(r.repo))

@@ -1,0 +1,63 @@
+package confirm
+
+import (
+	"context"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// doubtedAge is by this server's clock, which only decides whether a date is read twice.
+const doubtedAge = 10 * time.Minute
+
+// A secondLook is shared by all who doubt the date of one version.
+type secondLook struct {
+	version bucket.Version
+	done    chan struct{}
+	// dated is not known if the read failed.
+	dated commit.Head
+}
+
+// SurelyDated is Dated for an entry of a log that has time marks up to a position. A mark that lay too
+// far back would end the retention of what it dates. So an old date is read again, and the later one counts.
+func (r *Reader) SurelyDated(ctx context.Context, marked wal.Position) commit.Head {
+	r.mu.Lock()
+	dated, look := r.dated, r.secondLook
+	if !dated.Known() || dated.Index.Position <= marked || time.Since(dated.Modified) < doubtedAge || r.ctx.Err() != nil {
+		r.mu.Unlock()
+		return dated
+	}
+	if look == nil || look.version != dated.Version {
+		look = &secondLook{version: dated.Version, done: make(chan struct{})}
+		r.secondLook = look
+		r.service.config.Work.Go(func() { r.lookAgain(look, dated) })
+	}
+	r.mu.Unlock()
+	cost.Of(ctx).Pause()
+	select {
+	case <-look.done:
+		return look.dated
+	case <-ctx.Done():
+		return commit.Head{}
+	}
+}
+
+func (r *Reader) lookAgain(look *secondLook, dated commit.Head) {
+	defer close(look.done)
+	r.service.fromBucket.Inc()
+	// If the index has changed meanwhile, the first had been written by the date of the second too.
+	again, err := commit.ReadHead(r.ctx, r.service.config.Bucket, r.repo, commit.Head{Index: dated.Index})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil || again.Modified.IsZero() {
+		r.secondLook = nil
+		return
+	}
+	if again.Modified.After(dated.Modified) {
+		dated.Modified = again.Modified
+	}
+	look.dated = dated
+}

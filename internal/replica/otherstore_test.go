@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// An address leads to one store or another. It dates the next backdated reads of an object a day too early.
+type address struct {
+	bucket.Bucket
+	backdated atomic.Int64
+}
+
+func (a *address) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+	data, info, err := a.Bucket.Get(ctx, key, known)
+	if err == nil && a.backdated.Add(-1) >= 0 {
+		info.Modified = info.Modified.Add(-25 * time.Hour)
+	}
+	return data, info, err
+}
+
+// logOne adds an entry through a new server, and returns the state that has it.
+func logOne(t *testing.T, store bucket.Bucket, e wal.Entry) *wal.State {
+	t.Helper()
+	r := newSet(t, store, nil).Open(peerRepo)
+	defer r.Close()
+	if _, err := propose(t, r, e); err != nil {
+		t.Fatal(err)
+	}
+	after, err := r.Confirm(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer after.Release()
+	return after.State
+}
+
+func propose(t *testing.T, r *Replica, e wal.Entry) (wal.Verdict, error) {
+	base, err := r.Confirm(t.Context())
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	defer base.Release()
+	return r.Propose(t.Context(), base.State, e)
+}
+
+// newCluster returns a bucket with an id and a repository.
+func newCluster(t *testing.T, id string) *buckettest.Memory {
+	t.Helper()
+	store := buckettest.NewMemory()
+	if _, err := store.Swap(t.Context(), "id", bucket.Absent, []byte(id)); err != nil {
+		t.Fatal(err)
+	}
+	logOne(t, store, wal.Entry{Create: new(wal.Create)})
+	return store
+}
+
+func pinnedTo(store bucket.Bucket, id string) bucket.Bucket {
+	pinned := bucket.NewPinned(store)
+	pinned.Pin("id", id)
+	return pinned
+}
+
+func TestAnotherClustersIndexIsNeverConfirmed(t *testing.T) {
+	for _, warm := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ours, theirs := newCluster(t, "ours"), newCluster(t, "theirs")
+			logOne(t, theirs, wal.Entry{Revoke: new(wal.Revoke)})
+			store := &address{Bucket: ours}
+			r := newSet(t, pinnedTo(store, "ours"), nil).Open(peerRepo)
+			defer r.Close()
+			if warm {
+				if _, err := r.ConfirmHead(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			synctest.Wait()
+			store.Bucket = theirs
+			if head, err := r.ConfirmHead(t.Context()); !errors.Is(err, bucket.ErrUnavailable) {
+				t.Errorf("warm: %v: got %+v, %v", warm, head.Index, err)
+			}
+		})
+	}
+}
+
+func TestIndexThatContinuesOursNeedsNoCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours := newCluster(t, "ours")
+		store := ours.Client()
+		r := newSet(t, pinnedTo(store, "ours"), nil).Open(peerRepo)
+		defer r.Close()
+		if _, err := r.ConfirmHead(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == "id" {
+				t.Error("the id is read")
+			}
+			return apply()
+		})
+		state := logOne(t, ours, wal.Entry{Revoke: new(wal.Revoke)})
+		if head, err := r.ConfirmHead(t.Context()); err != nil || head.Index.Position != state.Position {
+			t.Errorf("got %+v, %v", head.Index, err)
+		}
+	})
+}
+
+func TestServerThatMovesToACopyAcknowledgesNothing(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		ours := newCluster(t, "ours")
+		store := &address{Bucket: ours}
+		r := newSet(t, pinnedTo(store, "ours"), nil).Open(peerRepo)
+		defer r.Close()
+		if _, err := r.ConfirmHead(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		store.Bucket = ours.Copy()
+		if _, err := propose(t, r, wal.Entry{Revoke: new(wal.Revoke)}); err == nil {
+			wrong = errors.New("an entry that is only in the copy was acknowledged")
+		}
+	})
+	knownbug.Shows(t, "address-moves-to-a-copy", wrong)
+}
+
+// agedByWrongDates reports whether a change that has just been made seems a day old, after so many wrong answers.
+func agedByWrongDates(t *testing.T, wrongDates int64) (aged bool) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &address{Bucket: newCluster(t, "ours")}
+		store.backdated.Store(wrongDates)
+		state := logOne(t, store, wal.Entry{Revoke: new(wal.Revoke)})
+		if state.Timeline.Latest.Position == 0 {
+			t.Error("the change has no date")
+		}
+		aged = state.Timeline.Reached(time.Now().Add(-24*time.Hour)) > 0
+	})
+	return aged
+}
+
+func TestOneDateInThePastEndsNoRetention(t *testing.T) {
+	if agedByWrongDates(t, 1) {
+		t.Error("a change that has just been made is out of the window")
+	}
+}
+
+func TestStoreWhoseClockWasWrongEndsNoRetention(t *testing.T) {
+	var wrong error
+	if agedByWrongDates(t, 100) {
+		wrong = errors.New("a change that has just been made is out of the window")
+	}
+	knownbug.Shows(t, "stores-clock-is-believed", wrong)
+}
