@@ -36,5 +36,5 @@ What this gives up:
 
 - A push of over about a million objects takes twice as long to check. So may a smaller one that runs beside it.
 - A job can give two right outputs, as when a pack holds an object twice. If it is done twice, it may then fail and ask to be tried again.
-- Parsers read spools and cached files through mappings, and the check comes afterwards. Damage that comes and goes again in between is not seen.
-- A damaged table can still crash the server. Nothing is acknowledged then.
+- Parsers read spools and cached files through mappings, and the check comes afterwards. Damage that comes and goes in between may fail a request. It [is no longer stored](bug-damage-that-comes-and-goes.md).
+- A damaged table could crash the server, until [jobs were guarded](bug-cache-cut.md).

@@ -176,7 +176,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 	var j *job
 	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) error {
-		j = newJob(ctx, r.input.Bytes(), o, work)
+		j = newJob(ctx, r.input, o, work)
 		return j.run(out)
 	})
 	var next Result

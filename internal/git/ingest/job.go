@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -29,6 +30,8 @@ type job struct {
 	Options
 	ctx   context.Context
 	meter cost.Meter
+	// input is the Bytes of sent.
+	sent  *scratch.Spool
 	input []byte
 	space *scratch.Space
 	// stored is Live and Condemned together, for reading bodies.
@@ -65,6 +68,10 @@ type job struct {
 	suspects []git.ID
 	// unchecked counts the subtrees that checkExtents has yet to look at.
 	unchecked int
+
+	// Used by write, for the client's pack and the workers' spools.
+	sentAt, rewrittenAt scratch.Cursor
+	header              bytes.Buffer
 
 	progressMu sync.Mutex
 	reported   time.Time
@@ -104,7 +111,7 @@ type entry struct {
 
 type span struct{ start, end int64 }
 
-func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) *job {
+func newJob(ctx context.Context, sent *scratch.Spool, o Options, space *scratch.Space) *job {
 	if o.Live == nil {
 		o.Live = pack.NewSet(nil)
 	}
@@ -112,7 +119,8 @@ func newJob(ctx context.Context, input []byte, o Options, space *scratch.Space) 
 		Options:  o,
 		ctx:      ctx,
 		meter:    cost.Of(ctx),
-		input:    input,
+		sent:     sent,
+		input:    sent.Bytes(),
 		space:    space,
 		stored:   o.Live.Or(o.Copyable),
 		needs:    newNeeds(),

@@ -186,3 +186,41 @@ func TestScratchFileThatIsCutShortFailsOnlyItsPush(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+// A diskWatcher is told how much the push has on the disk, before each write.
+type diskWatcher struct {
+	cost.Free
+	bytes int64
+	watch func(bytes int64)
+}
+
+func (w *diskWatcher) AddDisk(bytes int64) error {
+	w.bytes += bytes
+	w.watch(w.bytes)
+	return nil
+}
+
+// The byte is right when its object is hashed and when the spool is checked, and wrong in between, when it is copied.
+func TestDamageThatComesAndGoesIsNotStored(t *testing.T) {
+	var objects []object
+	for seed := range byte(20) {
+		noise := make([]byte, 300<<10)
+		rand.NewChaCha8([32]byte{seed}).Read(noise)
+		objects = append(objects, blob(string(noise)))
+	}
+	sent, dir := craft(objects...), t.TempDir()
+	size := int64(len(sent))
+	var mend func()
+	ctx := cost.With(t.Context(), &diskWatcher{watch: func(bytes int64) {
+		switch {
+		case bytes > size && mend == nil:
+			mend = scratchtest.FlipForAWhile(t, dir, size/2)
+		case bytes > size+size*3/4:
+			mend()
+			mend = func() {}
+		}
+	}})
+	if _, err := ingest.Receive(ctx, bytes.NewReader(sent), ingest.Options{TempDir: dir}); !errors.Is(err, scratch.ErrDamaged) {
+		t.Errorf("it ended with %v", err)
+	}
+}

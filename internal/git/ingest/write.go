@@ -9,8 +9,12 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
+// maxHeaderBytes is more than the header of any entry takes.
+const maxHeaderBytes = 64
+
 // write stores the large blobs, then the other new objects in the client's order,
-// and then the rescued ones.
+// and then the rescued ones. Nothing hashes them again, so it copies from no mapping:
+// damage that had gone by the last check of the spool would stay in the copy.
 func (j *job) write(out io.Writer) error {
 	count := j.ids.Len() + len(j.rescued)
 	if count == 0 {
@@ -56,12 +60,17 @@ func (j *job) writeEntry(w *pack.Writer, e *entry) error {
 		return nil
 	}
 	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Extent: e.extent, Size: int64(e.size)}
-	h, stream := j.parse(e)
+	if e.depth == 0 && e.isDelta {
+		from := j.workers[e.worker].spool
+		return w.AddCompressedFrom(o, o.Size, func(out io.Writer) error { return j.rewrittenAt.Copy(out, from, e.whole.start, e.whole.end) })
+	}
+	h, headerBytes, err := j.checkedHeader(e)
+	if err != nil {
+		return err
+	}
+	stream := func(out io.Writer) error { return j.sentAt.Copy(out, j.sent, e.start+int64(headerBytes), e.end) }
 	if e.depth == 0 {
-		if e.isDelta {
-			stream = j.workers[e.worker].spooled[e.whole.start:e.whole.end]
-		}
-		return w.AddCompressed(o, o.Size, stream)
+		return w.AddCompressedFrom(o, o.Size, stream)
 	}
 	base := pack.Object{ID: h.BaseID, Depth: int(e.depth) - 1}
 	if e.base != 0 {
@@ -73,7 +82,16 @@ func (j *job) writeEntry(w *pack.Writer, e *entry) error {
 			}
 		}
 	}
-	return w.AddDelta(o, base, h.Size, stream)
+	return w.AddDeltaFrom(o, base, h.Size, stream)
+}
+
+// checkedHeader is parse without the mapping.
+func (j *job) checkedHeader(e *entry) (pack.Header, int, error) {
+	j.header.Reset()
+	if err := j.sentAt.Copy(&j.header, j.sent, e.start, min(e.end, e.start+maxHeaderBytes)); err != nil {
+		return pack.Header{}, 0, err
+	}
+	return pack.ParseHeader(j.header.Bytes())
 }
 
 // writeRescued goes from shallow to deep, so that bases come before deltas.

@@ -98,6 +98,11 @@ func (w *Writer) Add(o Object, body []byte) error {
 
 // AddCompressed stores o whole, from a zlib stream that inflates to size bytes.
 func (w *Writer) AddCompressed(o Object, size int64, stream []byte) error {
+	return w.AddCompressedFrom(o, size, streamOf(stream))
+}
+
+// AddCompressedFrom is AddCompressed for a stream that a function writes.
+func (w *Writer) AddCompressedFrom(o Object, size int64, stream func(io.Writer) error) error {
 	o.Size = size
 	return w.addStream(o, 0, Header{Kind: Kind(o.Type), Size: size}, stream)
 }
@@ -107,6 +112,11 @@ func (w *Writer) AddCompressed(o Object, size int64, stream []byte) error {
 // deeper than base.Depth. Otherwise the caller guarantees that a pack before this
 // one holds it. Neither may exceed MaxDeltaBytes.
 func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
+	return w.AddDeltaFrom(o, base, size, streamOf(stream))
+}
+
+// AddDeltaFrom is AddDelta for a stream that a function writes.
+func (w *Writer) AddDeltaFrom(o, base Object, size int64, stream func(io.Writer) error) error {
 	h := Header{Kind: KindRefDelta, Size: size, BaseID: base.ID}
 	if n, ok := w.ids.Find(base.ID); ok {
 		row := w.rows[n*rowBytes:]
@@ -176,7 +186,7 @@ func (w *Writer) Keep(o Object, source *Set) error {
 		h.BaseDistance = w.out.size - getOffset(row)
 		depth = min(int(row[rowForm]>>2)+1, MaxDepth)
 	}
-	return cmp.Or(w.addStream(o, depth, h, e.Data), o.recheck(e))
+	return cmp.Or(w.addStream(o, depth, h, streamOf(e.Data)), o.recheck(e))
 }
 
 // recheck follows each copy of an entry. The copy gets a new checksum, which would
@@ -188,11 +198,15 @@ func (o Object) recheck(e Entry) error {
 	return nil
 }
 
-func (w *Writer) addStream(o Object, depth int, h Header, stream []byte) error {
-	return w.add(o, depth, h, func() error {
-		w.out.put(stream)
-		return w.out.err
-	})
+func streamOf(data []byte) func(io.Writer) error {
+	return func(out io.Writer) error {
+		_, err := out.Write(data)
+		return err
+	}
+}
+
+func (w *Writer) addStream(o Object, depth int, h Header, stream func(io.Writer) error) error {
+	return w.add(o, depth, h, func() error { return stream(&w.out) })
 }
 
 func (w *Writer) add(o Object, depth int, h Header, writeStream func() error) error {

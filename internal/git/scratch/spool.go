@@ -142,6 +142,38 @@ func (s *Spool) ReadAt(p []byte, offset int64) (n int, err error) {
 // Reader reads the Spool from its start, through ReadAt.
 func (s *Spool) Reader() *io.SectionReader { return io.NewSectionReader(s, 0, s.Len()) }
 
+// A Cursor reads ranges of one Spool at a time, as ReadAt does. It remembers the last block, so
+// that short ranges in a row cost one read. It is not safe for concurrent use.
+type Cursor struct {
+	spool *Spool
+	start int64
+	block []byte
+}
+
+// Copy writes a range of s, which has been checked in memory and so cannot change on the way.
+func (c *Cursor) Copy(w io.Writer, s *Spool, start, end int64) error {
+	if s.file == nil {
+		_, err := w.Write(s.tail[start:end])
+		return err
+	}
+	for start < end {
+		if first := start - start%blockBytes; c.spool != s || c.start != first {
+			c.spool = nil
+			c.block = slices.Grow(c.block[:0], blockBytes)[:min(blockBytes, s.Len()-first)]
+			if _, err := s.ReadAt(c.block, first); err != nil {
+				return err
+			}
+			c.spool, c.start = s, first
+		}
+		part := c.block[start-c.start : min(end-c.start, blockBytes)]
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+		start += int64(len(part))
+	}
+	return nil
+}
+
 // Finish ends the Spool, checks it and returns its Bytes.
 func (s *Spool) Finish() (_ []byte, err error) {
 	if s.err != nil {

@@ -16,6 +16,23 @@ func Flip(t testing.TB, dir string, offset int64) (flipped bool) {
 	return each(t, dir, func(path string) bool { return flip(path, offset) })
 }
 
+// FlipForAWhile is Flip, with a function that puts those bytes back.
+func FlipForAWhile(t testing.TB, dir string, offset int64) (mend func()) {
+	t.Helper()
+	var flipped []string
+	each(t, dir, func(path string) bool {
+		if flip(path, offset) {
+			flipped = append(flipped, path)
+		}
+		return true
+	})
+	return func() {
+		for _, path := range flipped {
+			flip(path, offset)
+		}
+	}
+}
+
 // Cut is Flip that empties the files, so that their mappings can no longer be read.
 func Cut(t testing.TB, dir string) (cut bool) {
 	t.Helper()
