@@ -164,8 +164,9 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 			s.write(after, u, e)
 		}
 	}
+	namesakes := s.Settings.NamesakesOfPush(e.Actor, p.Rights)
 	for i, u := range p.Updates {
-		if shadows, err := settings.Shadows(u, s.Refs, after); err != nil {
+		if shadows, err := namesakes.Forbid(u, s.Refs, after); err != nil {
 			return Verdict{}, err
 		} else if shadows {
 			return refuse(i, ProtectedFromShadow)

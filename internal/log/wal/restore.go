@@ -69,12 +69,12 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	} else if err != nil {
 		return Verdict{}, err
 	}
-	settings := s.Settings.For(e.Actor)
+	settings, namesakes := s.Settings.For(e.Actor), s.Settings.NamesakesOfRestore(e.Actor)
 	for _, u := range updates {
 		if code := settings.Permit(u, e.Actor); code != Accepted {
 			return verdict(code)
 		}
-		if shadows, err := settings.Shadows(u, s.Refs, wanted); err != nil {
+		if shadows, err := namesakes.Forbid(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err
 		} else if shadows {
 			return verdict(ProtectedFromShadow)

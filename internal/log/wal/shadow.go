@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/log/refs"
@@ -16,30 +17,86 @@ const (
 	tagPrefix    = "refs/tags/"
 )
 
-// Shadows reports whether an update writes a ref that would be taken for a protected one, by the
-// refs both before and after its change. The settings must be those [Settings.For] its actor.
-func (s Settings) Shadows(u Update, before, after *refs.Map) (bool, error) {
-	if shadows, err := s.shadowsIn(u, before); !shadows {
-		return false, err
-	}
-	return s.shadowsIn(u, after)
+// Namesakes keeps one actor from giving a protected ref's short name to another ref.
+type Namesakes struct {
+	// all are the protections as they are set, and binding as they bind the actor.
+	all, binding    []Protection
+	actor           string
+	admin, restores bool
 }
 
-func (s Settings) shadowsIn(u Update, present *refs.Map) (bool, error) {
-	if len(s.Protections) == 0 || u.New.IsZero() || u.Old == u.New {
+// NamesakesOfPush returns the rule for a push.
+func (s Settings) NamesakesOfPush(actor string, rights DefaultBranchRights) Namesakes {
+	return Namesakes{all: s.Protections, binding: s.For(actor).Protections, actor: actor, admin: rights == MayChangeDefault}
+}
+
+// NamesakesOfRestore returns the rule for a restore, which an administrator makes, and which leaves no ref that it has not chosen.
+func (s Settings) NamesakesOfRestore(actor string) Namesakes {
+	n := s.NamesakesOfPush(actor, MayChangeDefault)
+	n.restores = true
+	return n
+}
+
+// Forbid reports whether an update writes a ref that would be taken for a protected one, or
+// makes a protected one for which another would be taken.
+func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
+	if len(n.all) == 0 || u.New.IsZero() || u.Old == u.New {
 		return false, nil
 	}
-	for _, name := range shadowedBy(u) {
-		for _, p := range s.Protections {
+	// A tag at its branch's commit hides all later ones, and a branch at its tag's can then be moved. Only
+	// who does it tells that from a release. One who is trusted may also bring both at once, as an import does.
+	shadowed := shadowedBy(u)
+	trusted := n.admin || n.isWriterOf(u.Name) || slices.ContainsFunc(shadowed, n.isWriterOf)
+	if trusted {
+		if forbidden, err := n.forbidIn(u, shadowed, before, trusted); !forbidden {
+			return false, err
+		}
+	}
+	return n.forbidIn(u, shadowed, after, trusted)
+}
+
+func (n Namesakes) isWriterOf(name string) bool {
+	return slices.ContainsFunc(n.all, func(p Protection) bool { return Matches(p.Pattern, name) && slices.Contains(p.Writers, n.actor) })
+}
+
+func (n Namesakes) forbidIn(u Update, shadowed []string, present *refs.Map, trusted bool) (bool, error) {
+	for _, name := range shadowed {
+		for _, p := range n.binding {
 			if !Matches(p.Pattern, name) {
 				continue
 			}
-			if forbidden, err := p.forbidsShadow(u, name, present); forbidden || err != nil {
+			if forbidden, err := p.forbidsShadow(u, name, present, trusted); forbidden || err != nil {
 				return forbidden, err
 			}
 		}
 	}
+	guards := func(p Protection) bool { return Matches(p.Pattern, u.Name) && p.guardsValue() }
+	if n.restores || !u.Old.IsZero() || !slices.ContainsFunc(n.all, guards) {
+		return false, nil
+	}
+	for _, name := range shadowsOf(u.Name) {
+		ref, exists, err := present.Get(name)
+		if err != nil || (exists && (!trusted || !sameCommit(u, ref))) {
+			return err == nil, err
+		}
+	}
 	return false, nil
+}
+
+func (p Protection) guardsValue() bool { return len(p.Writers) > 0 || p.NoForce || p.LandingsOnly }
+
+func sameCommit(u Update, ref refs.Ref) bool {
+	return cmp.Or(u.Peeled, u.New) == cmp.Or(ref.Peeled, ref.ID)
+}
+
+// shadowsOf returns the names that can be taken for a branch's or a tag's.
+func shadowsOf(name string) (names []string) {
+	if short, isBranch := strings.CutPrefix(name, branchPrefix); isBranch {
+		names = []string{"refs/" + short, tagPrefix + short, tagPrefix + "origin/" + short}
+	} else if short, isTag := strings.CutPrefix(name, tagPrefix); isTag {
+		names = []string{"refs/" + short, branchPrefix + short}
+	}
+	return names
 }
 
 // shadowedBy returns the names that an update's ref can be taken for.
@@ -57,16 +114,17 @@ func shadowedBy(u Update) []string {
 		names = append(names, tagPrefix+short)
 	}
 	names = append(names, branchPrefix+short)
-	if branch, tracks := strings.CutPrefix(strings.TrimPrefix(short, "remotes/"), "origin/"); tracks {
+	// Of these refs a clone fetches only tags.
+	if branch, tracks := strings.CutPrefix(strings.TrimPrefix(short, "remotes/"), "origin/"); tracks && isTag {
 		names = append(names, branchPrefix+branch)
 	}
 	return names
 }
 
 // forbidsShadow judges an update of a ref that would be taken for one that the protection covers.
-func (p Protection) forbidsShadow(u Update, name string, present *refs.Map) (bool, error) {
+func (p Protection) forbidsShadow(u Update, name string, present *refs.Map, trusted bool) (bool, error) {
 	excluded := len(p.Writers) > 0
-	if !excluded && !p.NoForce && !p.LandingsOnly {
+	if !p.guardsValue() {
 		return false, nil // The actor could give the ref itself any value.
 	}
 	ref, exists, err := present.Get(name)
@@ -75,9 +133,8 @@ func (p Protection) forbidsShadow(u Update, name string, present *refs.Map) (boo
 	case err != nil:
 		return false, err
 	case exists:
-		// One who may write a release's branch may tag it with its own name, or branch from its tag.
-		sameCommit := cmp.Or(u.Peeled, u.New) == cmp.Or(ref.Peeled, ref.ID)
-		return excluded || exact || !sameCommit, nil
+		// A release's branch may be tagged with its own name, or be made from its tag.
+		return excluded || exact || !trusted || !sameCommit(u, ref), nil
 	case exact:
 		return true, nil
 	}

@@ -65,7 +65,7 @@ const (
 	Unlandable
 	// Withdrawn: the landing was not tried, and its idempotency key has no answer.
 	Withdrawn
-	// ProtectedFromShadow: the ref would be taken for a protected one. See [Settings.Shadows].
+	// ProtectedFromShadow: the ref and another would be taken for each other, and one is protected. See [Namesakes].
 	ProtectedFromShadow
 )
 
@@ -88,7 +88,7 @@ var codeText = map[Code]string{
 	NoRoomForKey:        "too many idempotency keys in the last hour; try again later",
 	Refused:             "refused",
 	ProtectedFromPush:   "protected ref: it takes landings only, so push to refs/for/BRANCH",
-	ProtectedFromShadow: "the name could be taken for that of a protected branch or tag, so choose another",
+	ProtectedFromShadow: "a protected branch or tag may not share its short name with another ref: choose another name, or delete the other ref",
 	Conflict:            "the change conflicts with the branch",
 	Unlandable:          "the change cannot be landed",
 	Withdrawn:           "the server could not get to the change; try again shortly",

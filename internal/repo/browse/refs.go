@@ -205,6 +205,14 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 		name = r.DefaultBranch()
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
+	// Otherwise any writer could take over a protected ref's longer names, with a branch such as heads/main.
+	switch folder, _, _ := strings.Cut(name, "/"); {
+	case folder == name:
+	case folder == "refs":
+		names = names[:1]
+	case folder == "heads", folder == "tags":
+		names = append(names[3:], names[:3]...)
+	}
 	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })
 	past, _, err := r.undo(func(full string) bool { return slices.Contains(names, full) })
 	if err != nil {

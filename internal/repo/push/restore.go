@@ -260,6 +260,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 // fails, and names the ref, if a protection forbids one of the changes.
 func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.Ref, error] {
 	objects, settings := withPack(s.Objects(ctx), r.result), s.Settings.For(r.Actor)
+	namesakes := s.Settings.NamesakesOfRestore(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
 		for u, err := range wal.Differences(s.Refs, r.wanted) {
 			if errors.Is(err, wal.ErrTooManyChanges) {
@@ -272,7 +273,7 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 				u.Forced, err = isForced(objects, u)
 			}
 			code := settings.Permit(u, r.Actor)
-			shadows, errShadows := settings.Shadows(u, s.Refs, r.wanted)
+			shadows, errShadows := namesakes.Forbid(u, s.Refs, r.wanted)
 			if shadows {
 				code = wal.ProtectedFromShadow
 			}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/git"
+)
+
+// protectedWeb returns an administrator, a releaser and any other writer, and two commits of main.
+func protectedWeb(t *testing.T, protections string) (a, bot, agent caller, first, second git.ID) {
+	c, admins := start(t, 1)
+	a = admins[0]
+	first, second = a.create().ID, a.commit("main", "f", "x").ID
+	a.ok("PATCH "+web+"/settings", `{"protections": `+protections+`}`)
+	writer := func(subject string) caller {
+		return a.with(c.Mint(auth.Grant{Subject: subject, Repos: []string{"*"}, Access: auth.Write}))
+	}
+	return a, writer("bot"), writer("agent"), first, second
+}
+
+const postRefs = "POST " + web + "/refs"
+
+func creating(ref string, id git.ID) string { return forcing(ref, git.ID{}, id) }
+
+func TestOnlyAChosenWriterGivesAProtectedRefANamesake(t *testing.T) {
+	a, bot, agent, first, second := protectedWeb(t, `[{"pattern": "*", "no_force": true}, {"pattern": "refs/tags/v*", "no_force": true},
+		{"pattern": "refs/tags/release/*", "writers": ["bot"]}]`)
+	// These would hide every later commit of main.
+	for _, ref := range []string{"refs/tags/main", "refs/main", "refs/tags/origin/main"} {
+		agent.fails("protected", postRefs, creating(ref, second))
+	}
+	agent.fails("protected", postRefs, fmt.Sprintf(`{"updates": [{"ref": "next", "new": "%s"}, {"ref": "refs/tags/next", "new": "%[1]s"}]}`, first))
+	// This branch could then be given any commit.
+	agent.ok(postRefs, creating("refs/tags/v1", first))
+	agent.fails("protected", postRefs, creating("v1", first))
+
+	agent.ok(postRefs, creating("release/1", first))
+	bot.ok(postRefs, creating("refs/tags/release/1", first))
+	agent.ok(postRefs, forcing("release/1", first, second))
+	a.ok(postRefs, creating("v1", first))
+	// A mirror of a clone has this ref, which no clone fetches.
+	agent.ok(postRefs, creating("refs/remotes/origin/main", first))
+}
+
+func TestProtectedRefIsNotMadeBehindAPlantedOne(t *testing.T) {
+	a, bot, agent, first, second := protectedWeb(t, `[{"pattern": "refs/tags/v*", "writers": ["bot"]}, {"pattern": "stable-*", "writers": ["bot"]}]`)
+	for _, c := range []struct{ planted, protected string }{
+		{"refs/heads/v2", "refs/tags/v2"}, {"refs/v3", "refs/tags/v3"},
+		{"refs/tags/stable-1", "refs/heads/stable-1"}, {"refs/stable-2", "refs/heads/stable-2"}, {"refs/tags/origin/stable-3", "refs/heads/stable-3"},
+	} {
+		agent.ok(postRefs, creating(c.planted, second))
+		bot.fails("protected", postRefs, creating(c.protected, first))
+		bot.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}, {"ref": %q, "new": "%s"}]}`, c.planted, second, c.protected, first))
+	}
+
+	// A backup gives back a branch that had left its own tag behind.
+	bot.ok(postRefs, creating("refs/tags/stable-1", first))
+	bot.ok(postRefs, forcing("stable-1", first, second))
+	backup := a.ok("GET "+web+"/bundle", "")
+	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "stable-*", "no_force": true}]}`)
+	a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "stable-1", "old": "%s", "delete": true}]}`, second))
+	a.ok("PUT "+web+"/bundle", backup)
+}
+
+func TestNoRefIsTakenForAFullerName(t *testing.T) {
+	a, _, agent, first, second := protectedWeb(t, `[{"pattern": "main", "writers": ["bot"]}]`)
+	a.ok(postRefs, creating("refs/tags/v1", second))
+	for _, ref := range []string{"refs/heads/heads/main", "refs/tags/heads/main", "refs/heads/tags/v1", "refs/heads/refs/tags/v2", "refs/heads/tags/own"} {
+		agent.ok(postRefs, creating(ref, first))
+	}
+	for name, want := range map[string]string{"heads/main": "refs/heads/main", "tags/v1": "refs/tags/v1", "tags/own": "refs/heads/tags/own"} {
+		equal(t, name, get[RefAt](a, "%s/refs/%s", web, name).Name, want)
+	}
+	a.fails("not_found", "GET "+web+"/refs/refs/tags/v2", "")
+}
+
+func TestNamesakeFromBeforeAProtection(t *testing.T) {
+	a, _, agent, first, second := protectedWeb(t, `[]`)
+	agent.ok(postRefs, creating("refs/tags/v1", first))
+	agent.ok(postRefs, creating("v1", first))
+	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "refs/tags/v1", "no_force": true}]}`)
+	agent.ok(postRefs, forcing("v1", first, second))
+	var err error
+	if ref := get[RefAt](a, web+"/refs/v1"); ref.ID != first {
+		err = fmt.Errorf("the protected tag's short name gives %s", ref.Name)
+	}
+	knownbug.Shows(t, "earlier-namesake", err)
+}
