@@ -67,7 +67,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {
-		hook.Cursor, hook.Quiet = s.Position, 0
+		hook.Cursor, hook.Quiet, hook.Missed = s.Position, 0, false
 		s.Hooks = append(s.Hooks, hook)
 	}
 	return verdict(Accepted)

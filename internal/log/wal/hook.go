@@ -39,10 +39,34 @@ type Hook struct {
 	// deletion, and the events after Oldest are kept.
 	Until  Position `cbor:"7,keyasint,omitempty"`
 	Oldest Position `cbor:"8,keyasint,omitempty"`
+	// Missed says that an undeleted repository's hook has yet to tell that its earlier self was given up.
+	Missed bool `cbor:"9,keyasint,omitempty"`
 }
 
 // maxParting bounds [LogFacts.Parting], which is in every manifest. Beyond it the oldest are given up.
-const maxParting = 64 * MaxHooks
+const maxParting = 65 * MaxHooks
+
+// RoomForPartingHooks reports whether a [Delete] may be proposed without costing an earlier repository's hook
+// its events. It leaves room for hooks that are added meanwhile.
+func (f *Facts) RoomForPartingHooks() bool {
+	return len(f.Hooks) == 0 || len(f.Parting)+len(f.Hooks) <= maxParting-MaxHooks
+}
+
+// continues reports whether a hook is a later self of a parting one, whose secret it then has.
+func (h Hook) continues(earlier Hook) bool {
+	return earlier.Until != 0 && earlier.Until <= h.Cursor && earlier.Secret == h.Secret
+}
+
+// markMissed follows the removal of a hook that had events to deliver. Its next self tells the receiver.
+func (f *Facts) markMissed(gone Hook) {
+	for _, hooks := range []*[]Hook{&f.Parting, &f.Hooks} {
+		if i := slices.IndexFunc(*hooks, func(h Hook) bool { return h.continues(gone) }); i >= 0 {
+			*hooks = slices.Clone(*hooks)
+			(*hooks)[i].Missed = true
+			return
+		}
+	}
+}
 
 // keepPartingHooks lets the hooks of a deleted repository finish once its name is used again.
 func (s *State) keepPartingHooks() {
@@ -62,13 +86,10 @@ func (f *Facts) Retains(first, last Position) bool {
 }
 
 // Behind returns the hooks that have events to deliver now. An undeleted repository's hook
-// waits for its earlier self, whose secret it has, so that its receiver gets all events in order.
+// waits for its earlier self, so that its receiver gets all events in order.
 func (f *Facts) Behind() (behind []Hook) {
 	for _, h := range slices.Concat(f.Parting, f.Hooks) {
-		waits := slices.ContainsFunc(behind, func(earlier Hook) bool {
-			return earlier.Until != 0 && earlier.Until <= h.Cursor && earlier.Secret == h.Secret
-		})
-		if h.Cursor < cmp.Or(h.Until, f.Changed) && !waits {
+		if h.Cursor < cmp.Or(h.Until, f.Changed) && !slices.ContainsFunc(behind, h.continues) {
 			behind = append(behind, h)
 		}
 	}
@@ -143,7 +164,9 @@ func (u *Unsubscribe) apply(s *State, _ *Entry) (Verdict, error) {
 	if i < 0 {
 		return verdict(Outdated)
 	}
+	gone := (*hooks)[i]
 	*hooks, s.HooksChanged = slices.Concat((*hooks)[:i], (*hooks)[i+1:]), s.Position
+	s.markMissed(gone)
 	return verdict(Accepted)
 }
 
@@ -161,7 +184,7 @@ func (a *Acknowledge) apply(s *State, _ *Entry) (Verdict, error) {
 	}
 	*hooks = slices.Clone(*hooks)
 	h := &(*hooks)[i]
-	h.Cursor = max(h.Cursor, min(a.Through, s.Position))
+	h.Cursor, h.Missed = max(h.Cursor, min(a.Through, s.Position)), false
 	if h.Until != 0 && h.Cursor >= h.Until {
 		*hooks = slices.Delete(*hooks, i, i+1)
 	}

@@ -111,6 +111,11 @@ func (x *exchange) deleteRepo() error {
 		return err
 	}
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+		if !s.RoomForPartingHooks() {
+			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
+			full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
+			return wal.Entry{}, full
+		}
 		if !s.RoomForDeletion() {
 			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"

@@ -118,7 +118,7 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 		err = s.post(*hook, body)
 	}
 	if err == nil {
-		hook.Cursor = through
+		hook.Cursor, hook.Missed = through, false
 	}
 	return err
 }
@@ -128,7 +128,7 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 	if hook.Until != 0 {
 		oldest = hook.Oldest
 	}
-	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position)}
+	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position), Missed: hook.Missed}
 	if hook.Done() < oldest {
 		d.After, d.Missed = oldest, true
 	}
