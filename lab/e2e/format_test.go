@@ -23,9 +23,9 @@ func TestNewerFormatIsNamed(t *testing.T) {
 
 	store := buckettest.Open(t, c.Bucket, "test")
 	for name, index := range map[string]string{
-		"acme/version": "KIDX\x04\xa0",
-		"acme/field":   "KIDX\x03\xa1\x18\x63\x01", // {99: 1}
-		"acme/web":     "KIDX\x04\xa0",
+		"acme/version": "KIDX\x05\xa0",
+		"acme/field":   "KIDX\x04\xa1\x18\x63\x01", // {99: 1}
+		"acme/web":     "KIDX\x05\xa0",
 	} {
 		data := binary.BigEndian.AppendUint32([]byte(index), crc32.Checksum([]byte(index), crc32.MakeTable(crc32.Castagnoli)))
 		if err := store.Put(t.Context(), "index/"+name, bytes.NewReader(data), int64(len(data))); err != nil {
@@ -42,11 +42,18 @@ func TestNewerFormatIsNamed(t *testing.T) {
 	}
 }
 
+// Version 3 has the same fields, but its logs would be replayed to other verdicts.
 func TestOlderBucketIsRefusedAndLeftAlone(t *testing.T) {
+	for version := range 3 {
+		t.Run(fmt.Sprint(version+1), func(t *testing.T) { checkOlderBucket(t, "KIDX"+string(rune(version+1))) })
+	}
+}
+
+func checkOlderBucket(t *testing.T, index string) {
 	c := start(t, config{})
 	c.Servers[0].Kill()
 	store := buckettest.Open(t, c.Bucket, "test")
-	if err := store.Put(t.Context(), "index/acme/old", strings.NewReader("KIDX\x01"), 5); err != nil {
+	if err := store.Put(t.Context(), "index/acme/old", strings.NewReader(index), 5); err != nil {
 		t.Fatal(err)
 	}
 	before, _ := store.List(t.Context(), "", "", 1000)

@@ -12,7 +12,9 @@ import (
 // Every object of the log starts with four bytes that say what it is and one
 // that gives its version. Most go on with CBOR and end with a CRC-32C.
 const (
-	formatVersion = 3
+	// Verdicts are not stored, but worked out by whoever replays the log. So the version must also rise
+	// when [State.Apply] would judge an entry that is already in some log differently.
+	formatVersion = 4
 	headerBytes   = 5
 
 	magicIndex    = "KIDX"
