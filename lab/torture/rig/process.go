@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -121,6 +122,18 @@ func (p *process) stop(signal syscall.Signal) {
 	if !p.life.Stop(signal, drainTimeout) {
 		p.fail(fmt.Errorf("%s ignored %q for %v", p.name, signal, drainTimeout))
 	}
+}
+
+// panicLine matches what a server logs of a panic that it survived, and what Go's HTTP server does.
+var panicLine = regexp.MustCompile(`(?m)^.*(msg=panic|http: panic serving).*$`)
+
+// loggedPanic reports the first panic of any run. A request that it broke off could pass for one that a fault did.
+func (p *process) loggedPanic() error {
+	log, _ := os.ReadFile(p.log) // A process that never started has none.
+	if line := panicLine.Find(log); line != nil {
+		return fmt.Errorf("%s panicked: %s", p.name, line)
+	}
+	return nil
 }
 
 func (p *process) signal(signal syscall.Signal) {

@@ -1,12 +1,15 @@
 package rig
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/child"
+	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/lab/torture/history"
 )
 
 // Neither rig listens yet, as is so between the choice of a port and the start of its process.
@@ -36,5 +39,23 @@ func TestADeathIsReportedWithItsLastLines(t *testing.T) {
 	}
 	if err := <-failures; !strings.Contains(err.Error(), "disk full") {
 		t.Errorf("got %v; want what the process last wrote", err)
+	}
+}
+
+func TestAPanicThatAServerSurvivedFailsTheRun(t *testing.T) {
+	dir := t.TempDir()
+	log, err := os.Create(filepath.Join(dir, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	guard.LogTo(slog.New(slog.NewTextHandler(log, nil)))
+	_ = guard.Run(func() error { panic("a planted bug") })
+	r := &Rig{servers: []*server{{process: &process{name: "server", log: log.Name()}}}}
+	if r.faults, err = history.Create(filepath.Join(dir, "faults")); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.Close(); err == nil || !strings.Contains(err.Error(), "a planted bug") {
+		t.Errorf("got %v; want the panic", err)
 	}
 }

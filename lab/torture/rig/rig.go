@@ -162,6 +162,7 @@ func (r *Rig) fail(err error) {
 func (r *Rig) Close() error {
 	for _, s := range r.servers {
 		s.stop(syscall.SIGKILL)
+		r.fail(s.loggedPanic())
 	}
 	if r.store != nil {
 		r.store.stop(syscall.SIGKILL)
