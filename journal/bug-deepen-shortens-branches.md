@@ -6,4 +6,4 @@
 - **Cause:** Only the history of the client's `have` lines was spared. Git stops sending those after about 500, and in v0 it sends none before the boundary is settled.
 - **Fix:** Unless the haves are known to be complete, all that the wants reach without passing a shallow commit is spared too. [Refs that are not fetched](bug-deepen-cuts-other-refs.md) can still be cut.
 - **Test:** `TestDeepenSparesBranchesThatTheClientHasNotNamed` and `TestDeepenInProtocolV0KeepsWhatItFetches` in `git/upload`. The second replaces a test that wanted the cuts of Git 2.55.
-- **Cost:** Such a deepening also brings all that a plain fetch would. After a merge of an old branch that is the whole history.
+- **Cost:** Such a deepening also brings all that a plain fetch would. After a merge of an old branch that is the whole history, in protocol v0 even for a depth-1 clone that has not fetched the merge. Its first request is that of one which has, and which must lose nothing: `TestDeepenKeepsAFetchedMergeOfAnOldBranch`.

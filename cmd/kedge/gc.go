@@ -9,8 +9,9 @@ import (
 )
 
 type gcCommand struct {
-	Repo   repoName `arg:"" help:"OWNER/NAME."`
-	DryRun bool     `help:"Show what there is to collect, and change nothing."`
+	Repo        repoName `arg:"" help:"OWNER/NAME."`
+	DryRun      bool     `help:"Show what there is to collect, and change nothing."`
+	BreakClones bool     `help:"Keep nothing for clones that are being sent. They may then fail."`
 	remoteFlags
 }
 
@@ -23,7 +24,7 @@ func (*gcCommand) Help() string {
 func (c *gcCommand) Run(ctx context.Context) error {
 	c.onlyReads = c.DryRun
 	return c.with(ctx, func(r *admin.Remote) error {
-		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun}, progress)
+		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)
 		if err != nil {
 			return err
 		}

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -18,6 +21,15 @@ const (
 	// unmarkTimeout bounds the removal of a mark, which a server that is stopping waits for.
 	unmarkTimeout = 2 * time.Second
 )
+
+// MarkedWithin returns how long a collector must allow for an answer's first mark to reach the bucket.
+// A window of a few seconds, which only tests have, is shorter than that, and gets no allowance.
+func MarkedWithin(retain time.Duration) time.Duration {
+	if unmarked := min(retain/markShare, maxUnmarkedTime); unmarked >= 2*tickInterval {
+		return 2 * unmarked
+	}
+	return 0
+}
 
 // answers is the snapshots from which clients are being sent objects. An answer can outlast the retention window,
 // and its blocks are read from the bucket as it goes. So while one is long, the server keeps a mark
@@ -41,6 +53,28 @@ func (s *Snapshot) KeepObjects() {
 	s.keepsObjects.Store(true)
 }
 
+// goOnIn takes over the present snapshot, and returns the one in which an answer from s goes on. If the repository
+// has been deleted, that has the packs which the log keeps for undeleting it, whatever has become of its name.
+func (s *Snapshot) goOnIn(present *Snapshot) *Snapshot {
+	i := slices.IndexFunc(present.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born == s.Born })
+	if i < 0 {
+		present.keepsObjects.Store(true) // For its own successor. The time is that of s.
+		return present
+	}
+	defer present.Release()
+	var list packList
+	var files []*pack.File
+	for _, listed := range present.Recoverable[i].Fork.Packs {
+		p := list.add(listed, s.replica.newPack(listed, nil))
+		defer p.release()
+		p.stored.unlisted.Store(true) // It is no loss if the log has given it up by the time that it is read.
+		files = append(files, p.file)
+	}
+	list.all = pack.NewSet(s.replica.set.objects, files...)
+	v := &readState{packs: list, pin: pin(list.stored, nil)}
+	return &Snapshot{State: s.State, Head: s.Head, replica: s.replica, current: v, pins: []*holding{v.pin}, isFinal: true}
+}
+
 func (a *answers) end(s *Snapshot) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -50,8 +84,9 @@ func (a *answers) end(s *Snapshot) {
 	}
 }
 
-// longest returns for how long the oldest answer has run.
-func (a *answers) longest() (age time.Duration) {
+// LongestAnswer returns for how long the oldest snapshot that keeps its objects has done so.
+func (r *Replica) LongestAnswer() (age time.Duration) {
+	a := &r.answers
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, began := range a.began {
@@ -70,7 +105,7 @@ func (a *answers) setMarking(marking bool) (changed bool) {
 }
 
 func (r *Replica) hasLongAnswer() bool {
-	return r.answers.longest() >= max(tickInterval/2, min(r.set.config.Retain/markShare, maxUnmarkedTime))
+	return r.LongestAnswer() >= max(tickInterval/2, min(r.set.config.Retain/markShare, maxUnmarkedTime))
 }
 
 // markIfDue is called at each tick.
@@ -99,7 +134,7 @@ func (r *Replica) keepMark() {
 		if time.Since(written) < max(tickInterval, min(config.Retain/markShare, maxMarkGap)) {
 			continue
 		}
-		key := r.repo.NewAnswerMark(r.answers.longest())
+		key := r.repo.NewAnswerMark(r.LongestAnswer())
 		if err := config.Bucket.Put(ctx, key, strings.NewReader(""), 0); err != nil {
 			config.Log.Debug("cannot mark a long answer", "repo", r.repo, "error", err)
 			clock.Sleep(ctx, tickInterval)

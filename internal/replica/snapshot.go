@@ -85,6 +85,8 @@ type Snapshot struct {
 	current *readState
 	// keepsObjects says that it is among the replica's answers.
 	keepsObjects atomic.Bool
+	// isFinal says that its packs are those of a deletion, which nothing replaces.
+	isFinal bool
 
 	mu   sync.Mutex
 	pins []*holding
@@ -145,11 +147,25 @@ func (s *Snapshot) Bytes() int64 { return sizeOf(s.State, math.MaxInt64) }
 
 // Objects returns every object that may be served. Reads wait for blocks for as long as ctx allows.
 func (s *Snapshot) Objects(ctx context.Context) *pack.Set {
-	return s.objects(ctx, s.current.packs.all, func(later *Snapshot) (*pack.Set, error) { return later.Objects(ctx), nil })
+	if s.Life != wal.Alive {
+		return pack.NewSet(s.replica.set.objects)
+	}
+	return s.ObjectsEvenDeleted(ctx)
+}
+
+// ObjectsEvenDeleted is Objects for those who may read a deleted repository.
+func (s *Snapshot) ObjectsEvenDeleted(ctx context.Context) *pack.Set {
+	if s.isFinal {
+		return s.current.packs.all.For(ctx, nil)
+	}
+	return s.objects(ctx, s.current.packs.all, func(later *Snapshot) (*pack.Set, error) { return later.ObjectsEvenDeleted(ctx), nil })
 }
 
 // Live returns the objects on which a push may depend.
 func (s *Snapshot) Live(ctx context.Context) *pack.Set {
+	if s.Life != wal.Alive {
+		return pack.NewSet(s.replica.set.objects)
+	}
 	return s.objects(ctx, s.current.packs.live, func(later *Snapshot) (*pack.Set, error) {
 		switch {
 		case !later.Continues(s.State): // Any log's packs supply the right bytes, but only this one's say what exists.
@@ -171,9 +187,6 @@ func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
 }
 
 func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
-	if s.Life != wal.Alive {
-		return pack.NewSet(s.replica.set.objects)
-	}
 	s.replica.startOpening(s.current.packs)
 	return set.For(ctx, func() (*pack.Set, error) {
 		later, err := s.successor(ctx)
@@ -199,10 +212,13 @@ func (s *Snapshot) successor(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.keepsObjects.Load() {
+		later = s.goOnIn(later)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case later.Born != s.Born || later.Life != wal.Alive:
+	case !later.isFinal && (later.Born != s.Born || later.Life != wal.Alive):
 		err = fmt.Errorf("%s was deleted: %w", s.Repo, pack.ErrGone)
 	case s.later == nil && s.pins != nil:
 		s.later = later

@@ -244,7 +244,7 @@ var recoveryBugs = []bug{
 	{
 		// A deleted repository expires with the events before its successor.
 		"deletion-is-forgotten-early", regexp.MustCompile(`is forgotten after only`),
-		[]edit{{"repo/maintain/expire.go", "s.Timeline.Reached(c.now.Add(-c.retain))", "c.horizon(s)"}},
+		[]edit{{"repo/maintain/expire.go", "s.Timeline.Reached(c.windowEnd().Add(-c.retain))", "c.horizon(s)"}},
 	},
 	{
 		"undelete-lacks-last-pushes", regexp.MustCompile(`are served as|has the refs|had its old value`),

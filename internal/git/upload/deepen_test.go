@@ -2,8 +2,11 @@ package upload_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -132,6 +135,23 @@ func TestDeepenAfterAMergeOfAnOldBranchSendsLittle(t *testing.T) {
 	}
 }
 
+// This client sends the same first request as that of the test above, which is why that one is sent so much in protocol v0.
+func TestDeepenKeepsAFetchedMergeOfAnOldBranch(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"0", "2"} {
+		h, client := lineOf(t, 20)
+		h.origin.Git("switch", "-c", "side", "main~5")
+		h.origin.Commit(map[string]string{"side": ""})
+		h.origin.Git("switch", "main")
+		h.origin.Git("merge", "--no-ff", "side")
+		h.publish()
+		client.Git("fetch")
+		if gained := deepen(t, client, version, 1); gained != 1 {
+			t.Errorf("v%s gained %d commits, want 1", version, gained)
+		}
+	}
+}
+
 // tangle adds commits to four branches, which fork from and merge any of the earlier commits.
 func tangle(origin *gittest.Repo, random *rand.Rand, count int) {
 	commits := strings.Fields(origin.Git("rev-list", "--all"))
@@ -155,8 +175,23 @@ func tangle(origin *gittest.Repo, random *rand.Rand, count int) {
 	origin.Pipe(script, "fast-import", "--quiet")
 }
 
-// Every deepening succeeds, takes nothing from the branches that it fetches, and leaves the client sound.
+// twinOf returns a copy of a client that fetches from stock Git.
+func twinOf(t *testing.T, client *gittest.Repo, h *host) *gittest.Repo {
+	twin := gittest.New(t)
+	dir := filepath.Join(twin.Dir, ".git")
+	if err := errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(filepath.Join(client.Dir, ".git")))); err != nil {
+		t.Fatal(err)
+	}
+	twin.Git("remote", "set-url", "origin", h.stockURL)
+	return twin
+}
+
+// Every deepening succeeds, takes nothing from the branches that it fetches, and leaves the client sound. It gives
+// the same refs as stock Git does, and all the commits. Versions before 2.55 count in another way, and are not compared.
 func TestDeepenInProtocolV0KeepsWhatItFetches(t *testing.T) {
+	var major, minor int
+	fmt.Sscanf(gittest.New(t).Git("version"), "git version %d.%d", &major, &minor)
+	countsAlike := major > 2 || minor >= 55
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -186,7 +221,20 @@ func TestDeepenInProtocolV0KeepsWhatItFetches(t *testing.T) {
 				// Git leaves out a ref that is up to date, if it asks for any other.
 				fetched := "rev-list --ignore-missing origin/" + []string{"main", branch, "main"}[kind]
 				before, tips := strings.Fields(client.Git(strings.Fields(fetched)...)), client.Git("for-each-ref")
-				do(fmt.Sprint("fetch --deepen ", by, []string{"", other, other + " main"}[kind]))
+				command := fmt.Sprint("fetch --deepen ", by, []string{"", other, other + " main"}[kind])
+				var twin *gittest.Repo
+				if countsAlike {
+					twin = twinOf(t, client, h)
+					twin.Git(strings.Fields(command)...)
+				}
+				do(command)
+				if twin != nil {
+					ours, stock := client.Git("rev-list", "--all"), strings.Fields(twin.Git("rev-list", "--all"))
+					lacks := slices.ContainsFunc(stock, func(id string) bool { return !strings.Contains(ours, id) })
+					if lacks || twin.Git("for-each-ref") != client.Git("for-each-ref") {
+						t.Fatalf("%s gave less than stock Git does", command)
+					}
+				}
 				after := client.Git(strings.Fields(fetched)...)
 				// A branch that moves can pass a shallow commit of another, and then any fetch leaves it shorter.
 				moved := client.Git("for-each-ref") != tips

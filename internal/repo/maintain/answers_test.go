@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -140,4 +142,161 @@ func TestCloneEndsWholeIfItsIndexIsDamagedAndSwept(t *testing.T) {
 		wrong = upload.WritePack(context.Background(), harmingWriter(harm), objects, nil, ids[len(ids)-1:])
 	})
 	knownbug.Shows(t, "damaged-index-of-swept-pack", wrong)
+}
+
+// sends reports whether an answer from a snapshot ends whole.
+func (w *world) sends(snap *replica.Snapshot, tip git.ID) error {
+	return upload.WritePack(w.Context(), io.Discard, snap.Objects(w.Context()), nil, []git.ID{tip})
+}
+
+// The collection begins before the answer has run for long enough to be marked.
+func TestAnswerThatBeginsAtTheEndOfTheWindowEndsWhole(t *testing.T) {
+	for name, collect := range map[string]func(*server){
+		"requested": func(s *server) { s.gc() },
+		"routine": func(s *server) {
+			for range 2 { // The second entry gives a time to the first.
+				s.start().log(wal.Entry{Revoke: &wal.Revoke{}})
+			}
+			j := s.newJob(s.repo, 1, nil)
+			defer j.close()
+			must(0, routine{j}.heavyWork(s.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				primary, reader := w.start(), w.start()
+				main := primary.push("main", git.ID{}, adding(blob(1, 100)))
+				tip := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), main))
+				primary.gc()
+				primary.delete("topic", tip)
+				time.Sleep(w.retain - time.Second)
+				reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+					snap.KeepObjects()
+					time.Sleep(3 * time.Second)
+					collect(primary)
+					if !primary.stores(tip) {
+						t.Error("the branch was collected under its answer")
+					} else if err := w.sends(snap, tip); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		})
+	}
+}
+
+// answerAcross has a cold server begin an answer, and go on with it after a story.
+func answerAcross(t *testing.T, story func(primary *server)) (err error) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, _ *server, snap *replica.Snapshot, tip git.ID) {
+			story(primary)
+			err = w.sends(snap, tip)
+		})
+	})
+	return err
+}
+
+func (s *server) deleteRepository() { s.log(wal.Entry{Delete: &wal.Delete{}}) }
+
+func (s *server) reuseName() {
+	s.deleteRepository()
+	s.push("main", git.ID{}, adding(blob(3, 100)))
+}
+
+func (s *server) outliveAndCollect() {
+	for range 2 {
+		s.gc()
+		s.outliveRetention()
+	}
+	s.gc()
+}
+
+func TestAnswerOutlastsItsRepository(t *testing.T) {
+	for name, story := range map[string]func(*server){
+		"deleted":                 func(s *server) { s.deleteRepository(); s.outliveAndCollect() },
+		"repacked and deleted":    func(s *server) { s.gc(); s.deleteRepository(); s.outliveAndCollect() },
+		"name is in use again":    func(s *server) { s.reuseName(); s.outliveAndCollect() },
+		"repacked and used again": func(s *server) { s.gc(); s.reuseName(); s.outliveAndCollect() },
+	} {
+		if err := answerAcross(t, story); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAnswerFromAForkOutlastsItAndItsParent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		parent, reader := w.start(), w.startWith(func(_ *server, c *replica.Config) { c.Retain = w.retain })
+		main := parent.push("main", git.ID{}, adding(blob(1, 100)))
+		tip := parent.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), main))
+		fork := parent.fork("acme/fork")
+		reader.on(fork.repo).with(func(_ *replica.Replica, snap *replica.Snapshot) {
+			snap.KeepObjects()
+			fork.delete("topic", tip)
+			parent.destroy()
+			fork.outliveAndCollect()
+			fork.reuseName()
+			fork.outliveAndCollect()
+			parent.outliveAndCollect()
+			if err := w.sends(snap, tip); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+}
+
+func TestBundleOfADeletedRepositoryOutlastsARepack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		primary := w.start()
+		tip := primary.push("main", git.ID{}, adding(blob(1, 4*litterBytes)))
+		litter := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes)))
+		primary.delete("topic", litter)
+		time.Sleep(w.retain / 2)
+		primary.deleteRepository()
+		primary.gc()
+		time.Sleep(w.retain * 3 / 4)
+		w.start().with(func(_ *replica.Replica, snap *replica.Snapshot) {
+			snap.KeepObjects()
+			primary.outliveAndCollect()
+			if err := upload.WritePack(w.Context(), io.Discard, snap.ObjectsEvenDeleted(w.Context()), nil, []git.ID{tip}); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+}
+
+func TestAnswerEndsWholeThoughItsServerCannotWrite(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, reader *server, snap *replica.Snapshot, tip git.ID) {
+			reader.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if isWrite(call) {
+					return errors.New("denied")
+				}
+				return apply()
+			})
+			primary.outliveAndCollect()
+			wrong = w.sends(snap, tip)
+		})
+	})
+	knownbug.Shows(t, "answer-that-cannot-be-marked", wrong)
+}
+
+func TestCollectionCanBeToldNotToWaitForAReader(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, _ *server, _ *replica.Snapshot, tip git.ID) {
+			primary.outliveAndCollect()
+			if !primary.stores(tip) {
+				t.Fatal("the branch was collected under its answer")
+			}
+			must(primary.GC(w.Context(), testRepo, Options{BreakClones: true}, func(string) {}))
+			if primary.stores(tip) {
+				t.Error("a reader keeps the branch")
+			}
+		})
+	})
 }

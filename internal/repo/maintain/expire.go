@@ -24,7 +24,7 @@ func (c collector) expire(ctx context.Context, holders int) error {
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.
 func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
-	through := s.Timeline.Reached(c.now.Add(-c.retain))
+	through := s.Timeline.Reached(c.windowEnd().Add(-c.retain))
 	if len(s.Recoverable) == 0 || s.Recoverable[0].Position > through {
 		return nil
 	}

@@ -22,6 +22,8 @@ var ErrNoRepository = errors.New("repository not found")
 type Options struct {
 	// DryRun reports what there is to collect, and writes nothing.
 	DryRun bool
+	// BreakClones collects as if no answer were being sent. Otherwise any reader can put that off, by reading slowly.
+	BreakClones bool
 }
 
 // A Report says what [Service.GC] did, or would do.
@@ -60,7 +62,7 @@ func (r *Report) addGarbage(v *survey, start, end int) {
 func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress func(string)) (Report, error) {
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
-	j.report.DryRun, j.thorough = o.DryRun, true
+	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
 	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return j.report, cmp.Or(err, ErrNoRepository)
 	}
@@ -121,6 +123,9 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 			return err
 		}
 		c.now = head.Modified
+		if err := j.confirmed(ctx, c.awaitMarks); err != nil {
+			return err
+		}
 		c, err = c.heedingAnswers(ctx)
 		return err
 	})
@@ -200,10 +205,29 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
 		return err
 	}
+	if err := c.step(ctx, taskMerge, c.mendEmptyDeltas); err != nil {
+		return err
+	}
 	if err := errors.Join(dropBadDerived(ctx, c.job, deriver.matches), derive(ctx, c.job, true)); err != nil {
 		return err
 	}
 	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+}
+
+// mendEmptyDeltas rewrites each pack in which an earlier version stored what Git cannot read, if gc was asked for.
+func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) error {
+	if !c.thorough || collecting(snap.State) {
+		return nil
+	}
+	packs := mergeable(snap.State)
+	files, err := snap.Files(ctx, packs)
+	for i := 0; i < len(files) && err == nil; i++ {
+		var has bool
+		if has, err = hasEmptyDelta(files[i]); has {
+			err = merger{c.job}.merge(ctx, snap, &repack{inputs: packs[i : i+1]})
+		}
+	}
+	return err
 }
 
 // countClean returns how many of the first packs are known to have no garbage: those that the last full

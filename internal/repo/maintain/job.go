@@ -59,6 +59,8 @@ type job struct {
 	forked bool
 	// large says that its packs came to over largeTreeBytes.
 	large bool
+	// breaksClones is [Options.BreakClones].
+	breaksClones bool
 	// unasked says that the job is background work.
 	unasked bool
 	// thorough says that someone asked for this very collection, perhaps to be rid of a secret.

@@ -169,7 +169,8 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 		if err != nil {
 			return err
 		}
-		err = heeding.collectYoung(ctx, snap)
+		c = heeding.sparingUnmarked()
+		err = c.collectYoung(ctx, snap)
 		closed = err == nil
 		return err
 	})

@@ -229,11 +229,18 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 
 // noteEmptyDeltas names what an earlier version may have stored. It is no damage, since no client is sent it.
 func (v *verifier) noteEmptyDeltas(p *wal.Pack, f *pack.File) {
+	if has, _ := hasEmptyDelta(f); has { // The other checks meet any error.
+		v.progressf("%s has the empty file or folder as a delta, which Git cannot read. It is sent whole, and kedge repo gc stores it so", p.Link.Name())
+	}
+}
+
+func hasEmptyDelta(f *pack.File) (bool, error) {
 	for _, t := range []git.Type{git.TypeBlob, git.TypeTree} {
-		if o, ok, _ := f.Find(git.Hash(t, nil)); ok && o.IsEmptyDelta() { // The other checks meet any error.
-			v.progressf("%s has the empty %v as a delta, which Git cannot read. It is sent whole, and a repack will store it so", p.Link.Name(), t)
+		if o, ok, err := f.Find(git.Hash(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
+			return err == nil, err
 		}
 	}
+	return false, nil
 }
 
 // verifyClosed checks that prefix, which ends with f, holds all that f's objects name.

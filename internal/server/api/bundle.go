@@ -10,7 +10,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -23,8 +22,6 @@ import (
 const DefaultBranchHeader = "Kedge-Default-Branch"
 
 // bundle sends every ref of a position, and what they reach, as a Git bundle.
-// Nothing is sent until all the packs are local and pinned. A collection before then
-// forces a retry, which reuses what was downloaded. One after that has no effect.
 func (x *exchange) bundle() error {
 	at, err := x.position("at")
 	if err != nil {
@@ -50,15 +47,6 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	// Only these follow a repack. A deleted repository has none of them, but nothing repacks it.
-	objects := s.Objects(x.ctx)
-	if s.Life != wal.Alive {
-		files, err := s.Files(x.ctx, s.Packs)
-		if err != nil {
-			return err
-		}
-		objects = pack.NewSet(objects.Cache(), files...)
-	}
 	x.setPosition(at)
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
 	x.w.Stream("application/x-git-bundle")
@@ -74,7 +62,7 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, objects, s.GraphLayers(x.ctx), tips); err != nil {
+	if err := upload.WritePack(x.ctx, out, s.ObjectsEvenDeleted(x.ctx), s.GraphLayers(x.ctx), tips); err != nil {
 		return err
 	}
 	return out.Flush()

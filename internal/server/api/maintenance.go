@@ -34,7 +34,8 @@ type Peers interface {
 }
 
 type gcOptions struct {
-	DryRun bool `json:"dry_run"`
+	DryRun      bool `json:"dry_run"`
+	BreakClones bool `json:"break_clones"`
 }
 
 func (x *exchange) collect() error {
@@ -45,7 +46,7 @@ func (x *exchange) collect() error {
 	if err := x.requireLog(); err != nil {
 		return err
 	}
-	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run")}
+	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones")}
 	if relayed, err := x.relayToPrimary(c); relayed {
 		return err
 	}
@@ -55,13 +56,14 @@ func (x *exchange) collect() error {
 
 // A collection is the body of a collectCall.
 type collection struct {
-	Repo   wal.Repo
-	DryRun bool
+	Repo        wal.Repo
+	DryRun      bool
+	BreakClones bool
 }
 
 func (h *Handler) collector(c collection) job[maintain.Report] {
 	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
-		return h.Maintain.GC(ctx, c.Repo, maintain.Options{DryRun: c.DryRun}, progress)
+		return h.Maintain.GC(ctx, c.Repo, maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)
 	}
 }
 

@@ -46,7 +46,7 @@ var routes = []route{
 	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, ""},
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since"},
-	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run"},
+	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones"},
 	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
 	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
 

@@ -15,7 +15,11 @@ import (
 
 // GC repacks and collects a repository, and calls progress at each step.
 func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progress func(string)) (maintain.Report, error) {
-	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", url.Values{"dry_run": {strconv.FormatBool(o.DryRun)}}, progress)
+	query := url.Values{"dry_run": {strconv.FormatBool(o.DryRun)}}
+	if o.BreakClones {
+		query.Set("break_clones", "true")
+	}
+	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
 }
 
 // Verify checks a repository in the bucket.
