@@ -7,8 +7,9 @@
 - **Cause:** An id takes effect only for the caller's descendants, and nothing told which ids those were. A token had to be valid
   now to be revoked.
 - **Fix:** A minted id carries a mark of each ancestor, and an id without the caller's gets 403. It is logged all the same, for
-  descendants that an earlier version minted. A token to revoke is checked as at the end of its life.
+  descendants that an earlier version minted. A token to revoke is checked as at the end of its life. An independent check found
+  that a grandchild's id was still confirmed if it was cut short, so an id now ends with a mark of itself.
 - **Test:** `TestRevocationByIDSaysWhenItMayDoNothing` in `internal/server/api`, and
   `TestTokenThatIsNotYetValidIsKnownOnlyToRevokeIt` in `internal/auth`.
-- **Cost:** Minted ids are 9 characters longer for each ancestor. Revoking an id that is not known to be a descendant's was 200,
+- **Cost:** Minted ids are 9 characters longer, and 9 more for each ancestor. Revoking an id that is not known to be a descendant's was 200,
   and is 403.

@@ -182,8 +182,11 @@ func newID(ancestors []string) string {
 	for _, ancestor := range ancestors {
 		id += "-" + markOf(random, ancestor)
 	}
-	return id
+	return withCheck(id)
 }
+
+// withCheck ends an id with a mark of itself, so that a garbled one is nobody's descendant.
+func withCheck(id string) string { return id + "-" + markOf(id, "") }
 
 func markOf(random, ancestor string) string {
 	sum := sha256.Sum256([]byte(random + "-" + ancestor))
@@ -193,8 +196,9 @@ func markOf(random, ancestor string) string {
 // IsAncestorOf reports whether an id says that its token was narrowed from g, or from one of g's
 // descendants. Anyone can make up such an id, so it is a guard against mistakes, and gives no right.
 func (g *Grant) IsAncestorOf(id string) bool {
-	parts := strings.Split(id, "-")
-	return slices.Contains(parts[1:], markOf(parts[0], g.ID))
+	marked := id[:max(0, strings.LastIndexByte(id, '-'))]
+	parts := strings.Split(marked, "-")
+	return id == withCheck(marked) && slices.Contains(parts[1:], markOf(parts[0], g.ID))
 }
 
 func orList(list, fallback []string) []string {

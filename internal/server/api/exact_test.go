@@ -142,8 +142,22 @@ func TestRevocationByIDSaysWhenItMayDoNothing(t *testing.T) {
 
 	grandchild := call[Token](a.with(call[Token](owner, "POST tokens", "").Token), "POST tokens", "")
 	owner.fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, grandchild.ID[1:]))
+	for _, garbled := range []string{grandchild.ID[:len(grandchild.ID)-1], grandchild.ID + "\n", grandchild.ID[:strings.LastIndex(grandchild.ID, "-")]} {
+		owner.fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, garbled))
+	}
 	owner.ok("POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, grandchild.ID))
 	a.with(grandchild.Token).fails("unauthenticated", "GET tokens/self", "")
+
+	// The refusal comes after the work, so it binds a descendant whose id has no marks, and no other token.
+	mint := func(id string, parents ...string) caller {
+		return a.with(c.Mint(auth.Grant{ID: id, Parents: parents, Repos: []string{"acme/*"}, Access: auth.Read}))
+	}
+	owner.fails("forbidden", "POST tokens/revoke", `{"id": "unmarked"}`)
+	mint("unmarked", "owner").fails("unauthenticated", "GET tokens/self", "")
+	mint("unmarked").ok("GET tokens/self", "")
+	mint("unmarked", "another").ok("GET tokens/self", "")
+	a.ok("POST tokens/revoke", `{"id": "unmarked"}`)
+	mint("unmarked").fails("unauthenticated", "GET tokens/self", "")
 }
 
 func TestHeadOfAStreamEnds(t *testing.T) {
