@@ -5,8 +5,12 @@
 - **Showed:** A purged fork was put back from a backup, verified and pushed to. Its parent's next sweep took the packs that it borrowed.
 - **Cause:** Its hold had been released, and nothing took it again.
 - **Fix:** A fork makes sure of its holds before its first push and in each collection, and copies what is not held. `verify` reports a lost
-  hold. A server that missed both the purge and the return trusted its earlier look, so it looks again after any pause of 2 s between
-  pushes.
-- **Test:** `TestForkThatLostItsHoldCopiesWhatItBorrows`, `TestForkIsPutBackAtEveryStepOfItsParentsLastCollection` and
-  `TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe` in `internal/repo/maintain`.
-- **Cost:** A push to a fork that has had none through that server for 2 s first reads each ancestor's index, and fails if it cannot.
+  hold. A server that missed both the purge and the return trusted its earlier look, so it looks again after each push is in the log, and
+  before it answers. (A look after any pause of 2 s missed a server that was paused in mid-push.) An undelete of a fork that had lost its hold
+  took a new one, on files that were gone or going. Now it copies them, or refuses if they are gone.
+- **Test:** `TestForkThatLostItsHoldCopiesWhatItBorrows`, `TestForkIsPutBackAtEveryStepOfItsParentsLastCollection`,
+  `TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe`, `TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe` and
+  `TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll` in `internal/repo/maintain`.
+- **Cost:** Every push to a fork then reads the fork's index and each ancestor's, one after another; pushes that end together share the reads.
+  If it cannot, its outcome is unknown, and later ones are refused. Nothing guards a fork that was put back until it is pushed to, collected,
+  forked or undeleted, since no server knows of it.

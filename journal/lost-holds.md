@@ -34,7 +34,7 @@ forks copy everything. So the sweep now asks the fork again after it has deleted
 ## What remains
 
 - A server that saw nothing of the abandoned log reads an index that continues its own. So it now
-  [looks again](bug-restored-fork-swept.md) after any pause of 2 s between pushes. The release and the restore would both have to fit in less.
+  [looks again](bug-restored-fork-swept.md) after each push is in the log, and before it answers. That is the first option after all: no other is free of clocks.
 - A deletion, or the release of part of a hold, that is on its way when the index is put back cannot be called back.
 - LFS objects that were swept before the copy are gone, and nothing names them.
 - A server that cannot read a fork's ancestor takes no first push to the fork.

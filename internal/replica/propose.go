@@ -64,7 +64,7 @@ func (r *Replica) ProposeIf(
 		return wal.Verdict{}, err
 	}
 	if e.ChangesRefs() {
-		if err := r.awaitBorrowed(ctx, base); err != nil {
+		if err := r.awaitBorrowed(ctx, base, false); err != nil {
 			return wal.Verdict{}, err
 		}
 	}
@@ -101,6 +101,9 @@ func (r *Replica) ProposeIf(
 		verdict, err = r.awaitVerdict(ctx, proposal)
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			r.set.writable.Doubt()
+		}
+		if err == nil && verdict.Code == wal.Accepted && e.ChangesRefs() {
+			err = r.awaitBorrowed(ctx, base, true)
 		}
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", ErrUnknown, err)

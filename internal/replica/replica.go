@@ -54,8 +54,8 @@ type Replica struct {
 	waiters []*waiter
 	// failure is why the replica last could not advance. Each is a new value.
 	failure error
-	// borrowed is the latest check of a fork's holds, or nil.
-	borrowed *borrowCheck
+	// borrowed is the latest check of a fork's holds, and borrowedSafely the last to end, if it succeeded. Either may be nil.
+	borrowed, borrowedSafely *borrowCheck
 	// packs is those of the latest read state, and outlasts a reset.
 	packs packList
 

@@ -125,6 +125,81 @@ func TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe(t *testing.T) {
 	})
 }
 
+func TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 0
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork, unaware := parent.fork(child), w.start().on(child)
+		main = unaware.push("main", main, adding(blob(2, 10), main))
+		time.Sleep(time.Second)
+		restore := fork.backUp()
+		var paused atomic.Bool
+		woken := make(chan struct{})
+		unaware.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) {
+				if !paused.Swap(true) {
+					fork.destroy()
+					parent.gc()
+					restore()
+					close(woken)
+				}
+				<-woken
+			}
+			return apply()
+		})
+		main = unaware.push("main", main, adding(blob(3, 10), main))
+		parent.destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
+
+func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
+	for _, name := range []wal.Repo{child, grandchild} {
+		for _, swept := range []bool{false, true} {
+			inWorld(t, func(w *world) {
+				parent := w.start()
+				main := parent.pushWithLFS(1)
+				fork := parent.fork(child)
+				fork.push("other", git.ID{}, adding(blob(2, 10)))
+				fork.gc() // With a ref table of its own, its log can be read whatever is swept.
+				fork.log(wal.Entry{Delete: &wal.Delete{}})
+				deleted := fork.state().Deleted
+				restore := fork.backUp()
+				w.outliveRetention()
+				fork.gc()
+				parent.gc()
+				parent.log(wal.Entry{Delete: &wal.Delete{}})
+				w.outliveRetention()
+				// The sweep is planned while nothing holds the files.
+				var err error
+				undelete := func() {
+					restore()
+					err = w.start().on(child).undelete(deleted, name)
+				}
+				sweeper := w.start()
+				if swept {
+					sweeper.gc()
+					undelete()
+					if !errors.Is(err, ErrDamaged) || w.start().on(name).state().Life == wal.Alive {
+						t.Errorf("with its files swept, the undelete as %s gave %v", name, err)
+					}
+					return
+				}
+				paused := sweeper.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Delete }, undelete)
+				if sweeper.gc(); !paused() || err != nil {
+					t.Fatalf("the undelete as %s gave %v", name, err)
+				}
+				for i := 0; name == child && i < 2; i++ { // The deleted one, which has lost its files, is forgotten.
+					w.start().on(child).gc()
+					w.outliveRetention()
+				}
+				w.checkForkWithLFS(name, main, 1)
+			})
+		}
+	}
+}
+
 func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
@@ -193,14 +268,14 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 	})
 }
 
-func TestPushesToAForkCostNoMoreRequestsAfterTheFirst(t *testing.T) {
+func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		base := parent.push("main", git.ID{}, adding(blob(1, 10)))
 		var counts []int64
 		for _, s := range []*server{parent, parent.fork(child)} {
 			main := s.push("main", base, adding(blob(2, 10), base))
-			time.Sleep(time.Second)
+			time.Sleep(time.Minute)
 			var calls atomic.Int64
 			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
 				calls.Add(1)
@@ -209,7 +284,7 @@ func TestPushesToAForkCostNoMoreRequestsAfterTheFirst(t *testing.T) {
 			s.push("main", main, adding(blob(3, 10), main))
 			counts = append(counts, calls.Load())
 		}
-		if counts[1] > counts[0] {
+		if counts[1] != counts[0]+2 { // Its own, and its parent's.
 			t.Errorf("a push to the parent and one to the fork made %v requests", counts)
 		}
 	})

@@ -97,6 +97,15 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 		return result, definite(err)
 	}
 	needed := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
+	unheld, err := f.unheldOfDeleted(ctx, fork)
+	if err != nil {
+		return result, err
+	}
+	if len(unheld) > 0 {
+		// A hold would pass for safety, though a sweep may be on its way. Without one, the child copies them.
+		needed = slices.DeleteFunc(needed, func(key string) bool { return slices.Contains(unheld, key) })
+		fork.Derived = nil
+	}
 	keys := slices.Concat(needed, wal.DerivedKeys(fork.Derived))
 	if err = hold(ctx, f.parent.env, holder, keys, fork.Ancestors); err == nil {
 		err = f.checkInUse(ctx, needed, fork)
@@ -114,6 +123,12 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.
 		_ = tellOwners(ctx, f.parent.env, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
+	}
+	if err == nil && result.Verdict.Code == wal.Accepted && len(unheld) > 0 {
+		if err := f.service.guardFork(ctx, holder.Repo); err != nil {
+			return result, fmt.Errorf("%w: %s is back, but has not copied what it shares with its parent (%s); run: kedge repo gc %[2]s",
+				ErrDamaged, holder.Repo, err.Error())
+		}
 	}
 	return result, err
 }

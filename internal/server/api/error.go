@@ -117,6 +117,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, maintain.ErrTooManyForks):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
+	case errors.Is(err, maintain.ErrDamaged):
+		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: err.Error()}
 	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):
 		return problem(http.StatusServiceUnavailable, "%v", cost.ErrBusy)
 	}
