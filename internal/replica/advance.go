@@ -53,17 +53,20 @@ func (r *Replica) behindLocked() bool {
 // startAdvanceLocked is called whenever there may be work.
 func (r *Replica) startAdvanceLocked() {
 	if !r.running && r.behindLocked() {
-		r.running = true
-		r.spawnLocked(r.advance)
+		r.running = r.spawnLocked(r.advance)
 	}
 }
 
 func (r *Replica) advance() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer func() { r.running = false }()
+	defer func() {
+		r.running = false
+		r.settleRestoresLocked() // It may have been dropped between two steps.
+	}()
 	for attempts := 0; r.behindLocked() && r.ctx.Err() == nil; {
 		err := r.advanceOnceLocked()
+		r.settleRestoresLocked()
 		if err == nil {
 			attempts = 0
 			continue

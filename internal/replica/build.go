@@ -223,6 +223,7 @@ func (b builder) apply(ctx context.Context, s *wal.State, e *wal.Entry) error {
 	if e.Restore != nil {
 		var lent []*localTable
 		defer func() { releaseTables(lent) }()
+		e.Restore.Room = func(bytes int64) error { return b.claimForRestore(ctx, s.Position, bytes) }
 		e.Restore.Open = func(link bucket.Link) (*refs.Map, error) {
 			tables, err := b.loadTables(ctx, []bucket.Link{link})
 			lent = append(lent, tables...)

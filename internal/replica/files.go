@@ -34,6 +34,7 @@ type Files struct {
 	heapBytes atomic.Int64
 	// receiptBytes is the [wal.State.ReceiptBytes] of its read state, or of the one that is being built.
 	receiptBytes atomic.Int64
+	restoring    restoreClaim
 	// previews has each localPack that may soon be listed, by name.
 	previews sync.Map
 

@@ -73,6 +73,11 @@ func (r *Replica) ProposeIf(
 			return wal.Verdict{}, err
 		}
 	}
+	if e.Restore != nil {
+		if err := r.checkRoomForRestore(); err != nil {
+			return wal.Verdict{}, err
+		}
+	}
 	e.Generation = base.Generation
 	if prepare != nil {
 		// This is what keeps an entry out of the log until its pack is in the bucket.

@@ -95,6 +95,8 @@ type Set struct {
 	stateBytes, receiptBytes atomic.Int64
 	forkGuard                atomic.Pointer[func(context.Context, wal.Repo) error]
 	standIn                  atomic.Pointer[func(wal.Repo, int)]
+	checkpointSoon           atomic.Pointer[func(wal.Repo, wal.Position)]
+	restores                 *restoreRoom
 
 	ctx, feeding      context.Context
 	stop, stopFeeding context.CancelFunc
@@ -137,6 +139,7 @@ func New(config Config) *Set {
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8)), byRepo: map[wal.Repo]*resident{}}
+	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
 	s.losses = loss.NewWatch(s.ctx, loss.Config{
@@ -364,6 +367,7 @@ func (s *Set) tick() {
 		for _, r := range set {
 			r.tick()
 			r.askIfOverdue()
+			r.makeRoomForRestores()
 		}
 		for _, r := range s.unusedFor(restAfter) {
 			if !s.Leading(r.repo) {

@@ -71,6 +71,9 @@ func (r *Replica) setCurrentLocked(v *readState) {
 	}
 	r.set.stateBytes.Add(stateBytes - r.stateBytes.Swap(stateBytes))
 	r.recountReceiptsLocked()
+	if !r.running {
+		r.settleRestoresLocked()
+	}
 	r.derived.keepOnly(named)
 	r.notifyLocked()
 }

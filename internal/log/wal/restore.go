@@ -19,6 +19,12 @@ const (
 	maxRestoreNameBytes = 192 << 20
 )
 
+const (
+	// A restore asks for room if it has over fewRestoreChanges. Each takes changeBytes and its name.
+	fewRestoreChanges = 4096
+	changeBytes       = 256
+)
+
 // ErrTooManyChanges means that two sets of refs are too far apart for one [Restore].
 var ErrTooManyChanges = fmt.Errorf("a restore can change at most %d refs, with %d MiB of names", maxRestoreChanges, maxRestoreNameBytes>>20)
 
@@ -46,6 +52,8 @@ type Restore struct {
 	// Open reads one of the two tables. Whoever applies the entry must set it. It is not
 	// called for a stale entry, whose tables may have been swept.
 	Open func(bucket.Link) (*refs.Map, error) `cbor:"-"`
+	// Room, unless nil, is told about how much memory the changes will take, if they are many, before they take it.
+	Room func(bytes int64) error `cbor:"-"`
 }
 
 func (r *Restore) valid() bool {
@@ -107,6 +115,9 @@ func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err err
 		return nil, nil, err
 	}
 	for u, err := range Differences(s.Refs, wanted) {
+		if err == nil && len(updates) == fewRestoreChanges && r.Room != nil {
+			err = r.askForRoom(s.Refs, wanted)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -120,6 +131,17 @@ func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err err
 		updates = append(updates, u)
 	}
 	return updates, wanted, nil
+}
+
+func (r *Restore) askForRoom(from, to *refs.Map) error {
+	var bytes int64
+	for u, err := range Differences(from, to) {
+		if err != nil {
+			return err
+		}
+		bytes += changeBytes + int64(len(u.Name))
+	}
+	return r.Room(bytes)
 }
 
 // Differences yields, in order of name, the updates that turn one set of refs into

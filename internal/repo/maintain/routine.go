@@ -29,6 +29,10 @@ type routine struct{ *job }
 
 // round is the light work. The checkpoint is worth having even with no fold.
 func (r routine) round(ctx context.Context) error {
+	// A replica that waits for room for a restore must not take the lane from the checkpoint that makes room.
+	if snap, err := r.replica.Recent(ctx); err == nil {
+		snap.Release()
+	}
 	return r.lanes.light.run(ctx, r.repo, func() error { return errors.Join(r.step(ctx, taskFold, merger(r).fold), checkpoint(ctx, r.job)) })
 }
 

@@ -70,6 +70,7 @@ func New(config Config) *Service {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Replicas.GuardForks(s.guardFork)
 	config.Replicas.OnOverdue(s.onOverdue)
+	config.Replicas.OnCrowded(s.CheckpointSoon)
 	return s
 }
 

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// maxRestoreClaim ends a claim whose checkpoint cannot be written, so that it does not stop other repositories for good.
+const maxRestoreClaim = 5 * time.Minute
+
+var errRestores = fmt.Errorf("other large restores of this owner's are waiting here: %w", cost.ErrBusy)
+
+// restoreRoom is the memory for the changes of large restores. A request of a hundred bytes can change millions of a
+// fork's refs, and every replica keeps those until a checkpoint. So a replica waits for room before it applies one.
+type restoreRoom struct {
+	// One restore of over capacity takes it all.
+	capacity int64
+	bytes    *semaphore.Weighted
+
+	mu sync.Mutex
+	// waiting has the owners that have a place in the queue for bytes. Each has one, so none delays another by much.
+	waiting map[string]*restoreQueue
+}
+
+type restoreQueue struct {
+	turn     *semaphore.Weighted
+	replicas int
+}
+
+func newRestoreRoom(capacity int64) *restoreRoom {
+	return &restoreRoom{capacity: capacity, bytes: semaphore.NewWeighted(capacity), waiting: map[string]*restoreQueue{}}
+}
+
+func (m *restoreRoom) acquire(ctx context.Context, repo wal.Repo, bytes int64) error {
+	if m.bytes.TryAcquire(bytes) {
+		return nil
+	}
+	owner := path.Dir(string(repo))
+	m.mu.Lock()
+	q := m.waiting[owner]
+	if q == nil {
+		q = &restoreQueue{turn: semaphore.NewWeighted(1)}
+		m.waiting[owner] = q
+	}
+	q.replicas++
+	m.mu.Unlock()
+	defer func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if q.replicas--; q.replicas == 0 {
+			delete(m.waiting, owner)
+		}
+	}()
+	if err := q.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer q.turn.Release(1)
+	return m.bytes.Acquire(ctx, bytes)
+}
+
+// isAwaited reports whether any replica is waiting, and whether one of the repository's owner is.
+func (m *restoreRoom) isAwaited(repo wal.Repo) (byAny, byOwner bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.waiting) > 0, m.waiting[path.Dir(string(repo))] != nil
+}
+
+// A restoreClaim is a replica's part of the room, for its restores from first to last.
+type restoreClaim struct {
+	mu          sync.Mutex
+	bytes       int64
+	first, last wal.Position
+	granted     time.Time
+}
+
+// claimForRestore is only called by the goroutine that advances the replica.
+func (f *Files) claimForRestore(ctx context.Context, at wal.Position, bytes int64) error {
+	room, c := f.set.restores, &f.restoring
+	c.mu.Lock()
+	had, first := c.bytes, at
+	if had > 0 {
+		first = min(c.first, at)
+	}
+	if had == room.capacity {
+		c.first, c.last = first, at
+		c.mu.Unlock()
+		return nil
+	}
+	// It waits with nothing, or two that each had half would wait for ever.
+	room.bytes.Release(had)
+	c.bytes = 0
+	c.mu.Unlock()
+	bytes = min(had+bytes, room.capacity)
+	if err := room.acquire(ctx, f.repo, bytes); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bytes, c.first, c.last, c.granted = bytes, first, at, time.Now()
+	return nil
+}
+
+// settleRestoresLocked ends the claim if the read state does not need it, and otherwise returns
+// the position that a checkpoint must reach. No step may be under way.
+func (r *Replica) settleRestoresLocked() (unstored wal.Position) {
+	c := &r.restoring
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytes == 0 {
+		return 0
+	}
+	if v := r.current; v != nil && v.state.Position >= c.first && v.state.Base < c.last && time.Since(c.granted) < maxRestoreClaim {
+		return min(c.last, v.state.Position)
+	}
+	r.set.restores.bytes.Release(c.bytes)
+	c.bytes = 0
+	return 0
+}
+
+// OnCrowded gives the set a function that has a checkpoint written which includes a position. It is called
+// about once a second while that would make room for another restore, and must not block.
+func (s *Set) OnCrowded(checkpoint func(wal.Repo, wal.Position)) { s.checkpointSoon.Store(&checkpoint) }
+
+// makeRoomForRestores does not rely on the restore's own request, which may have timed out, or been to another server.
+func (r *Replica) makeRoomForRestores() {
+	var unstored wal.Position
+	r.mu.Lock()
+	if !r.running {
+		unstored = r.settleRestoresLocked()
+	} else if c := &r.restoring; r.current != nil { // In a busy repository a step is always under way.
+		c.mu.Lock()
+		if c.bytes > 0 && r.current.state.Position >= c.last {
+			unstored = c.last
+		}
+		c.mu.Unlock()
+	}
+	r.mu.Unlock()
+	if checkpoint := r.set.checkpointSoon.Load(); unstored > 0 && checkpoint != nil {
+		if awaited, _ := r.set.restores.isAwaited(r.repo); awaited {
+			(*checkpoint)(r.repo, unstored)
+		}
+	}
+}
+
+// checkRoomForRestore refuses a restore that would only wait, until its outcome was unknown.
+func (r *Replica) checkRoomForRestore() error {
+	if _, awaited := r.set.restores.isAwaited(r.repo); awaited {
+		return errRestores
+	}
+	return nil
+}
