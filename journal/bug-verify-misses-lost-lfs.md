@@ -7,5 +7,5 @@
 - **Fix:** The log counts finished uploads, and a fork inherits the counts. If the bucket has fewer, `verify` names the pointers that have
   no object, and fails. Pointers alone prove nothing, since their objects may be kept elsewhere.
 - **Test:** `TestVerifyFindsALostLFSObject` in `internal/repo/maintain`.
-- **Cost:** The log gains a count in the facts and in each ancestor. One more listing. A repository that has lost an object, had it
-  uploaded again, and also has pointers that never had one, fails until `kedge repair` puts back the first copy.
+- **Cost:** The log gains a count in the facts and in each ancestor. One more listing. One false alarm
+  [remains](bug-verify-after-lfs-upload-again.md).

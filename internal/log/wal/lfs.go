@@ -63,6 +63,8 @@ func (*BeginUpload) apply(s *State, e *Entry) (Verdict, error) {
 // FinishUpload says that an LFS object is in the bucket.
 type FinishUpload struct {
 	Stamp Position `cbor:"1,keyasint"`
+	// NoKey says that nothing has that stamp: the object had a key already, or was given up.
+	NoKey bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
@@ -71,7 +73,9 @@ func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
 	}
 	if i := slices.Index(s.Unfinished, f.Stamp); i >= 0 {
 		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
-		s.Uploads++
+		if !f.NoKey {
+			s.Uploads++
+		}
 	}
 	return verdict(Accepted)
 }

@@ -74,7 +74,7 @@ type Facts struct {
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
 	// Unfinished is the stamps of LFS uploads that are under way or have failed, oldest first.
 	Unfinished []Position `cbor:"26,keyasint,omitempty"`
-	// Uploads counts those that have finished. The bucket has at least as many objects, unless it has lost some.
+	// Uploads counts those that have finished with a key of their own. The bucket has at least as many objects, unless it has lost some.
 	Uploads int64 `cbor:"93,keyasint,omitempty"`
 
 	// BranchesAndTags is how many of the refs are either.

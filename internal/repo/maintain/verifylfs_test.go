@@ -7,26 +7,31 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
+func oidOf(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
+
+func (s *server) pointToLFS(content string) {
+	text := fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oidOf(content), len(content))
+	s.push(content, git.ID{}, adding(object{kind: git.TypeBlob, body: text}))
+}
+
+func (s *server) uploadLFS(content string) string {
+	s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
+	key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
+	must(bucket.Write(s.Context(), s.bucket, key.String(), []byte(content)))
+	s.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp}})
+	return key.String()
+}
+
 func TestVerifyFindsALostLFSObject(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		oidOf := func(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
-		point := func(content string) {
-			text := fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oidOf(content), len(content))
-			s.push(content, git.ID{}, adding(object{kind: git.TypeBlob, body: text}))
-		}
-		upload := func(to *server, content string) string {
-			to.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
-			key := wal.LFSKey{Incarnation: to.state().Incarnation(), OID: oidOf(content), Stamp: to.state().Position}
-			must(bucket.Write(w.Context(), w.bucket, key.String(), []byte(content)))
-			to.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp}})
-			return key.String()
-		}
+		point, upload := s.pointToLFS, (*server).uploadLFS
 		verify := func(repo wal.Repo, lost string) {
 			t.Helper()
 			_, err := w.start().Verify(w.Context(), repo, func(string) {})
@@ -52,4 +57,17 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 		upload(fork, "model")
 		verify(child, "")
 	})
+}
+
+func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		s.pointToLFS("elsewhere")
+		must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
+		s.uploadLFS("model")
+		_, wrong = s.Verify(w.Context(), testRepo, func(string) {})
+	})
+	knownbug.Shows(t, "verify-after-lfs-upload-again", wrong)
 }

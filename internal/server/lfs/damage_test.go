@@ -137,3 +137,14 @@ func TestStockClientRepairsDamagedObjects(t *testing.T) {
 		admin(t, c, "verify", repaired)
 	}
 }
+
+func TestObjectThatIsUploadedTwiceIsNotTakenForALostOne(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work := c.Servers[0], c.Init(t)
+	work.Commit(map[string]string{"model": pointerTo("kept on another server")})
+	work.Git("push", s.Remote("acme/web"), "main")
+	for range 2 {
+		put(t, s, c.Token, "acme/web", "twice", http.StatusOK)
+	}
+	admin(t, c, "verify", "acme/web")
+}

@@ -47,13 +47,14 @@ func (x *exchange) upload() error {
 	if err != nil {
 		return err
 	}
+	own := wal.LFSKey{Incarnation: store.lineage[0].Incarnation, OID: x.oid, Stamp: stamp}
 	again := false
 	_, err = x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
 		if again && errors.Is(bucket.Look(ctx, store.bucket, key), bucket.ErrNotFound) {
 			return wal.Entry{}, refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
 		}
 		again = true
-		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}, Needs: []string{key}}, nil
+		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp, NoKey: key != own.String()}, Needs: []string{key}}, nil
 	})
 	return err
 }
@@ -112,7 +113,7 @@ const maxSkipped = 64
 func (x *exchange) skipPositions(ctx context.Context, stamp, forked wal.Position) error {
 	for range maxSkipped {
 		at, err := x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
-			return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp}}, nil
+			return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp, NoKey: true}}, nil
 		})
 		if err != nil || at >= forked {
 			return err
