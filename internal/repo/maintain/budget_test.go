@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -160,15 +162,43 @@ func TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound(t *testing.T) {
 				s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
 				s.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(s.state().Packs), Expire: s.state().Changed}})
 			}
-			if written := s.gc().WrittenBytes; written > 8*fileBytes || s.stores(secret.id()) || s.stores(old) {
+			collect := func() Report {
+				report, err := s.GC(w.Context(), testRepo, Options{}, nil)
+				if kept := s.stores(dead[2].id()); kept != errors.Is(err, ErrGarbageKept) || (err != nil && !kept) {
+					w.Errorf("gc gave %v; the bases are kept: %v", err, kept)
+				}
+				return report
+			}
+			if written := collect().WrittenBytes; written > 8*fileBytes || s.stores(secret.id()) || s.stores(old) {
 				w.Errorf("gc wrote %d KiB for one file of %d; want little, and no garbage but the bases", written>>10, fileBytes>>10)
 			}
-			if s.stores(dead[2].id()) && s.gc().GarbageObjects == 0 {
+			if s.stores(dead[2].id()) && collect().GarbageObjects == 0 {
 				w.Error("the next gc does not see the bases that were kept")
 			}
 			w.check(tip)
 		})
 	}
+}
+
+func TestRequestedCollectionThatKeepsGarbageSaysSoAndHowToRemoveIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, secret := w.start(), blob(1, 10<<10)
+		old := s.push("old", git.ID{}, adding(secret))
+		tip := s.push("main", git.ID{}, adding(secret.shortened(10)))
+		s.config.NewBudget = func(int64, int64) *rewrite.Budget { return rewrite.NewBudget(0, 0) }
+		s.delete("old", old)
+		w.outliveRetention()
+		for range 2 {
+			if _, err := s.GC(w.Context(), testRepo, Options{}, nil); !errors.Is(err, ErrGarbageKept) || !s.stores(secret.id()) {
+				t.Errorf("with no budget, gc gave %v", err)
+			}
+		}
+		s.config.OwnMachine = true
+		if s.gc(); s.stores(secret.id()) {
+			t.Error("a command that has the bucket kept it too")
+		}
+		w.check(tip)
+	})
 }
 
 // occupy starts more jobs than a lane has slots, which last until end is called.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ import (
 
 // ErrNoRepository means that nothing was ever logged under a name.
 var ErrNoRepository = errors.New("repository not found")
+
+// ErrGarbageKept means that a collection did all else, but some objects that no retained ref reaches can still be fetched.
+var ErrGarbageKept = errors.New("the collection is incomplete")
 
 // Options adjust [Service.GC].
 type Options struct {
@@ -74,6 +78,10 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	})
 	if err == nil {
 		err = j.confirmed(ctx, j.report.describe)
+	}
+	if err == nil && j.keptGarbage > 0 {
+		err = fmt.Errorf("%w: %d unreachable objects can still be fetched, since the deltas on them are too costly for a server to make again; "+
+			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, repo)
 	}
 	return j.report, err
 }

@@ -65,6 +65,8 @@ type job struct {
 	unasked bool
 	// thorough says that someone asked for this very collection, perhaps to be rid of a secret.
 	thorough bool
+	// keptGarbage counts the unreachable objects that its repacks could not afford to drop.
+	keptGarbage int
 }
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {

@@ -27,6 +27,9 @@ const (
 	// other repacks, and holds more than maxFoldHeldBytes only with the server's one turn for that.
 	spareFoldWorkBytes = 32 << 20
 	maxFoldHeldBytes   = 12 << 20
+
+	// The budget for boundlessBytes never runs out.
+	boundlessBytes = 1 << 50
 )
 
 // A rewriter makes the drafts of one repack, for a fold, a merge or a collection. It is the only
@@ -150,17 +153,25 @@ func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error 
 		parts = append(parts, all)
 	}
 	err := w.keep(parts...)
+	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
+		w.progressf("Making costly deltas again, which may take much time and space")
+		w.drafts, w.budget = nil, rewrite.NewBudget(boundlessBytes, 0)
+		err = w.keep(parts...)
+	}
+	needed := all.Len()
 	if w.startsAgain(err) {
-		needed := all.Len()
 		if all, err = prune.WithBases(w.ctx, all, w.before, w.source); err == nil {
 			w.progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
 			err = w.keep(all)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = w.publish()
 	}
-	return w.publish()
+	if err == nil {
+		w.keptGarbage += all.Len() - needed
+	}
+	return err
 }
 
 // startsAgain reports whether err means that a search was too costly, and if so discards its drafts.

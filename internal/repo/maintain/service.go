@@ -26,6 +26,8 @@ type Config struct {
 	MemoryBytes int64
 	// TakeTurns, unless nil, gives background work the meter by which it shares the processors.
 	TakeTurns func(_ context.Context, urgent bool) context.Context
+	// OwnMachine says that the service works for one command, so a collection that it asks for may cost anything.
+	OwnMachine bool
 	// NewBudget, unless nil, takes the place of [rewrite.NewBudget].
 	NewBudget func(storedBytes, spareWorkBytes int64) *rewrite.Budget
 	Log       *slog.Logger

@@ -111,7 +111,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
 	case errors.Is(err, history.ErrExpired):
 		return problem(http.StatusGone, "%v", err)
-	case errors.Is(err, compose.ErrPatch):
+	case errors.Is(err, compose.ErrPatch), errors.Is(err, maintain.ErrGarbageKept):
 		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, compose.ErrEdit):
 		return problem(http.StatusUnprocessableEntity, "%v", err)
