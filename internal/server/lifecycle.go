@@ -135,12 +135,16 @@ func (s *server) serveStorageReady(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// Jobs are ended lastWordsTimeout before the drain is, so that their clients can be told.
+const lastWordsTimeout = 10 * time.Second
+
 // drain stops the server without failing a request. First other servers take over
 // committing, then load balancers see /readyz fail, and then running requests finish.
 func (s *server) drain(web *http.Server) {
 	s.Log.Info("draining")
 	s.draining.Store(true)
-	ctx, cancel := context.WithTimeout(context.Background(), s.DrainGrace+s.DrainTimeout)
+	last := min(lastWordsTimeout, s.DrainTimeout/2)
+	ctx, cancel := context.WithTimeout(context.Background(), s.DrainGrace+s.DrainTimeout-last)
 	defer cancel()
 	brief, cancelBrief := context.WithTimeout(ctx, leaveTimeout)
 	defer cancelBrief()
@@ -149,7 +153,13 @@ func (s *server) drain(web *http.Server) {
 	s.replicas.StopFeeding()
 	s.api.StopWatching()
 	s.console.StopWatching()
-	if err := web.Shutdown(ctx); err != nil {
+	if web.Shutdown(ctx) == nil {
+		return
+	}
+	s.api.StopJobs()
+	ending, cancelEnding := context.WithTimeout(context.Background(), last)
+	defer cancelEnding()
+	if err := web.Shutdown(ending); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}
 }

@@ -51,12 +51,16 @@ type Handler struct {
 	// watching ends when the server drains.
 	watching     context.Context
 	stopWatching context.CancelFunc
+	// working ends when the drain has no more time for jobs.
+	working     context.Context
+	stopWorking context.CancelFunc
 }
 
 // New returns a Handler.
 func New(config Config) *Handler {
 	h := &Handler{Config: config, mux: http.NewServeMux()}
 	h.watching, h.stopWatching = context.WithCancel(context.Background())
+	h.working, h.stopWorking = context.WithCancel(context.Background())
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
 			h.serve(w, r, route)
@@ -74,5 +78,8 @@ func New(config Config) *Handler {
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
 
-// StopWatching ends long polls, event streams and jobs, so that the server can drain.
+// StopWatching ends long polls and event streams, so that the server can drain.
 func (h *Handler) StopWatching() { h.stopWatching() }
+
+// StopJobs ends each gc, verify and sweep, and tells its client to run it again.
+func (h *Handler) StopJobs() { h.stopWorking() }

@@ -173,8 +173,41 @@ func TestAPatchMakesTheTreeThatItWasMadeFrom(t *testing.T) {
 }
 
 // At one repository a second, this sweep would outlast the server's patience, and be cut off with no answer.
+func TestADrainLetsJobsFinish(t *testing.T) {
+	c, admins := start(t, 2)
+	paths := []string{"sweep?rate=2"}
+	for i := range 6 { // Some collections are relayed to the other server.
+		admins[0].ok(fmt.Sprint("PUT repos/acme/", i), "")
+		paths = append(paths, fmt.Sprint("repos/acme/", i, "/gc"), fmt.Sprint("repos/acme/", i, "/verify"))
+	}
+	var answers []io.Reader
+	for _, path := range paths {
+		request, _ := http.NewRequest(http.MethodPost, c.Servers[0].URL+Prefix+path, nil)
+		request.Header.Set("Authorization", "Bearer "+admins[0].token)
+		answer, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
+		answers = append(answers, answer.Body)
+	}
+	for _, s := range c.Servers {
+		s.Signal(syscall.SIGTERM)
+	}
+	for i, answer := range answers {
+		if lines, err := io.ReadAll(answer); err != nil || !strings.Contains(string(lines), `{"report":`) {
+			t.Errorf("%s gave %s, %v; want its report", paths[i], lines, err)
+		}
+	}
+	for _, s := range c.Servers {
+		if err := s.Wait(); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestADrainEndsAJobAndSaysSo(t *testing.T) {
-	c, admins := start(t, 1)
+	c, admins := start(t, 1, "--drain-timeout=20s")
 	for i := range 60 {
 		admins[0].ok(fmt.Sprint("PUT repos/acme/", i), "")
 	}

@@ -25,11 +25,10 @@ type JobLine[Report any] struct {
 
 var errStopping = problem(http.StatusServiceUnavailable, "the server is stopping, so the work may be unfinished: run it again")
 
-// untilDrain returns the context of a job. Jobs can take hours, and a draining server
-// has handed over committing, so it might never win a swap from its busy successor.
-func (x *exchange) untilDrain() (context.Context, context.CancelFunc) {
+// untilStopped returns the context of a job. Jobs can take hours, so a drain may not outlast one.
+func (x *exchange) untilStopped() (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(x.ctx)
-	stop := context.AfterFunc(x.watching, cancel)
+	stop := context.AfterFunc(x.working, cancel)
 	return ctx, func() {
 		stop()
 		cancel()
@@ -67,14 +66,14 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 			}
 		}
 	})
-	ctx, cancel := x.untilDrain()
+	ctx, cancel := x.untilStopped()
 	defer cancel()
 	var report Report
 	err := guard.Run(func() (err error) { // The ticks must stop, or they would write to a request that has ended.
 		report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: text}) })
 		return err
 	})
-	if err != nil && x.watching.Err() != nil {
+	if err != nil && x.working.Err() != nil {
 		err = errStopping
 	}
 	close(done)

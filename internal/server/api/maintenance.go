@@ -100,7 +100,7 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	if primary == x.Peers.Self() {
 		return false, nil
 	}
-	ctx, cancel := x.untilDrain()
+	ctx, cancel := x.untilStopped()
 	defer cancel()
 	watchdog := time.AfterFunc(primaryTimeout, cancel)
 	defer watchdog.Stop()
@@ -118,7 +118,7 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 			return true, err
 		}
 	}
-	if lines.Err() != nil && x.watching.Err() != nil {
+	if lines.Err() != nil && x.working.Err() != nil {
 		last, _ := json.Marshal(JobLine[struct{}]{Error: errStopping})
 		return true, x.w.Send(append(last, '\n'))
 	}
