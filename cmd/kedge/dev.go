@@ -23,7 +23,7 @@ type devCommand struct {
 	TailFactor   *float64       `help:"How many times slower those are."`
 	GossipLoss   float64        `default:"0.01" help:"The fraction of gossip that is lost. 1 turns gossip off."`
 	IdleAfter    *time.Duration `help:"How long a server keeps its replica of an unused repository."`
-	Retain       *time.Duration `help:"How long old log positions stay readable. Here it may be as short as you like."`
+	Retain       *time.Duration `help:"How long old log positions stay readable. Here it may be as short as you like. To shorten it in a folder that has had a longer one, set KEDGE_SHORTEN_RETAIN_FROM to that."`
 }
 
 func (*devCommand) Help() string {

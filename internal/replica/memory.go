@@ -61,10 +61,19 @@ func (s *Set) evictCostly() {
 // Beside the open replica that has most, the others may have a quarter of the memory. Beyond that, only
 // an owner that has less than the average may have more.
 func (f *Files) claimReceipts(bytes int64) error {
-	s, limitBytes := f.set, f.set.config.MemoryBytes/4
-	if had := f.receiptBytes.Load(); bytes <= had || s.receiptBytes.Load()+bytes-had <= limitBytes {
-		f.countReceipts(bytes)
-		return nil
+	if bytes > f.receiptBytes.Load() && f.crowdsOutReceipts(bytes, f.set.config.MemoryBytes/4, f.countReceipts) {
+		return errReceipts
+	}
+	f.countReceipts(bytes)
+	return nil
+}
+
+// crowdsOutReceipts reports whether the replica, with so many bytes of receipts, would have more than its share
+// of limitBytes. If not it calls take, before any other replica can ask.
+func (f *Files) crowdsOutReceipts(bytes, limitBytes int64, take func(bytes int64)) bool {
+	s := f.set
+	if s.receiptBytes.Load()+bytes-f.receiptBytes.Load() <= limitBytes {
+		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,10 +86,10 @@ func (f *Files) claimReceipts(bytes int64) error {
 		}
 	}
 	if total-most > limitBytes && byOwner[owner] >= limitBytes/int64(len(byOwner)) {
-		return errReceipts
+		return true
 	}
-	f.countReceipts(bytes)
-	return nil
+	take(bytes)
+	return false
 }
 
 func (f *Files) countReceipts(bytes int64) {

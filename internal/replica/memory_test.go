@@ -129,6 +129,34 @@ func TestReplicasThatAreHeldOpenHaveNoRoomForEveryKey(t *testing.T) {
 	}
 }
 
+func TestOwnersWhoHeedTheRefusalOfKeysAreNeverRefusedReads(t *testing.T) {
+	const memoryBytes, owners, answerBytes = 4 << 20, 6, 2 << 10
+	synctest.Test(t, func(t *testing.T) {
+		s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
+		takeKey := func(repo wal.Repo) bool {
+			s.Replica = set.Open(repo) // It is never closed, like a stream's.
+			snap := s.confirm()
+			defer snap.Release()
+			if !snap.HasRoomForKey() {
+				return false
+			}
+			refuse := &wal.Refuse{Answer: make([]byte, answerBytes)}
+			copy(refuse.Once.Key[:], fmt.Sprint(snap.Position))
+			s.log(wal.Entry{Refuse: refuse})
+			return true
+		}
+		for taken := true; taken; {
+			taken = false
+			for i := range owners {
+				taken = takeKey(wal.Repo(fmt.Sprintf("owner%d/app", i))) || taken
+			}
+		}
+		if !takeKey(testRepo) {
+			t.Error("an owner with no keys is refused its first")
+		}
+	})
+}
+
 func TestUnfoldedPushesAreFoldedByAnotherServerOrElseRefused(t *testing.T) {
 	const memoryBytes, pushBytes = 16 << 20, 100 << 10
 	synctest.Test(t, func(t *testing.T) {

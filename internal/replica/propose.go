@@ -68,15 +68,8 @@ func (r *Replica) ProposeIf(
 			return wal.Verdict{}, err
 		}
 	}
-	if e.Push != nil {
-		if err := r.checkRoomForPush(); err != nil {
-			return wal.Verdict{}, err
-		}
-	}
-	if e.Restore != nil {
-		if err := r.checkRoomForRestore(); err != nil {
-			return wal.Verdict{}, err
-		}
+	if err := r.checkRoom(&e); err != nil {
+		return wal.Verdict{}, err
 	}
 	e.Generation = base.Generation
 	if prepare != nil {
@@ -119,6 +112,16 @@ func (r *Replica) ProposeIf(
 		proposal, err = r.stamp(base, e, seen)
 	}
 	return wal.Verdict{}, err
+}
+
+func (r *Replica) checkRoom(e *wal.Entry) error {
+	switch {
+	case e.Push != nil:
+		return r.checkRoomForPush()
+	case e.Restore != nil:
+		return r.checkRoomForRestore()
+	}
+	return nil
 }
 
 // stamp ties an entry to the log of base, and gives it its time and an id.

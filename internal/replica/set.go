@@ -240,7 +240,8 @@ func (r *Replica) Close() {
 func (s *Set) maxHeapBytes() int64 { return min(maxHeapBytes, s.config.MemoryBytes/16) }
 
 // HasRoomForKey reports whether this server should take a new idempotency key for the repository.
-// The receipts of one owner's replicas may have an eighth of its memory.
+// The receipts of one owner's replicas may have an eighth of its memory. New keys are also refused well
+// before [Files.claimReceipts] would refuse the whole repository, whose log cannot be followed without them.
 func (s *Snapshot) HasRoomForKey() bool {
 	set := s.replica.set
 	freeBytes := set.config.MemoryBytes / 8
@@ -257,7 +258,7 @@ func (s *Snapshot) HasRoomForKey() bool {
 			freeBytes -= r.receiptBytes.Load()
 		}
 	}
-	return freeBytes >= 0
+	return freeBytes >= 0 && !s.replica.crowdsOutReceipts(s.replica.receiptBytes.Load(), set.config.MemoryBytes/5, func(int64) {})
 }
 
 // takeHeaviest removes the idle replica whose state remembers most, if all but the spared one have over a

@@ -1,13 +1,16 @@
 package maintain
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
@@ -71,6 +74,21 @@ func TestHurryPostponesCollectionOnlyForAnotherWindow(t *testing.T) {
 			if s.stores(garbage) != stays {
 				t.Errorf("want the garbage to stay: %v", stays)
 			}
+		}
+	})
+}
+
+// Such packs are too large for a record, so the index does not show them, but replicas keep them in memory.
+func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
+	const memoryBytes, pushBytes, pushesPerSecond = 128 << 20, 160 << 10, 32
+	inWorld(t, func(w *world) {
+		s := w.startWith(func(s *server, c *replica.Config) {
+			c.MemoryBytes = memoryBytes
+			c.OnCommit = func(repo wal.Repo, head commit.Head, n commit.Added) { s.OnCommit(repo, head, n) }
+		})
+		for i := range 10 * pushesPerSecond {
+			s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(i, pushBytes)))
+			time.Sleep(time.Second / pushesPerSecond)
 		}
 	})
 }

@@ -75,6 +75,8 @@ type worker struct {
 	committed       chan struct{}
 	heavyRunning    atomic.Bool
 	snapshotRunning atomic.Bool
+	// crowded says that the replica has too much unfolded for the next round to wait, whatever the backlog shows.
+	crowded atomic.Bool
 	// gap belongs to the goroutine.
 	gap time.Duration
 }
@@ -198,6 +200,7 @@ func (s *Service) runRounds(repo wal.Repo, t *worker) {
 // startRound runs a round, and leaves the heavy work running.
 func (s *Service) startRound(repo wal.Repo, t *worker) {
 	var large bool
+	defer t.crowded.Store(false)
 	s.inTurns(repo, true, func(r routine, ctx context.Context) error {
 		defer func() {
 			t.gap = r.roundGap()
@@ -245,7 +248,7 @@ func (s *Service) takeCommit(repo wal.Repo, t *worker) (wanted, urgent bool) {
 	}
 	b := s.lastBacklog(t)
 	wanted = b.due() && (b.overdue() || s.config.Replicas.Leading(repo))
-	return wanted, wanted && b.urgent()
+	return wanted, wanted && (b.urgent() || t.crowded.Load())
 }
 
 // awaitRound waits out the gap between rounds, and reports whether a commit

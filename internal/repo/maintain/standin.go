@@ -17,9 +17,10 @@ const standInGap = 3 * time.Second
 // onOverdue is for [replica.Set.OnOverdue]. A primary with a full disk still wins the swaps, so no other would fold.
 func (s *Service) onOverdue(repo wal.Repo, place int) {
 	s.mu.Lock()
-	hasWorker := s.workers[repo] != nil
+	t := s.workers[repo]
 	s.mu.Unlock()
-	if hasWorker {
+	if t != nil {
+		t.crowded.Store(true)
 		return
 	}
 	s.goOnce(&s.foldingFor, repo, true, func(r routine, ctx context.Context) error {
