@@ -8,5 +8,6 @@
   memory for that, or one restore of any size. Owners take turns. While one waits, the server writes the checkpoints that make room, and
   refuses that owner's further restores with 503.
 - **Test:** `TestLargeRestoresWaitForEachOthersCheckpoints` in `internal/replica`.
-- **Cost:** A large restore's refs are compared twice. Its repository is not served by a server until that has room. A claim whose
+- **Cost:** A large restore's refs are compared twice. Its repository is not served by a server until that has room. One restore can still take 600 MB, and make a small server
+  shed requests. A claim whose
   checkpoint cannot be written lapses after five minutes, and its memory is then not counted.

@@ -55,7 +55,8 @@ func (m *restoreRoom) acquire(ctx context.Context, repo wal.Repo, bytes int64) e
 	defer func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if q.replicas--; q.replicas == 0 {
+		q.replicas--
+		if q.replicas == 0 {
 			delete(m.waiting, owner)
 		}
 	}()

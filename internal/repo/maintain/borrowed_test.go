@@ -187,7 +187,8 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 					return
 				}
 				paused := sweeper.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Delete }, undelete)
-				if sweeper.gc(); !paused() || err != nil {
+				sweeper.gc()
+				if !paused() || err != nil {
 					t.Fatalf("the undelete as %s gave %v", name, err)
 				}
 				for i := 0; name == child && i < 2; i++ { // The deleted one, which has lost its files, is forgotten.

@@ -194,7 +194,8 @@ func TestRequestedCollectionThatKeepsGarbageSaysSoAndHowToRemoveIt(t *testing.T)
 			}
 		}
 		s.config.OwnMachine = true
-		if s.gc(); s.stores(secret.id()) {
+		s.gc()
+		if s.stores(secret.id()) {
 			t.Error("a command that has the bucket kept it too")
 		}
 		w.check(tip)
