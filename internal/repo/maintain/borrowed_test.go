@@ -270,23 +270,29 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 }
 
 func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
-	inWorld(t, func(w *world) {
-		parent := w.start()
-		base := parent.push("main", git.ID{}, adding(blob(1, 10)))
-		var counts []int64
-		for _, s := range []*server{parent, parent.fork(child)} {
-			main := s.push("main", base, adding(blob(2, 10), base))
-			time.Sleep(time.Minute)
+	var counts []int64
+	for _, forked := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			main := s.push("main", git.ID{}, adding(blob(1, 10)))
+			if forked {
+				s = s.fork(child)
+			}
+			for i := range 2 {
+				main = s.push("main", main, adding(blob(2+i, 10), main))
+				time.Sleep(time.Minute)
+			}
 			var calls atomic.Int64
 			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
 				calls.Add(1)
 				return apply()
 			})
-			s.push("main", main, adding(blob(3, 10), main))
+			s.push("main", main, adding(blob(4, 10), main))
+			time.Sleep(time.Minute) // Some requests come after the answer.
 			counts = append(counts, calls.Load())
-		}
-		if counts[1] != counts[0]+2 { // Its own, and its parent's.
-			t.Errorf("a push to the parent and one to the fork made %v requests", counts)
-		}
-	})
+		})
+	}
+	if counts[1] != counts[0]+2 { // Its own, and its parent's.
+		t.Errorf("a push to the parent and one to the fork made %v requests", counts)
+	}
 }
