@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -140,6 +141,7 @@ func (w *world) restoreDuring(backUpAt, restoreAt int, story func()) (reached bo
 		broken  error
 	)
 	time.Sleep(listGap + 2*writeTime) // No call is on its way.
+	synctest.Wait()
 	for _, s := range w.servers {
 		s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 			mu.Lock()

@@ -146,6 +146,7 @@ func (s *server) Ping(ctx context.Context, to cluster.Member) error {
 
 // once makes the first call that matches go through a hook.
 func (s *server) once(match func(buckettest.Call) bool, hook buckettest.Hook) {
+	synctest.Wait() // A listing of markers may have just used the last hook.
 	var done atomic.Bool
 	s.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
 		if match(call) && done.CompareAndSwap(false, true) {

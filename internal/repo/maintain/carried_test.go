@@ -144,3 +144,17 @@ func TestRecordThatOnlyTheIndexHasIsForkedAndUndeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairPutsBackAKeptRecordFromTheIndex(t *testing.T) {
+	inWorld(t, func(w *world) {
+		warm := w.start()
+		tips := warm.getBusy()
+		link := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()[0].Link(testRepo)
+		must(0, w.bucket.Delete(w.Context(), link.Key))
+		if done := w.start().repair(backup{}); len(done.Lost) > 0 || !slices.Equal(done.PutBack, []string{link.Key}) {
+			w.Errorf("the repair gave %+v, want %s put back", done, link.Key)
+		}
+		must(warm.Verify(w.Context(), testRepo, func(string) {}))
+		w.check(slices.Collect(maps.Values(tips))...)
+	})
+}

@@ -89,7 +89,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	if state.Position == 0 {
 		return nil, ErrNoRepository
 	}
-	if err := r.carriedRecord(ctx, j); err != nil {
+	if err := r.recordsInIndex(ctx, j); err != nil {
 		return nil, err
 	}
 	byKey := map[string][]bucket.Link{}
@@ -120,17 +120,22 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	return state, nil
 }
 
-// carriedRecord puts back the record that the index carries, which needs no source. Its absence is no loss to
-// whoever reads the index. But a server that saw it written has dropped those bytes, and will not write it again.
-func (r *repair) carriedRecord(ctx context.Context, j *job) error {
+// recordsInIndex puts back the records that the index carries or keeps, which need no source. Their absence is no loss to
+// whoever reads the index. But a server that saw one written has dropped those bytes, and takes it for lost.
+func (r *repair) recordsInIndex(ctx context.Context, j *job) error {
 	head, err := commit.ReadHead(ctx, r.config.Bucket, j.repo, commit.Head{})
 	if err != nil {
 		return err
 	}
-	record, carried := head.Index.Carried()
-	if !carried {
-		return nil
+	for _, record := range head.Index.Tail {
+		if record.Carried != nil && err == nil {
+			err = r.recordInIndex(ctx, j, record)
+		}
 	}
+	return err
+}
+
+func (r *repair) recordInIndex(ctx context.Context, j *job, record wal.RecordRef) error {
 	link := record.Link(j.repo)
 	if _, err := bucket.Read(ctx, r.config.Bucket, link); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrMismatch) {
 		return err
