@@ -37,7 +37,7 @@ is at most 2 s or three writes, and the pause after a failed swap at most about 
 
 With these changes (61652d2) the test failed once in 100. It judges the middle of five runs, and at 0.3 s with no peers 9% of runs were over its eight writes. Traces showed
 latecomers taking the lead. A newcomer now gives way if the log moved while it wrote its record, and a winner with no peers keeps looking from its first win. That left
-4% of such runs, by which the test would fail about once in 2,000.
+4% of such runs, by which the test would fail about once in 2,000. It [now judges 32 runs](checked-tests.md#tests-that-could-fail-by-chance).
 
 ## Not kept
 

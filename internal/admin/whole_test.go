@@ -231,6 +231,12 @@ func TestImportKeepsADefaultBranchThatHasNoCommit(t *testing.T) {
 	if w.defaultBranch("acme/bundle") != "refs/heads/next" {
 		t.Error("the HEAD of a bundle was lost")
 	}
+
+	// A repository that has branches of its own takes a HEAD once that has a commit.
+	w.run("import", "acme/path", source.Dir, "--replace")
+	if got := w.defaultBranch("acme/path"); got != "refs/heads/next" {
+		t.Errorf("after --replace the default branch is %s", got)
+	}
 }
 
 func TestHeadThatGitInitLeftIsNoDefaultBranch(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
@@ -29,6 +30,8 @@ func Explain(err error) string {
 		return scratch.ErrDamaged.Error() + ", so nothing was stored; try again"
 	case errors.Is(err, cost.ErrDiskFull):
 		return cost.ErrDiskFull.Error()
+	case errors.Is(err, cache.ErrFull), errors.Is(err, ErrNoRoom):
+		return "this server's cache has no room for what the request needs; try again later or on another server, or have its operator raise --cache-limit"
 	case errors.Is(err, ErrOvertaken):
 		return ErrOvertaken.Error()
 	case errors.Is(err, bucket.ErrNoWrites):

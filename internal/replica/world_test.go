@@ -62,6 +62,7 @@ type server struct {
 	t       *testing.T
 	store   *buckettest.Memory
 	dir     string
+	cache   *cache.Cache
 	upkeep  *maintain.Service
 	metrics *prometheus.Registry
 }
@@ -71,6 +72,7 @@ func start(t *testing.T, store *buckettest.Memory) *server { return startWithDis
 func startWithDisk(t *testing.T, store *buckettest.Memory, limitBytes int64) *server {
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, limitBytes))
+	s.cache = disk
 	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, IdleAfter: idleAfter, Metrics: s.metrics})
 	s.Replica, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,7 +46,16 @@ func TestBriefOutageFailsNoRequest(t *testing.T) {
 			begun, ran := time.Now(), testcluster.Stopwatch()
 			outage := c.Fault(fault)
 			var clients sync.WaitGroup
-			failures := make(chan error, 8)
+			var excused atomic.Bool
+			fail := func(err error) {
+				// To the servers, a stall of the machine is more of the outage. One that comes later excuses nothing.
+				if stall := time.Since(begun) - ran(); stall > time.Second {
+					excused.Store(true)
+					t.Logf("after a stall of %v: %v", stall, err)
+					return
+				}
+				t.Error(err)
+			}
 			for _, s := range []*server{warm, cold} {
 				for _, args := range [][]string{
 					{"push", s.Remote("acme/web"), "main:refs/heads/" + s.Name},
@@ -54,26 +64,21 @@ func TestBriefOutageFailsNoRequest(t *testing.T) {
 				} {
 					clients.Go(func() {
 						if _, err := ann.Try(nil, args...); err != nil {
-							failures <- err
+							fail(err)
 						}
 					})
 				}
 				clients.Go(func() {
 					if status, text := s.Do(http.MethodPut, lfsPath("acme/web", s.Name), c.Token, strings.NewReader(s.Name)); status != http.StatusOK {
-						failures <- fmt.Errorf("LFS: %d %s", status, text)
+						fail(fmt.Errorf("LFS: %d %s", status, text))
 					}
 				})
 			}
 			time.Sleep(briefOutage)
 			outage.End()
 			clients.Wait()
-			close(failures)
-			for err := range failures {
-				// To the servers, a stall of the machine is more of the outage.
-				if stall := time.Since(begun) - ran(); stall > time.Second {
-					t.Skipf("the machine stood still for %v, so the outage was not brief: %v", stall, err)
-				}
-				t.Error(err)
+			if excused.Load() {
+				t.Skip("the machine stood still, so the outage was not brief")
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -25,7 +26,15 @@ func sendRaw(t *testing.T, s *server, format string, args ...any) {
 }
 
 func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
-	c := start(t, config{Flags: []string{"--memory=1GiB"}}) // That is room for fewer than these connections.
+	t.Run("all routes fill the room", func(t *testing.T) { sendNoBodies(t, 0, unsentRoom+100) })
+	t.Run("one route fills it first", func(t *testing.T) { sendNoBodies(t, 4096, 200) })
+}
+
+// unsentRoom is how many connections fit in a server with a budget of 1 GiB.
+const unsentRoom = (192 << 20) / (64 << 10)
+
+func sendNoBodies(t *testing.T, toOneRoute, toAllRoutes int) {
+	c := start(t, config{Flags: []string{"--memory=1GiB"}})
 	s, reader := c.Servers[0], c.Mint(auth.Grant{Subject: "greedy", Access: auth.Read})
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
 	object := "/acme/web.git/info/lfs/objects/" + strings.Repeat("0", 64)
@@ -33,17 +42,19 @@ func TestUnsentBodiesOnAnyRouteKeepNobodyOut(t *testing.T) {
 		"GET /healthz", "GET /metrics", "POST /absent", "GET /api/v1/openapi.json", "POST /api/v1/tokens", "POST /-/sign-in",
 		"GET " + object, "PUT " + object, "GET /acme/web" + pushListing, "POST /acme/web.git/git-upload-pack",
 	}
-	const sent, excess, room = 4096, 200, (192 << 20) / (64 << 10)
-	for range sent {
+	begun, ran := time.Now(), testcluster.Stopwatch()
+	for range toOneRoute {
 		sendRaw(t, s, "%s /api/v1/openapi.json HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n", http.MethodGet)
 	}
-	for n := range excess {
+	for n := range toAllRoutes {
 		token := []string{"", reader}[n/len(routes)%2]
 		sendRaw(t, s, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: 9\r\n\r\n",
 			routes[n%len(routes)], token, fetchType)
 	}
 	testcluster.Eventually(t, "the excess has been dropped", func() bool {
-		return s.Metric("kedge_shed_requests_total", `for="memory"`) >= sent+excess-room
+		// A minute that passes while the machine stands still ends the connections for their stall, before the room is full.
+		jumped := time.Since(begun)-ran() > 30*time.Second
+		return jumped || int(s.Metric("kedge_shed_requests_total", `for="memory"`)) >= toOneRoute+toAllRoutes-unsentRoom
 	})
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")

@@ -126,11 +126,6 @@ var bugs = []bug{
 		[]edit{{"log/commit/carry.go", "c.putRecord(ctx, record, record.Carried)", "c.putRecord(ctx, record, make([]byte, record.Size))"}},
 	},
 	{
-		// A hedged swap takes any newer index for its twin's.
-		"conflict-is-twins", regexp.MustCompile(`was acknowledged at|no index has had|does not extend`),
-		[]edit{{"bucket/hedge.go", "bytes.Equal(data, body)", "!bytes.Equal(data, nil)"}},
-	},
-	{
 		// A push is refused for an object that only a stale replica lacks.
 		"refuse-from-unconfirmed-replica", regexp.MustCompile(`needs only what is retained`),
 		[]edit{{"repo/push/check.go", " || p.useConfirmedSnapshot()", ""}},

@@ -20,7 +20,7 @@ const maxSeedsToCatch = 1500
 func allBugs(yield func(bug, int) bool) {
 	for firstSeed, list := range map[int][]bug{
 		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
-		firstLandingSeed: landingBugs,
+		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {

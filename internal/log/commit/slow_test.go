@@ -13,9 +13,10 @@ import (
 )
 
 // A push has 12 s for its verdict, however slow the store is. The waits are by the world's fake
-// clock. Who wins a race is left to chance, so the middle one of several runs is judged.
+// clock. Who wins a race is left to chance, and about one run in a hundred is over the limit. So three in four
+// of many runs must keep it. Chance alone fails that less than once in 100,000 times.
 func TestSplitServersCommitInAFewWritesOnASlowStore(t *testing.T) {
-	const servers, runs, maxWrites = 8, 5, 8
+	const servers, runs, maxWrites = 8, 32, 8
 	for _, groups := range []int{servers, 3} {
 		for _, write := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
 			slowest := make([]time.Duration, runs)
@@ -29,7 +30,7 @@ func TestSplitServersCommitInAFewWritesOnASlowStore(t *testing.T) {
 			}
 			slices.Sort(slowest)
 			t.Logf("%d groups, %v a write: the slowest pushes took %v", groups, write, slowest)
-			if slowest[runs/2] > maxWrites*write {
+			if slowest[runs*3/4-1] > maxWrites*write {
 				t.Errorf("want no push to take over %d writes", maxWrites)
 			}
 		}

@@ -55,6 +55,9 @@ type Config struct {
 	API bool
 	// HookAddress, if not empty, is where to listen for a webhook's posts.
 	HookAddress string
+	// OneRace makes each race to create a repository wait for the one before. They are the only part of the
+	// plain load that waits for no answer, and so queue without end at a server that is slower than they come.
+	OneRace bool
 }
 
 // Recorder writes one history.

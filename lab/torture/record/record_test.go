@@ -78,7 +78,7 @@ func recordStockGit(t *testing.T, atomic bool) []*history.Event {
 	if err != nil {
 		t.Fatal(err)
 	}
-	recorder := New(Config{URLs: []string{server.URL}, Name: "test", Seed: 1, Repos: []string{"o/r"}, Teams: 3, Retain: time.Second}, out)
+	recorder := New(Config{URLs: []string{server.URL}, Name: "test", Seed: 1, Repos: []string{"o/r"}, Teams: 3, Retain: time.Second, OneRace: true}, out)
 	recorder.Run(ctx)
 	if err := recorder.Audit([]*history.Event{{Repo: "o/r"}}); err != nil {
 		t.Error(err)

@@ -71,6 +71,9 @@ func (r *Recorder) raceToCreate(ctx context.Context) {
 				}
 			})
 		}
+		if r.OneRace {
+			races.Wait()
+		}
 	}
 }
 
