@@ -33,9 +33,9 @@ func joinInFlightIf(condition string) edit {
 
 var bugs = []bug{
 	{
-		// The committer answers as it sends the swap.
+		// The committer answers as it sends the swap, and the receiver takes its word.
 		"acknowledge-before-swap", regexp.MustCompile(`was acknowledged at|no index has had`),
-		[]edit{{"log/commit/swap.go", "\tc.swapping = true\n", `
+		[]edit{{"replica/propose.go", "r.Witness(ctx, judge)", "nil"}, {"log/commit/swap.go", "\tc.swapping = true\n", `
 			c.swapping = true
 			for _, b := range a.batches {
 				for _, r := range b.requests {
