@@ -164,6 +164,8 @@ func (c *committer) findMarkers(ctx context.Context, oldest wal.Position, timeou
 type adoption struct {
 	listing, deleting   bool
 	lastList, lastFound time.Time
+	// lastHung is when a listing was last given up after its full time.
+	lastHung time.Time
 	// unlisted says that a swap has been won since the last listing began.
 	unlisted bool
 	// seen holds the markers that were adopted within adoptedTime.
@@ -241,10 +243,16 @@ func (c *committer) adoptLocked() {
 	c.listing, c.lastList = true, time.Now()
 	c.unlisted = false
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
-	timeout := c.stretchLocked(listTimeout)
+	// Servers overwrite each other's reminders, so for a while after a listing has hung they are read often.
+	begun, timeout := time.Now(), c.stretchLocked(listTimeout)
+	patient := time.Since(c.lastHung) > adoptedTime
+	if !patient {
+		timeout = c.stretchLocked(listGap / 4)
+	}
 	now, needTime := c.bucketTime, time.Since(c.bucketTimeRead) > adoptedTime
 	c.startLocked(func(ctx context.Context) func() {
 		markers, err := c.findMarkers(ctx, oldest, timeout)
+		hung := patient && time.Since(begun) >= timeout
 		needTime = needTime && len(markers) > 0
 		if needTime {
 			// The index has just been written, so its date is the bucket's time now.
@@ -257,6 +265,9 @@ func (c *committer) adoptLocked() {
 		}
 		return func() {
 			c.listing = false
+			if hung {
+				c.lastHung = time.Now()
+			}
 			if err != nil || c.wins == 0 {
 				return
 			}
