@@ -240,6 +240,10 @@ func (c *committer) adoptLocked() {
 	if !c.dueLocked(c.lastList.Add(c.recordGapLocked() / 3)) {
 		return
 	}
+	c.listLocked()
+}
+
+func (c *committer) listLocked() {
 	c.listing, c.lastList = true, time.Now()
 	c.unlisted = false
 	oldest := c.head.Index.Position - min(c.head.Index.Position, wal.Window)
