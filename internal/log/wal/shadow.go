@@ -20,14 +20,21 @@ const (
 // Namesakes keeps one actor from giving a protected ref's short name to another ref.
 type Namesakes struct {
 	// all are the protections as they are set, and binding as they bind the actor.
-	all, binding    []Protection
-	actor           string
+	all, binding []Protection
+	// named is the patterns that have the actor among their writers.
+	named           []string
 	admin, restores bool
 }
 
 // NamesakesOfPush returns the rule for a push.
 func (s Settings) NamesakesOfPush(actor string, rights DefaultBranchRights) Namesakes {
-	return Namesakes{all: s.Protections, binding: s.For(actor).Protections, actor: actor, admin: rights == MayChangeDefault}
+	n := Namesakes{all: s.Protections, binding: s.For(actor).Protections, admin: rights == MayChangeDefault}
+	for _, p := range s.Protections {
+		if slices.Contains(p.Writers, actor) {
+			n.named = append(n.named, p.Pattern)
+		}
+	}
+	return n
 }
 
 // NamesakesOfRestore returns the rule for a restore, which an administrator makes, and which leaves no ref that it has not chosen.
@@ -56,18 +63,23 @@ func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
 }
 
 func (n Namesakes) isWriterOf(name string) bool {
-	return slices.ContainsFunc(n.all, func(p Protection) bool { return Matches(p.Pattern, name) && slices.Contains(p.Writers, n.actor) })
+	return slices.ContainsFunc(n.named, func(pattern string) bool { return Matches(pattern, name) })
 }
 
 func (n Namesakes) forbidIn(u Update, shadowed []string, present *refs.Map, trusted bool) (bool, error) {
 	for _, name := range shadowed {
-		for _, p := range n.binding {
-			if !Matches(p.Pattern, name) {
-				continue
-			}
-			if forbidden, err := p.forbidsShadow(u, name, present, trusted); forbidden || err != nil {
-				return forbidden, err
-			}
+		// Without such a protection, the actor could give the ref itself any value.
+		covers := func(p Protection) bool { return p.guardsValue() && Matches(p.Pattern, name) }
+		if !slices.ContainsFunc(n.binding, covers) {
+			continue
+		}
+		ref, exists, err := present.Get(name)
+		if err != nil {
+			return false, err
+		}
+		release := exists && trusted && sameCommit(u, ref)
+		if slices.ContainsFunc(n.binding, func(p Protection) bool { return covers(p) && p.forbidsShadow(u, name, exists, release) }) {
+			return true, nil
 		}
 	}
 	guards := func(p Protection) bool { return Matches(p.Pattern, u.Name) && p.guardsValue() }
@@ -122,24 +134,17 @@ func shadowedBy(u Update) []string {
 }
 
 // forbidsShadow judges an update of a ref that would be taken for one that the protection covers.
-func (p Protection) forbidsShadow(u Update, name string, present *refs.Map, trusted bool) (bool, error) {
+func (p Protection) forbidsShadow(u Update, name string, exists, release bool) bool {
 	excluded := len(p.Writers) > 0
-	if !p.guardsValue() {
-		return false, nil // The actor could give the ref itself any value.
-	}
-	ref, exists, err := present.Get(name)
-	exact := p.Pattern == name
 	switch {
-	case err != nil:
-		return false, err
+	case p.Pattern == name:
+		return true
 	case exists:
 		// A release's branch may be tagged with its own name, or be made from its tag.
-		return excluded || exact || !trusted || !sameCommit(u, ref), nil
-	case exact:
-		return true, nil
+		return excluded || !release
 	}
 	// A shadow could be planted before its ref is made. But only a folder of names, such as release/*,
 	// is kept free of that: to protect every branch or tag, or v*, must not forbid all of the other kind.
 	folder := strings.HasSuffix(p.Pattern, "/*") && strings.Count(p.Pattern, "/") > strings.Count(branchPrefix, "/")
-	return excluded && folder && !strings.HasPrefix(u.Name, branchPrefix), nil
+	return excluded && folder && !strings.HasPrefix(u.Name, branchPrefix)
 }
