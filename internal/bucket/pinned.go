@@ -29,6 +29,8 @@ type Pinned struct {
 	last  atomic.Pointer[pinCheck]
 	// turn is held during a check, so that those who come meanwhile share the next.
 	turn chan struct{}
+	// running has the cancel function of each check that is in flight, by its number.
+	running sync.Map
 }
 
 type pin struct{ key, content string }
@@ -72,8 +74,15 @@ func (p *Pinned) check(ctx context.Context) error {
 	}
 	defer time.AfterFunc(maxTurnWait, release).Stop()
 	this := &pinCheck{number: p.begun.Add(1)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.running.Store(this.number, cancel)
+	defer p.running.Delete(this.number)
 	content, _, err := p.inner.Get(ctx, pin.key, Absent)
 	if err != nil && !errors.Is(err, ErrNotFound) {
+		if last := p.last.Load(); last.number > before {
+			return last.err
+		}
 		return err
 	}
 	if err != nil || string(content) != pin.content {
@@ -81,6 +90,12 @@ func (p *Pinned) check(ctx context.Context) error {
 	}
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
 		last = p.last.Load()
+	}
+	// This answers for the earlier ones. Their retries would only add to the load on the one key.
+	for number, cancel := range p.running.Range {
+		if number.(uint64) < this.number {
+			cancel.(context.CancelFunc)()
+		}
 	}
 	return this.err
 }

@@ -90,6 +90,40 @@ func TestCheckThatHangsHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// A store that is asked for the id too often turns some reads away, again and again, while it answers others.
+func TestLaterCheckAnswersForOneThatIsStuck(t *testing.T) {
+	for id, want := range map[string]error{"ours": bucket.ErrNotFound, "theirs": bucket.ErrOtherStore} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			put(t, store, "id", []byte(id))
+			b := bucket.NewPinned(store)
+			b.Pin("id", "ours")
+			var checks atomic.Int64
+			store.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+				if call.Key != "id" || checks.Add(1) > 3 {
+					return apply()
+				}
+				select {
+				case <-ctx.Done():
+					return ctx.Err()
+				case <-time.After(10 * time.Second):
+					return bucket.ErrUnavailable
+				}
+			})
+			var callers sync.WaitGroup
+			for range 4 {
+				callers.Go(func() {
+					if _, _, err := b.Get(t.Context(), "missing", bucket.Absent); !errors.Is(err, want) {
+						t.Errorf("with the id %q, a read gave %v", id, err)
+					}
+				})
+				synctest.Wait()
+			}
+			callers.Wait()
+		})
+	}
+}
+
 // The id is one key for all servers. A store that is slow to serve it must not be asked more often for that.
 func TestChecksAreSharedOnASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
