@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -41,6 +42,24 @@ func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
 		return errNotInBucket
 	}
 	return nil
+}
+
+// Vouch returns nil once a receipt that was found in a state may be given to a client. It is for those who did not
+// propose the entry, and so have not waited for what [Replica.Propose] does. Any error is an [ErrUnknown].
+func (r *Replica) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
+	err := r.Witness(ctx, state)
+	if err == nil && receipt.Verdict.Code == wal.Accepted {
+		err = r.awaitBorrowed(ctx, state, true)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnknown, err)
+	}
+	return nil
+}
+
+// Vouch is [Replica.Vouch] for one of the snapshot's receipts.
+func (s *Snapshot) Vouch(ctx context.Context, receipt *wal.Receipt) error {
+	return s.replica.Vouch(ctx, s.State, receipt)
 }
 
 // noteSwap takes an index that this server has written.

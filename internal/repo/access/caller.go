@@ -214,6 +214,11 @@ func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Receipt, own wal.Position, err error) {
 	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
 		if receipt, ok := s.Receipt(refuse.Once.Key); ok {
+			if receipt.Verdict.Code == wal.Accepted {
+				if err := s.Vouch(ctx, receipt); err != nil {
+					return err
+				}
+			}
 			answer = receipt
 			return c.door.checkToken(ctx)
 		}

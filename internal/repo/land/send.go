@@ -116,8 +116,8 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 		}
 		switch outcome, receipt, judge := awaitAnswer(ctx, r, &o.Landing, wait); outcome {
 		case wal.Decided:
-			if err := r.Witness(ctx, judge); err != nil {
-				return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+			if err := r.Vouch(ctx, judge, receipt); err != nil {
+				return nil, err
 			}
 			return receipt, nil
 		case wal.Forgotten:

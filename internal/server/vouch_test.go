@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A landing's receiver, and whoever answers a repeated key, find the acceptance in the log and did not propose it.
+func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
+	w := newWorld(t)
+	s := &scene{world: w, repo: "acme/web"}
+	s.change(w.other, wal.Entry{Create: &wal.Create{}})
+	s.tip = s.commit(w.other, "first")
+	w.do(w.other, "POST", "/api/v1/repos/acme/web/commits", `{"branch": "topic", "message": "m", "files": [{"path": "topic", "content": "x"}]}`)
+
+	// safeChecks is how many more checks of a fork's holds succeed.
+	var safeChecks atomic.Int64
+	w.tested.replicas.GuardForks(func(context.Context, wal.Repo) error {
+		if safeChecks.Add(-1) < 0 {
+			return errors.New("the parent cannot be read")
+		}
+		return nil
+	})
+	for name, c := range map[string]struct{ path, body, success string }{
+		"commit":  {"/api/v1/repos/%s/commits", `{"branch": "main", "message": "m", "files": [{"path": "f", "content": "x"}]}`, `"id"`},
+		"merge":   {"/api/v1/repos/%s/merges", `{"source": "topic", "target": "main"}`, `"id"`},
+		"landing": {"/%s.git/git-receive-pack", s.landBody(), "ok refs/for/main"},
+	} {
+		fork := "other/" + name
+		w.do(w.other, "POST", "/api/v1/repos/acme/web/forks", fmt.Sprintf(`{"name": %q}`, fork))
+		acknowledged := func() bool {
+			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+w.tested.address+fmt.Sprintf(c.path, fork), strings.NewReader(c.body)))
+			request.Header.Set("Authorization", "Bearer "+w.admin)
+			if name == "landing" {
+				request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+			} else {
+				request.Header.Set("Idempotency-Key", "once")
+			}
+			request.Close = true
+			response := must(http.DefaultClient.Do(request))
+			defer response.Body.Close()
+			answer, _ := io.ReadAll(response.Body) // A push whose outcome is unknown may be cut off.
+			return response.StatusCode < http.StatusBadRequest && strings.Contains(string(answer), c.success)
+		}
+		safeChecks.Store(1) // That is the one before the entry is proposed.
+		if acknowledged() {
+			t.Errorf("the %s was acknowledged", name)
+		}
+		if strings.Contains(s.factsOf(wal.Repo(fork)), s.tip) {
+			t.Fatalf("the %s is not in the log", name)
+		}
+		if name == "landing" {
+			continue
+		}
+		if acknowledged() {
+			t.Errorf("a repeat of the %s was acknowledged", name)
+		}
+		safeChecks.Store(1 << 30)
+		if !acknowledged() {
+			t.Errorf("a repeat of the %s fails though the files are safe", name)
+		}
+	}
+}
