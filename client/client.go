@@ -28,7 +28,7 @@ type Error struct {
 	Ref string `json:"ref,omitempty"`
 	// Paths are those in conflict, or the first of them if they are many.
 	Paths []string `json:"paths,omitempty"`
-	// Position is where the log refused the change, if it did.
+	// Position is where the log refused the change, if it did. For the description of a repository that does not exist, see [Client.Position].
 	Position uint64 `json:"position,omitempty"`
 }
 

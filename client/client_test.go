@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -21,12 +23,12 @@ func TestTheExampleRuns(t *testing.T) {
 	}
 }
 
-// losing loses the answer to its first request.
+// losing loses the answer to its first change.
 type losing struct{ sent bool }
 
 func (l *losing) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer, err := http.DefaultTransport.RoundTrip(r)
-	if err != nil || l.sent {
+	if err != nil || l.sent || r.Method == http.MethodGet {
 		return answer, err
 	}
 	l.sent = true
@@ -64,5 +66,47 @@ func TestTextThatIsNotUTF8IsRefusedAndNotReplaced(t *testing.T) {
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "invalid" {
 			t.Errorf("%+v: got %v, want invalid", commit, err)
 		}
+	}
+}
+
+// holding keeps back a change, and has its client give up.
+type holding struct {
+	held   *http.Request
+	giveUp func()
+}
+
+func (h *holding) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	h.held = r.Clone(context.WithoutCancel(r.Context()))
+	h.giveUp()
+	return nil, errors.New("held")
+}
+
+func TestALandingThatWasGivenUpDoesNotLandOnceItsBranchIsPutBack(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k, work, remote := &client.Client{Server: c.Servers[0].URL, Token: c.Token}, c.Init(t), c.Servers[0].Remote("acme/web")
+	work.Commit(map[string]string{"a": "1"})
+	work.Commit(map[string]string{"a": "2"})
+	work.Git("push", remote, "HEAD~:refs/heads/main", "HEAD:refs/heads/topic")
+	before := work.Listed(remote)
+
+	ctx, giveUp := context.WithCancel(t.Context())
+	landing, h := client.Landing{Source: "topic", Target: "main"}, &holding{giveUp: giveUp}
+	if _, err := (&client.Client{Server: k.Server, Token: k.Token, HTTP: &http.Client{Transport: h}}).Land(ctx, "acme/web", landing); err == nil {
+		t.Fatal("it was not held")
+	}
+	if _, err := k.Land(t.Context(), "acme/web", landing); err != nil {
+		t.Fatal(err)
+	}
+	work.Git("push", "--force", remote, "HEAD~:refs/heads/main")
+	answer, err := http.DefaultTransport.RoundTrip(h.held)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if !maps.Equal(before, work.Listed(remote)) || answer.StatusCode != http.StatusConflict {
+		t.Errorf("the late landing gets %s; want a conflict, and no change", answer.Status)
 	}
 }

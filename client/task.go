@@ -20,14 +20,32 @@ const (
 	firstPause  = 100 * time.Millisecond
 )
 
-// Create makes an empty repository, named OWNER/NAME.
+// Position returns the end of a name's log, whether or not the name has a repository. A request that gives it
+// cannot apply late. If the server refuses to tell, it is zero, and the request will be refused with a better reason.
+func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
+	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(1) {
+		return refusal.Position, nil
+	}
+	return now.Position, err
+}
+
+// Create makes an empty repository, named OWNER/NAME. However late the request arrives, it brings back none that was deleted meanwhile.
 func (c *Client) Create(ctx context.Context, repo string) error {
-	return c.do(ctx, http.MethodPut, "repos/"+repo, nil)
+	return c.create(ctx, repo, http.MethodPut, "repos/"+repo, nil)
+}
+
+func (c *Client) create(ctx context.Context, repo, method, path string, body any) error {
+	now, err := c.Position(ctx, repo)
+	if err == nil {
+		_, err = Call[struct{}](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, body)
+	}
+	return err
 }
 
 // Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
 func (c *Client) Fork(ctx context.Context, parent, child string) error {
-	return c.do(ctx, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
+	return c.create(ctx, child, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
 }
 
 // Delete deletes a repository. An administrator can undo that within the retention window.
@@ -116,31 +134,37 @@ type Committed struct {
 // Commit commits files. It tries again until it knows the outcome, for some seconds, and commits at most once.
 func (c *Client) Commit(ctx context.Context, repo string, commit Commit) (Committed, error) {
 	commit.Key = cmp.Or(commit.Key, rand.Text())
-	return c.change(ctx, "repos/"+repo+"/commits", commit)
+	return c.change(ctx, repo, "commits", commit)
 }
 
 // Land merges on the server, and tries again as Commit does. A conflict is an [*Error] that has the paths.
 func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Committed, error) {
 	landing.Key = cmp.Or(landing.Key, rand.Text())
-	return c.change(ctx, "repos/"+repo+"/merges", landing)
+	return c.change(ctx, repo, "merges", landing)
 }
 
 // change repeats a request that has a key until it is answered. Until then, any attempt may have applied.
-func (c *Client) change(ctx context.Context, path string, request any) (Committed, error) {
-	for attempt := 1; ; attempt++ {
-		done, err := Call[Committed](ctx, c, http.MethodPost, path, nil, request)
+func (c *Client) change(ctx context.Context, repo, route string, request any) (done Committed, _ error) {
+	for attempt, sent := 1, 0; ; attempt++ {
+		now, err := c.Position(ctx, repo)
+		if err == nil {
+			sent++
+			done, err = Call[Committed](ctx, c, http.MethodPost, "repos/"+repo+"/"+route, url.Values{"since": {strconv.FormatUint(now, 10)}}, request)
+		}
 		refusal, _ := errors.AsType[*Error](err)
-		if err == nil || (refusal != nil && refusal.isAnswer(attempt)) {
+		if err == nil || (refusal != nil && refusal.isAnswer(sent)) {
 			return done, err
 		}
-		unknown := &Error{Status: http.StatusGatewayTimeout, Code: "unknown_outcome", Message: "the change may or may not have been made: " + err.Error()}
+		if sent > 0 {
+			err = &Error{Status: http.StatusGatewayTimeout, Code: "unknown_outcome", Message: "the change may or may not have been made: " + err.Error()}
+		}
 		if attempt == maxAttempts {
-			return done, unknown
+			return done, err
 		}
 		select {
 		case <-time.After(firstPause << (attempt - 1)):
 		case <-ctx.Done():
-			return done, errors.Join(unknown, ctx.Err())
+			return done, errors.Join(err, ctx.Err())
 		}
 	}
 }

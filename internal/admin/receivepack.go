@@ -70,13 +70,11 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
 	// With the present position in its URL, the push cannot apply late.
-	path := "/" + string(repo) + ".git"
-	if now, err := r.Describe(ctx, string(repo)); err == nil {
-		path += fmt.Sprint("/~", now.Position)
-	} else if !isNotFound(err) {
+	now, err := r.Position(ctx, string(repo))
+	if err != nil {
 		return err
 	}
-	answer, err := r.send(ctx, http.MethodPost, path+"/git-receive-pack", header, body)
+	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/~%d/git-receive-pack", repo, now), header, body)
 	if err != nil {
 		return err
 	}

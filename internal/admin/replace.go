@@ -31,7 +31,7 @@ type Replacement struct {
 	Omitted int `json:"omitted_updates,omitempty"`
 }
 
-// replace restores the source onto the repository, as one entry. It is never repeated,
+// replace restores the source onto the repository, as one entry. It is never repeated unless it was refused,
 // since a second restore would undo the pushes that came after the first.
 func (m *importer) replace(ctx context.Context) error {
 	before, err := m.remote.Describe(ctx, string(m.Repo))
@@ -56,7 +56,16 @@ func (m *importer) replace(ctx context.Context) error {
 		return err
 	}
 	m.Progress(fmt.Sprintf("Sending %d refs and their objects: %s", len(m.wanted), humanize.IBytes(uint64(m.done.SentBytes))))
-	position, err := m.sendBundle(ctx, before.Position, io.NewSectionReader(bundle, 0, m.done.SentBytes))
+	position, err := m.sendBundle(ctx, before.Position, 0, io.NewSectionReader(bundle, 0, m.done.SentBytes))
+	if moved, ok := errors.AsType[*api.Error](err); ok && moved.Code == "moved" {
+		// No copy of that request can apply any more. This one cannot be kept from landing by pushes, so only its age protects them.
+		m.Progress("The repository is being changed meanwhile. Sending again, to undo those changes too")
+		var now api.Repo
+		if now, err = m.remote.Describe(ctx, string(m.Repo)); err != nil {
+			return fmt.Errorf("no ref was changed: %w", err)
+		}
+		position, err = m.sendBundle(ctx, wal.Position(moved.Position), now.Position, io.NewSectionReader(bundle, 0, m.done.SentBytes))
+	}
 	if err != nil && !changedNothing(err) {
 		return fmt.Errorf("the restore may or may not have been made; before you repeat it, look for it in kedge log %s (%w)", m.Repo, err)
 	} else if err != nil {
@@ -117,9 +126,12 @@ func (m *importer) writeBundle(ctx context.Context, w io.Writer) error {
 	return m.source.writePack(ctx, w, contents{tips: tips, known: known})
 }
 
-func (m *importer) sendBundle(ctx context.Context, since wal.Position, bundle io.Reader) (wal.Position, error) {
+func (m *importer) sendBundle(ctx context.Context, since, sent wal.Position, bundle io.Reader) (wal.Position, error) {
 	m.done.DefaultBranch = m.source.defaultBranch
 	query := url.Values{"default_branch": {m.done.DefaultBranch}, "admit": {strings.Join(m.Admit, ",")}, "since": {fmt.Sprint(since)}}
+	if sent > 0 {
+		query.Set("sent", fmt.Sprint(sent))
+	}
 	path := api.Prefix + "repos/" + string(m.Repo) + "/bundle?" + query.Encode()
 	answer, err := m.remote.send(ctx, http.MethodPut, path, http.Header{"Content-Type": {"application/x-git-bundle"}}, bundle)
 	if err != nil {

@@ -238,7 +238,7 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 		"push to the next":    {method: "POST", row: all["push creates"].row, moveOn: remade},
 		"landing in the next": {method: "POST", row: moreDoorRows["POST /{owner}/{name}.git/git-receive-pack for main"], moveOn: remade},
 	}
-	for _, name := range []string{"push", "push creates", "push lands", "refs", "settings", "hook"} {
+	for _, name := range []string{"push", "push creates", "push lands", "refs", "commit", "commit with old", "commit that lands", "merge", "merge with old", "settings", "hook"} {
 		cases[name] = all[name]
 	}
 	for name, c := range cases {
@@ -317,4 +317,30 @@ func (s *scene) lastDeletion() int {
 	var v struct{ Deletions []struct{ Position int } }
 	must(0, json.Unmarshal([]byte(s.do(s.other, "GET", s.expand(apiRepo+"/deletions"), "")), &v))
 	return v.Deletions[0].Position
+}
+
+func TestLargeLandingThatIsRefusedIsNotServed(t *testing.T) {
+	var source git.ID
+	c := lateCases()["push lands"]
+	c.row.body = func(s *scene) string {
+		var p compose.Pack
+		who := must(compose.Ident("a", "", time.Now()))
+		tree := must(p.Tree(nil, git.ID{}, []compose.Edit{{Path: "d/f", Content: make([]byte, 2<<20)}}))
+		source = must(p.Commit(git.Commit{Tree: tree, Parents: []git.ID{must(git.ParseID(s.tip))}, Author: who, Committer: who}))
+		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", git.ID{}, source)) + pktline.Flush + string(p.Bytes())
+	}
+	c.moveOn = func(s *scene) { s.commit(s.other, "third") }
+	h := c.hold(newWorld(t))
+	release := h.holdWrites()
+	h.happen(h.other)
+	release()
+	h.wantNoChange("at its first write")
+
+	read := &held{scene: h.scene, method: "GET", row: doorRow{target: apiRepo + "/commits/" + source.String()}}
+	read.send(whole)
+	var wrong error
+	if served, _ := read.answer(bufio.NewReader(read.conn)); served {
+		wrong = errors.New("its commit is served")
+	}
+	knownbug.Shows(t, "refused-landing-served", wrong)
 }

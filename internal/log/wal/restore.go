@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -25,6 +26,9 @@ const (
 	changeBytes       = 256
 )
 
+// RestoreLifetime is how long the log may go on, by the bucket's clock, before a restore that was sent is late.
+const RestoreLifetime = 2 * time.Minute
+
 // ErrTooManyChanges means that two sets of refs are too far apart for one [Restore].
 var ErrTooManyChanges = fmt.Errorf("a restore can change at most %d refs, with %d MiB of names", maxRestoreChanges, maxRestoreNameBytes>>20)
 
@@ -32,7 +36,7 @@ var ErrTooManyChanges = fmt.Errorf("a restore can change at most %d refs, with %
 // lands. It goes forward: it is one more change, whose event has the old values as a forced
 // push's does, and all else that the log knows stays as it is.
 //
-// It names no old values, so pushes cannot keep it from landing. Instead every server compares
+// It names no old values, so pushes cannot keep it from landing, unless it is Exclusive. Instead every server compares
 // its refs with a stored table. It closes the generation, and makes earlier entries stale.
 type Restore struct {
 	// Refs is a table of all the refs that the repository is to have.
@@ -46,6 +50,9 @@ type Restore struct {
 	// DefaultBranch, unless empty, becomes the default branch.
 	DefaultBranch string   `cbor:"4,keyasint,omitempty"`
 	Options       []string `cbor:"5,keyasint,omitempty"`
+	// Sent is the log's position as the entry left. After any change since, the entry is stale if it is Exclusive, or late.
+	Sent      Position `cbor:"6,keyasint,omitempty"`
+	Exclusive bool     `cbor:"7,keyasint,omitempty"`
 
 	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
 	RefCount int64 `cbor:"-"`
@@ -68,6 +75,8 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	case s.Life != Alive:
 		return verdict(NoRepository)
 	case e.Generation != s.Generation || slices.ContainsFunc(files, func(p *Pack) bool { return !s.MayLink(p) }):
+		return verdict(Stale)
+	case r.Sent > 0 && s.Overtakes(r.Sent, r.Exclusive):
 		return verdict(Stale)
 	}
 	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
@@ -106,6 +115,11 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	s.Recent.noteUpdates(s, e.Actor, updates)
 	s.record(e, Event{Kind: EventRestore, Updates: updates, Options: r.Options})
 	return verdict(Accepted)
+}
+
+// Overtakes reports whether the repository has had a change that a restore which was sent at a position may not undo.
+func (s *State) Overtakes(sent Position, exclusive bool) bool {
+	return s.Changed > sent && (exclusive || sent < s.Timeline.Ago(RestoreLifetime))
 }
 
 func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err error) {

@@ -139,3 +139,23 @@ func TestRestoreOfTooManyChangesIsRefused(t *testing.T) {
 	s.log(restore, Full)
 	s.wantRefs(map[string]git.ID{main: valueA})
 }
+
+func TestRestoreUndoesNoChangeIfItIsExclusiveOrLate(t *testing.T) {
+	for _, c := range []struct {
+		exclusive bool
+		seconds   int64
+		want      Code
+	}{{false, 1, Accepted}, {true, 1, Stale}, {false, 2 * int64(RestoreLifetime.Seconds()), Stale}} {
+		s := newStory(t)
+		s.log(pushOf(set(main, none, valueA)), Accepted)
+		restore := s.prepared(restoreOf(s.State, refsOf(s.State), nil))
+		restore.Restore.Sent, restore.Restore.Exclusive = s.Position, c.exclusive
+		s.log(pushOf(set(topic, none, valueA)), Accepted)
+		for i, name := range []string{"refs/heads/a", "refs/heads/b"} {
+			e := pushOf(set(name, none, valueA))
+			e.Seen = TimeMark{Position: s.Position, Unix: 1000 + int64(i)*c.seconds}
+			s.log(e, Accepted)
+		}
+		s.lands(restore, c.want)
+	}
+}

@@ -21,6 +21,8 @@ type Caller struct {
 	door  door
 	// overRate is the refusal that is due unless the request only deletes.
 	overRate error
+	// named is the position that the client gave, if any.
+	named wal.Position
 }
 
 // Repo returns the name of the repository.
@@ -63,7 +65,10 @@ func (c *Caller) BeginUpload(ctx context.Context) error {
 
 // Bind says that the request is for the repository as it was at an earlier position, in what it changes.
 // A false position can only get the request refused.
-func (c *Caller) Bind(since wal.Position) { c.door.bind(since) }
+func (c *Caller) Bind(since wal.Position) {
+	c.door.bind(since)
+	c.named = since
+}
 
 // Read returns a fresh snapshot of a repository that exists, and that the caller
 // may read at that position. The caller must release it.

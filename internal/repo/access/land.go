@@ -37,7 +37,7 @@ func (c *Caller) CheckLate(ctx context.Context, s *replica.Snapshot, r land.Requ
 
 func (c *Caller) bound(r land.Request) land.Request {
 	r.Since = min(cmp.Or(r.Since, c.door.since), c.door.since)
-	r.Arrived = c.door.arrived
+	r.Arrived, r.Named = c.door.arrived, c.named
 	return r
 }
 

@@ -109,6 +109,8 @@ type Request struct {
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
+	// Named, unless zero, is a position that the client gave.
+	Named wal.Position
 	// Grant and Accounts are the sender's.
 	Grant    *auth.Grant
 	Accounts []wal.Account

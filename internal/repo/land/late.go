@@ -21,7 +21,8 @@ import (
 //
 //   - one with an old value does not apply once the branch has left that;
 //   - one with a source does not apply once the branch has been rewritten, or has had that source landed;
-//   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late.
+//   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late;
+//   - edits that name a position do not overwrite a file that was written after it, though with a key only once that is old.
 
 // lateAfter is how long edits may race others for the same files. Those that race must all land, and
 // nothing but time tells them from those whose client has gone without a word.
@@ -39,8 +40,7 @@ func CheckLate(ctx context.Context, s *replica.Snapshot, r Request) error {
 
 // catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once.
 func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
-	races := o.Strategy == Edit && o.Old == nil && (o.Landing.Once != nil || time.Since(o.began) < lateAfter)
-	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || races {
+	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || o.races(s.State) {
 		return nil
 	}
 	if s.Deleted > o.Checked {
@@ -56,9 +56,22 @@ func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
 	return err
 }
 
+// races reports whether the order is of edits that may overwrite whatever the branch has.
+func (o *order) races(s *wal.State) bool {
+	switch {
+	case o.Strategy != Edit || o.Old != nil:
+		return false
+	case o.Named > 0:
+		return o.Landing.Once != nil && o.Named >= s.Timeline.Ago(wal.LandingLifetime)
+	}
+	return o.Landing.Once != nil || time.Since(o.began) < lateAfter
+}
+
 func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {
 	for event, err := range history.After(ctx, s.State, s.ReadFile, max(o.Checked+1, s.Born)-1) {
-		if errors.Is(err, history.ErrExpired) {
+		if errors.Is(err, history.ErrExpired) && o.Named > 0 {
+			return false, &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the position that the request names is before the retention window"}
+		} else if errors.Is(err, history.ErrExpired) {
 			return false, withdrawn("the request began before the retention window; try again")
 		} else if err != nil {
 			return false, err
@@ -106,6 +119,8 @@ func (o *order) tooLate() *Refusal {
 		r.Verdict.Code, r.Reason = wal.Moved, push.ChangedBack
 	case o.Strategy != Edit:
 		r.Reason = "since the request began, the branch has been rewritten or has had this source landed; try again if you still mean it"
+	case o.Named > 0:
+		r.Reason = "the commit's files or its branch have been replaced since the position that it names"
 	default:
 		r = withdrawn("the commit was delayed, and its files or its branch have been replaced since it arrived; try again, " +
 			"or give it an idempotency key")

@@ -48,13 +48,14 @@ type order struct {
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
+	Named     wal.Position
 	// Age is the time since began when the order is sent, since servers' clocks differ.
 	Age   time.Duration
 	began time.Time
 }
 
 func newOrder(repo wal.Repo, r Request) *order {
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, Landing: wal.Landing{
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, Landing: wal.Landing{
 		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }

@@ -43,6 +43,10 @@ type RestoreRequest struct {
 	// one at which the call begins. Any deletion or other restore after it refuses this one, which
 	// could otherwise wake on a paused server and undo whatever followed its own repeat.
 	Since wal.Position
+	// Exclusive has any change after Since refuse the restore, so that it undoes nothing that its client has not seen.
+	Exclusive bool
+	// Sent, unless zero, is the position at which the client began to send. It is refused if it arrives late, and after a change.
+	Sent wal.Position
 	// Bundle is a Git bundle whose refs are sorted by name. Its pack may leave out
 	// what the repository has.
 	Bundle io.Reader
@@ -97,8 +101,9 @@ type restorer struct {
 	refs, ancestors, pack *upload
 	// intended is the keys for which an intent may have been logged.
 	intended []string
-	// attempts is the positions of the restore's own entries.
+	// attempts is the positions of the restore's own entries, and left is the Sent of the last.
 	attempts []wal.Position
+	left     wal.Position
 }
 
 // An upload is a file of a restore. Its link is zero until it is in the bucket.
@@ -131,6 +136,9 @@ func (r *restorer) receive(ctx context.Context) error {
 	r.Since = min(cmp.Or(r.Since, s.Position), s.Position)
 	if err := r.checkWanted(s.State); err != nil {
 		return err
+	}
+	if r.Sent > 0 && s.Overtakes(r.Sent, false) {
+		return overtaken(s.State)
 	}
 	bundle := bufio.NewReaderSize(r.Bundle, 64<<10)
 	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle)))
@@ -167,8 +175,17 @@ func (r *restorer) checkWanted(s *wal.State) error {
 		return refusalOf(wal.Verdict{Code: wal.NoRepository})
 	case s.Restored > r.Since && !slices.Contains(r.attempts, s.Restored):
 		return errRivalRestore
+	case r.Exclusive && s.Changed > r.Since, r.left > 0 && s.Overtakes(r.left, false):
+		return overtaken(s)
 	}
 	return nil
+}
+
+func overtaken(s *wal.State) *Refusal {
+	return &Refusal{
+		Update: AllUpdates, Verdict: wal.Verdict{Code: wal.Moved, Position: s.Position},
+		Reason: "the repository has changed since the restore was sent, and it would undo that",
+	}
 }
 
 func (r *restorer) notePack() {
@@ -252,6 +269,17 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 		if err := e.AttachTail(restore.Packs[0], r.result.File, r.pack.content); err != nil {
 			return wal.Verdict{}, err
 		}
+	}
+	// The work above may have taken longer than an entry may.
+	now, err := r.target.Recent(ctx)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	r.left = now.Position
+	now.Release()
+	restore.Sent, restore.Exclusive = r.left, r.Exclusive
+	if r.Exclusive {
+		restore.Sent = r.Since
 	}
 	return r.propose(ctx, s.State, e)
 }

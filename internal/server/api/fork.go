@@ -41,6 +41,9 @@ func (x *exchange) fork() error {
 		return err
 	}
 	defer child.Close()
+	if err := x.bindNew(child); err != nil {
+		return err
+	}
 	x.grant = child.Grant
 	if err := x.requireAllRefs(); err != nil {
 		return err

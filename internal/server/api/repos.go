@@ -2,11 +2,13 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -38,7 +40,19 @@ type Logged struct {
 	Position wal.Position `json:"position"`
 }
 
+// describeRepo tells whoever may create a repository that does not exist the position of its name.
 func (x *exchange) describeRepo() error {
+	err := x.describe()
+	if !errors.Is(err, access.ErrNotFound) || x.caller.Require(auth.Write) != nil {
+		return err
+	}
+	position, errPosition := x.caller.Position(x.ctx)
+	absent := x.explain(err)
+	absent.Position = uint64(position)
+	return cmp.Or(errPosition, error(absent))
+}
+
+func (x *exchange) describe() error {
 	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
@@ -76,6 +90,9 @@ func (x *exchange) createRepo() error {
 
 // create needs no more access than a first push does, unless it sets policy.
 func (x *exchange) create(request NewRepo) (err error) {
+	if err := x.bindNew(x.caller); err != nil {
+		return err
+	}
 	var settings wal.Settings
 	if request.Settings != nil {
 		if settings, err = request.Settings.check(); err != nil {

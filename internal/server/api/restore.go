@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 
@@ -24,6 +26,12 @@ func (x *exchange) restore() error {
 	if names := x.query.Get("admit"); names != "" {
 		request.Options = []string{push.AdmitOption + names}
 	}
+	since, errSince := x.position("since")
+	sent, errSent := x.position("sent")
+	if err := cmp.Or(errSince, errSent); err != nil {
+		return err
+	}
+	request.Exclusive, request.Sent = since > 0 && sent == 0, sent
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}
@@ -35,6 +43,10 @@ func (x *exchange) restore() error {
 			e = refusal(refused.Verdict)
 		}
 		e.Message = refused.Reason
+		if refused.Verdict.Code == wal.Moved {
+			// Its client will send it again, but not if it is cut off before it has seen why.
+			_, _ = io.Copy(io.Discard, request.Bundle)
+		}
 		return e
 	}
 	if errors.Is(err, replica.ErrUnknown) {

@@ -38,12 +38,12 @@ var routes = []route{
 	{"GET", "openapi.json", anyone, (*exchange).describeAPI, ""},
 
 	{"GET", "repos", anyToken, (*exchange).listRepos, "owner prefix after limit"},
-	{"POST", "repos", anyToken, (*exchange).createNamedRepo, ""},
-	{"PUT", repoPath, write, (*exchange).createRepo, ""},
+	{"POST", "repos", anyToken, (*exchange).createNamedRepo, "free_since"},
+	{"PUT", repoPath, write, (*exchange).createRepo, "free_since"},
 	{"GET", repoPath, read, (*exchange).describeRepo, ""},
 	{"DELETE", repoPath, admin, (*exchange).deleteRepo, "since"},
 	{"GET", repoPath + "/deletions", admin, (*exchange).listDeletions, ""},
-	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, ""},
+	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, "free_since"},
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since"},
 	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones"},
@@ -65,10 +65,10 @@ var routes = []route{
 	{"GET", repoPath + "/events", read, (*exchange).events, "after wait stream ref order before limit"},
 
 	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, "since " + keyHeader},
-	{"POST", repoPath + "/commits", write, (*exchange).createCommit, keyHeader},
-	{"POST", repoPath + "/merges", write, (*exchange).merge, keyHeader},
-	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since"},
-	{"POST", repoPath + "/forks", read, (*exchange).fork, ""},
+	{"POST", repoPath + "/commits", write, (*exchange).createCommit, "since " + keyHeader},
+	{"POST", repoPath + "/merges", write, (*exchange).merge, "since " + keyHeader},
+	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since sent"},
+	{"POST", repoPath + "/forks", read, (*exchange).fork, "free_since"},
 
 	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
 	{"POST", repoPath + "/hooks", admin, (*exchange).createHook, "since"},
@@ -116,6 +116,15 @@ func (x *exchange) bind() error {
 	since, err := x.position("since")
 	if since > 0 {
 		x.caller.Bind(since)
+	}
+	return err
+}
+
+// bindNew is bind for the name that a request gives a repository. Zero is a position too: that of a name that was never used.
+func (x *exchange) bindNew(named *access.Caller) error {
+	since, err := x.position("free_since")
+	if x.query.Get("free_since") != "" {
+		named.Bind(since)
 	}
 	return err
 }

@@ -86,6 +86,9 @@ func (x *exchange) undelete() error {
 		return err
 	}
 	defer child.Close()
+	if err := x.bindNew(child); err != nil {
+		return err
+	}
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}

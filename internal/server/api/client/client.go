@@ -2,6 +2,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -31,7 +32,21 @@ func (c *Client) Repos(ctx context.Context, prefix, after string) (api.Repos, er
 
 // Create makes an empty repository. The settings may be nil.
 func (c *Client) Create(ctx context.Context, repo string, settings *api.Settings) (api.Repo, error) {
-	return Call[api.Repo](ctx, c, http.MethodPost, "repos", nil, api.NewRepo{Name: repo, Settings: settings})
+	return create[api.Repo](ctx, c, repo, "repos", api.NewRepo{Name: repo, Settings: settings})
+}
+
+// Position is [client.Client.Position].
+func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
+	return (*client.Client)(c).Position(ctx, repo)
+}
+
+// create sends a request that gives a name a repository, and that does nothing once the name has had another.
+func create[T any](ctx context.Context, c *Client, name, path string, body any) (answer T, _ error) {
+	now, err := c.Position(ctx, name)
+	if err != nil {
+		return answer, err
+	}
+	return Call[T](ctx, c, http.MethodPost, path, url.Values{"free_since": {fmt.Sprint(now)}}, body)
 }
 
 // Describe returns a repository.
@@ -61,7 +76,7 @@ func (c *Client) Deletions(ctx context.Context, repo string) (api.Deletions, err
 
 // Undelete brings a deleted repository back.
 func (c *Client) Undelete(ctx context.Context, repo string, request api.Undelete) (api.Undeleted, error) {
-	return Call[api.Undeleted](ctx, c, http.MethodPost, "repos/"+repo+"/undelete", nil, request)
+	return create[api.Undeleted](ctx, c, cmp.Or(request.Name, repo), "repos/"+repo+"/undelete", request)
 }
 
 // Configure changes the settings that are given, by their names in JSON.
@@ -85,5 +100,5 @@ func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api
 
 // Fork makes a repository with the refs of another.
 func (c *Client) Fork(ctx context.Context, parent, child string) (api.Fork, error) {
-	return Call[api.Fork](ctx, c, http.MethodPost, "repos/"+parent+"/forks", nil, api.NewFork{Name: child})
+	return create[api.Fork](ctx, c, child, "repos/"+parent+"/forks", api.NewFork{Name: child})
 }
