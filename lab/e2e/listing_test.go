@@ -171,10 +171,13 @@ func TestPushToAPlainURLSkipsNoRef(t *testing.T) {
 	ann.Git("branch", "-D", "idle/1")
 	ann.Git("push", "--prune", remote, "refs/heads/idle/*:refs/heads/idle/*")
 	checkRef(t, ann, remote, "refs/heads/idle/1", "")
-	// --mirror acts on this same listing, but Git's time is quadratic in the refs that it deletes.
+	// Git's time is quadratic in the refs that it deletes, so the mirror has all of them but the last.
+	createLocally(t, ann, "refs/heads/old/%d", hugeRefs-1)
 	if _, listing := c.Servers[2].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Count(listing, " refs/heads/old/") != hugeRefs {
 		t.Error("the listing leaves out some branches")
 	}
+	ann.Git("push", "--mirror", remote)
+	checkSame(t, c, ann, remote)
 }
 
 func TestIdleBranchCanBeChangedAtTheFirstTry(t *testing.T) {
