@@ -89,3 +89,18 @@ where it had sent 35. Wasted traffic among the others would have passed.
 
 The ceiling is now in MB, and in every phase it is below the old share of the old total. The ceilings on all bytes read were lowered with it, to about the worst of nine seeds. Later changes
 put seed 0 up to 7% above a few of them, within the quarter that is allowed. An independent check accepted this as strict enough, if the share stayed bounded too. It must be 15% or less in every phase.
+
+## What two fixes cost
+
+[The receiver's own read](bug-copied-bucket-joins.md) added 9 ms to the median loop. [Linking only what has been seen](bug-restored-in-mid-push.md) added the rest.
+These are means of nine seeds, just before and after the second:
+
+| | steady, with a repack | a collection | a tenth restart cold | all restart cold | after that |
+|---|---|---|---|---|---|
+| bucket: requests a second | 574, 632 | 641, 720 | 678, 753 | 633, 725 | 575, 629 |
+| bucket: MB read | 39, 54 | 67, 83 | 54, 66 | 73, 86 | 38, 54 |
+| MB into the busiest zone | 20, 26 | 30, 37 | 27, 32 | 33, 38 | 20, 26 |
+| loop p50, ms | 104, 116 | 105, 118 | 106, 120 | 106, 120 | 104, 117 |
+| loop p99, ms | 171, 249 | 188, 274 | 208, 267 | 283, 369 | 172, 255 |
+
+The test's figures for the median, the bytes read and the busiest zone were raised, and those for the p99 in two phases. None rose by more than that cost, or above the worst of the nine seeds.

@@ -166,14 +166,14 @@ func TestFleet(t *testing.T) {
 			event func()
 			today bill
 		}{
-			{"steady, with a repack", func() {}, bill{490, 540, 49, 13.5, 235, 26.5, 24, 3.4, 96, 255, 26}},
+			{"steady, with a repack", func() {}, bill{490, 540, 58, 13.5, 235, 26.5, 28, 3.4, 118, 255, 26}},
 			{"a collection", func() {
 				primary := f.node(f.members[0])
 				must(primary.upkeep.GC(primary.alive, repo, maintain.Options{}, func(string) {}))
-			}, bill{560, 540, 81, 26.5, 810, 40, 36, 0.5, 96, 270, 26}},
-			{"a tenth restart cold", func() { f.restart(tenth) }, bill{640, 530, 64, 14.5, 305, 26, 32, 0.5, 97, 315, 40}},
-			{"all restart cold", func() { f.restart(f.members) }, bill{560, 540, 87, 13.5, 775, 42.5, 40, 0.1, 98, 330, 49}},
-			{"after that", func() {}, bill{500, 530, 47, 15, 241, 25, 25, 0.1, 95, 255, 38}},
+			}, bill{560, 540, 91, 26.5, 810, 40, 41, 0.5, 118, 313, 26}},
+			{"a tenth restart cold", func() { f.restart(tenth) }, bill{640, 530, 76, 14.5, 305, 26, 36, 0.5, 119, 315, 40}},
+			{"all restart cold", func() { f.restart(f.members) }, bill{560, 540, 97, 13.5, 775, 42.5, 44, 0.1, 120, 416, 49}},
+			{"after that", func() {}, bill{500, 530, 58, 15, 241, 25, 30, 0.1, 117, 255, 38}},
 		} {
 			// The receiver of each push reads the index once more, before it acknowledges (journal/bug-copied-bucket-joins.md).
 			p.today.bucketRequestsPerSecond += loopsPerSecond

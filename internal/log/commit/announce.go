@@ -33,6 +33,8 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
+	// While reads are late, a crowd's records are stalledRecordGap apart. Those that pile up are all read at once, by everyone.
+	stalledRecordGap = 750 * time.Millisecond
 	// A listing is given up after listTimeout, and a marker that has waited for that long is put in the reminder.
 	listTimeout = 2 * time.Second
 )

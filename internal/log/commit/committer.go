@@ -57,6 +57,9 @@ type committer struct {
 	kept keptSighting
 	// early is the look that was begun as the last swap was answered, if any.
 	early *earlyLook
+	// searches are under way. While one of them is awaited, swapping is set.
+	searches []*search
+	awaited  *search
 
 	queue        []*request
 	waitingBytes int
@@ -173,6 +176,7 @@ func (c *committer) pumpLocked() {
 		return
 	}
 	c.dropAbandonedLocked()
+	c.passSearchLocked()
 	c.adoptLocked()
 	switch {
 	case !c.hasWorkLocked() && !c.pacingLocked():
@@ -290,7 +294,11 @@ func (c *committer) failAllLocked(err error) {
 // that swap. Another is begun sooner only if a write is overdue.
 func (c *committer) recordDueLocked(swapBegins bool) bool {
 	if c.pacingLocked() {
-		return c.dueLocked(c.lastRecord.Add(c.recordGapLocked()))
+		gap := c.recordGapLocked()
+		if len(c.searches) > 0 && time.Now().After(c.searches[0].overdue) {
+			gap = max(gap, stalledRecordGap)
+		}
+		return c.dueLocked(c.lastRecord.Add(gap))
 	}
 	if c.swapping && c.mayCarryLocked() {
 		return swapBegins // The next swap will carry what it can.

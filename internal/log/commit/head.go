@@ -25,6 +25,10 @@ type Head struct {
 	encoded []byte
 }
 
+// DoubtedAge is the age from which the date of a head is read twice before it is written down.
+// It is by this server's clock, which decides nothing else.
+const DoubtedAge = 10 * time.Minute
+
 // Known reports whether h is a head at all.
 func (h Head) Known() bool { return h.Index != nil }
 

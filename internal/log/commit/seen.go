@@ -23,9 +23,25 @@ import (
 //
 // Any backup that has that version has the file. After a restore, either the swap fails or the file is there.
 // The version may be anyone's. A committer that has no other swap to make makes one that links nothing.
+// What holds of a version holds of those that follow from it, but a committer knows that only of its own swaps.
 
-// maxLooks bounds the files that are looked for at once.
-const maxLooks = 64
+const (
+	// maxLooks bounds the files that one search looks for at once, and maxSearches the searches.
+	maxLooks    = 64
+	maxSearches = 8
+	// Swaps wait for a search for as long as searchWrites writes. A longer pause would hold up
+	// pushes that do not need its files, and servers that have announced would take it for a death, and race.
+	searchWrites = 2
+)
+
+// A search is the looks that were begun together.
+type search struct {
+	// on is the version after which it began, or the last that this committer has built on that.
+	on      bucket.Version
+	overdue time.Time
+	// kept says that it looks for kept records, and passed that a swap has been begun since.
+	kept, passed bool
+}
 
 // A sighting is how far some files, all of them written, have come under the rule.
 type sighting struct {
@@ -35,6 +51,8 @@ type sighting struct {
 	swaps uint64
 	// on is the version after which they were seen.
 	on bucket.Version
+	// sought says that a search for them is under way.
+	sought bool
 }
 
 // precedes reports whether the files were written before a head was.
@@ -43,7 +61,7 @@ func (s *sighting) precedes(h Head) bool { return s.dated && h.Index.Swaps > s.s
 // seen reports whether the files may be linked on top of a head.
 func (s *sighting) seen(h Head) bool { return len(s.keys) == 0 || (s.precedes(h) && s.on == h.Version) }
 
-func (s *sighting) due(h Head) bool { return s.precedes(h) && !s.seen(h) }
+func (s *sighting) due(h Head) bool { return s.precedes(h) && !s.seen(h) && !s.sought }
 
 // date takes a head that was current at some time after the files were written.
 func date(sightings []*sighting, h Head) {
@@ -58,6 +76,8 @@ func date(sightings []*sighting, h Head) {
 type keptSighting struct {
 	on   bucket.Version
 	seen []wal.RecordRef
+	// sought is the last version whose kept records were looked for.
+	sought bucket.Version
 }
 
 func filesOf(repo wal.Repo, record wal.RecordRef, proposals []wal.Proposal) []string {
@@ -87,23 +107,39 @@ func (c *committer) needsSwapLocked(a attempt) bool {
 	if len(c.ready)+len(c.checkpoints) == 0 {
 		return false
 	}
+	if len(c.searches) > 0 {
+		return slices.ContainsFunc(c.sightingsLocked(), func(s *sighting) bool { return len(s.keys) > 0 && !s.precedes(c.head) })
+	}
 	unseen := func(s *sighting) bool { return !s.seen(c.head) }
 	return slices.ContainsFunc(c.sightingsLocked(), unseen) || a.page != nil || c.head.Index.Seen() < c.head.Index.Position
 }
 
 // reachedLocked returns the bucket's time by which the log had reached the head's position, or zero.
-func (c *committer) reachedLocked() int64 {
-	if at := c.head.Reached(); !at.IsZero() {
-		return at.Unix()
+// An old date that only one answer of the store has given is doubted: if it were wrong, it would end retention early.
+func (c *committer) reachedLocked() (unix int64, doubted bool) {
+	if c.head.Index.ReachedUnix != 0 {
+		return c.head.Index.ReachedUnix, false
 	}
 	for _, b := range c.ready {
 		for _, r := range b.requests {
 			if at := r.proposal.DateOf(c.head.Index); at != 0 {
-				return at
+				return at, false // Its proposer has checked it.
 			}
 		}
 	}
-	return 0
+	if c.head.Modified.IsZero() {
+		return 0, false
+	}
+	return c.head.Modified.Unix(), time.Since(c.head.Modified) >= DoubtedAge
+}
+
+// reachedAgain reads the date of a head once more, and returns the later of the two, or zero.
+func (c *committer) reachedAgain(ctx context.Context, head Head) int64 {
+	again, err := ReadHead(ctx, c.config.Bucket, c.repo, Head{Index: head.Index})
+	if err != nil || again.Modified.IsZero() {
+		return 0
+	}
+	return max(head.Modified.Unix(), again.Modified.Unix())
 }
 
 // dateLocked reads the index as a yield begins. Any swap that a rival makes during the yield then
@@ -127,26 +163,58 @@ func (c *committer) dateLocked() {
 	})
 }
 
+// followLocked lets what was seen after one version count for the next, which this committer has written.
+func (c *committer) followLocked(old Head, next bucket.Version) {
+	for _, s := range c.sightingsLocked() {
+		if s.seen(old) {
+			s.on = next
+		}
+	}
+	for _, s := range c.searches {
+		if s.on == old.Version {
+			s.on = next
+		}
+	}
+	if c.kept.on == old.Version {
+		c.kept.on = next
+	}
+}
+
+// passSearchLocked lets swaps go on beside a search that is overdue.
+func (c *committer) passSearchLocked() {
+	if c.awaited != nil && c.dueLocked(c.awaited.overdue) {
+		c.awaited, c.swapping = nil, false
+	}
+}
+
 // lookLocked looks for the files that were written before the head was, and reports
-// whether there are any. No swap is made meanwhile.
+// whether the next swap waits for that. It does not while an earlier search is overdue.
 func (c *committer) lookLocked() bool {
 	var (
 		head = c.head
 		kept []wal.RecordRef
 	)
 	due := slices.DeleteFunc(c.sightingsLocked(), func(s *sighting) bool { return !s.due(head) })
-	if c.kept.on != head.Version {
+	if c.kept.sought != head.Version && !slices.ContainsFunc(c.searches, func(s *search) bool { return s.kept }) {
 		kept = head.Index.Kept()
 	}
 	keys, early := keysOf(c.repo, due, kept), c.early
-	if len(keys) == 0 {
+	if len(keys) == 0 || len(c.searches) == maxSearches {
 		return false
 	}
 	c.early = nil
 	// A kept record can stay so, unless a checkpoint is to pass it. Such a look is not waited for long.
 	passes := func(r *request) bool { return r.checkpoint.Position > head.Index.Seen() }
 	optional, timeout := len(due) == 0 && !slices.ContainsFunc(c.checkpoints, passes), c.swapTimeoutLocked()
-	c.swapping = true
+	this := &search{on: head.Version, overdue: time.Now().Add(searchWrites * c.writeTime), kept: len(kept) > 0}
+	if len(c.searches) == 0 && !c.pacingLocked() { // In any pause, one of a crowd might win.
+		c.awaited, c.swapping = this, true
+		c.dueLocked(this.overdue)
+	}
+	c.searches = append(c.searches, this)
+	for _, s := range due {
+		s.sought = true
+	}
 	c.startLocked(func(ctx context.Context) func() {
 		looking, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -154,23 +222,16 @@ func (c *committer) lookLocked() bool {
 			defer time.AfterFunc(timeout, cancel).Stop()
 		}
 		failures := c.look(looking, early.without(looking, head.Version, keys))
-		var (
-			seen    []wal.RecordRef
-			errKept error
-		)
-		for _, record := range kept {
-			switch err := failures[record.Link(c.repo).Key]; {
-			case err == nil:
-				seen = append(seen, record)
-			case errors.Is(err, bucket.ErrNotFound):
-				errKept = errors.Join(errKept, c.putRecord(ctx, record, record.Carried)) // The next version keeps it too.
-			}
-		}
+		seen, errKept := c.sortKept(ctx, kept, failures)
 		return func() {
-			c.swapping = false
+			if c.awaited == this {
+				c.awaited, c.swapping = nil, false
+			}
+			c.searches = slices.DeleteFunc(c.searches, func(s *search) bool { return s == this })
 			for _, s := range due {
+				s.sought = false
 				if !slices.ContainsFunc(s.keys, func(key string) bool { return failures[key] != nil }) {
-					s.on = head.Version
+					s.on = this.on
 				}
 			}
 			c.dropUnseenLocked(failures)
@@ -178,13 +239,28 @@ func (c *committer) lookLocked() bool {
 				c.failAllLocked(fmt.Errorf("write a kept record: %w", errKept))
 				return
 			}
-			c.kept = keptSighting{on: head.Version, seen: seen}
-			if c.head.Version != head.Version {
+			if this.kept {
+				c.kept = keptSighting{on: this.on, seen: seen, sought: head.Version}
+			}
+			if !this.passed && !c.stale && c.head.Version != head.Version {
 				c.lostLocked() // Another server has swapped meanwhile, and might do so every time.
 			}
 		}
 	})
-	return true
+	return c.swapping
+}
+
+// sortKept returns the kept records that were seen, and writes those again that are gone.
+func (c *committer) sortKept(ctx context.Context, kept []wal.RecordRef, failures map[string]error) (seen []wal.RecordRef, err error) {
+	for _, record := range kept {
+		switch failure := failures[record.Link(c.repo).Key]; {
+		case failure == nil:
+			seen = append(seen, record)
+		case errors.Is(failure, bucket.ErrNotFound):
+			err = errors.Join(err, c.putRecord(ctx, record, record.Carried)) // The next version keeps it too.
+		}
+	}
+	return seen, err
 }
 
 func keysOf(repo wal.Repo, sightings []*sighting, kept []wal.RecordRef) (keys []string) {
@@ -270,13 +346,17 @@ func (c *committer) dropUnseenLocked(failures map[string]error) {
 	}
 	var again []*request
 	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
-		unseen, err := judge(&b.files)
-		if err != nil {
-			c.answerLocked(b.requests, result{err: err})
-		} else if unseen {
-			again = append(again, b.requests...)
+		if unseen, _ := judge(&b.files); !unseen {
+			return false
 		}
-		return unseen
+		for _, r := range b.requests { // One file that cannot be read fails none of its entry's neighbours.
+			if _, err := judge(&sighting{keys: filesOf(c.repo, b.record, []wal.Proposal{r.proposal})}); err != nil {
+				c.answerLocked([]*request{r}, result{err: err})
+			} else {
+				again = append(again, r)
+			}
+		}
+		return true
 	})
 	for _, r := range again {
 		if slices.ContainsFunc(r.proposal.Files, gone) {

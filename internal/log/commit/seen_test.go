@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,6 +110,21 @@ func TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable(t *testing.T) {
 			head := s.w.head()
 			must(s.Install(s.w.Context(), testRepo, wal.Checkpoint{Position: head.Index.Position}, head))
 		}},
+		"overdue looks": {(*server).warmUp, func(s *server) {
+			next := s.fault
+			s.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
+				err := next(ctx, call, apply)
+				if call.Op == buckettest.ReadAt {
+					time.Sleep(2 * searchWrites * writeTime)
+				}
+				return err
+			}
+			var large sync.WaitGroup
+			large.Go(func() { s.send(proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: s.write(wal.KindPack)}}})) })
+			pushes(s)
+			pushes(s)
+			large.Wait()
+		}},
 		"rivals": {func(s *server) { s.submit(newProposal()) }, func(s *server) {
 			var both sync.WaitGroup
 			for _, rival := range s.w.servers {
@@ -208,6 +224,106 @@ func TestSwapThatLinksNothingKeepsTheDateOfTheLastChange(t *testing.T) {
 		a.submit(newProposal())
 		if now := w.head(); !now.Reached().Equal(now.Modified) {
 			w.Errorf("a new position is dated %v", now.Reached())
+		}
+	})
+}
+
+// misdating answers some reads of the index with a date that lies a day back.
+type misdating struct {
+	bucket.Bucket
+	left *atomic.Int64
+}
+
+func (m misdating) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+	data, info, err := m.Bucket.Get(ctx, key, known)
+	if err == nil && key == testRepo.IndexKey() && m.left.Add(-1) >= 0 {
+		info.Modified = info.Modified.Add(-24 * time.Hour)
+	}
+	return data, info, err
+}
+
+func TestSwapThatLinksNothingPassesOnNoWrongDate(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a, wrong := w.servers[0], new(atomic.Int64)
+		a.config.Bucket = misdating{a.config.Bucket, wrong}
+		a.submit(newProposal())
+		before := w.head()
+		time.Sleep(2 * linger)
+		wrong.Store(1)
+		a.once(is(buckettest.ReadAt), func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			if now := w.head(); wrong.Load() > 0 || !now.Reached().Equal(before.Modified) {
+				w.Errorf("position %d was reached at %v, and is now dated %v", now.Index.Position, before.Modified, now.Reached())
+			}
+			return apply()
+		})
+		a.submit(newProposal())
+	})
+}
+
+func TestLookThatHangsHoldsUpNoOtherEntry(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a, asked, answer := w.servers[0], make(chan struct{}), make(chan struct{})
+		pack := a.write(wal.KindPack)
+		a.once(func(call buckettest.Call) bool { return call.Op == buckettest.ReadAt && call.Key == pack.Key },
+			func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				close(asked)
+				<-answer
+				return apply()
+			})
+		var client sync.WaitGroup
+		held := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: pack}}})
+		client.Go(func() { a.send(held) })
+		<-asked
+		for range 2 * busyWins {
+			a.submit(newPush(100, nil))
+		}
+		if w.logged(held) {
+			w.Error("a pack was linked before it had been seen")
+		}
+		close(answer)
+		client.Wait()
+	})
+}
+
+func TestFileThatCannotBeReadFailsOnlyItsOwnEntry(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		pack := a.write(wal.KindPack)
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == pack.Key {
+				return errStore
+			}
+			return apply()
+		}
+		unread, neighbour := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: pack}}}), newProposal()
+		_, err := a.commit(w.Context(), testRepo, Head{}, &request{proposal: unread}, &request{proposal: neighbour})
+		time.Sleep(time.Second)
+		if err == nil || w.logged(unread) || !w.logged(neighbour) {
+			w.Errorf("the log has %v (%v), want only %v", w.logOf(w.head()), err, neighbour.ID)
+		}
+	})
+}
+
+// Every look is overdue, so each ends beside a swap.
+func TestSlowLooksStarveNothingBesideABusyStreamOfPushes(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.ReadAt {
+				time.Sleep(5 * writeTime)
+			}
+			return apply()
+		}
+		defer a.keepCarrying()()
+		for range 5 {
+			a.send(proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}}))
+		}
+		ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+		defer cancel()
+		head, manifest := w.head(), a.write(wal.KindManifest)
+		after, err := a.Install(ctx, testRepo, wal.Checkpoint{Position: head.Index.Position, Link: manifest}, head, manifest.Key)
+		if err != nil || after.Index.Checkpoint.Position != head.Index.Position {
+			w.Errorf("the checkpoint was not installed: %v", err)
 		}
 	})
 }

@@ -54,13 +54,20 @@ func (c *committer) swapLocked() bool {
 		c.writePageLocked()
 		return false
 	}
+	doubted := false
 	if a.empty() {
-		a.index.ReachedUnix = c.reachedLocked()
+		a.index.ReachedUnix, doubted = c.reachedLocked()
 	}
 	c.lastSwap = time.Now()
 	c.swapping = true
-	timeout := c.swapTimeoutLocked()
+	for _, s := range c.searches {
+		s.passed = true
+	}
+	timeout, searching := c.swapTimeoutLocked(), len(c.searches) > 0
 	c.startLocked(func(ctx context.Context) func() {
+		if doubted {
+			a.index.ReachedUnix = c.reachedAgain(ctx, old)
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		var (
@@ -75,7 +82,7 @@ func (c *committer) swapLocked() bool {
 		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded)
 		took := time.Since(begun)
 		var early *earlyLook
-		if _, carried := a.index.Carried(); carried && err == nil {
+		if _, carried := a.index.Carried(); carried && err == nil && !searching {
 			early = c.lookEarly(version, keysOf(c.repo, waiting, a.index.Kept()))
 		}
 		beside.Wait()
@@ -92,6 +99,7 @@ func (c *committer) swapLocked() bool {
 			}
 			c.noteWriteLocked(took, len(encoded))
 			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
+			c.followLocked(old, version)
 			date(waiting, old)
 			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded})
 		}

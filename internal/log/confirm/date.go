@@ -10,9 +10,6 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// doubtedAge is by this server's clock, which only decides whether a date is read twice.
-const doubtedAge = 10 * time.Minute
-
 // A secondLook is shared by all who doubt the date of one version.
 type secondLook struct {
 	version bucket.Version
@@ -26,7 +23,7 @@ type secondLook struct {
 func (r *Reader) SurelyDated(ctx context.Context, marked wal.Position) commit.Head {
 	r.mu.Lock()
 	dated, look := r.dated, r.secondLook
-	if !dated.Known() || dated.Index.Position <= marked || time.Since(dated.Modified) < doubtedAge || r.ctx.Err() != nil {
+	if !dated.Known() || dated.Index.Position <= marked || time.Since(dated.Modified) < commit.DoubtedAge || r.ctx.Err() != nil {
 		r.mu.Unlock()
 		return dated
 	}
