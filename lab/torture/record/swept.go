@@ -29,9 +29,15 @@ func (r *Recorder) SweptBlocks(ctx context.Context, cluster Cluster, d time.Dura
 	during, stop := context.WithCancel(ctx)
 	spoiled := make(chan error)
 	go func() { spoiled <- cluster.SpoilBlocks(during) }()
-	err := inRounds(ctx, d, func(round int) error {
+	rounds := 0
+	run := func(round int) error {
+		rounds++
 		return r.newScript(ctx, "swept-", round).sweepUnderReaders(cluster, round%2 == 1)
-	})
+	}
+	err := inRounds(ctx, d, run)
+	if err == nil && ctx.Err() == nil && rounds == 1 { // On a slow machine no round would have had its packs collected.
+		err = run(1)
+	}
 	stop()
 	return errors.Join(err, <-spoiled, cluster.CountOutlastedSweeps(ctx))
 }
