@@ -79,7 +79,8 @@ func (p *Pinned) check(ctx context.Context) error {
 	p.running.Store(this.number, cancel)
 	defer p.running.Delete(this.number)
 	content, _, err := p.inner.Get(ctx, pin.key, Absent)
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	// A context can end because something else was not found, and a read that is cut off fails with that cause.
+	if err != nil && (!errors.Is(err, ErrNotFound) || ctx.Err() != nil) {
 		if last := p.last.Load(); last.number > before {
 			return last.err
 		}

@@ -171,3 +171,25 @@ func TestStoreThatChangesAndChangesBackIsNoticed(t *testing.T) {
 	}
 	knownbug.Shows(t, "store-changes-and-changes-back", wrong)
 }
+
+// A context can end because something else was not found, and a read that it cuts off then fails with that cause.
+func TestCheckThatIsCutOffFindsNoOtherStore(t *testing.T) {
+	store := buckettest.NewMemory()
+	if err := store.Put(t.Context(), "id", strings.NewReader("ours"), 4); err != nil {
+		t.Fatal(err)
+	}
+	b := bucket.NewPinned(store)
+	b.Pin("id", "ours")
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	store.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+		if call.Key != "id" {
+			return apply()
+		}
+		cancel(bucket.ErrNotFound)
+		return context.Cause(ctx)
+	})
+	if err := b.ReadAt(ctx, "swept", make([]byte, 1), 0); errors.Is(err, bucket.ErrOtherStore) || b.Astray() {
+		t.Errorf("our store is taken for another: %v", err)
+	}
+}
