@@ -46,7 +46,12 @@ const (
 var tempName = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // A Folder is safe for concurrent use.
-type Folder struct{ root *os.Root }
+type Folder struct {
+	root *os.Root
+	// dir is the absolute path that led to opened.
+	dir    string
+	opened fs.FileInfo
+}
 
 var _ bucket.Bucket = (*Folder)(nil)
 
@@ -59,7 +64,12 @@ func Open(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root}
+	abs, errAbs := filepath.Abs(dir)
+	opened, err := root.Stat(".")
+	if err := cmp.Or(errAbs, err); err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	f := &Folder{root, abs, opened}
 	if parent, err := os.Open(filepath.Dir(filepath.Clean(dir))); err == nil {
 		_ = syncAndClose(parent) // It may be another file system's, which is not ours to sync.
 	}
@@ -77,6 +87,15 @@ func (f *Folder) Close() { _ = f.root.Close() }
 
 // Address says where the bucket is.
 func (f *Folder) Address() string { return "file://" + f.root.Name() }
+
+// checkPlace fails if the path now leads elsewhere. An open folder follows a rename, and what was then
+// written to it would be lost to every process that starts later.
+func (f *Folder) checkPlace() error {
+	if now, err := os.Stat(f.dir); err != nil || !os.SameFile(now, f.opened) {
+		return fmt.Errorf("%s is no longer the folder that was opened; put that back, or restart", f.dir)
+	}
+	return nil
+}
 
 // open returns a key's file and its description, but for the version. It may not be durable yet.
 func (f *Folder) open(key string) (*os.File, bucket.Info, error) {
@@ -125,9 +144,9 @@ func (f *Folder) Get(ctx context.Context, key string, known bucket.Version) ([]b
 	body, info, err := f.read(key, true)
 	if err == nil && info.Version == known {
 		// Whoever learned that version made it durable.
-		return nil, bucket.Info{}, describe("get", key, cmp.Or(ctx.Err(), bucket.ErrUnchanged))
+		return nil, bucket.Info{}, describe("get", key, cmp.Or(ctx.Err(), f.checkPlace(), bucket.ErrUnchanged))
 	}
-	return body, info, describe("get", key, cmp.Or(ctx.Err(), f.syncAbove(pathOf(key)), err))
+	return body, info, describe("get", key, cmp.Or(ctx.Err(), f.checkPlace(), f.syncAbove(pathOf(key)), err))
 }
 
 // ReadAt implements Bucket.
@@ -198,7 +217,7 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 	if err != nil {
 		return err
 	}
-	return f.syncAbove(name)
+	return cmp.Or(f.syncAbove(name), f.checkPlace())
 }
 
 func (f *Folder) create(name string, flags int) (*os.File, error) {
@@ -223,6 +242,9 @@ func (f *Folder) locked(ctx context.Context, key string, change func() error) er
 		if err == nil {
 			// A child process that is being started shares the lock, so closing the file may not end it.
 			defer syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) //nolint:errcheck // Closing follows.
+			if err := f.checkPlace(); err != nil {
+				return err
+			}
 			return change()
 		}
 		if !errors.Is(err, syscall.EWOULDBLOCK) {

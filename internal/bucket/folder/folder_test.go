@@ -70,3 +70,31 @@ func TestOpenRemovesOnlyItsOwnAbandonedFiles(t *testing.T) {
 		t.Errorf("left: %v, %v", left, err)
 	}
 }
+
+func TestFolderThatWasMovedAsideIsNotUsed(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "bucket")
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	version, err := f.Swap(t.Context(), "key", bucket.Absent, []byte("1"))
+	if err := errors.Join(err, os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
+		t.Fatal(err)
+	}
+	_, _, errGet := f.Get(t.Context(), "key", bucket.Absent)
+	_, _, errSame := f.Get(t.Context(), "key", version)
+	_, _, errAbsent := f.Get(t.Context(), "absent", bucket.Absent)
+	_, errSwap := f.Swap(t.Context(), "key", version, []byte("2"))
+	for i, err := range []error{errGet, errSame, errAbsent, errSwap, f.Put(t.Context(), "other", strings.NewReader("1"), 1), f.Delete(t.Context(), "key")} {
+		if err == nil || !strings.Contains(err.Error(), "no longer the folder") {
+			t.Errorf("call %d gives %v", i, err)
+		}
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)); err != nil {
+		t.Fatal(err)
+	}
+	if body, _, err := f.Get(t.Context(), "key", bucket.Absent); err != nil || string(body) != "1" {
+		t.Errorf("once it is back: %q, %v", body, err)
+	}
+}
