@@ -4,6 +4,6 @@
 
 - **Showed:** A server died after it had deleted a repository. nginx sent the `DELETE` to another. And HAProxy, by default, hides a client's close from the server.
 - **Cause:** `proxy_next_upstream error` repeats the methods that HTTP calls idempotent.
-- **Fix:** The guide has `proxy_next_upstream off`, and settings for HAProxy with `option abortonclose`. Our own deletions name a position, so they are safe behind any proxy.
+- **Fix:** The guide has `proxy_next_upstream off` for those that change something, and settings for HAProxy with `option abortonclose`. Our own deletions name a position, so they are safe behind any proxy.
 - **Test:** `TestTheGuidesBalancers` in `lab/e2e`, which runs both programs with the guide's own text.
-- **Cost:** nginx answers 502 for a request that meets a dead server, until it has marked that server down.
+- **Cost:** nginx answers 502 for a PUT or a DELETE that meets a dead server, until it has marked that server down.

@@ -38,7 +38,14 @@ func (s *server) routes() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
 	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
-	return s.clientRoutes(mux)
+	return s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A proxy that blocks these paths may compare them as they are spelled.
+		if first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/"); strings.Contains(first, "%") {
+			http.NotFound(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
 }
 
 // Routes returns the method and pattern of every route that clients can reach. Tests that must

@@ -180,6 +180,20 @@ func TestTheGuidesBalancers(t *testing.T) {
 			checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
 		})
 
+		t.Run(program+" hides what is not for clients", func(t *testing.T) {
+			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
+			for _, path := range []string{"/metrics", "/%6detrics", "//metrics", "/peer/x", "/%70eer/x", "/peer%2fx"} {
+				response, err := http.Get("http://" + address + path) //nolint:noctx // The balancer ends with the test.
+				if err != nil {
+					t.Fatal(err)
+				}
+				response.Body.Close()
+				if response.StatusCode != http.StatusNotFound {
+					t.Errorf("%s gives %d", path, response.StatusCode)
+				}
+			}
+		})
+
 		t.Run(program+" repeats nothing", func(t *testing.T) {
 			var requests atomic.Int64
 			dying := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -218,5 +232,36 @@ func TestTheGuidesBalancers(t *testing.T) {
 			post.Close()
 			testcluster.Eventually(t, "the close arrives", closed.Load)
 		})
+	}
+}
+
+// nginx does not check /readyz, so it meets each server that is restarted.
+func TestNginxGoesRoundAStoppedServer(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	remote := testcluster.WithToken("http://"+runBalancer(t, "nginx", "127.0.0.1:1", c.Servers[0].Address)+"/acme/web.git", c.Token)
+	checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
+}
+
+func TestNginxRepeatsNoPost(t *testing.T) {
+	var requests atomic.Int64
+	dying := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			requests.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer dying.Close()
+	address := runBalancer(t, "nginx", dying.Listener.Addr().String(), dying.Listener.Addr().String())
+	for _, body := range []string{"", "{}"} {
+		for _, method := range []string{"GET", "POST", "GET", "PATCH"} {
+			request, _ := http.NewRequestWithContext(t.Context(), method, "http://"+address+"/api/v1/repos/acme/web", strings.NewReader(body))
+			request.Close = true
+			if response, err := http.DefaultClient.Do(request); err == nil {
+				response.Body.Close()
+			}
+		}
+	}
+	if requests.Load() != 4 {
+		t.Errorf("four changes arrived %d times", requests.Load())
 	}
 }
