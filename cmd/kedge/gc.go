@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -16,7 +17,7 @@ type gcCommand struct {
 }
 
 func (*gcCommand) Help() string {
-	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. Servers do this by themselves, so it is never required. Example:
+	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. If a running clone or a webhook that is behind keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
 
     kedge repo gc acme/web --dry-run`
 }
@@ -28,8 +29,21 @@ func (c *gcCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.print(report, "%s", describeCollection(report))
+		if err := c.print(report, "%s", describeCollection(report)); err != nil || len(report.HeldBack) == 0 {
+			return err
+		}
+		return heldBack(report.HeldBack)
 	})
+}
+
+// heldBack is why a collection that did all else has kept objects whose window has passed.
+type heldBack []string
+
+// ExitCode is that of an export that is incomplete.
+func (heldBack) ExitCode() int { return incomplete{}.ExitCode() }
+
+func (e heldBack) Error() string {
+	return "the collection is incomplete, and objects whose window has passed may still be fetched:\n" + strings.Join(e, "\n")
 }
 
 func describeCollection(r maintain.Report) string {

@@ -82,7 +82,12 @@ func result[T any](w way, args ...string) (v T) {
 func (w way) awaitExpiry(repo string, position uint64) {
 	w.t.Helper()
 	testcluster.Eventually(w.t, "retention to pass", func() bool {
-		return uint64(result[maintain.Report](w, "repo", "gc", repo).Oldest) > position
+		var report maintain.Report
+		out, err := w.c.Kedge(append([]string{"repo", "gc", repo, "--json"}, w.flags...)...)
+		if json.Unmarshal([]byte(out), &report) != nil || (err != nil) != (len(report.HeldBack) > 0) {
+			w.t.Fatalf("gc printed %q: %v", out, err)
+		}
+		return uint64(report.Oldest) > position
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -183,4 +184,26 @@ func TestServersSweepByThemselves(t *testing.T) {
 	c.Servers[0].Flags = []string{"--retain", "1s", "--shorten-retain-from", "24h", "--sweep-every", "1s"}
 	c.Servers[0].Start()
 	testcluster.Eventually(t, "the bucket to be emptied", func() bool { return len(keysUnder(t, c, "data/")) == 0 })
+}
+
+func TestCollectionSaysThatAWebhookHoldsItBack(t *testing.T) {
+	bothWays(t, testcluster.Config{Flags: []string{"--retain", "1s"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		s, work := c.Servers[0], c.Init(t)
+		work.Commit(map[string]string{"a": "1"})
+		secret := work.Commit(map[string]string{"key": "2"})
+		work.Git("push", s.Remote("acme/web"), "main")
+		var hook struct{ ID string }
+		if _, answer := s.Do(http.MethodPost, "/api/v1/repos/acme/web/hooks", c.Token, strings.NewReader(`{"url": "http://127.0.0.1:1/"}`)); json.Unmarshal([]byte(answer), &hook) != nil {
+			t.Fatal(answer)
+		}
+		work.Git("push", s.Remote("acme/web"), "+main~1:main")
+		testcluster.Eventually(t, "gc to say that it is held back", func() bool { return w.command("repo", "gc", "acme/web").Run() != nil })
+		w.incomplete("delete the hook", "repo", "gc", "acme/web")
+
+		s.Do(http.MethodDelete, "/api/v1/repos/acme/web/hooks/"+hook.ID, c.Token, nil)
+		w.run("repo", "gc", "acme/web")
+		if status, _ := s.Do(http.MethodGet, "/api/v1/repos/acme/web/commits/"+secret.String(), c.Token, nil); status != http.StatusNotFound {
+			t.Errorf("the secret's commit gives %d", status)
+		}
+	})
 }

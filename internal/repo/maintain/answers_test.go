@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -296,6 +297,25 @@ func TestCollectionCanBeToldNotToWaitForAReader(t *testing.T) {
 			must(primary.GC(w.Context(), testRepo, Options{BreakClones: true}, func(string) {}))
 			if primary.stores(tip) {
 				t.Error("a reader keeps the branch")
+			}
+		})
+	})
+}
+
+func TestCollectionSaysThatAReaderHoldsItBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, _ *server, _ *replica.Snapshot, _ git.ID) {
+			time.Sleep(w.retain / 2)
+			if held := primary.gc().HeldBack; len(held) > 0 {
+				t.Errorf("within the window: %q", held)
+			}
+			primary.outliveAndCollect()
+			if held := primary.gc().HeldBack; len(held) != 1 || !strings.Contains(held[0], "--break-clones") {
+				t.Errorf("after the window: %q", held)
+			}
+			if held := must(primary.GC(w.Context(), testRepo, Options{BreakClones: true}, nil)).HeldBack; len(held) > 0 {
+				t.Errorf("with no regard for clones: %q", held)
 			}
 		})
 	})

@@ -49,6 +49,8 @@ type Report struct {
 	DeletedKeys    int   `json:"deleted_keys"`
 	DeletedBytes   int64 `json:"deleted_bytes"`
 	AbortedUploads int   `json:"aborted_uploads"`
+	// HeldBack says what keeps objects whose window has passed, and how to be rid of them. It is empty if nothing may.
+	HeldBack []string `json:"held_back,omitempty"`
 }
 
 func (r *Report) addGarbage(v *survey, start, end int) {
@@ -173,6 +175,7 @@ func (c collector) collectAll(ctx context.Context) error {
 		}
 		horizon := c.horizon(snap.State)
 		collected = wal.Collected{Position: snap.Position, Horizon: horizon}
+		c.noteHeldBack(ctx, snap.State)
 		clean, err := c.countClean(ctx, snap.State, horizon)
 		if err != nil {
 			return err
@@ -220,6 +223,22 @@ func (c collector) collectAll(ctx context.Context) error {
 		return err
 	}
 	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+}
+
+// noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.
+func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
+	c.report.HeldBack = nil
+	due := s.Timeline.Reached(c.now.Add(-c.retain))
+	holds := func(horizon wal.Position) bool {
+		return c.thorough && max(horizon, history.Oldest(s)) < due && c.lastDiscard(ctx, s, horizon, due) > 0
+	}
+	if holds(s.Timeline.Reached(c.windowEnd().Add(-c.retain))) {
+		c.report.HeldBack = append(c.report.HeldBack, "a clone is still being sent; wait for it, or add --break-clones")
+	}
+	c.answering = time.Time{}
+	if holds(c.horizon(s)) {
+		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver their events; mend its receiver, or delete the hook")
+	}
 }
 
 // mendEmptyDeltas rewrites each pack in which an earlier version stored what Git cannot read, if gc was asked for.

@@ -2,7 +2,9 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +19,11 @@ const (
 
 // Collect repacks and collects a repository now, through any server.
 func (r *Rig) Collect(ctx context.Context, repo string) error {
-	return r.administer(ctx, "repo", "gc", repo)
+	err := r.administer(ctx, "repo", "gc", repo)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 3 {
+		return nil // It ran to its end, and spared what a slow clone or a webhook needs, as it must.
+	}
+	return err
 }
 
 // Verify has Kedge check its own bucket, which covers what no ref reaches any more.
