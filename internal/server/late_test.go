@@ -157,6 +157,7 @@ func TestLateRequestIsNotPreparedAgainOverAChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
+			w.tested.gate.Lander.LateAfter = time.Second
 			c.hold(w).notAtAll()
 			c.hold(w).inBody("inside its body", w.other, allButOne)
 
@@ -291,7 +292,9 @@ func TestSlowCommitLandsOverOtherFiles(t *testing.T) {
 	c.moveOn = func(s *scene) {
 		s.post("/commits", `{"branch": "main", "message": "m", "files": [{"path": "d/other", "content": "x"}]}`)
 	}
-	h := c.hold(newWorld(t))
+	w := newWorld(t)
+	w.tested.gate.Lander.LateAfter = time.Second
+	h := c.hold(w)
 	var rest string
 	h.tested.awaitIdleRequest(h.repo, func() int {
 		rest = h.send(allButOne)
@@ -299,6 +302,17 @@ func TestSlowCommitLandsOverOtherFiles(t *testing.T) {
 	})
 	h.happen(h.other)
 	must(io.WriteString(h.conn, rest))
+	if succeeded, body := h.answer(bufio.NewReader(h.conn)); !succeeded {
+		t.Errorf("want it to land, got %s", body)
+	}
+}
+
+// A store that takes a second for a write makes no commit late.
+func TestCommitThatRacesForAFileLandsThoughTheStoreIsSlow(t *testing.T) {
+	h := lateCases()["commit"].hold(newWorld(t))
+	release := h.holdWrites()
+	h.happen(h.other)
+	release()
 	if succeeded, body := h.answer(bufio.NewReader(h.conn)); !succeeded {
 		t.Errorf("want it to land, got %s", body)
 	}

@@ -30,9 +30,9 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	return c.door.gate.Lander.Do(ctx, &c.door, r)
 }
 
-// CheckLate is [land.CheckLate] for the caller's request, which the snapshot must have come from.
+// CheckLate is [land.Lander.CheckLate] for the caller's request, which the snapshot must have come from.
 func (c *Caller) CheckLate(ctx context.Context, s *replica.Snapshot, r land.Request) error {
-	return land.CheckLate(ctx, s, c.bound(r))
+	return c.door.gate.Lander.CheckLate(ctx, s, c.bound(r))
 }
 
 func (c *Caller) bound(r land.Request) land.Request {

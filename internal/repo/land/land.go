@@ -197,6 +197,10 @@ type Config struct {
 // A Lander is one server's part in landings, as their receiver and as their stacker.
 type Lander struct {
 	Config
+	// LateAfter is how long edits may race others for the same files. Those that race must all land, even while the store
+	// is slow, and nothing but time tells them from those whose client has gone without a word. Tests may shorten it before any use.
+	LateAfter time.Duration
+
 	peers    Peers
 	watchdog *cluster.Watchdog
 	lines    lines
@@ -221,7 +225,7 @@ func (b branch) owner() string { return path.Dir(string(b.repo)) }
 
 // New returns a Lander, which must be closed before its replicas are.
 func New(config Config) *Lander {
-	l := &Lander{Config: config, stackers: make(map[branch]*stacker)}
+	l := &Lander{Config: config, LateAfter: answerTimeout, stackers: make(map[branch]*stacker)}
 	l.peers, l.watchdog = config.Replicas.Peers()
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	metrics := promauto.With(config.Metrics)
@@ -256,7 +260,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return result, err
 	}
 	defer offer.Close()
-	o := newOrder(t.Repo(), r)
+	o := l.newOrder(t.Repo(), r)
 	o.file, o.Landing.Actor = offer.File(), r.Grant.Subject
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {

@@ -24,13 +24,9 @@ import (
 //   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late;
 //   - edits that name a position do not overwrite a file that was written after it, though with a key only once that is old.
 
-// lateAfter is how long edits may race others for the same files. Those that race must all land, and
-// nothing but time tells them from those whose client has gone without a word.
-const lateAfter = time.Second
-
 // CheckLate refuses edits with no old value and no key, if they would overwrite what was written while they lay waiting.
-func CheckLate(ctx context.Context, s *replica.Snapshot, r Request) error {
-	o := newOrder(s.Repo, r)
+func (l *Lander) CheckLate(ctx context.Context, s *replica.Snapshot, r Request) error {
+	o := l.newOrder(s.Repo, r)
 	o.Old = nil
 	if err := o.catchUp(ctx, s); err != nil || !o.Overtaken {
 		return err
@@ -64,7 +60,7 @@ func (o *order) races(s *wal.State) bool {
 	case o.Named > 0:
 		return o.Landing.Once != nil && o.Named >= s.Timeline.Ago(wal.LandingLifetime)
 	}
-	return o.Landing.Once != nil || time.Since(o.began) < lateAfter
+	return o.Landing.Once != nil || time.Since(o.began) < o.lateAfter
 }
 
 func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {

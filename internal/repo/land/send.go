@@ -50,12 +50,13 @@ type order struct {
 	Overtaken bool
 	Named     wal.Position
 	// Age is the time since began when the order is sent, since servers' clocks differ.
-	Age   time.Duration
-	began time.Time
+	Age       time.Duration
+	began     time.Time
+	lateAfter time.Duration
 }
 
-func newOrder(repo wal.Repo, r Request) *order {
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, Landing: wal.Landing{
+func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
 		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
@@ -194,7 +195,7 @@ func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]by
 	if err != nil {
 		return nil, fmt.Errorf("malformed landing: %w", err)
 	}
-	o.began = time.Now().Add(-o.Age)
+	o.began, o.lateAfter = time.Now().Add(-o.Age), l.LateAfter
 	call := ctx
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()
