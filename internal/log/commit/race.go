@@ -15,6 +15,8 @@ const (
 	// maxPreferredLosses is how many swaps in a row a committer may lose before it yields,
 	// if it has reason to think itself the preferred one. The one that stood in for it needs two swaps for each of its last records.
 	maxPreferredLosses = 4
+	// Two that commit for one crowd each write all its entries, which everyone then reads twice. So one of them yields sooner.
+	maxCrowdLosses = 2
 	// To yield is to make no swap for a while. That lasts as long as yieldWrites writes,
 	// about twice what adoption takes, and longer for each further loss.
 	yieldWrites = 12
@@ -74,7 +76,7 @@ func (c *committer) lostLocked() {
 	needed := time.Since(c.lastForward) < busyGap || time.Since(c.lastFound) < busyGap
 	// Several servers may be needed at once, and a slow store leaves them no time to fight it out.
 	preferred := c.busyLocked() || (needed && !c.slowLocked())
-	if !preferred || c.losses > maxPreferredLosses {
+	if !preferred || c.losses > maxPreferredLosses || (c.losses > maxCrowdLosses && c.pacingLocked()) {
 		c.yieldLocked()
 	}
 }
