@@ -5,7 +5,7 @@
 - **Showed:** The bucket was put back between a push's files and its swap. The backup had the same index, so the swap succeeded. The log then named a file
   that was gone, nothing could be read, and later pushes were acknowledged. The drill `restored-in-mid-push` failed, and had been taken out of the default set.
 - **Cause:** A swap proves only that the index is unchanged. It says nothing of the files that were written since that version.
-- **Fix:** [Only what has been seen is linked](../docs/design.md#committing): records, pages, packs, checkpoints, derived files, a restore's tables, a fork's holds and LFS objects.
+- **Fix:** [Only what has been seen is linked](../docs/design.md#committing): records, pages, packs, checkpoints, derived files, a restore's tables, a fork's holds, webhooks' markers and LFS objects.
   The drill is unchanged, and runs in CI. The simulated operator now puts the backup back exactly: it deletes what is newer, and brings back nothing that was swept.
 
   [One write](one-write.md) was not safe. The version that carries a record is whole, but the next one dropped the bytes, and a backup of the first need not have the record.
@@ -24,7 +24,8 @@
     This is the one thing that the simulated operator still prevents.
   - *A file that someone removes just after a look,* as a restore that goes key by key can. Any number of looks has a last one. Such a file is found when it is next read, and is [a loss](lost-files.md).
 - **Test:** `TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable`, `TestEntryWhosePackIsGoneIsStaleAndSparesItsNeighbours` and `TestSwapThatLinksNothingKeepsTheDateOfTheLastChange` in `commit`;
-  `TestBucketIsPutBackAtEveryWrite`, `TestRepairPutsBackAKeptRecordFromTheIndex` and `TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain` in `maintain`; `TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged` in `lfs`; the drill.
+  `TestBucketIsPutBackAtEveryWrite`, `TestRepairPutsBackAKeptRecordFromTheIndex` and `TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain` in `maintain`; `TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged` in `lfs`;
+  `TestHookWhoseMarkerIsRemovedBeforeItIsLoggedGetsAnother` in `api`; the drill.
 - **Cost:** An entry of a quiet repository, and any with a file of its own, takes three writes and a read where it took two writes: 100 ms for 60, at 30 ms a write. A busy committer reads between its swaps, and makes 25 a second for 32.
   In `TestFleet` the median loop is 117 ms for 95, of which about 10 are [the receiver's own read](bug-copied-bucket-joins.md). Its p99 is 250 for 160, and a quarter more bytes are read from the bucket.
   To hold those bytes down, the largest of several waiting pushes is not carried, and the index's tail is shorter. The index has three new fields, and an entry one.

@@ -108,9 +108,15 @@ func TestSmallestPushesAreCarriedFirst(t *testing.T) {
 	})
 }
 
+// quickLooks reads parts of files in no time.
+type quickLooks struct{ bucket.Bucket }
+
+func (quickLooks) ReadAt(context.Context, string, []byte, int64) error { return nil }
+
 func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
+		a.config.Bucket = quickLooks{a.config.Bucket} // Or the look between two swaps would do the waiting.
 		a.warmUp()
 		var records atomic.Int64
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -120,8 +126,7 @@ func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {
 			return apply()
 		}
 		defer a.keepCarrying()()
-		const most = 4 + 3*float64(readTime)/float64(writeTime) // There is a look between any two swaps.
-		if writes := a.writesTaken(newPush(wal.MaxCarryingBytes, nil)); writes > most {
+		if writes := a.writesTaken(newPush(wal.MaxCarryingBytes, nil)); writes > 4.2 {
 			w.Errorf("a push that goes record first took %v writes, want its three and the swap in flight", writes)
 		}
 	})

@@ -114,11 +114,14 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	if err == nil {
 		result.From = from
 		// Each copy was written after its hold was logged, so a backup that has it has the hold, and the files.
-		var copies []string
+		var needs []string
 		for _, owner := range slices.Sorted(maps.Keys(byOwner(keys))) {
-			copies = append(copies, owner.HoldKey(holder))
+			needs = append(needs, owner.HoldKey(holder))
 		}
-		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork, Needs: copies})
+		for _, hook := range fork.Hooks {
+			needs = append(needs, holder.Repo.HookKey(hook.ID))
+		}
+		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork, Needs: needs})
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.
