@@ -302,9 +302,12 @@ func TestAFarFetchMakesNoDeltas(t *testing.T) {
 		if sent, made := h.sent.Load(), blobs.made.Load(); !damaged && (sent > 90_000 || made > 0) {
 			t.Errorf("the fetch took %d bytes and rebuilt %d files; want deltas on the client's, and none rebuilt", sent, made)
 		}
+		// The next request comes by way of another process, so only this lock shows the race detector that it is later.
+		h.mu.Lock()
 		for i := 0; i < len(layer); i += 300 {
 			layer[i]++
 		}
+		h.mu.Unlock()
 	}
 }
 
