@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice. Figures
 are as they were measured then, often on a busy machine. [docs/performance.md](../docs/performance.md) has the present ones.
+There is also one file for [each bug](#bugs).
 
 Entries from before 2027 use the words of their time: *copy* for replica, *foretell* for prewrite, *freight* for large
 blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, and *tour* for the sweep of all repositories.
@@ -144,3 +145,166 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 - [Whether a repository is quiet is read from its log](quiet-is-read-from-the-log.md)
 - [Testing the server from outside](end-to-end.md)
 - [A security review of every route](security-review.md)
+
+## Bugs
+
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 127, 14 are open or only partly
+fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
+
+### Lost data
+
+- **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
+- **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
+- **Partly fixed:** [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
+- **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
+- **Open:** [A store whose clock is wrong can end the retention window early](bug-stores-clock-is-believed.md)
+- **Open:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
+- [A landing or a repeated key was acknowledged without the checks that a push waits for](bug-acknowledged-by-a-bystander.md)
+- [Any status of 200 was taken for the store's success](bug-any-answer-taken-for-success.md)
+- [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bug-balancer-repeats-delete.md)
+- [A command with `--bucket` wrote through a gateway that ignores conditions](bug-bucket-command-skips-the-probe.md)
+- [A flag that repeated its variable was ignored, and the command went to another cluster](bug-bucket-flag-ignored.md)
+- [A server on a copy of the bucket joined the live cluster](bug-copied-bucket-joins.md)
+- [A disk that gave a wrong byte once could make a push store it](bug-damage-that-comes-and-goes.md)
+- [One push made a mistaken deletion permanent](bug-delete-then-push.md)
+- [The empty file, pushed as a delta, made a repository that nobody could clone](bug-empty-file-as-delta.md)
+- [A failed export erased whatever else had been put into its folder](bug-export-erases-what-it-did-not-write.md)
+- [An export said that it had succeeded, and lacked data](bug-export-leaves-data-out.md)
+- [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bug-forms-of-lfs-pointers.md)
+- [An import said that it had succeeded, and lacked data](bug-import-leaves-data-out.md)
+- [A warm or restarted server built on what the bucket no longer had](bug-index-ahead-of-files.md)
+- [A request that its client had given up applied later, and undid newer work](bug-late-requests.md)
+- [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
+- [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
+- [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
+- [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bug-replay-changes-verdicts.md)
+- [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
+- [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
+- [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
+- [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
+- [Kedge deleted files on a disk that it had not made](bug-store-deletes-users-files.md)
+- [The sweep deleted keys that Kedge had not written](bug-sweep-deletes-foreign-keys.md)
+- [The documented way from an older bucket lost settings and LFS objects](bug-way-across-formats.md)
+
+### Wrong answers
+
+- **Open:** [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bug-deepen-cuts-other-refs.md)
+- **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
+- [A clone that had begun still broke in three ways](bug-answer-gaps.md)
+- [`git fetch --deepen` shortened the branches that it fetched](bug-deepen-shortens-branches.md)
+- [An export at the position of a deletion gave the refs of the name's next repository](bug-export-at-the-deletion.md)
+- [A requested `gc` that kept garbage reported success](bug-gc-keeps-garbage.md)
+- [On versitygw, a repository named `.sgwtmp` worked and was never listed](bug-hidden-repository-name.md)
+- [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
+- [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
+- [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
+- [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
+- [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
+- [A read that began after a restore was served from the abandoned log](bug-restore-missed.md)
+- [Collection broke a clone that outlasted the retention window](bug-slow-clone-collected.md)
+- [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
+- [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
+- [`verify` called a repository sound that had lost an LFS object](bug-verify-misses-lost-lfs.md)
+- [`verify` called a fork sound whose inherited ref table was lost](bug-verify-young-fork.md)
+
+### Security
+
+- **Open:** [A ref that had a protected ref's short name before the protection is still taken for it](bug-earlier-namesake.md)
+- [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
+- [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
+- [A writer could take the default branch from a protected main](bug-default-branch-late.md)
+- [An empty list allowed everything](bug-empty-list.md)
+- [An escaped letter took a stranger past HAProxy to the metrics](bug-escaped-path-passes-proxy.md)
+- [The runbook for a committed secret ended with status 0, and the secret was still served](bug-gc-succeeds-with-secret-kept.md)
+- [The byte 0xff hid a hostile submodule from the check](bug-gitmodules-ff.md)
+- [A stranger could end a server with two messages to its gossip port](bug-gossip-echo-kills.md)
+- [Given a folder that is no repository, an import published the one around it](bug-import-enclosing-repo.md)
+- [A late undelete, fork or creation brought back a repository that had been deleted](bug-late-creations.md)
+- [`kedge token` printed a token for every repository when it was asked for a narrow one](bug-mint-wider-than-asked.md)
+- [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bug-older-index-opens-doors.md)
+- [One repository decided the bytes of another's answers](bug-other-tenants-bytes.md)
+- [Any writer could move a protected tag to a descendant](bug-protected-tag-moved.md)
+- [A slow reader could keep a secret from being purged](bug-reader-delays-purge.md)
+- [Calls between servers could be recorded and replayed](bug-replayed-call.md)
+- [A revocation was confirmed and did nothing, and an early token could not be revoked](bug-revocation-that-did-nothing.md)
+- [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
+- [A tag could take the place of a protected branch](bug-shadowed-branch.md)
+
+### Crashes and hangs
+
+- [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
+- [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
+- [A mapped file that was cut short ended the process](bug-cache-cut.md)
+- [A primary with a full disk filled the memory of every other server](bug-full-disk-fills-peers.md)
+- [The `gc` of a deleted parent of 32,768 forks seemed to hang](bug-gc-of-many-forks.md)
+- [A small `.gitmodules` took minutes to check](bug-gitmodules-burns-cpu.md)
+- [HEAD of a stream never returned](bug-head-of-a-stream.md)
+- [Idle repositories kept all their small pushes in memory](bug-idle-repos-fill-memory.md)
+- [An import of 2 million distinct tips slowed down without end](bug-import-of-many-tips.md)
+- [Idempotency keys of repositories that were held open could exhaust a server](bug-keys-fill-memory.md)
+- [One large folder was read again for each of thousands of small ones](bug-large-folder-reread.md)
+- [One late look stopped a repository's swaps, and a fleet without peers fell apart](bug-late-look-stops-swaps.md)
+- [One client's large deletions starved another's new branches](bug-mass-deletions.md)
+- [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bug-namesakes-costly-to-judge.md)
+- [One long entry of a tree was parsed again for each entry of another](bug-padded-mode-spins.md)
+- [A padded object cost every later reader memory that nobody counted](bug-padded-stream.md)
+- [A writer's own push id made a server spin for ever, and a shared refusal was written to](bug-push-id-spins.md)
+- [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bug-readers-take-others-places.md)
+- [Tiny restores of large forks took a server past six times its memory](bug-restores-fill-memory.md)
+- [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bug-sweep-never-ends.md)
+- [Putting an older index back could stop a repository's upkeep for good](bug-upkeep-stuck-after-restore.md)
+
+### Other broken promises
+
+- **Open:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
+- **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
+- **Partly fixed:** [A clone fails if the disk damages the index of a pack that has been swept](bug-damaged-index-of-swept-pack.md)
+- **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
+- **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
+- [No server started on Ceph](bug-ceph-if-match.md)
+- [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
+- [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
+- [A server took its own store for another, and broke off a clone](bug-cut-off-check-finds-another-store.md)
+- [SIGTERM failed a running `gc`, `verify` or `sweep`](bug-drain-ends-jobs.md)
+- [Branches did not expire in a repository that was pushed to seldom but steadily](bug-expiry-never-due.md)
+- [Very small and very busy repositories kept their garbage for ever](bug-garbage-never-collected.md)
+- [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)
+- [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bug-no-thin-advice.md)
+- [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
+- [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
+- [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
+- [A repository that had just been made public was refused](bug-public-but-refused.md)
+- [A push from a clone with over 100,000 shallow commits was called malformed](bug-push-limits.md)
+- [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
+- [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
+- [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
+- [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
+- [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
+- [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
+- [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
+- [A request failed with its check of `cluster/id`, though later checks had passed](bug-stuck-check-of-the-store.md)
+- [Using a deleted repository's name again dropped its undelivered events](bug-webhook-name-reuse.md)
+- [An event was never delivered if its commit woke no sender](bug-webhook-not-woken.md)
+- [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bug-webhook-starvation.md)
+
+### Tests
+
+- [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
+- [The fault check no longer noticed a panic](bug-fault-check-misses-panics.md)
+- [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
+- [A test damaged a file in a way that the race detector took for a race](bug-test-damages-a-layer-unlocked.md)
+- [Tests failed because the machine was slow, or stood still](bug-tests-on-a-slow-machine.md)
+- [Two tests could pick one port, and take each other's process for their own](bug-tests-share-a-port.md)
+
+### Attempts to break the fixes
+
+- [An independent check of import, export and the commands](checked-admin.md)
+- [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
+- [An independent check of late requests and of a push's listing](checked-late-requests.md)
+- [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)
+- [An independent check of the operator's procedures](checked-operations.md)
+- [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
+- [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
+- [An independent check of changed and removed tests](checked-tests.md)
+- [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
+- [Faults that had been described, but never staged](faults-without-a-script.md)
