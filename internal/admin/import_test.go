@@ -1,9 +1,11 @@
 package admin_test
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -163,6 +165,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 		// A request is struck by the oldest fault that still has a count.
 		first, passed, last := c.Fault("hold,count=1,"+uploads), c.Fault("slow,delay=1ms,count=3,"+uploads), c.Fault("hold,"+uploads)
 		run := w.command(arguments...)
+		run.Stderr = t.Output() // It says why, if it ends by itself.
 		if err := run.Start(); err != nil {
 			t.Fatal(err)
 		}
@@ -208,6 +211,32 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 	collector.run("export", "acme/web", dir)
 	checkExport(t, source, dir, refsOf(source, "."))
 	result[maintain.Verification](collector, "verify", "acme/web")
+}
+
+// Storage takes no pack until a push has been refused for that.
+func TestImportOutlastsAnOutageThatFailsAPush(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		source := c.Init(t)
+		source.Commit(map[string]string{"large": noise(0, 200<<10)})
+		outage, run := c.Fault("hold,ops=put,key=.pack"), w.command("import", "acme/web", source.Dir)
+		said, err := run.StderrPipe()
+		if err != nil || run.Start() != nil {
+			t.Fatal("the import did not start")
+		}
+		var all strings.Builder
+		for lines := bufio.NewScanner(io.TeeReader(said, &all)); lines.Scan(); {
+			if outage != nil && strings.Contains(lines.Text(), "Trying again") {
+				outage.End()
+				outage = nil
+			}
+		}
+		if err := run.Wait(); err != nil || outage != nil {
+			t.Fatalf("the import ended with %v, and said:\n%s", err, &all)
+		}
+		if got := source.Listed(c.Servers[0].Remote("acme/web"))["refs/heads/main"]; got != strings.TrimSpace(source.Git("rev-parse", "main")) {
+			t.Errorf("main is at %q", got)
+		}
+	})
 }
 
 func TestLFSObjectsGoInAndOut(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/server/api"
@@ -28,7 +29,16 @@ func isTransient(err error) bool {
 		return refusal.Status >= http.StatusInternalServerError && refusal.Code != api.CodeDamaged
 	}
 	_, unanswered := errors.AsType[*url.Error](err)
-	return unanswered || errors.Is(err, errInterrupted) || errors.Is(err, io.ErrUnexpectedEOF)
+	return unanswered || errors.Is(err, errInterrupted) || errors.Is(err, io.ErrUnexpectedEOF) || isRefusedForNow(err)
+}
+
+// isRefusedForNow reports whether the server has asked for a push to be repeated. Git's protocol has only words for that.
+func isRefusedForNow(err error) bool {
+	if !errors.Is(err, errRefused) {
+		return false
+	}
+	advice := err.Error()[strings.LastIndex(err.Error(), ";")+1:]
+	return advice == " try again shortly" || advice == " try again" || advice == " push again"
 }
 
 // retry repeats attempt while it fails with a transient error. workDone counts

@@ -128,8 +128,11 @@ func (n *node) ranks(other *node) bool { return slices.Contains(n.Rank(testRepo)
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	// No one step uses up the minute, since it may be a stall of the machine or a jump of its clock.
+	const maxStep = 10 * time.Second
+	for left, last := time.Minute, time.Now(); !holds(); time.Sleep(2 * time.Millisecond) {
+		left, last = left-min(time.Since(last), maxStep), time.Now()
+		if left < 0 {
 			t.Fatalf("never happened: %s", what)
 		}
 	}

@@ -216,11 +216,6 @@ var operatorBugs = []bug{
 // recoveryBugs show only in the schedules with restores and undeletes.
 var recoveryBugs = []bug{
 	{
-		// A restore is not checked again when a collection has begun.
-		"restore-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"repo/push/restore.go", "if s.Generation != r.checked.Generation || ", "if "}},
-	},
-	{
 		"restore-is-no-fence", regexp.MustCompile(`was applied after the restore`),
 		[]edit{{"log/wal/restore.go", "\ts.Restored = s.Position\n", ""}, {"log/wal/entry.go", " || e.Restore != nil\n", "\n"}},
 	},
@@ -293,11 +288,6 @@ var sweptBugs = []bug{
 	{
 		"swept-block-ends-the-clone", regexp.MustCompile(`cannot be fetched.*has been replaced`),
 		[]edit{{"git/pack/read.go", "\tif !s.movesOn(err) {\n\t\treturn e, err\n", "if true {\nreturn e, err\n"}},
-	},
-	{
-		// An object that was found again is sent as its new pack stores it.
-		"found-again-as-a-delta", regexp.MustCompile(`Git would reject`),
-		[]edit{{"git/pack/read.go", "if form.Depth > 0 {", "if false {"}},
 	},
 	{
 		// The part of a peer's answer that never came is taken for zeros.

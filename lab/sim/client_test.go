@@ -143,6 +143,9 @@ func (c *client) invent() *attempt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &attempt{name: fmt.Sprint(c.name, ".", c.pushes)}
+	if c.hasAlikeFiles() {
+		return c.inventAlike(a)
+	}
 	names := slices.Clone(refNames)
 	d.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 

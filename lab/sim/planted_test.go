@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"context"
 	"flag"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/base/gotool"
 )
@@ -16,11 +18,14 @@ var overlays = flag.String("overlays", "", "keep each planted bug in this folder
 // maxSeedsToCatch is how many schedules a planted bug may survive.
 const maxSeedsToCatch = 1500
 
+// stragglerTime is how long other schedules may go on once a bug is caught. A bug can make one spin, while the next bug waits.
+const stragglerTime = 20 * time.Second
+
 // allBugs yields each bug, and the first seed of the schedules in which it shows.
 func allBugs(yield func(bug, int) bool) {
 	for firstSeed, list := range map[int][]bug{
 		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
-		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs,
+		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs, firstAlikeSeed: alikeBugs, firstSlowRestoreSeed: slowRestoreBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {
@@ -89,13 +94,18 @@ func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 	if *seeds > 0 {
 		limit = *seeds
 	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
 	forSeeds(firstSeed, limit, func(seed int) bool {
-		_, err := replay(t.Context(), binary, seed)
+		_, err := replay(ctx, binary, seed)
 		mu.Lock()
 		defer mu.Unlock()
 		tried++
 		if err != nil && strings.Contains(err.String(), violationPrefix) && b.symptom.MatchString(err.String()) {
 			caught, example = caught+1, err.String()
+			if caught == 1 && *seeds == 0 {
+				time.AfterFunc(stragglerTime, giveUp)
+			}
 		}
 		return caught == 0 || *seeds > 0
 	})

@@ -70,6 +70,8 @@ func (s *server) mishapOf(d dice, call buckettest.Call) mishap {
 		return conflict
 	case call.Op == buckettest.Swap && s.hasTwins() && s.stormy.Load() && d.percent(15):
 		return slow
+	case call.Op == buckettest.Put && s.restoresSlowly() && s.stormy.Load() && strings.HasSuffix(call.Key, ".refs"):
+		return slow
 	case s.suffers(lastingFault{storeFlaky, s.Name, ""}) && d.percent(30), s.stormy.Load() && d.IntN(200) == 0:
 		m := pick(d, refused, replyLost, replyLost, landsLate, landsLate, conflict, slow, slow, stalled, pauseBefore, pauseAfter)
 		if m != conflict || call.Op == buckettest.Swap {

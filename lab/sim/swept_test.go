@@ -25,7 +25,9 @@ const firstSweptSeed = 1 << 24
 // streamedBytes is the size of a file that takes more than one read of the bucket.
 const streamedBytes = 1100 << 10
 
-func (w *world) sweeps() bool { return w.seed >= firstSweptSeed && w.seed < firstMixedSeed }
+func (w *world) sweeps() bool {
+	return w.seed >= firstSweptSeed && w.seed < firstMixedSeed || w.hasAlikeFiles()
+}
 
 // A slowBuffer has the server wait once, at some point of its answer.
 type slowBuffer struct {

@@ -135,6 +135,13 @@ func newWorld(t *testing.T, seed uint64) *world {
 		w.largePercent = 50
 		w.storm = 20 * time.Second
 		w.gcGap = 2 * time.Second
+		if w.hasAlikeFiles() {
+			w.retain, w.gcGap, w.faultGap, w.cacheBytes = time.Second, time.Second, 6*time.Second, 1<<20
+			w.deletes, w.forks, w.floods = false, false, false
+		}
+	case w.restoresSlowly():
+		w.recovers, w.forks = true, false
+		w.retain, w.gcGap = time.Second, time.Second
 	case w.starves():
 		w.gcGap = min(w.gcGap, 4*time.Second)
 	case kind >= firstLargeBlobSeed:

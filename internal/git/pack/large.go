@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/zlib"
 
@@ -100,9 +101,38 @@ func (s *Set) WriteEntry(w io.Writer, e Entry) error {
 			return s.recompress(w, e)
 		}
 		defer release()
+		if o.Length <= maxLoadedBytes {
+			return s.writeLoaded(w, e)
+		}
 	}
 	_, err := io.CopyBuffer(struct{ io.Writer }{w}, &largeReader{set: s, from: e.large}, make([]byte, chunkBytes))
 	return err
+}
+
+// An entry of up to maxLoadedBytes is sent from memory, since what is held on a disk can still be damaged there.
+const maxLoadedBytes = 2 << 20
+
+// writeLoaded writes nothing of a large blob's stored entry until it has read all of it.
+func (s *Set) writeLoaded(w io.Writer, e Entry) error {
+	const purpose = "loaded entry"
+	meter := cost.Of(s.context())
+	defer meter.Release(purpose)
+	if err := meter.Reserve(purpose, e.large.Length); err != nil {
+		return err
+	}
+	loaded, err := s.Load(e)
+	if s.movesOn(err) {
+		return s.recompress(w, e)
+	}
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(loaded.Raw, chunkBytes) {
+		if _, err := w.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recompress writes the entry of a large blob from its body.

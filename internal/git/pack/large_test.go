@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"compress/zlib"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -57,7 +59,7 @@ func repacked(t *testing.T, wholes ...*File) (first *Set, sources []*memorySourc
 }
 
 func TestLargeBlobIsFinishedFromALaterPack(t *testing.T) {
-	const size = 4 * BlockBytes
+	const size = maxLoadedBytes + BlockBytes
 	whole := storeNoise(size)
 	o := must(whole.At(0))
 	var moved bytes.Buffer
@@ -83,8 +85,8 @@ func TestLargeBlobIsFinishedFromALaterPack(t *testing.T) {
 }
 
 // laterForms returns a pack of one large blob, and packs that have the blob in other bytes.
-func laterForms() (whole *File, later map[string]*File) {
-	whole = storeNoise(4 * BlockBytes)
+func laterForms(size int) (whole *File, later map[string]*File) {
+	whole = storeNoise(size)
 	o := must(whole.At(0))
 	body := must(NewSet(nil, whole).Body(o))
 
@@ -119,7 +121,7 @@ func idOfEntry(raw []byte) (git.ID, error) {
 }
 
 func TestLargeBlobThatCannotBeHeldIsFinishedFromAnyForm(t *testing.T) {
-	whole, later := laterForms()
+	whole, later := laterForms(4 * BlockBytes)
 	id := must(whole.At(0)).ID
 	for name, last := range later {
 		s, sources := repacked(t, whole, whole, last)
@@ -137,9 +139,37 @@ func TestLargeBlobThatCannotBeHeldIsFinishedFromAnyForm(t *testing.T) {
 	}
 }
 
+// loseHeldBlob returns what goes wrong if a blob's pack is swept, and the disk that holds it damaged, once its entry has begun.
+func loseHeldBlob(t *testing.T, size int) (wrong error) {
+	whole, later := laterForms(size)
+	id := must(whole.At(0)).ID
+	for name, last := range later {
+		s, sources := repacked(t, whole, last)
+		var got bytes.Buffer
+		err := s.WriteEntry(writerFunc(func(p []byte) (int, error) {
+			sources[0].err = ErrGone
+			return got.Write(p)
+		}), must(s.Entry(must(s.Get(id)))))
+		if sent, errSent := idOfEntry(got.Bytes()); err != nil || errSent != nil || sent != id {
+			wrong = fmt.Errorf("where the last form is %s: %w", name, errors.Join(err, errSent))
+		}
+	}
+	return wrong
+}
+
+func TestHeldBlobOutlastsDamageAfterASweep(t *testing.T) {
+	if err := loseHeldBlob(t, maxLoadedBytes-BlockBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestHeldBlobOfAnySizeOutlastsDamageAfterASweep(t *testing.T) {
+	knownbug.Shows(t, "held-blob-damaged", loseHeldBlob(t, maxLoadedBytes+BlockBytes))
+}
+
 // A Set always names the same successor, so asking the first Set again would never end.
 func TestLargeBlobIsSweptTwiceBeforeItIsHeld(t *testing.T) {
-	whole, later := laterForms()
+	whole, later := laterForms(4 * BlockBytes)
 	id := must(whole.At(0)).ID
 	for name, last := range later {
 		s, sources := repacked(t, whole, whole, last)

@@ -270,7 +270,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 }
 
 func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
-	var counts []int64
+	var reads, others []int64
 	for _, forked := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			s := w.start()
@@ -282,17 +282,21 @@ func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
 				main = s.push("main", main, adding(blob(2+i, 10), main))
 				time.Sleep(time.Minute)
 			}
-			var calls atomic.Int64
-			s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-				calls.Add(1)
+			var ofIndexes, rest atomic.Int64
+			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Op == buckettest.Get && (call.Key == testRepo.IndexKey() || call.Key == child.IndexKey()) {
+					ofIndexes.Add(1)
+				} else {
+					rest.Add(1)
+				}
 				return apply()
 			})
 			s.push("main", main, adding(blob(4, 10), main))
 			time.Sleep(time.Minute) // Some requests come after the answer.
-			counts = append(counts, calls.Load())
+			reads, others = append(reads, ofIndexes.Load()), append(others, rest.Load())
 		})
 	}
-	if counts[1] != counts[0]+2 { // Its own, and its parent's.
-		t.Errorf("a push to the parent and one to the fork made %v requests", counts)
+	if reads[1] != reads[0]+2 || others[1] != others[0] { // Its own, and its parent's.
+		t.Errorf("a push to the parent and one to the fork made %v reads of an index, and %v other requests", reads, others)
 	}
 }

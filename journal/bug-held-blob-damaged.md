@@ -1,0 +1,13 @@
+# A clone was cut off if the disk was damaged under a large blob whose pack had been swept
+
+2027-01-05. **Partly fixed.** Class: broken promise.
+
+- **Showed:** `TestSchedulesWithAlikeFiles` failed about one seed in 75, such as 1048945: "position 10 cannot be fetched at 10: the pack has been replaced".
+  The clone ends with an error, and the next one works. Nothing is lost, and no wrong byte is sent.
+- **Cause:** A large blob's stored stream is held on the disk while it is sent. If a block of it is damaged there, it is read again. But by then a
+  repack may have made the blob a delta, or kept another form, and the pack been swept. No other bytes can finish half a zlib stream.
+- **Fix:** An entry of up to 2 MiB is read into memory, and checked, before its first byte is sent. If it is gone by then, it is compressed anew.
+  A larger one is still cut off, if all three befall it. To close that, each slow client would keep up to 32 MiB of memory, or every large blob be
+  compressed anew for every clone. A check before sending would not do, since the damage comes while the client is slow.
+- **Test:** `TestHeldBlobOutlastsDamageAfterASweep` in `internal/git/pack`. `TestHeldBlobOfAnySizeOutlastsDamageAfterASweep` is expected to fail.
+- **Cost:** A fetch has up to 2 MiB more memory, from its budget, while it sends such a blob.
