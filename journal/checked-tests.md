@@ -53,3 +53,19 @@ Successors were matched by name and subject. About half of the old bodies were r
 | `TestAtomicStockGitPassesButForServingRefusedCommits` | Four new clients came each second, whether or not stock Git had answered the last, so a slow one queued past the 90 s timeout. With 250 ms added to each request, it broke `available` 1,027 times. | **Replaced.** Against stock Git alone, each race to create a repository waits for the one before. No rule or timeout changed. With the same delay it passes, and the slowest request takes 19 s. |
 | The planted bug `conflict-is-twins` | The first schedule to catch it was the 408th. At that rate one change in 40 would have had it missed in all 1,500. | **Replaced.** It has seeds of its own, in which 15% of swaps are slow, and 9 of 60 catch it. The symptom and limit are the same, and no old seed changed. The real code passed 150 of them. The next rarest, `splice-restored-log`, took 129. |
 | `TestSplitServersCommitInAFewWritesOnASlowStore` | Up to 2% of runs are over its eight writes, by chance, and it failed if three of five were. | **Replaced.** It fails if 9 of 32 are, with the same limit and load. If one run in five were over, it would fail 17% of the time, where the old one failed 6%. The two are equal at about one in eight, and below that both nearly always pass. |
+
+## A second reader
+
+It had written none of these changes. Nobody else has read what it marks **Mended**, or the last row.
+
+| change | verdict |
+|---|---|
+| Stock Git's races to create take turns | Accepted. Each race still has all its rivals, and no rule changed. Races overlap less only where stock Git takes over a second, and no run against Kedge sets the option. |
+| `conflict-is-twins` | As strict. The edit, symptom and limit are the same, and no other seed draws more dice. 3 of 25 caught it. |
+| The slow store: 9 of 32 runs | As strict, with the sums done again. At one run in eight over the limit, the old failed 1.6% of the time and the new 1.4%, and above that the new fails more. At 2%, the new fails under once in ten million. |
+| `TestUnsentBodiesOnAnyRouteKeepNobodyOut` | Stricter: the old case has its numbers, and the push and clone follow even after a stall. **Mended:** [both cases could fail by chance](bug-tests-after-a-stall.md). |
+| `TestBriefOutageFailsNoRequest` | Stricter. A failure before a stall now stands, even if a later one is excused. |
+| `TestLaterPushesToAForkCostOnlyAReadOfEachIndex` | It allows the two reads that the fix costs, and now counts those after the answer. **Mended:** any two requests would have done. Now they must be reads of an index, and all others be as many. |
+| `TestADrainEndsAJobAndSaysSo` | As strict. Its job of a minute must still be ended, with the same words and a clean exit. That this now waits for the drain's timeout is the fix, which `TestADrainLetsJobsFinish` demands. |
+| `TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound` | Stricter. The bounds are the same, and the one error that it allows is demanded exactly when the bases are kept. |
+| `TestLargeBlobIsFinishedFromALaterPack` | Its own change: the blob has 2.25 MiB, not 1, so that it is still streamed after [this fix](bug-held-blob-damaged.md). No assertion changed. |

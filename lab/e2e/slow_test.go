@@ -54,7 +54,9 @@ func sendNoBodies(t *testing.T, toOneRoute, toAllRoutes int) {
 	testcluster.Eventually(t, "the excess has been dropped", func() bool {
 		// A minute that passes while the machine stands still ends the connections for their stall, before the room is full.
 		jumped := time.Since(begun)-ran() > 30*time.Second
-		return jumped || int(s.Metric("kedge_shed_requests_total", `for="memory"`)) >= toOneRoute+toAllRoutes-unsentRoom
+		// A starved server turns some away before they take room, for want of a processor. That closes their connections too.
+		dropped := s.Metric("kedge_shed_requests_total", `for="memory"`) + s.Metric("kedge_shed_requests_total", `for="time"`)
+		return jumped || int(dropped) >= toOneRoute+toAllRoutes-unsentRoom
 	})
 	ann.Commit(files{"a": "2"})
 	ann.Git("push", s.Remote("acme/web"), "main")
