@@ -26,7 +26,7 @@ const firstSweptSeed = 1 << 24
 const streamedBytes = 1100 << 10
 
 func (w *world) sweeps() bool {
-	return w.seed >= firstSweptSeed && w.seed < firstMixedSeed || w.hasAlikeFiles()
+	return (w.seed >= firstSweptSeed && w.seed < firstMixedSeed) || w.hasAlikeFiles()
 }
 
 // A slowBuffer has the server wait once, at some point of its answer.
