@@ -5,7 +5,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
+	"strings"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -21,7 +23,7 @@ import (
 // These match the User-Agents of the clients that are known to follow the redirect. Any other gets none.
 var (
 	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
-	// otherClients need a whole URL.
+	// otherClients follow no URL that is relative to the path.
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
 )
 
@@ -43,7 +45,7 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 	case stockGit.MatchString(agent):
 		// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
 	case otherClients.MatchString(agent) && knowsOwnURL(x.r):
-		to = (&url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: x.r.URL.Path}).ResolveReference(to)
+		to = ownURL(x.r).ResolveReference(to)
 	default:
 		return false
 	}
@@ -51,6 +53,16 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.ResponseWriter.WriteHeader(http.StatusFound)
 	return true
+}
+
+// ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
+func ownURL(r *http.Request) *url.URL {
+	own := &url.URL{Path: path.Join("/", r.Header.Get("X-Forwarded-Prefix"), r.URL.Path)}
+	// A proxy may have dropped the port from Host. Only libgit2 is known to do without one.
+	if r.Header.Get("X-Forwarded-Proto") == "" || !strings.Contains(r.UserAgent(), "(libgit2 ") {
+		own.Scheme, own.Host = reply.Scheme(r), r.Host
+	}
+	return own
 }
 
 // knowsOwnURL reports whether a request shows the URL that its client used. Behind a proxy

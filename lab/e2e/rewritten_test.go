@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// A rewriting is what a proxy does to a URL.
+type rewriting struct {
+	prefix                 string
+	namesPrefix, dropsPort bool
+}
+
+// push has a client push through such a proxy, and fails unless that names a position.
+func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name string) error {
+	server, _ := url.Parse(c.Servers[0].URL)
+	var bound atomic.Bool
+	proxy := httptest.NewServer(fullDuplex(http.StripPrefix(w.prefix, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(server)
+		r.SetXForwarded()
+		r.Out.Host = r.In.Host
+		if w.dropsPort {
+			r.Out.Host = "127.0.0.1"
+		}
+		if w.namesPrefix {
+			r.Out.Header.Set("X-Forwarded-Prefix", w.prefix)
+		}
+		if r.In.Method == http.MethodPost && strings.Contains(r.In.URL.Path, "/~") {
+			bound.Store(true)
+		}
+	}})))
+	defer proxy.Close()
+
+	r, remote := c.Init(t), testcluster.WithToken(proxy.URL+w.prefix+"/"+name+".git", c.Token)
+	r.Commit(files{"f": "1"})
+	r.Git("remote", "add", "origin", remote)
+	args := client.command("push", remote)
+	cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+	cmd.Dir, cmd.Env = r.Dir, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir()}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	checkRef(t, r, c.Servers[0].Remote(name), "refs/heads/main", "main")
+	if !bound.Load() {
+		t.Error("the push named no position")
+	}
+	return nil
+}
+
+func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
+	c, clients := start(t, config{Servers: 1}), otherClients(t)
+	for i, test := range []struct {
+		client string
+		rewriting
+		open bool
+	}{
+		{"libgit2", rewriting{dropsPort: true}, false},
+		{"libgit2", rewriting{prefix: "/git", namesPrefix: true, dropsPort: true}, false},
+		{"dulwich", rewriting{prefix: "/git", namesPrefix: true}, false},
+		{"libgit2", rewriting{prefix: "/git"}, true},
+		{"dulwich", rewriting{prefix: "/git"}, true},
+	} {
+		t.Run(fmt.Sprint(test.client, i), func(t *testing.T) {
+			client := clients[test.client]
+			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
+				t.Skipf("%s is not here (%s)", test.client, client.install)
+			}
+			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); test.open {
+				knownbug.Shows(t, "redirect-behind-proxy", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
