@@ -84,6 +84,9 @@ func (p *Pinned) check(ctx context.Context) error {
 		if last := p.last.Load(); last.number > before {
 			return last.err
 		}
+		if errors.Is(err, ErrNotFound) {
+			return context.Cause(ctx) // The caller would take it for the answer about its own key.
+		}
 		return err
 	}
 	if err != nil || string(content) != pin.content {

@@ -193,3 +193,20 @@ func TestCheckThatIsCutOffFindsNoOtherStore(t *testing.T) {
 		t.Errorf("our store is taken for another: %v", err)
 	}
 }
+
+func TestAnotherStoresAnswerIsNotBelievedWhenItsCheckIsCutOff(t *testing.T) {
+	store := buckettest.NewMemory()
+	b := bucket.NewPinned(store)
+	b.Pin("id", "ours")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Key == "id" {
+			defer cancel()
+		}
+		return apply()
+	})
+	if _, _, err := b.Get(ctx, "index", bucket.Absent); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("an empty store's answer is passed on: %v", err)
+	}
+}

@@ -435,3 +435,26 @@ func TestPreviewedPackIsHereWhenItsEntryComes(t *testing.T) {
 		})
 	}
 }
+
+// Packs are read side by side, so one that is not found ends the others' contexts with that cause.
+func TestPackIsNotTakenForSweptBecauseAnotherWas(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		b := writer.push(newBlob(1, largeBytes))
+		letGo := reader.holdBack(packReads)
+		snap := reader.confirm()
+		defer snap.Release()
+		source := snap.Objects(t.Context()).Files()[0].Source()
+		writer.rewrite(b)
+		reader.confirm().Release()
+
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancel(bucket.ErrNotFound)
+		if err := source.Prepare(ctx, 0, 1); err == nil || errors.Is(err, pack.ErrGone) {
+			t.Errorf("the read that is cut off gives %v", err)
+		}
+		letGo()
+		if err := source.Prepare(t.Context(), 0, 1); err != nil {
+			t.Errorf("the pack is still in the bucket, but: %v", err)
+		}
+	})
+}

@@ -190,7 +190,8 @@ func (p *storedPack) read(ctx context.Context, start, end int64, try func(contex
 		if !p.unlisted.Load() {
 			err = p.files.Judge(ctx, loss.Doubt(err, p.Link, start, end))
 		}
-		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() {
+		// A context can end because another pack was not found, and a read that is cut off fails with that cause.
+		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
 			p.swept.Store(true)
 			return fmt.Errorf("%w: %s: %w", pack.ErrGone, p.Link.Name(), err)
 		}
