@@ -9,11 +9,12 @@ import (
 
 func (x *exchange) download() error {
 	ctx := x.r.Context()
-	store, err := x.storeToRead(ctx)
+	snapshot, err := x.caller.ReadEvenDeleted(ctx)
 	if err != nil {
 		return err
 	}
-	object, err := store.find(ctx, x.oid)
+	defer snapshot.Release()
+	object, err := x.storeOf(snapshot).find(ctx, x.oid)
 	if err != nil {
 		return err
 	}
@@ -25,6 +26,9 @@ func (x *exchange) download() error {
 	if x.r.Method == http.MethodHead {
 		x.writeHeader(body.from, body.size)
 		return nil
+	}
+	if object.size > minReadBytes { // A smaller one is read whole before its answer begins.
+		snapshot.KeepObjects()
 	}
 	if object.marked {
 		// Only before its answer begins can a client be told how to repair it.

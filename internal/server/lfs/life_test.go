@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -182,4 +183,36 @@ func TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged(t *testing.T) {
 	}
 	put(t, s, c.Token, "acme/web", "gone", http.StatusOK)
 	get(t, s, c.Token, "acme/web", "gone", http.StatusOK)
+}
+
+// The mark is what keeps a deleted repository, and so its objects, from being purged under an answer.
+func TestLongDownloadIsMarked(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
+	s, content := c.Servers[0], noise(1, 24<<20) // That is more than sockets hold.
+	put(t, s, c.Token, "acme/web", content, http.StatusOK)
+	isMarked := func() bool {
+		usage, err := c.Store.Usage(t.Context(), "kedge/"+wal.Repo("acme/web").AnswerPrefix())
+		return err == nil && usage.Objects > 0
+	}
+	// If the machine stalls, the server may drop a client that takes nothing, so another tries.
+	testcluster.Eventually(t, "a download to be marked", func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+pathOf("acme/web", content), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+		response, err := c.Client().Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		for range 100 {
+			if isMarked() {
+				return true
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		return false
+	})
 }
