@@ -69,3 +69,17 @@ It had written none of these changes. Nobody else has read what it marks **Mende
 | `TestADrainEndsAJobAndSaysSo` | As strict. Its job of a minute must still be ended, with the same words and a clean exit. That this now waits for the drain's timeout is the fix, which `TestADrainLetsJobsFinish` demands. |
 | `TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound` | Stricter. The bounds are the same, and the one error that it allows is demanded exactly when the bases are kept. |
 | `TestLargeBlobIsFinishedFromALaterPack` | Its own change: the blob has 2.25 MiB, not 1, so that it is still streamed after [this fix](bug-held-blob-damaged.md). No assertion changed. |
+
+## Late changes, judged by another reader
+
+| change | verdict |
+|---|---|
+| The drill `swept-blocks` (999ffc9) | Stricter. It only adds the round with a collection, where time ran out before it. No limit, seed or rule changed. |
+| `awaitExpiry` (fecaa73) | As strict. It waits for the same position. `gc` may fail only if its report says that it was held back, and must fail then. |
+| `Rig.Collect` accepts status 3 (fecaa73) | As strict. `gc` gives that status only after it has run to its end, where it gave 0 before. The rule `collected` does not use it: it asks only once the API's report counts the garbage as dropped, so a collection that is held back raises no false alarm, and the drill `answers` fails if it never asks. No drill checks that a status of 3 is deserved. |
+
+It also tried to break three fixes.
+
+- **A check that is cut off (1b93ff7)** passed on another store's 404. That is [fixed](bug-cut-off-check-finds-another-store.md). By reading, the other groups of reads return their first error, and drop what a read that was cut off concludes.
+- **A folder that was moved aside (54b008a)** holds. A listing and a 404 fail, since the read of `cluster/id` follows them. A read of a range still succeeds, but such a key's bytes never change.
+- **Receipts that are found in the log (8d20cd0)** hold, by reading only. Each of the three places that finds an acceptance vouches for it.
