@@ -285,9 +285,20 @@ func TestSmallFleetHardlyNoticesSharing(t *testing.T) {
 			directReads, m.millis("loop", 0.5), m.millis("loop", 0.99), m.perSecond(m.requests), m.peakIndexReads())
 		return m
 	}
-	shared, direct := measure(0), measure(unshared)
-	// Sharing costs 3%, and runs of a minute differ by half a percent.
-	if shared.requests > direct.requests || shared.millis("loop", 0.5) > 1.04*direct.millis("loop", 0.5) {
+	// Sharing costs 2.5%, and one run's figure strays from that by 0.4%. So the loops of several runs are judged together.
+	pooled := func(directReads int) *meter {
+		all := newMeter()
+		for range 3 {
+			m := measure(directReads)
+			all.requests += m.requests
+			all.waits["loop"] = append(all.waits["loop"], m.waits["loop"]...)
+		}
+		return all
+	}
+	shared, direct := pooled(0), pooled(unshared)
+	ratio := shared.millis("loop", 0.5) / direct.millis("loop", 0.5)
+	t.Logf("with sharing the median loop takes %.4f times as long", ratio)
+	if shared.requests > direct.requests || ratio > 1.04 {
 		t.Error("at the reference load, 8 servers are slower or make more requests than if each read for itself")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -326,4 +327,37 @@ func TestSlowLooksStarveNothingBesideABusyStreamOfPushes(t *testing.T) {
 			w.Errorf("the checkpoint was not installed: %v", err)
 		}
 	})
+}
+
+// A record that is written again is newer than the version that keeps it. No other committer can tell that.
+func TestKeptRecordThatIsWrittenAgainOutlastsASecondRestore(t *testing.T) {
+	var wrong error
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		a.warmUp()
+		a.send(newPush(100, &wal.Once{Key: wal.Digest{1}}))
+		// This is what a restore between the record's write and its swap leaves.
+		must(0, w.bucket.Delete(w.Context(), w.head().Index.Kept()[0].Link(testRepo).Key))
+		restore := w.backUp()
+
+		// One server writes the record again, and gets no further.
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap {
+				return errStore
+			}
+			return apply()
+		}
+		ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+		defer cancel()
+		_, _, _ = a.Submit(ctx, testRepo, newProposal(), Head{})
+
+		b.peerless.Store(true)
+		b.once(is(buckettest.Swap), func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			restore()
+			return apply()
+		})
+		b.send(newProposal())
+		wrong = w.checkReadable()
+	})
+	knownbug.Shows(t, "kept-record-and-two-restores", wrong)
 }

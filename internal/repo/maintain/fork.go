@@ -229,7 +229,7 @@ func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancest
 	if err := markForked(ctx, in.config.Bucket, ancestors[0]); err != nil {
 		return err
 	}
-	return tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
+	err := tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
 		hold, owner := &wal.Hold{Holder: holder, Keys: owned}, wal.OwnerOf(owned[0])
 		for _, a := range ancestors {
 			if a.Repo == owner {
@@ -244,6 +244,11 @@ func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancest
 		}
 		return wal.Entry{Hold: hold}
 	})
+	if err != nil {
+		return err
+	}
+	// A restore may have removed the key meanwhile. A later one that does takes the holds' copies too, which the fork needs.
+	return markForked(ctx, in.config.Bucket, ancestors[0])
 }
 
 // tellOwners logs an entry with each repository that owns some of the keys.
