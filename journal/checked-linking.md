@@ -21,7 +21,7 @@ It could not break the overlapping searches: 2,672 random stories with one resto
 
 **The second check's verdicts:**
 
-- `TestFleet`: accepted. No figure rose by more than the recorded cost of the two fixes (it did not measure the older build again), and the slack is unchanged. Seed 0 is within 2% of each raised figure, or below it.
+- `TestFleet`: accepted. To within 1 ms, no figure rose by more than the recorded cost, and the slack is unchanged. One run each of `8e42762` and of this build differed by 21 to 25 ms at the median (raised by 22) and 8 to 15 MB read (9 to 12). Seed 0 is within 2% of each raised figure, or below it.
   The earlier rise of the bytes read, from 21 MB to 47, was no wrong test but the price of [one write](one-write.md), which recorded 30 MB. It bought speed and fixed nothing. The builds from before it are not in the history.
 - `TestSwapWaitsForARecordThatIsAMomentLate`: accepted. Its limit rose by exactly the one new write. It passed 2,000 runs, and without the wait failed 162 of 200.
 - `TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable`: only gained a case. It catches a look before the swap, a `followLocked` that passes unseen files, and a kept record let go unseen.
