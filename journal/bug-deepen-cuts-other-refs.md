@@ -4,5 +4,13 @@
 
 - **Showed:** A depth-1 clone also holds a tag with all its history. In protocol v0, `--deepen=3` puts the new boundary inside that history. Stock Git's server does the same. No object is lost, and `--unshallow` undoes it.
 - **Cause:** In v0 the boundary is settled by the first request, which has no `have`. In v2 Git gives up naming its commits after about 500.
-- **Fix:** None is possible in a server. A client with the tag and one without send the same bytes, so only an answer that never cuts is right for both, and that is no deepening. Refusing once later haves show the cut was tried, and refused 9% of ordinary deepenings.
+- **What changed:** Commit 8fbd709 refused a v0 deepening once the later haves showed a cut. That also refused 9% of ordinary deepenings, where stock Git
+  succeeds, so the refusal was taken out. This case was refused then. It is now answered, and the tag is cut.
+- **Fix:** A client with the tag and one without send the same first request, and Git takes its boundary from the first answer alone. The tag may even be
+  gone from the server. So any new `shallow` line may cut some client's history, and only an answer without one neither cuts nor refuses.
+  There are two: to send nothing, which is no deepening, and to send the whole history.
+  The second was built and tried. It does spare the tag, and refuses nobody. But every v0 `--deepen` becomes `--unshallow`: a depth-1 clone of 10 commits that asks
+  for 3 more gets them all, and one of a 30 GB repository would too. Three histories of `TestAgainstStockGit` then differ from stock Git, and three other tests
+  that count a deepening's commits fail. It was not kept: it gives every v0 deepening a wrong depth, to spare a few clients a cut that loses no object.
+  Sparing only what the server's refs reach would cost the same wherever there is an old tag, and miss a deleted one. No answer gives the depth that was asked for, never cuts, and never refuses.
 - **Test:** `TestDeepenInProtocolV0SparesRefsThatAreNotFetched` in `git/upload`, expected to fail.

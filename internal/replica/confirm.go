@@ -151,19 +151,25 @@ func (c *Confirmation) Optimistically(ctx context.Context) (s *Snapshot, _ Pendi
 	}
 	defer r.mu.Unlock()
 	s = r.snapshotLocked()
-	return s, func() (*Snapshot, wal.Position, error) {
+	return s, func(sure bool) (*Snapshot, wal.Position, error) {
 		head, err := c.Head(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
-		confirmed, err := r.reach(ctx, head)
+		var confirmed *Snapshot
+		if sure {
+			confirmed, err = c.Snapshot(ctx)
+		} else {
+			confirmed, err = r.reach(ctx, head)
+		}
 		return confirmed, head.Index.Position, err
 	}, nil
 }
 
 // A Pending returns a confirmed snapshot, and the position that the log had
 // when the caller began. The snapshot can be much later, if the caller's work was slow.
-type Pending func() (s *Snapshot, began wal.Position, err error)
+// Unless sure is set, it may have late entries of a log that a restore has abandoned, and no refusal may rest on it.
+type Pending func(sure bool) (s *Snapshot, began wal.Position, err error)
 
 // busyLocked reports whether the replica is following a stream of commits.
 func (r *Replica) busyLocked() bool {

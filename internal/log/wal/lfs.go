@@ -28,12 +28,14 @@ type Ancestor struct {
 	Unfinished []Position `cbor:"4,keyasint,omitempty"`
 	// Uploads is what [Facts.Uploads] was then.
 	Uploads int64 `cbor:"5,keyasint,omitempty"`
+	// Tally is what [Facts.Tally] was then.
+	Tally Tally `cbor:"6,keyasint,omitempty"`
 }
 
 // Lineage returns where the repository's LFS objects are, in the order in which to
 // look: first itself, and then its ancestors. They are also the ancestors of a fork that is made now.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads, Tally: s.Tally}}, s.Ancestors...)
 }
 
 // Has reports whether a key that was listed under the ancestor's prefix is an LFS object that it had.
@@ -65,6 +67,8 @@ type FinishUpload struct {
 	Stamp Position `cbor:"1,keyasint"`
 	// NoKey says that nothing has that stamp: the object had a key already, or was given up.
 	NoKey bool `cbor:"2,keyasint,omitempty"`
+	// Tag, unless zero, is the object's [TagOf].
+	Tag uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
@@ -75,6 +79,9 @@ func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
 		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
 		if !f.NoKey {
 			s.Uploads++
+			if f.Tag != 0 {
+				s.Tally = s.Tally.With(f.Tag)
+			}
 		}
 	}
 	return verdict(Accepted)

@@ -50,6 +50,9 @@ func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
 	if len(n.all) == 0 || u.New.IsZero() || u.Old == u.New {
 		return false, nil
 	}
+	if short, isBranch := strings.CutPrefix(u.Name, branchPrefix); isBranch && !u.Old.IsZero() {
+		return n.forbidMove(u.Name, tagPrefix+short, before)
+	}
 	// A tag at its branch's commit hides all later ones, and a branch at its tag's can then be moved. Only
 	// who does it tells that from a release. One who is trusted may also bring both at once, as an import does.
 	shadowed := shadowedBy(u)
@@ -60,6 +63,19 @@ func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
 		}
 	}
 	return n.forbidIn(u, shadowed, after, trusted)
+}
+
+// forbidMove judges a move of a branch, which may be older than its tag, or than the tag's protection.
+// A branch that is protected too is left to its own rules, so that work on a release can go on.
+func (n Namesakes) forbidMove(branch, tag string, present *refs.Map) (bool, error) {
+	guards := func(name string) func(Protection) bool {
+		return func(p Protection) bool { return p.guardsValue() && Matches(p.Pattern, name) }
+	}
+	if n.admin || !slices.ContainsFunc(n.binding, guards(tag)) || n.isWriterOf(tag) || slices.ContainsFunc(n.all, guards(branch)) {
+		return false, nil
+	}
+	_, exists, err := present.Get(tag)
+	return exists, err
 }
 
 func (n Namesakes) isWriterOf(name string) bool {
@@ -114,9 +130,6 @@ func shadowsOf(name string) (names []string) {
 // shadowedBy returns the names that an update's ref can be taken for.
 func shadowedBy(u Update) []string {
 	if short, isBranch := strings.CutPrefix(u.Name, branchPrefix); isBranch {
-		if !u.Old.IsZero() {
-			return nil // Work goes on in a branch that was there before its tag.
-		}
 		return []string{tagPrefix + short}
 	}
 	short, isTag := strings.CutPrefix(u.Name, tagPrefix)

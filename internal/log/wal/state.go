@@ -76,6 +76,8 @@ type Facts struct {
 	Unfinished []Position `cbor:"26,keyasint,omitempty"`
 	// Uploads counts those that have finished with a key of their own. The bucket has at least as many objects, unless it has lost some.
 	Uploads int64 `cbor:"93,keyasint,omitempty"`
+	// Tally has the objects of those uploads, so that a few lost ones can be named.
+	Tally Tally `cbor:"97,keyasint,omitempty"`
 
 	// BranchesAndTags is how many of the refs are either.
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`

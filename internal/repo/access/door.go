@@ -155,8 +155,8 @@ func (d *door) ConfirmOptimistically(ctx context.Context) (*replica.Snapshot, re
 		s, err = d.pass(ctx, s, err)
 		return s, nil, err
 	}
-	return s, func() (*replica.Snapshot, wal.Position, error) {
-		confirmed, began, err := pending()
+	return s, func(sure bool) (*replica.Snapshot, wal.Position, error) {
+		confirmed, began, err := pending(sure)
 		confirmed, err = d.pass(ctx, confirmed, err)
 		return confirmed, began, err
 	}, nil

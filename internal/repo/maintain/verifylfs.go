@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -78,10 +79,10 @@ func (v *verifier) verifyLFS(ctx context.Context) error {
 	return v.verifyNoLFSLost(ctx, served)
 }
 
-// verifyNoLFSLost needs two signs of a loss, since the log counts uploads and does not name them. A pointer with
+// verifyNoLFSLost needs two signs of a loss, since the log names only a few missing uploads. A pointer with
 // no object may never have had one here, and an object that is short of the count may have been uploaded again.
 func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) error {
-	lost, err := countLostLFS(ctx, v.config.Bucket, v.snap.State)
+	lost, mayBeLost, err := countLostLFS(ctx, v.config.Bucket, v.snap.State)
 	if lost == 0 || err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 				return err
 			}
-			if oid, _, ok := git.ParseLFSPointer(body); ok && !served[oid] {
+			if oid, _, ok := git.ParseLFSPointer(body); ok && !served[oid] && mayBeLost(oid) {
 				served[oid] = true // It is named once.
 				dangling = append(dangling, oid)
 			}
@@ -114,24 +115,28 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 		ErrDamaged, lost, len(dangling), strings.Join(dangling[:min(len(dangling), maxNamedPointers)], ", "), v.repo)
 }
 
-// countLostLFS returns by how many the stored objects are short of the uploads that were logged.
-func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int64, _ error) {
+// countLostLFS returns by how many the stored objects are short of the uploads that were logged, and a test for an oid's being one of those.
+func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int64, mayBeLost func(oid string) bool, _ error) {
+	var missing []wal.Ancestor
 	for _, a := range s.Lineage() {
-		short := a.Uploads
-		if short == 0 {
+		if a.Uploads == 0 {
 			continue
 		}
 		for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
 			if err != nil {
-				return 0, err
+				return 0, nil, err
 			}
 			if key, ok := a.Has(object.Key); ok && key.Stamp != a.Born { // With that stamp it is a copy, and no upload.
-				short--
+				a.Uploads, a.Tally = a.Uploads-1, a.Tally.Without(wal.TagOf(key.OID))
 			}
 		}
-		lost += max(short, 0)
+		if a.Uploads > 0 {
+			lost, missing = lost+a.Uploads, append(missing, a)
+		}
 	}
-	return lost, nil
+	return lost, func(oid string) bool {
+		return slices.ContainsFunc(missing, func(a wal.Ancestor) bool { return a.Tally.MayHave(a.Uploads, wal.TagOf(oid)) })
+	}, nil
 }
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {

@@ -24,7 +24,7 @@ func (s *server) uploadLFS(content string) string {
 	s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
 	key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
 	must(bucket.Write(s.Context(), s.bucket, key.String(), []byte(content)))
-	s.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp}})
+	s.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp, Tag: wal.TagOf(key.OID)}})
 	return key.String()
 }
 
@@ -59,15 +59,38 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 	})
 }
 
-func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
-	var wrong error
+// verifyAfterMending loses some objects, and uploads all but the first few of them again. One other was never uploaded.
+func verifyAfterMending(t *testing.T, lost, stillLost int) (err error) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		s.pointToLFS("model")
 		s.pointToLFS("elsewhere")
-		must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
-		s.uploadLFS("model")
-		_, wrong = s.Verify(w.Context(), testRepo, func(string) {})
+		s.uploadLFS("kept")
+		for i := range lost {
+			content := fmt.Sprint("model", i)
+			s.pointToLFS(content)
+			must(0, w.bucket.Delete(w.Context(), s.uploadLFS(content)))
+			if i >= stillLost {
+				s.uploadLFS(content)
+			}
+		}
+		_, err = s.Verify(w.Context(), testRepo, func(string) {})
 	})
-	knownbug.Shows(t, "verify-after-lfs-upload-again", wrong)
+	return err
+}
+
+func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
+	for _, lost := range []int{1, 2, wal.MaxTallied, wal.MaxTallied + 1} {
+		t.Run(fmt.Sprint(lost, " with one still lost"), func(t *testing.T) {
+			if err := verifyAfterMending(t, lost, 1); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model0")) {
+				t.Errorf("got %v", err)
+			}
+		})
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			if err := verifyAfterMending(t, lost, 0); lost > wal.MaxTallied {
+				knownbug.Shows(t, "verify-after-lfs-upload-again", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

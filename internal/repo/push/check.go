@@ -37,7 +37,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		},
 	})
 	if err != nil {
-		return cmp.Or(p.awaitConfirmation(), err)
+		return cmp.Or(p.settle(true), err)
 	}
 	for {
 		err = p.describeUpdates(ctx)
@@ -116,7 +116,7 @@ func (p *pusher) recheck(ctx context.Context) error {
 	if err := p.bind(ctx); err != nil {
 		return err
 	}
-	err := p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+	err := p.judge(ctx, func(s *replica.Snapshot) error {
 		p.snapshot.Release()
 		p.snapshot = s.Clone()
 		return p.advanceSince(ctx, s)

@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -12,6 +13,8 @@ import (
 //
 //	the checks fail  useConfirmedSnapshot replaces the snapshot, and they run again
 //	the checks pass  awaitConfirmation keeps it, since the log decides the push anyway
+//
+// Only a push that is about to be refused waits to be sure that its snapshot is not of an abandoned log.
 
 // begin takes the first snapshot, and sets Since.
 func (p *pusher) begin(ctx context.Context) (err error) {
@@ -19,20 +22,36 @@ func (p *pusher) begin(ctx context.Context) (err error) {
 	if err == nil && p.Since == 0 {
 		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil
 	}
-	return err
+	if err != nil || p.confirm == nil || effectiveLimits(p.Limits, p.snapshot.Settings) == p.Limits {
+		return err
+	}
+	// A pack can be read only once, so no unconfirmed limit may cut it short.
+	snapshot, began, err := p.confirm(true)
+	if err != nil {
+		return err
+	}
+	p.snapshot.Release()
+	p.snapshot, p.confirm = snapshot, nil
+	if p.sinceUnconfirmed {
+		p.Since, p.sinceUnconfirmed = began, false
+	}
+	return nil
 }
 
 // confirmed waits for the confirmed snapshot, and fails if its size limits differ from
 // those under which the push was read. A failure is remembered. If a later call could
 // succeed, a refusal based on the unconfirmed snapshot would seem to be confirmed.
-func (p *pusher) confirmed() (*replica.Snapshot, error) {
-	snapshot, began, err := p.confirm()
+func (p *pusher) confirmed(sure bool) (*replica.Snapshot, error) {
+	snapshot, began, err := p.confirm(sure)
 	if err == nil && effectiveLimits(p.Limits, snapshot.Settings) != p.limits {
 		snapshot.Release()
 		err = errLimitsChanged
 	}
+	if err != nil && !sure && !errors.Is(err, replica.ErrUnconfirmed) {
+		return p.confirmed(true)
+	}
 	if err != nil {
-		p.confirm = func() (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
+		p.confirm = func(bool) (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
 		return nil, err
 	}
 	if p.sinceUnconfirmed {
@@ -47,7 +66,7 @@ func (p *pusher) useConfirmedSnapshot() bool {
 	if p.confirm == nil {
 		return false
 	}
-	snapshot, err := p.confirmed()
+	snapshot, err := p.confirmed(true)
 	if err != nil {
 		return false // awaitConfirmation will say why.
 	}
@@ -58,14 +77,25 @@ func (p *pusher) useConfirmedSnapshot() bool {
 
 // awaitConfirmation comes before any entry is submitted, because that is the last
 // moment at which a push can be refused because storage is unreachable.
-func (p *pusher) awaitConfirmation() error {
+func (p *pusher) awaitConfirmation() error { return p.settle(false) }
+
+func (p *pusher) settle(sure bool) error {
 	if p.confirm == nil {
 		return nil
 	}
-	snapshot, err := p.confirmed()
+	snapshot, err := p.confirmed(sure)
 	if err == nil {
 		snapshot.Release()
 		p.confirm = nil
+	}
+	return err
+}
+
+// judge calls check with a recent snapshot. If that refuses the push, a confirmed one has the last word.
+func (p *pusher) judge(ctx context.Context, check func(*replica.Snapshot) error) error {
+	err := p.replica.WithSnapshot(ctx, p.replica.Recent, nil, check)
+	if err != nil && !errors.Is(err, replica.ErrUnconfirmed) {
+		return p.replica.WithSnapshot(ctx, p.replica.Confirm, nil, check)
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func (p *pusher) bind(ctx context.Context) error {
 	if p.Listed == nil || *p.Listed >= p.Since {
 		return nil
 	}
-	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+	return p.judge(ctx, func(s *replica.Snapshot) error {
 		if s.Deleted > *p.Listed {
 			return ErrDeleted
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -77,12 +78,31 @@ func TestNoRefIsTakenForAFullerName(t *testing.T) {
 	a.fails("not_found", "GET "+web+"/refs/refs/tags/v2", "")
 }
 
+func TestEarlierBranchWithAProtectedTagsNameIsNotMoved(t *testing.T) {
+	for name, rule := range map[string]string{"one": `"pattern": "refs/tags/v1", "no_force": true`, "all": `"pattern": "refs/tags/v*", "writers": ["bot"]`} {
+		t.Run(name, func(t *testing.T) {
+			a, bot, agent, first, second := protectedWeb(t, `[]`)
+			for _, ref := range []string{"refs/tags/v1", "v1", "v2"} {
+				agent.ok(postRefs, creating(ref, first))
+			}
+			a.ok("PATCH "+web+"/settings", `{"protections": [{`+rule+`}]}`)
+			agent.fails("protected", postRefs, forcing("v1", first, second))
+			agent.ok(postRefs, forcing("v2", first, second))
+			a.ok(postRefs, forcing("v1", first, second))
+			if strings.Contains(rule, "bot") {
+				bot.ok(postRefs, forcing("v1", second, first))
+				bot.ok(postRefs, forcing("v1", first, second))
+			}
+			agent.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, second))
+		})
+	}
+}
+
 func TestNamesakeFromBeforeAProtection(t *testing.T) {
 	a, _, agent, first, second := protectedWeb(t, `[]`)
 	agent.ok(postRefs, creating("refs/tags/v1", first))
-	agent.ok(postRefs, creating("v1", first))
+	agent.ok(postRefs, creating("v1", second))
 	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "refs/tags/v1", "no_force": true}]}`)
-	agent.ok(postRefs, forcing("v1", first, second))
 	var err error
 	if ref := get[RefAt](a, web+"/refs/v1"); ref.ID != first {
 		err = fmt.Errorf("the protected tag's short name gives %s", ref.Name)

@@ -54,7 +54,8 @@ func (x *exchange) upload() error {
 			return wal.Entry{}, refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
 		}
 		again = true
-		return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp, NoKey: key != own.String()}, Needs: []string{key}}, nil
+		finish := &wal.FinishUpload{Stamp: stamp, NoKey: key != own.String(), Tag: wal.TagOf(x.oid)}
+		return wal.Entry{FinishUpload: finish, Needs: []string{key}}, nil
 	})
 	return err
 }
