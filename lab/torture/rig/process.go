@@ -20,7 +20,7 @@ import (
 const (
 	// startTimeout allows for a start in the middle of other faults.
 	startTimeout = 2 * time.Minute
-	// drainTimeout is how long a process has to obey SIGTERM.
+	// drainTimeout is how long a process has to obey SIGTERM. Servers are told so, as a supervisor must.
 	drainTimeout = 45 * time.Second
 	// leastWait gives a wait whose deadline has passed one short try.
 	leastWait = 25 * time.Millisecond
@@ -124,14 +124,15 @@ func (p *process) stop(signal syscall.Signal) {
 	}
 }
 
-// panicLine matches what a server logs of a panic that it survived, and what Go's HTTP server does.
-var panicLine = regexp.MustCompile(`(?m)^.*(msg=panic|http: panic serving).*$`)
+// failureLine matches what a server logs of a panic that it survived, what Go's HTTP server does, and a
+// drain that ended only because its time was up.
+var failureLine = regexp.MustCompile(`(?m)^.*(msg=panic|http: panic serving|cutting off requests that outlasted the drain).*$`)
 
-// loggedPanic reports the first panic of any run. A request that it broke off could pass for one that a fault did.
-func (p *process) loggedPanic() error {
+// loggedFailure reports the first such line of any run. A request that it broke off could pass for one that a fault did.
+func (p *process) loggedFailure() error {
 	log, _ := os.ReadFile(p.log) // A process that never started has none.
-	if line := panicLine.Find(log); line != nil {
-		return fmt.Errorf("%s panicked: %s", p.name, line)
+	if line := failureLine.Find(log); line != nil {
+		return fmt.Errorf("%s logged: %s", p.name, line)
 	}
 	return nil
 }

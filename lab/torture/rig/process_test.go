@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -57,5 +58,24 @@ func TestAPanicThatAServerSurvivedFailsTheRun(t *testing.T) {
 	}
 	if err := r.Close(); err == nil || !strings.Contains(err.Error(), "a planted bug") {
 		t.Errorf("got %v; want the panic", err)
+	}
+}
+
+// The words are taken from the server's source, so that the rule cannot lapse when they change.
+func TestADrainThatCutsRequestsOffFailsTheRun(t *testing.T) {
+	source, err := os.ReadFile("../../../internal/server/lifecycle.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	warning := regexp.MustCompile(`Warn\(("cutting off [^"]*")`).FindSubmatch(source)
+	if warning == nil {
+		t.Fatal("the server no longer warns of requests that it cuts off")
+	}
+	p := &process{name: "server", log: filepath.Join(t.TempDir(), "log")}
+	if err := os.WriteFile(p.log, append([]byte("level=WARN msg="), warning[1]...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if p.loggedFailure() == nil {
+		t.Errorf("%s passed", warning[1])
 	}
 }

@@ -112,7 +112,8 @@ func (r *Rig) start(ctx context.Context) (err error) {
 func (r *Rig) addServer(name string) (err error) {
 	s := &server{cache: r.data(name)}
 	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.store.url+"/kedge", "--cache", s.cache,
-		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s")
+		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s",
+		"--drain-timeout", (drainTimeout - time.Second).String())
 	if err != nil {
 		return err
 	}
@@ -162,7 +163,7 @@ func (r *Rig) fail(err error) {
 func (r *Rig) Close() error {
 	for _, s := range r.servers {
 		s.stop(syscall.SIGKILL)
-		r.fail(s.loggedPanic())
+		r.fail(s.loggedFailure())
 	}
 	if r.store != nil {
 		r.store.stop(syscall.SIGKILL)
