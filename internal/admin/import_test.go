@@ -169,6 +169,12 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 		if err := run.Start(); err != nil {
 			t.Fatal(err)
 		}
+		defer func() {
+			// If the test gave up on it, its stacks say what it was waiting for.
+			if run.Process.Signal(syscall.SIGQUIT) == nil && run.Process.Signal(syscall.SIGCONT) == nil {
+				t.Logf("the import ended with: %v", run.Wait())
+			}
+		}()
 		signal := func(s syscall.Signal) {
 			if err := run.Process.Signal(s); err != nil {
 				t.Fatal(err)
