@@ -148,12 +148,13 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 127, 14 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 136, 17 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
+- **Open:** [Two restores in a row can leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
 - **Partly fixed:** [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
@@ -209,12 +210,13 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Security
 
-- **Open:** [A ref that had a protected ref's short name before the protection is still taken for it](bug-earlier-namesake.md)
+- **Partly fixed:** [A ref that had a protected ref's short name before the protection is still taken for it](bug-earlier-namesake.md)
 - [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
 - [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
 - [A writer could take the default branch from a protected main](bug-default-branch-late.md)
 - [An empty list allowed everything](bug-empty-list.md)
 - [An escaped letter took a stranger past HAProxy to the metrics](bug-escaped-path-passes-proxy.md)
+- [A restore during a fork removed the key that says how far the fork sees](bug-forked-key-removed.md)
 - [The runbook for a committed secret ended with status 0, and the secret was still served](bug-gc-succeeds-with-secret-kept.md)
 - [The byte 0xff hid a hostile submodule from the check](bug-gitmodules-ff.md)
 - [A stranger could end a server with two messages to its gossip port](bug-gossip-echo-kills.md)
@@ -259,6 +261,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Open:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
 - **Partly fixed:** [A clone fails if the disk damages the index of a pack that has been swept](bug-damaged-index-of-swept-pack.md)
+- **Partly fixed:** [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
+- **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
@@ -274,6 +278,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
 - [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
 - [A repository that had just been made public was refused](bug-public-but-refused.md)
+- [A purge broke off an LFS download that had begun](bug-purge-breaks-lfs-download.md)
 - [A push from a clone with over 100,000 shallow commits was called malformed](bug-push-limits.md)
 - [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
@@ -291,8 +296,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
 - [The fault check no longer noticed a panic](bug-fault-check-misses-panics.md)
+- [An import gave up when a push was refused with "try again shortly"](bug-import-gave-up-in-an-outage.md)
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
+- [Two planted bugs were caught only by luck](bug-rare-planted-bugs.md)
+- [The fault check gave a drain ten minutes, and killed it after 45 s](bug-rig-outwaits-no-drain.md)
 - [A test damaged a file in a way that the race detector took for a race](bug-test-damages-a-layer-unlocked.md)
+- [Tests of unsent bodies, and of the cluster, could fail after a stall](bug-tests-after-a-stall.md)
 - [Tests failed because the machine was slow, or stood still](bug-tests-on-a-slow-machine.md)
 - [Two tests could pick one port, and take each other's process for their own](bug-tests-share-a-port.md)
 
@@ -301,6 +310,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
+- [An independent check of linking only what has been seen](checked-linking.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)
 - [An independent check of the operator's procedures](checked-operations.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
