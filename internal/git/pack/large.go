@@ -105,6 +105,10 @@ func (s *Set) WriteEntry(w io.Writer, e Entry) error {
 			return s.writeLoaded(w, e)
 		}
 	}
+	return s.writeStreamed(w, e)
+}
+
+func (s *Set) writeStreamed(w io.Writer, e Entry) error {
 	_, err := io.CopyBuffer(struct{ io.Writer }{w}, &largeReader{set: s, from: e.large}, make([]byte, chunkBytes))
 	return err
 }
@@ -117,7 +121,11 @@ func (s *Set) writeLoaded(w io.Writer, e Entry) error {
 	const purpose = "loaded entry"
 	meter := cost.Of(s.context())
 	defer meter.Release(purpose)
-	if err := meter.Reserve(purpose, e.large.Length); err != nil {
+	err := meter.Reserve(purpose, e.large.Length)
+	if errors.Is(err, cost.ErrBusy) && s.context().Err() == nil {
+		return s.writeStreamed(w, e) // The memory is only a precaution, and not worth an answer that has begun.
+	}
+	if err != nil {
 		return err
 	}
 	loaded, err := s.Load(e)

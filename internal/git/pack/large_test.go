@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
@@ -165,6 +166,41 @@ func TestHeldBlobOutlastsDamageAfterASweep(t *testing.T) {
 
 func TestHeldBlobOfAnySizeOutlastsDamageAfterASweep(t *testing.T) {
 	knownbug.Shows(t, "held-blob-damaged", loseHeldBlob(t, maxLoadedBytes+BlockBytes))
+}
+
+// A fullMeter has no memory to give. A server's says so only after a wait.
+type fullMeter struct {
+	cost.Free
+	waits int
+}
+
+func (m *fullMeter) Reserve(string, int64) error {
+	m.waits++
+	return cost.ErrBusy
+}
+
+// sendWithNoMemory fails unless a held blob is sent whole, and returns how often it waited for memory.
+func sendWithNoMemory(t *testing.T) (waits int) {
+	whole, meter := storeNoise(maxLoadedBytes-BlockBytes), new(fullMeter)
+	id := must(whole.At(0)).ID
+	s, _ := repacked(t, whole)
+	s = s.For(cost.With(t.Context(), meter), s.present)
+	var got bytes.Buffer
+	err := s.WriteEntry(&got, must(s.Entry(must(s.Get(id)))))
+	if sent, errSent := idOfEntry(got.Bytes()); err != nil || errSent != nil || sent != id {
+		t.Errorf("the blob was not sent: %v", errors.Join(err, errSent))
+	}
+	return meter.waits
+}
+
+func TestHeldBlobIsSentWhenMemoryIsShort(t *testing.T) { sendWithNoMemory(t) }
+
+func TestHeldBlobDoesNotWaitForMemory(t *testing.T) {
+	var wrong error
+	if sendWithNoMemory(t) > 0 {
+		wrong = errors.New("it waited for memory that it can do without")
+	}
+	knownbug.Shows(t, "slow-clones-fill-memory", wrong)
 }
 
 // A Set always names the same successor, so asking the first Set again would never end.

@@ -94,3 +94,42 @@ func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
 		})
 	}
 }
+
+// Each verdict is a new server's, so the tally has been through a checkpoint or a record.
+func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const undeleted wal.Repo = "acme/undeleted"
+		verify := func(repo wal.Repo, lost bool) {
+			t.Helper()
+			_, err := w.start().Verify(w.Context(), repo, func(string) {})
+			named := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), oidOf("model")) && !strings.Contains(err.Error(), oidOf("elsewhere"))
+			if named != lost || (err != nil && !named) {
+				t.Errorf("verify of %s gave %v; is the object lost? %v", repo, err, lost)
+			}
+		}
+		s := w.start()
+		s.pointToLFS("elsewhere")
+		s.pointToLFS("model")
+		s.uploadLFS("before")
+		key := s.uploadLFS("model")
+		s.gc()
+		s.uploadLFS("after")
+		fork := s.fork(child)
+		s.uploadLFS("after the fork")
+		deleted := s.deleteAndReuse()
+		s.pointToLFS("elsewhere")
+		s.pointToLFS("model")
+		s.uploadLFS("of the next repository")
+		s.fold()
+		must(0, s.undelete(deleted, undeleted))
+		fork.gc()
+
+		must(0, w.bucket.Delete(w.Context(), key))
+		verify(testRepo, false)
+		for _, heir := range []*server{fork, s.on(undeleted)} {
+			verify(heir.repo, true)
+			heir.uploadLFS("model")
+			verify(heir.repo, false)
+		}
+	})
+}
