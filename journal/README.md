@@ -148,7 +148,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 136, 17 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 138, 18 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -234,6 +234,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Crashes and hangs
 
+- **Open:** [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
 - [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
 - [A mapped file that was cut short ended the process](bug-cache-cut.md)
@@ -284,6 +285,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
+- [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
 - [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
 - [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
@@ -309,6 +311,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
+- [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
 - [An independent check of linking only what has been seen](checked-linking.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)

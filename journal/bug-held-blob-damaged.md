@@ -7,7 +7,7 @@
 - **Cause:** A large blob's stored stream is held on the disk while it is sent. If a block of it is damaged there, it is read again. But by then a
   repack may have made the blob a delta, or kept another form, and the pack been swept. No other bytes can finish half a zlib stream.
 - **Fix:** An entry of up to 2 MiB is read into memory, and checked, before its first byte is sent. If it is gone by then, it is compressed anew.
-  A larger one is still cut off, if all three befall it. To close that, each slow client would keep up to 32 MiB of memory, or every large blob be
+  A larger one is still cut off if all three befall it, and so is one for which [there is no room](bug-slow-clones-fill-memory.md). To close that, each slow client would keep up to 32 MiB of memory, or every large blob be
   compressed anew for every clone. A check before sending would not do, since the damage comes while the client is slow.
 - **Test:** `TestHeldBlobOutlastsDamageAfterASweep` in `internal/git/pack`. `TestHeldBlobOfAnySizeOutlastsDamageAfterASweep` is expected to fail.
-- **Cost:** A fetch has up to 2 MiB more memory, from its budget, while it sends such a blob. That [holds up slow clones](bug-slow-clones-fill-memory.md).
+- **Cost:** A server has up to 16 MiB more memory while it sends such blobs. That [holds up slow clones](bug-slow-clones-fill-memory.md).

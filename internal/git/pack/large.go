@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/zlib"
+	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -114,20 +115,21 @@ func (s *Set) writeStreamed(w io.Writer, e Entry) error {
 }
 
 // An entry of up to maxLoadedBytes is sent from memory, since what is held on a disk can still be damaged there.
-const maxLoadedBytes = 2 << 20
+// All such entries of the process together take at most maxAllLoadedBytes.
+const (
+	maxLoadedBytes    = 2 << 20
+	maxAllLoadedBytes = 16 << 20
+)
 
-// writeLoaded writes nothing of a large blob's stored entry until it has read all of it.
+// loadedRoom is apart from the requests' memory. It is only a precaution, so nobody waits for it or is cut off for it.
+var loadedRoom = semaphore.NewWeighted(maxAllLoadedBytes)
+
+// writeLoaded writes nothing of a large blob's stored entry until it has read all of it, if there is room for that.
 func (s *Set) writeLoaded(w io.Writer, e Entry) error {
-	const purpose = "loaded entry"
-	meter := cost.Of(s.context())
-	defer meter.Release(purpose)
-	err := meter.Reserve(purpose, e.large.Length)
-	if errors.Is(err, cost.ErrBusy) && s.context().Err() == nil {
-		return s.writeStreamed(w, e) // The memory is only a precaution, and not worth an answer that has begun.
+	if !loadedRoom.TryAcquire(e.large.Length) {
+		return s.writeStreamed(w, e)
 	}
-	if err != nil {
-		return err
-	}
+	defer loadedRoom.Release(e.large.Length)
 	loaded, err := s.Load(e)
 	if s.movesOn(err) {
 		return s.recompress(w, e)

@@ -193,14 +193,18 @@ func sendWithNoMemory(t *testing.T) (waits int) {
 	return meter.waits
 }
 
-func TestHeldBlobIsSentWhenMemoryIsShort(t *testing.T) { sendWithNoMemory(t) }
+func TestHeldBlobIsSentWhenMemoryIsShort(t *testing.T) {
+	if !loadedRoom.TryAcquire(maxAllLoadedBytes) {
+		t.Fatal("an earlier blob has not given its room back")
+	}
+	defer loadedRoom.Release(maxAllLoadedBytes)
+	TestHeldBlobDoesNotWaitForMemory(t)
+}
 
 func TestHeldBlobDoesNotWaitForMemory(t *testing.T) {
-	var wrong error
 	if sendWithNoMemory(t) > 0 {
-		wrong = errors.New("it waited for memory that it can do without")
+		t.Error("it waited for memory that it can do without")
 	}
-	knownbug.Shows(t, "slow-clones-fill-memory", wrong)
 }
 
 // A Set always names the same successor, so asking the first Set again would never end.
