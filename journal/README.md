@@ -148,7 +148,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 138, 18 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 140, 19 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -234,6 +234,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Crashes and hangs
 
+- **Open:** [A requested `gc` can wait for its turn without a bound](bug-gc-waits-without-bound.md)
 - **Open:** [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
 - [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
@@ -266,6 +267,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
+- [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)

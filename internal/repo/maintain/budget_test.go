@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
@@ -231,6 +232,21 @@ func TestOneOwnerCannotTakeEverySlot(t *testing.T) {
 		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); err != nil {
 			w.Errorf("another owner's gc: %v", err)
 		}
+	})
+}
+
+func TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		defer s.occupy(s.lanes.heavy, func(i int) string { return fmt.Sprint(testRepo, i) })()
+		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
+		defer cancel()
+		var wrong error
+		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); ctx.Err() != nil {
+			wrong = fmt.Errorf("after 90 s it had neither run nor been refused: %w", err)
+		}
+		knownbug.Shows(w, "gc-waits-without-bound", wrong)
 	})
 }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -101,12 +103,11 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() { conn.renew(context.Background(), account, true, t.peer) }()
 	if err := t.begin(stage, headerBytes); err != nil {
 		w.Header().Set("Retry-After", "1")
-		if r.ContentLength == 0 && t.ctx.Err() == nil {
-			// The connection is kept. A new handshake would cost more than the request that was refused.
-			http.Error(w, cost.ErrBusy.Error(), http.StatusServiceUnavailable)
-		} else {
-			turnAway(w, conn, http.StatusServiceUnavailable, cost.ErrBusy.Error())
+		// If it can be, the connection is kept. A new handshake would cost more than the request that was refused.
+		if r.ContentLength != 0 || t.ctx.Err() != nil {
+			closeAfterAnswer(w, conn)
 		}
+		sayBusy(w, r)
 		return
 	}
 	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
@@ -132,9 +133,25 @@ func sizeOfHeaders(r *http.Request) (count int, bytes int64) {
 
 // turnAway answers without waiting for a body.
 func turnAway(w http.ResponseWriter, conn *Conn, status int, reason string) {
+	closeAfterAnswer(w, conn)
+	http.Error(w, reason, status)
+}
+
+func closeAfterAnswer(w http.ResponseWriter, conn *Conn) {
 	w.Header().Set("Connection", "close")
 	conn.stopReading()
-	http.Error(w, reason, status)
+}
+
+// sayBusy answers a client of the API in the form that all its errors have.
+func sayBusy(w http.ResponseWriter, r *http.Request) {
+	const status = http.StatusServiceUnavailable
+	if !strings.HasPrefix(r.URL.Path, "/api/") {
+		http.Error(w, cost.ErrBusy.Error(), status)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = fmt.Fprintf(w, `{"error":{"status":%d,"code":"unavailable","message":%q}}`+"\n", status, cost.ErrBusy)
 }
 
 func (t *Ticket) begin(stage Stage, headerBytes int64) error {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	api "kedge.dev/kedge/client"
 )
 
 func TestStalledClientHoldsNoPlaceAndIsDropped(t *testing.T) {
@@ -162,6 +165,29 @@ func TestStartIsTurnedAwayClearlyAndABegunAnswerIsNot(t *testing.T) {
 			}
 		}
 		s.expect("the begun answer", begun, http.StatusOK)
+	})
+}
+
+func TestCallOfTheAPIIsTurnedAwayInJSON(t *testing.T) {
+	onSite(t, func(s *site) {
+		fresh := s.dial("")
+		s.mu.Lock()
+		s.queues[processors].lease = 3 * maxStartWait
+		s.mu.Unlock()
+		io.WriteString(fresh, post("as=a&sleep=1")+post("/api/v1/repos?as=a"))
+		s.pass(time.Millisecond)
+		s.request("a").Work(0)
+		s.expect("the request before it", fresh, http.StatusOK)
+		refusal, err := http.ReadResponse(fresh.in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer refusal.Body.Close()
+		var got api.Failure
+		err = json.NewDecoder(refusal.Body).Decode(&got)
+		if e := got.Error; err != nil || e == nil || e.Status != refusal.StatusCode || e.Code != "unavailable" || !strings.Contains(e.Message, "too busy") {
+			t.Errorf("got %+v, %v; want the API's error for a server that is too busy", e, err)
+		}
 	})
 }
 
