@@ -148,7 +148,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 140, 19 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 142, 21 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -263,9 +263,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Open:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
 - **Partly fixed:** [A clone fails if the disk damages the index of a pack that has been swept](bug-damaged-index-of-swept-pack.md)
+- **Open:** [When a paused committer wakes, pushes through other servers can take over a second](bug-failover-over-a-second.md)
 - **Partly fixed:** [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
+- **Open:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)

@@ -10,4 +10,4 @@
   A larger one is still cut off if all three befall it, and so is one for which [there is no room](bug-slow-clones-fill-memory.md). To close that, each slow client would keep up to 32 MiB of memory, or every large blob be
   compressed anew for every clone. A check before sending would not do, since the damage comes while the client is slow.
 - **Test:** `TestHeldBlobOutlastsDamageAfterASweep` in `internal/git/pack`. `TestHeldBlobOfAnySizeOutlastsDamageAfterASweep` is expected to fail.
-- **Cost:** A server has up to 16 MiB more memory while it sends such blobs. That [holds up slow clones](bug-slow-clones-fill-memory.md).
+- **Cost:** A server has up to 16 MiB more memory while it sends such blobs.

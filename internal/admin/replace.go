@@ -90,10 +90,10 @@ func (m *importer) replace(ctx context.Context) error {
 }
 
 // changedNothing reports whether an error proves that a restore was not made. A proxy's own
-// answer does not. Nor does a conflict, since a proxy may have sent the restore twice.
+// answer does not. Nor does a conflict or a busy server, since a proxy may have sent the restore twice.
 func changedNothing(err error) bool {
 	refusal, answered := errors.AsType[*api.Error](err)
-	if !answered || refusal.Code == api.CodeUnknown || refusal.Code == api.CodeConflict {
+	if !answered || refusal.Code == api.CodeUnknown || refusal.Code == api.CodeConflict || refusal.Status == http.StatusServiceUnavailable {
 		return false
 	}
 	return refusal.Code != "" || refusal.Status < http.StatusInternalServerError

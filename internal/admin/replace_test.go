@@ -121,7 +121,7 @@ func TestReplaceThroughAProxyThatMisbehaves(t *testing.T) {
 	viaServer(t, c).run("export", "acme/web", backup)
 
 	target, _ := url.Parse(s.URL)
-	for _, repeats := range []bool{false, true} {
+	for _, repeats := range []string{"never", "to a server that answers", "to a server that is busy"} {
 		sent := make(chan func() (int, string), 1)
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodPut {
@@ -133,8 +133,11 @@ func TestReplaceThroughAProxyThatMisbehaves(t *testing.T) {
 			sent <- send
 			status, answer := http.StatusBadGateway, "no upstream"
 			send()
-			if repeats {
+			switch repeats {
+			case "to a server that answers":
 				status, answer = send()
+			case "to a server that is busy":
+				status, answer = http.StatusServiceUnavailable, `{"error":{"status":503,"code":"unavailable","message":"too busy"}}`
 			}
 			http.Error(w, answer, status)
 		}))
@@ -142,7 +145,7 @@ func TestReplaceThroughAProxyThatMisbehaves(t *testing.T) {
 		proxied := way{t, c, []string{"--server", proxy.URL, "--token", c.Token, "--work-dir", t.TempDir()}}
 		proxied.fails("may or may not have been made", "import", "--replace", "acme/web", backup)
 
-		work.Commit(map[string]string{"a": fmt.Sprint(repeats)})
+		work.Commit(map[string]string{"a": repeats})
 		work.Git("push", remote, "main")
 		if status, answer := (<-sent)(); status != http.StatusConflict {
 			t.Errorf("a copy of the restore that comes late gives %d %s", status, answer)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/torture/check"
 	"kedge.dev/kedge/lab/torture/record"
 	"kedge.dev/kedge/lab/torture/rig"
@@ -35,6 +36,25 @@ func TestLongDrills(t *testing.T) {
 		t.Skip("ask for it with -long-drills")
 	}
 	tryDrills(t, slices.DeleteFunc(Drills(), func(name string) bool { return slices.Contains(shortDrills, name) }))
+}
+
+var timed = flag.Bool("timed", false, "run the tests that judge speed")
+
+// TestFailoverTakesUnderASecond is "kedge-lab torture failover".
+func TestFailoverTakesUnderASecond(t *testing.T) {
+	if !*timed {
+		t.Skip("ask for it with -timed")
+	}
+	trial := Trial{
+		Cluster: rig.Config{Kedge: build(t), Dir: t.TempDir(), Servers: 8, Tier: "standard", Retain: 10 * time.Second},
+		Load:    record.Config{Name: "r", Seed: 4215, Repos: []string{"torture/a"}},
+		Check:   check.Options{MaxWait: time.Second},
+		Out:     t.Output(),
+	}
+	// The bug shows in most runs, but not in all.
+	if err := trial.Failover(t.Context(), 250, 20*time.Second, 2); err != nil {
+		knownbug.Shows(t, "failover-over-a-second", err)
+	}
 }
 
 func tryDrills(t *testing.T, names []string) {

@@ -145,7 +145,7 @@ func closeAfterAnswer(w http.ResponseWriter, conn *Conn) {
 // sayBusy answers a client of the API in the form that all its errors have.
 func sayBusy(w http.ResponseWriter, r *http.Request) {
 	const status = http.StatusServiceUnavailable
-	if !strings.HasPrefix(r.URL.Path, "/api/") {
+	if !strings.HasPrefix(r.URL.Path, "/api/v1/") {
 		http.Error(w, cost.ErrBusy.Error(), status)
 		return
 	}
