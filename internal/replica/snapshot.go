@@ -251,6 +251,19 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 	return files, openAll(ctx, local)
 }
 
+// ObjectsAtDeletion counts the objects with which a deleted repository would be undeleted. It must still be recoverable.
+func (s *Snapshot) ObjectsAtDeletion(ctx context.Context) (count int, _ error) {
+	kept := s.goOnIn(s.Clone())
+	defer kept.Release()
+	if err := openAll(ctx, kept.current.packs.listed); err != nil {
+		return 0, err
+	}
+	for _, p := range kept.current.packs.listed {
+		count += p.file.Len()
+	}
+	return count, nil
+}
+
 // maxPrefetchNames covers the forms in which Git asks for a few refs.
 const maxPrefetchNames = 32
 

@@ -172,5 +172,9 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if err := marker.Support(ctx, w.later); err != nil {
 		return err
 	}
-	return w.collect(marker.Marked())
+	if err := w.collect(marker.Marked()); err != nil {
+		return err
+	}
+	c.mayHaveMissed = marker.Marked().Len() > 0
+	return nil
 }

@@ -16,6 +16,9 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// requestedPasses bounds how often a requested collection looks again at what it had to rescue.
+const requestedPasses = 3
+
 // ErrNoRepository means that nothing was ever logged under a name.
 var ErrNoRepository = errors.New("repository not found")
 
@@ -108,6 +111,9 @@ func gc(ctx context.Context, j *job) error {
 	if err := checkpoint(ctx, j); err != nil {
 		return err
 	}
+	if err := (lender{j}).releaseOwnHolds(ctx); err != nil {
+		return err
+	}
 	plan, err := planSweep(ctx, j)
 	if err != nil {
 		return err
@@ -164,17 +170,46 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 // collectAll leaves no garbage in the log, and closes the generation of all
 // that it has replaced.
 func (c collector) collectAll(ctx context.Context) error {
-	if err := c.step(ctx, taskFold, merger{c.job}.fold); err != nil {
+	collected, err := c.collectOnce(ctx)
+	// A push that lands meanwhile can rest on garbage that no ref reaches, which the rescue then keeps. A rival can stage some.
+	for pass := 1; err == nil && c.thorough && c.mayHaveMissed && c.keptGarbage == 0; pass++ {
+		if pass == requestedPasses {
+			c.report.HeldBack = append(c.report.HeldBack, "pushes or another collection have kept saving objects that no ref reached; collect again")
+			break
+		}
+		collected, err = c.collectOnce(ctx)
+	}
+	if err == nil && c.thorough {
+		err = c.step(ctx, taskCollect, c.noteKeptGarbage)
+	}
+	if err != nil {
 		return err
 	}
-	var collected wal.Collected
+	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
+		return err
+	}
+	if err := c.step(ctx, taskMerge, c.mendEmptyDeltas); err != nil {
+		return err
+	}
+	if err := errors.Join(dropBadDerived(ctx, c.job, deriver.matches), derive(ctx, c.job, true)); err != nil {
+		return err
+	}
+	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+}
+
+// collectOnce drops the garbage that one survey finds. Its result is zero unless no other can be left.
+func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, err error) {
+	if err := c.step(ctx, taskFold, merger{c.job}.fold); err != nil {
+		return collected, err
+	}
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
-	err := c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if collecting(snap.State) {
 			return cmp.Or(c.drop(ctx, snap), errOvertaken)
 		}
 		horizon := c.horizon(snap.State)
 		collected = wal.Collected{Position: snap.Position, Horizon: horizon}
+		c.mayHaveMissed = false
 		c.noteHeldBack(ctx, snap.State)
 		clean, err := c.countClean(ctx, snap.State, horizon)
 		if err != nil {
@@ -192,37 +227,42 @@ func (c collector) collectAll(ctx context.Context) error {
 		}
 		start, end := v.anyGarbage(c.thorough)
 		err = c.condemn(ctx, v, start, end)
-		known = names(slices.Concat(snap.Packs, v.staged))
+		known, c.mayHaveMissed = names(slices.Concat(snap.Packs, v.staged)), start < end
 		return err
 	})
 	if err != nil {
-		return err
+		return collected, err
 	}
 	if err := c.step(ctx, taskRescue, c.drop); err != nil {
-		return err
+		return collected, err
 	}
 	err = c.step(ctx, taskRescue, func(_ context.Context, snap *replica.Snapshot) error {
 		// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
 		if known != nil && slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
 			return p.Repacked && p.Newest <= collected.Position && !slices.Contains(known, p.Link.Name())
 		}) {
-			collected = wal.Collected{}
+			collected, c.mayHaveMissed = wal.Collected{}, true
 		}
 		return nil
 	})
+	return collected, err
+}
+
+// noteKeptGarbage follows the collection of a deleted repository. That is kept with the packs that it had, whatever has been dropped since.
+func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) error {
+	if _, kept := snap.FindDeleted(snap.Deleted); !kept || snap.Life != wal.Deleted {
+		return nil
+	}
+	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
 	}
-	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
-		return err
+	had, err := snap.ObjectsAtDeletion(ctx)
+	if err == nil && had > countObjects(files) {
+		c.report.HeldBack = append(c.report.HeldBack,
+			"the deleted repository is kept with its garbage until that window ends; if it is undeleted, collect it again")
 	}
-	if err := c.step(ctx, taskMerge, c.mendEmptyDeltas); err != nil {
-		return err
-	}
-	if err := errors.Join(dropBadDerived(ctx, c.job, deriver.matches), derive(ctx, c.job, true)); err != nil {
-		return err
-	}
-	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+	return err
 }
 
 // noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.
@@ -232,11 +272,15 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	holds := func(horizon wal.Position) bool {
 		return c.thorough && max(horizon, history.Oldest(s)) < due && c.lastDiscard(ctx, s, horizon, due) > 0
 	}
-	if holds(s.Timeline.Reached(c.windowEnd().Add(-c.retain))) {
+	keepsDeleted := c.thorough && !c.answering.IsZero() && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
+	if keepsDeleted || holds(s.Timeline.Reached(c.windowEnd().Add(-c.retain))) {
 		c.report.HeldBack = append(c.report.HeldBack, "a clone is still being sent; wait for it, or add --break-clones")
 	}
 	c.answering = time.Time{}
-	if holds(c.horizon(s)) {
+	if c.thorough && s.Life == wal.Deleted && s.Deleted <= due && (len(s.Parting) > 0 || s.Changed > c.horizon(s)) {
+		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver the deleted repository's events; mend its receiver, "+
+			"or use the name again: kedge repo create "+string(c.repo))
+	} else if holds(c.horizon(s)) {
 		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver their events; mend its receiver, or delete the hook")
 	}
 }
@@ -261,7 +305,8 @@ func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) 
 // collection left, unless a change has expired since that may have made something unreachable.
 func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
 	last := s.Collected
-	if last.Position < s.Born {
+	// The sweep leaves garbage in a fork's borrowed packs, and a merge can then copy it into any of its own.
+	if last.Position < s.Born || (c.thorough && len(s.Ancestors) > 0) {
 		return 0, nil
 	}
 	if min(horizon, s.Changed) > last.Horizon {
@@ -274,9 +319,7 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 			}
 		}
 	}
-	mayHaveGarbage := func(p *wal.Pack) bool {
-		return !p.Repacked || p.Newest > last.Position || (c.thorough && borrowed(s, p))
-	}
+	mayHaveGarbage := func(p *wal.Pack) bool { return !p.Repacked || p.Newest > last.Position }
 	if i := slices.IndexFunc(s.Packs, mayHaveGarbage); i >= 0 {
 		return i, nil
 	}

@@ -74,11 +74,25 @@ type lender struct{ *job }
 // releaseHolds looks at up to limit forks, and releases what they no longer use.
 // A fork that cannot be read keeps its hold, and does not stop the collection.
 func (l lender) releaseHolds(ctx context.Context, limit int) error {
+	return l.release(ctx, limit, func(wal.Holder) bool { return true })
+}
+
+// releaseOwnHolds follows a collection and its checkpoint. A repository that was undeleted under its own name holds its earlier files.
+func (l lender) releaseOwnHolds(ctx context.Context) error {
+	if !l.forked {
+		return nil
+	}
+	return l.release(ctx, math.MaxInt, func(h wal.Holder) bool { return h.Repo == l.repo })
+}
+
+func (l lender) release(ctx context.Context, limit int, chosen func(wal.Holder) bool) error {
 	return l.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		var holds []wal.Hold
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
-				holds = append(holds, wal.Hold{Holder: holder, Keys: share.Keys})
+				if chosen(holder) {
+					holds = append(holds, wal.Hold{Holder: holder, Keys: share.Keys})
+				}
 			}
 		}
 		if len(holds) > limit {

@@ -67,6 +67,8 @@ type job struct {
 	thorough bool
 	// keptGarbage counts the unreachable objects that its repacks could not afford to drop.
 	keptGarbage int
+	// mayHaveMissed says that its last collection was not seen to drop all the garbage that it found.
+	mayHaveMissed bool
 }
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {

@@ -96,7 +96,7 @@ func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []
 func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor) ([]wal.Ancestor, error) {
 	useful := slices.Clip(ancestors[:1])
 	for _, a := range ancestors[1:] {
-		if a.Undeleted {
+		if a.Undeleted && a.Uploads == 0 { // If it had uploads and has no objects, those are lost, and can be put back.
 			objects, err := s.config.Bucket.List(ctx, a.LFSPrefix(), "", 1)
 			if err != nil {
 				return nil, err
