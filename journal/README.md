@@ -154,7 +154,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
-- **Open:** [Two restores in a row can leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
+- **Open:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
 - **Partly fixed:** [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
@@ -182,6 +182,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
 - [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
 - [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
+- [Two restores in a row could leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
 - [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
 - [Kedge deleted files on a disk that it had not made](bug-store-deletes-users-files.md)
 - [The sweep deleted keys that Kedge had not written](bug-sweep-deletes-foreign-keys.md)

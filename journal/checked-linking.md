@@ -8,7 +8,7 @@
 - A swap that links nothing passed on [a date that had been read only once](bug-one-wrong-date.md).
 - A webhook was logged without a look for its marker. After a restore, no other server would have taken up its events.
 
-**A second check** staged the two suspicions that the first had left, and both were true: [a fork's key](bug-forked-key-removed.md), now fixed, and [a kept record](bug-kept-record-and-two-restores.md), which is open.
+**A second check** staged the two suspicions that the first had left, and both were true: [a fork's key](bug-forked-key-removed.md), now fixed, and [a kept record](bug-kept-record-and-two-restores.md), fixed later.
 It could not break the overlapping searches: 2,672 random stories with one restore, late looks, lost answers and a rival all left the log readable.
 
 **Changed tests:**

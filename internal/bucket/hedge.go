@@ -29,7 +29,7 @@ type hedgeKey struct{}
 
 // Hedge lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
 // that loses is cancelled, but may still land, like any write that got no answer. So a Put may
-// be hedged only if its key never has other bytes, and a sweep deletes it again once nothing names it.
+// be hedged only if its key never has other linked bytes, and a sweep deletes it again once nothing names it.
 // A hedged Swap that fails may have landed, even after [ErrConflict].
 func Hedge(ctx context.Context) context.Context { return context.WithValue(ctx, hedgeKey{}, true) }
 
@@ -184,15 +184,39 @@ func (h *hedger) Put(ctx context.Context, key string, body io.ReaderAt, size int
 	return err
 }
 
-// Swap's twins have the same bytes and condition, so at most one lands, and the other's failure
+// A Twin gives the twin of a hedged swap bytes of its own. With the same bytes, the one that
+// loses could land after a restore of the bucket, and bring back a version without its files.
+type Twin struct {
+	// Body is called if the twin is sent.
+	Body func() []byte
+	// Won says that the swap has succeeded with those bytes.
+	Won bool
+}
+
+type twinKey struct{}
+
+// WithTwin returns the context for one swap.
+func WithTwin(ctx context.Context, t *Twin) context.Context {
+	return context.WithValue(ctx, twinKey{}, t)
+}
+
+// Swap's twins have the same condition, so at most one lands, and the other's failure
 // says nothing. A read tells then. One also comes first, since a late swap has often landed, and a
 // read is quicker than a write. Whoever hedges a swap must write bytes that never recur.
 func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
-	var twinVersion Version
+	twin, ok := ctx.Value(twinKey{}).(*Twin)
+	if !ok {
+		twin = &Twin{Body: func() []byte { return body }}
+	}
+	var (
+		twinVersion Version
+		twinBody    []byte
+		own         bool
+	)
 	landed := func(ctx context.Context) bool {
 		data, info, err := h.Bucket.Get(ctx, key, old)
-		twinVersion = info.Version
-		return err == nil && bytes.Equal(data, body)
+		twinVersion, own = info.Version, twinBody != nil && bytes.Equal(data, twinBody)
+		return err == nil && (own || bytes.Equal(data, body))
 	}
 	if h.race(ctx, &h.swaps, func(ctx context.Context) bool {
 		version, err = h.Bucket.Swap(ctx, key, old, body)
@@ -202,9 +226,11 @@ func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte)
 			return true
 		}
 		var err error
-		twinVersion, err = h.Bucket.Swap(ctx, key, old, body)
+		twinBody, own = twin.Body(), true
+		twinVersion, err = h.Bucket.Swap(ctx, key, old, twinBody)
 		return err == nil || landed(ctx)
 	}) {
+		twin.Won = own
 		return twinVersion, nil
 	}
 	return version, err

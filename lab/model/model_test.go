@@ -10,10 +10,10 @@ import (
 	"testing"
 )
 
-const source = "commit.pml"
+var sources = []string{"commit.pml", "restores.pml"}
 
-// explore returns Spin's report on the model, with the given names defined.
-func explore(t *testing.T, defines ...string) string {
+// explore returns Spin's report on a model, with the given names defined.
+func explore(t *testing.T, source string, defines ...string) string {
 	t.Helper()
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -48,29 +48,36 @@ func explore(t *testing.T, defines ...string) string {
 }
 
 func TestNoStateBreaksAPromise(t *testing.T) {
-	report := explore(t)
-	cutShort := strings.Contains(report, "Search not completed") || strings.Contains(report, "depth too small")
-	if cutShort || !strings.Contains(report, "errors: 0\n") {
-		t.Fatalf("want a whole search with no errors, got:\n%s", report)
+	t.Parallel()
+	for _, source := range sources {
+		t.Run(source, func(t *testing.T) {
+			report := explore(t, source)
+			cutShort := strings.Contains(report, "Search not completed") || strings.Contains(report, "depth too small")
+			if cutShort || !strings.Contains(report, "errors: 0\n") {
+				t.Fatalf("want a whole search with no errors, got:\n%s", report)
+			}
+			t.Log(regexp.MustCompile(`\d.* states, stored`).FindString(report))
+		})
 	}
-	t.Log(regexp.MustCompile(`\d.* states, stored`).FindString(report))
 }
 
 func TestPlantedMistakesAreFound(t *testing.T) {
-	model, err := os.ReadFile(source)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mistakes := regexp.MustCompile(`MISTAKE_\w+`).FindAllString(string(model), -1)
-	slices.Sort(mistakes)
-	for _, mistake := range slices.Compact(mistakes) {
-		t.Run(mistake, func(t *testing.T) {
-			report := explore(t, "-D"+mistake)
-			violation := regexp.MustCompile(`assertion violated .*`).FindString(report)
-			if violation == "" {
-				t.Fatalf("want a violated assertion, got:\n%s", report)
-			}
-			t.Log(violation)
-		})
+	for _, source := range sources {
+		model, err := os.ReadFile(source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		mistakes := regexp.MustCompile(`MISTAKE_\w+`).FindAllString(string(model), -1)
+		slices.Sort(mistakes)
+		for _, mistake := range slices.Compact(mistakes) {
+			t.Run(mistake, func(t *testing.T) {
+				report := explore(t, source, "-D"+mistake)
+				violation := regexp.MustCompile(`assertion violated .*`).FindString(report)
+				if violation == "" {
+					t.Fatalf("want a violated assertion, got:\n%s", report)
+				}
+				t.Log(violation)
+			})
+		}
 	}
 }

@@ -123,7 +123,7 @@ var bugs = []bug{
 	{
 		// A committer that takes over writes other bytes under the carried record's key.
 		"store-other-bytes", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/carry.go", "c.putRecord(ctx, record, record.Carried)", "c.putRecord(ctx, record, make([]byte, record.Size))"}},
+		[]edit{{"log/commit/carry.go", "c.putRecord(ctx, record, record.Carried,", "c.putRecord(ctx, record, make([]byte, record.Size),"}},
 	},
 	{
 		// A push is refused for an object that only a stale replica lacks.

@@ -90,7 +90,7 @@ func (c *committer) carryLocked(a *attempt) {
 	carried.Carried = data
 	if a.index.Append(carried) {
 		c.queue = left
-		a.carried = &batch{record: record, requests: taken, data: data, files: sighting{keys: filesOf(c.repo, record, nil)}}
+		a.carried = &batch{record: record, requests: taken, data: data, files: recordSighting(c.repo, record, wal.NewMark())}
 		a.batches = append(a.batches, a.carried)
 	}
 }
@@ -106,7 +106,7 @@ func (c *committer) answerHeadLocked() Head {
 }
 
 // storeCarriedLocked makes the head's carried record durable, which its own committer may
-// have died before doing. Its key and bytes are final, so anyone may.
+// have died before doing. Its key and bytes are final, so anyone may, with a mark of their own.
 func (c *committer) storeCarriedLocked() {
 	if c.storing || c.swapping {
 		return
@@ -115,9 +115,13 @@ func (c *committer) storeCarriedLocked() {
 	head := c.head
 	c.startLocked(func(ctx context.Context) func() {
 		record, _ := head.Index.Carried()
-		err := c.putRecord(ctx, record, record.Carried)
+		mark := wal.NewMark()
+		err := c.putRecord(ctx, record, record.Carried, mark)
 		return func() {
 			c.storing = false
+			if err == nil {
+				c.noteKeptLocked(recordSighting(c.repo, record, mark))
+			}
 			switch {
 			case err != nil:
 				c.failAllLocked(fmt.Errorf("write the carried record: %w", err))

@@ -109,14 +109,19 @@ func TestSmallestPushesAreCarriedFirst(t *testing.T) {
 }
 
 // quickLooks reads parts of files in no time.
-type quickLooks struct{ bucket.Bucket }
+type quickLooks struct {
+	bucket.Bucket
+	direct bucket.Bucket
+}
 
-func (quickLooks) ReadAt(context.Context, string, []byte, int64) error { return nil }
+func (q quickLooks) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	return q.direct.ReadAt(ctx, key, dst, offset)
+}
 
 func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
-		a.config.Bucket = quickLooks{a.config.Bucket} // Or the look between two swaps would do the waiting.
+		a.config.Bucket = quickLooks{a.config.Bucket, w.bucket} // Or the look between two swaps would do the waiting.
 		a.warmUp()
 		var records atomic.Int64
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {

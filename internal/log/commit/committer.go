@@ -53,8 +53,12 @@ type committer struct {
 	storing bool
 	// durable is a version of the index whose carried record is known to have been written.
 	durable bucket.Version
-	// kept is what the last look found of the head's kept records.
-	kept keptSighting
+	// hinted is the head's version, if only someone else's word says that it was ever current.
+	hinted bucket.Version
+	// kept has, by key, the last write that is known of each record whose bytes the index has.
+	kept map[string]*sighting
+	// keptSought is the last version whose kept records were looked for.
+	keptSought bucket.Version
 	// early is the look that was begun as the last swap was answered, if any.
 	early *earlyLook
 	// searches are under way. While one of them is awaited, swapping is set.
@@ -122,7 +126,7 @@ type batch struct {
 }
 
 func newCommitter(s *Service, repo wal.Repo) *committer {
-	return &committer{Service: s, repo: repo, writeTime: 30 * time.Millisecond, lastActive: time.Now()}
+	return &committer{Service: s, repo: repo, kept: map[string]*sighting{}, writeTime: 30 * time.Millisecond, lastActive: time.Now()}
 }
 
 // add takes requests, unless the committer has retired.
@@ -136,7 +140,7 @@ func (c *committer) add(requests []*request, known Head) bool {
 		c.durable = known.Version
 	}
 	if known.After(c.head) && (!c.head.Known() || known.Version != c.head.Version) {
-		c.head = known
+		c.head, c.hinted = known, known.Version
 	}
 	for _, r := range requests {
 		c.enqueueLocked(r)
@@ -333,11 +337,11 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 		b.record, data = wal.NewRecord(generation, proposals)
 		b.files.keys = filesOf(c.repo, b.record, proposals)
 		if len(data) < wal.MaxCarryingBytes && len(b.files.keys) == 1 {
-			b.data = data
+			b.data, b.files = data, recordSighting(c.repo, b.record, wal.NewMark())
 		}
 		c.config.OnRecord(c.repo, b.record.Link(c.repo).Key, data)
 		begun := time.Now()
-		err := c.putRecord(ctx, b.record, data)
+		err := c.putRecord(ctx, b.record, data, b.files.mark)
 		took := time.Since(begun)
 		return func() {
 			c.writing--
@@ -352,8 +356,9 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 	})
 }
 
-func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte) error {
-	err := c.config.Bucket.Put(ctx, record.Link(c.repo).Key, bytes.NewReader(data), record.Size)
+func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte, mark wal.Mark) error {
+	object := mark.After(data)
+	err := c.config.Bucket.Put(ctx, record.Link(c.repo).Key, bytes.NewReader(object), int64(len(object)))
 	if err == nil {
 		c.metrics.records.Inc()
 	}

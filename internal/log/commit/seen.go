@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +26,9 @@ import (
 // Any backup that has that version has the file. After a restore, either the swap fails or the file is there.
 // The version may be anyone's. A committer that has no other swap to make makes one that links nothing.
 // What holds of a version holds of those that follow from it, but a committer knows that only of its own swaps.
+//
+// The write that is seen must be the one that came before the version. Other files are written once, but anyone may write
+// a record whose bytes an index has, at any time. So each such write has a [wal.Mark] of its own, and the rule is applied to that.
 
 const (
 	// maxLooks bounds the files that one search looks for at once, and maxSearches the searches.
@@ -43,9 +48,22 @@ type search struct {
 	kept, passed bool
 }
 
+// end notes which of the files that it looked for it has seen.
+func (h *search) end(due []*sighting, failures map[string]error) {
+	for _, s := range due {
+		s.sought = false
+		if !slices.ContainsFunc(s.keys, func(key string) bool { return failures[key] != nil }) {
+			s.on = h.on
+		}
+	}
+}
+
 // A sighting is how far some files, all of them written, have come under the rule.
 type sighting struct {
 	keys []string
+	// If markAt is not zero, the one file is a record of that size, and only its write with this mark counts.
+	markAt int64
+	mark   wal.Mark
 	// If dated, the version of the index with this many swaps was current at some time after they were written.
 	dated bool
 	swaps uint64
@@ -72,12 +90,9 @@ func date(sightings []*sighting, h Head) {
 	}
 }
 
-// A keptSighting is those of a version's kept records that were seen after it.
-type keptSighting struct {
-	on   bucket.Version
-	seen []wal.RecordRef
-	// sought is the last version whose kept records were looked for.
-	sought bucket.Version
+// recordSighting begins that of one write of a record that an index could hold.
+func recordSighting(repo wal.Repo, record wal.RecordRef, mark wal.Mark) sighting {
+	return sighting{keys: []string{record.Link(repo).Key}, markAt: record.Size, mark: mark}
 }
 
 func filesOf(repo wal.Repo, record wal.RecordRef, proposals []wal.Proposal) []string {
@@ -100,6 +115,31 @@ func (c *committer) sightingsLocked() (all []*sighting) {
 		all = append(all, &c.page.files)
 	}
 	return all
+}
+
+// withKeptLocked adds those of the records whose bytes the index has.
+func (c *committer) withKeptLocked(sightings []*sighting) []*sighting {
+	return slices.AppendSeq(slices.Clip(sightings), maps.Values(c.kept))
+}
+
+// noteKeptLocked takes a write, which has landed, of a record whose bytes the index has. It forgets those that the head has let go.
+func (c *committer) noteKeptLocked(s sighting) {
+	if !c.head.Index.Abridged {
+		maps.DeleteFunc(c.kept, func(key string, _ *sighting) bool { return !c.head.Index.Carries(c.repo, key) })
+	}
+	c.kept[s.keys[0]] = &s
+}
+
+// noteLinkedLocked takes the records that a swap on old has linked with their bytes.
+func (c *committer) noteLinkedLocked(a attempt, old Head) {
+	for _, b := range a.batches {
+		if b != a.carried { // That one was written beside the swap, and not before it.
+			date([]*sighting{&b.files}, old)
+		}
+		if a.index.Carries(c.repo, b.files.keys[0]) {
+			c.noteKeptLocked(b.files)
+		}
+	}
 }
 
 // needsSwapLocked reports whether something waits for a swap, even for one that links nothing.
@@ -149,7 +189,7 @@ func (c *committer) dateLocked() {
 	if !c.mayDate || !slices.ContainsFunc(waiting, func(s *sighting) bool { return !s.dated }) {
 		return
 	}
-	c.mayDate = false
+	c.mayDate, waiting = false, c.withKeptLocked(waiting)
 	c.startLocked(func(ctx context.Context) func() {
 		head, err := ReadHead(ctx, c.config.Bucket, c.repo, known)
 		return func() {
@@ -165,7 +205,7 @@ func (c *committer) dateLocked() {
 
 // followLocked lets what was seen after one version count for the next, which this committer has written.
 func (c *committer) followLocked(old Head, next bucket.Version) {
-	for _, s := range c.sightingsLocked() {
+	for _, s := range c.withKeptLocked(c.sightingsLocked()) {
 		if s.seen(old) {
 			s.on = next
 		}
@@ -174,9 +214,6 @@ func (c *committer) followLocked(old Head, next bucket.Version) {
 		if s.on == old.Version {
 			s.on = next
 		}
-	}
-	if c.kept.on == old.Version {
-		c.kept.on = next
 	}
 }
 
@@ -195,12 +232,18 @@ func (c *committer) lookLocked() bool {
 		kept []wal.RecordRef
 	)
 	due := slices.DeleteFunc(c.sightingsLocked(), func(s *sighting) bool { return !s.due(head) })
-	if c.kept.sought != head.Version && !slices.ContainsFunc(c.searches, func(s *search) bool { return s.kept }) {
+	if c.keptSought != head.Version && !slices.ContainsFunc(c.searches, func(s *search) bool { return s.kept }) {
 		kept = head.Index.Kept()
 	}
-	keys, early := keysOf(c.repo, due, kept), c.early
-	if len(keys) == 0 || len(c.searches) == maxSearches {
+	targets, early := targetsOf(c.repo, due, kept), c.early
+	if len(targets) == 0 || len(c.searches) == maxSearches {
 		return false
+	}
+	older := slices.DeleteFunc(c.withKeptLocked(slices.Clone(due)), func(s *sighting) bool { return !s.precedes(head) })
+	if head.Version == c.hinted && len(older) > 0 {
+		c.stale = true // It may be older than the files, in a history that a restore has undone and another brings back.
+		c.readLocked()
+		return true
 	}
 	c.early = nil
 	// A kept record can stay so, unless a checkpoint is to pass it. Such a look is not waited for long.
@@ -221,26 +264,24 @@ func (c *committer) lookLocked() bool {
 		if optional {
 			defer time.AfterFunc(timeout, cancel).Stop()
 		}
-		failures := c.look(looking, early.without(looking, head.Version, keys))
-		seen, errKept := c.sortKept(ctx, kept, failures)
+		sights := early.found(looking, head.Version)
+		maps.Copy(sights, c.look(looking, without(targets, sights)))
+		failures := failuresOf(due, sights)
+		errKept := c.putBackKept(ctx, kept, sights)
 		return func() {
 			if c.awaited == this {
 				c.awaited, c.swapping = nil, false
 			}
 			c.searches = slices.DeleteFunc(c.searches, func(s *search) bool { return s == this })
-			for _, s := range due {
-				s.sought = false
-				if !slices.ContainsFunc(s.keys, func(key string) bool { return failures[key] != nil }) {
-					s.on = this.on
-				}
-			}
+			this.end(due, failures)
 			c.dropUnseenLocked(failures)
 			if errKept != nil {
 				c.failAllLocked(fmt.Errorf("write a kept record: %w", errKept))
 				return
 			}
 			if this.kept {
-				c.kept = keptSighting{on: this.on, seen: seen, sought: head.Version}
+				c.keptSought = head.Version
+				c.sortKeptLocked(kept, sights, older, this.on)
 			}
 			if !this.passed && !c.stale && c.head.Version != head.Version {
 				c.lostLocked() // Another server has swapped meanwhile, and might do so every time.
@@ -250,81 +291,136 @@ func (c *committer) lookLocked() bool {
 	return c.swapping
 }
 
-// sortKept returns the kept records that were seen, and writes those again that are gone.
-func (c *committer) sortKept(ctx context.Context, kept []wal.RecordRef, failures map[string]error) (seen []wal.RecordRef, err error) {
+// putBackKept writes the kept records again that are gone, and notes their new marks in sights.
+func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight) (err error) {
 	for _, record := range kept {
-		switch failure := failures[record.Link(c.repo).Key]; {
-		case failure == nil:
-			seen = append(seen, record)
-		case errors.Is(failure, bucket.ErrNotFound):
-			err = errors.Join(err, c.putRecord(ctx, record, record.Carried)) // The next version keeps it too.
+		if key := record.Link(c.repo).Key; errors.Is(sights[key].err, bucket.ErrNotFound) {
+			mark := wal.NewMark()
+			sights[key] = sight{mark: mark, err: c.putRecord(ctx, record, record.Carried, mark)}
+			err = errors.Join(err, sights[key].err)
 		}
 	}
-	return seen, err
+	return err
 }
 
-func keysOf(repo wal.Repo, sightings []*sighting, kept []wal.RecordRef) (keys []string) {
+// sortKeptLocked takes what was found of the kept records after a version, and the writes that were known to be older than that.
+// Any other may be newer, so it must be seen again after a later version.
+func (c *committer) sortKeptLocked(kept []wal.RecordRef, sights map[string]sight, older []*sighting, on bucket.Version) {
+	for _, record := range kept {
+		key := record.Link(c.repo).Key
+		switch found, s := sights[key], c.kept[key]; {
+		case found.err != nil:
+		case s == nil || s.mark != found.mark:
+			c.noteKeptLocked(recordSighting(c.repo, record, found.mark))
+		case slices.Contains(older, s):
+			s.on = on
+		}
+	}
+}
+
+// A target is a file to look for, and where its mark is, if it has one.
+type target struct {
+	key    string
+	markAt int64
+}
+
+// A sight is what a look found.
+type sight struct {
+	mark wal.Mark
+	err  error
+}
+
+func targetsOf(repo wal.Repo, sightings []*sighting, kept []wal.RecordRef) (targets []target) {
 	for _, s := range sightings {
-		keys = append(keys, s.keys...)
+		for _, key := range s.keys {
+			targets = append(targets, target{key, s.markAt}) // A marked record rests on no other file.
+		}
 	}
 	for _, record := range kept {
-		keys = append(keys, record.Link(repo).Key)
+		targets = append(targets, target{record.Link(repo).Key, record.Size})
 	}
-	return keys
+	return targets
+}
+
+func without(targets []target, seen map[string]sight) []target {
+	return slices.DeleteFunc(targets, func(t target) bool {
+		_, ok := seen[t.key]
+		return ok
+	})
+}
+
+// failuresOf returns an error for each file that was not seen. A record that has been written over counts as gone.
+func failuresOf(sightings []*sighting, sights map[string]sight) map[string]error {
+	failures := map[string]error{}
+	for _, s := range sightings {
+		for _, key := range s.keys {
+			if found := sights[key]; found.err != nil || found.mark != s.mark {
+				failures[key] = cmp.Or(found.err, bucket.ErrNotFound)
+			}
+		}
+	}
+	return failures
 }
 
 // An earlyLook begins as soon as a swap is answered, while the record that it carries may still be on its way.
 type earlyLook struct {
 	after bucket.Version
 	done  chan struct{}
-	seen  map[string]bool
+	seen  map[string]sight
 }
 
-func (c *committer) lookEarly(after bucket.Version, keys []string) *earlyLook {
-	l := &earlyLook{after: after, done: make(chan struct{}), seen: map[string]bool{}}
+func (c *committer) lookEarly(after bucket.Version, targets []target) *earlyLook {
+	l := &earlyLook{after: after, done: make(chan struct{})}
 	c.work.Go(func() {
 		defer close(l.done)
-		failures := c.look(bucket.Hedge(c.ctx), keys)
-		for _, key := range keys {
-			l.seen[key] = failures[key] == nil
-		}
+		l.seen = c.look(bucket.Hedge(c.ctx), targets)
+		maps.DeleteFunc(l.seen, func(_ string, found sight) bool { return found.err != nil })
 	})
 	return l
 }
 
-// without returns the keys that the look has not seen after a version.
-func (l *earlyLook) without(ctx context.Context, after bucket.Version, keys []string) []string {
-	if l == nil || l.after != after {
-		return keys
+// found returns what the look has seen after a version.
+func (l *earlyLook) found(ctx context.Context, after bucket.Version) map[string]sight {
+	if l != nil && l.after == after {
+		select {
+		case <-l.done:
+			return l.seen
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case <-l.done:
-		return slices.DeleteFunc(keys, func(key string) bool { return l.seen[key] })
-	case <-ctx.Done():
-		return keys
-	}
+	return map[string]sight{}
 }
 
-// look returns an error for each key that it did not see.
-func (c *committer) look(ctx context.Context, keys []string) map[string]error {
+func (c *committer) look(ctx context.Context, targets []target) map[string]sight {
 	var (
-		mu       sync.Mutex
-		failures = map[string]error{}
-		group    errgroup.Group
+		mu     sync.Mutex
+		sights = map[string]sight{}
+		group  errgroup.Group
 	)
 	group.SetLimit(maxLooks)
-	for _, key := range keys {
+	for _, t := range targets {
 		group.Go(func() error {
-			if err := bucket.Look(ctx, c.config.Bucket, key); err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				failures[key] = err
-			}
+			found := c.lookAt(ctx, t)
+			mu.Lock()
+			defer mu.Unlock()
+			sights[t.key] = found
 			return nil
 		})
 	}
 	_ = group.Wait() // Each has a result of its own.
-	return failures
+	return sights
+}
+
+func (c *committer) lookAt(ctx context.Context, t target) sight {
+	if t.markAt == 0 {
+		return sight{err: bucket.Look(ctx, c.config.Bucket, t.key)}
+	}
+	mark := make([]byte, wal.MarkBytes)
+	err := c.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt)
+	if errors.Is(err, bucket.ErrMismatch) {
+		return sight{} // An earlier build wrote it.
+	}
+	return sight{wal.Mark(mark), err}
 }
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -329,9 +328,8 @@ func TestSlowLooksStarveNothingBesideABusyStreamOfPushes(t *testing.T) {
 	})
 }
 
-// A record that is written again is newer than the version that keeps it. No other committer can tell that.
+// A record that is written again is newer than the version that keeps it. Only its mark tells another committer so.
 func TestKeptRecordThatIsWrittenAgainOutlastsASecondRestore(t *testing.T) {
-	var wrong error
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		a.warmUp()
@@ -357,7 +355,8 @@ func TestKeptRecordThatIsWrittenAgainOutlastsASecondRestore(t *testing.T) {
 			return apply()
 		})
 		b.send(newProposal())
-		wrong = w.checkReadable()
+		if err := w.checkReadable(); err != nil {
+			w.Error(err)
+		}
 	})
-	knownbug.Shows(t, "kept-record-and-two-restores", wrong)
 }

@@ -63,7 +63,7 @@ func (c *committer) swapLocked() bool {
 	for _, s := range c.searches {
 		s.passed = true
 	}
-	timeout, searching := c.swapTimeoutLocked(), len(c.searches) > 0
+	timeout, searching, written := c.swapTimeoutLocked(), len(c.searches) > 0, c.withKeptLocked(waiting)
 	c.startLocked(func(ctx context.Context) func() {
 		if doubted {
 			a.index.ReachedUnix = c.reachedAgain(ctx, old)
@@ -76,14 +76,19 @@ func (c *committer) swapLocked() bool {
 		)
 		if record, carried := a.index.Carried(); carried {
 			c.config.OnRecord(c.repo, record.Link(c.repo).Key, record.Carried)
-			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried) })
+			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, a.carried.files.mark) })
 		}
-		begun, encoded := time.Now(), a.index.Encode()
-		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded)
+		begun, encoded, other := time.Now(), a.index.Encode(), *a.index
+		other.Nonce = wal.NewNonce()
+		twin := &bucket.Twin{Body: other.Encode}
+		version, err := c.config.Bucket.Swap(bucket.WithTwin(ctx, twin), c.repo.IndexKey(), old.Version, encoded)
 		took := time.Since(begun)
+		if twin.Won {
+			a.index, encoded = &other, other.Encode()
+		}
 		var early *earlyLook
 		if _, carried := a.index.Carried(); carried && err == nil && !searching {
-			early = c.lookEarly(version, keysOf(c.repo, waiting, a.index.Kept()))
+			early = c.lookEarly(version, targetsOf(c.repo, waiting, a.index.Kept()))
 		}
 		beside.Wait()
 		return func() {
@@ -100,8 +105,9 @@ func (c *committer) swapLocked() bool {
 			c.noteWriteLocked(took, len(encoded))
 			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
 			c.followLocked(old, version)
-			date(waiting, old)
+			date(written, old)
 			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded})
+			c.noteLinkedLocked(a, old)
 		}
 	})
 	return true
@@ -122,8 +128,8 @@ func (c *committer) awaitingRecordLocked() bool {
 // prepareLocked builds the next index from the head and what is ready.
 func (c *committer) prepareLocked() attempt {
 	a := attempt{index: c.head.Index.Next()}
-	if c.kept.on == c.head.Version {
-		for _, record := range c.kept.seen {
+	for _, record := range a.index.Kept() {
+		if s := c.kept[record.Link(c.repo).Key]; s != nil && s.seen(c.head) {
 			a.index.LetGo(record)
 		}
 	}
@@ -176,7 +182,7 @@ func (c *committer) linkLocked(index *wal.Index, b *batch) bool {
 // committedLocked answers the requests of a swap that has succeeded.
 func (c *committer) committedLocked(a attempt, head Head) {
 	if !c.head.After(head) || c.head.Version == head.Version {
-		c.head, c.durable = head, head.Version
+		c.head, c.durable, c.hinted = head, head.Version, bucket.Absent
 	}
 	head = head.stored()
 	if c.page == a.page {
@@ -227,7 +233,7 @@ func (c *committer) readLocked() {
 		return
 	}
 	c.reading = true
-	known, whole, waiting := c.head, c.head, c.sightingsLocked()
+	known, whole, waiting := c.head, c.head, c.withKeptLocked(c.sightingsLocked())
 	if known.Known() && known.Index.Abridged {
 		whole = Head{}
 	}
@@ -239,7 +245,7 @@ func (c *committer) readLocked() {
 				c.failAllLocked(err)
 				return
 			}
-			c.head, c.stale = head, false
+			c.head, c.stale, c.hinted = head, false, bucket.Absent
 			date(waiting, head)
 			c.noteStoredLocked()
 			c.noteUntoldLossLocked(known, head)

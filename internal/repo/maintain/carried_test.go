@@ -158,3 +158,23 @@ func TestRepairPutsBackAKeptRecordFromTheIndex(t *testing.T) {
 		w.check(slices.Collect(maps.Values(tips))...)
 	})
 }
+
+// A committer tells the writes of a record apart by their marks, so no repair may bring back one that it has seen.
+func TestRepairGivesARecordAMarkOfItsOwn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		warm := w.start()
+		warm.getBusy()
+		link, seen := w.carried().Link(testRepo), map[string]bool{}
+		object, _, _ := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
+		seen[string(object)] = true
+		for _, s := range []*server{warm, warm, w.start(), w.start()} {
+			must(0, w.bucket.Delete(w.Context(), link.Key))
+			s.repair(backup{link.Key: object})
+			now, _, _ := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
+			if len(now) != int(link.Size)+wal.MarkBytes || link.Check(now[:link.Size]) != nil || seen[string(now)] {
+				w.Fatalf("the record of %d bytes is back with %d, or with an old mark", link.Size, len(now))
+			}
+			seen[string(now)] = true
+		}
+	})
+}
