@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/torture/check"
 	"kedge.dev/kedge/lab/torture/record"
 	"kedge.dev/kedge/lab/torture/rig"
@@ -51,9 +50,8 @@ func TestFailoverTakesUnderASecond(t *testing.T) {
 		Check:   check.Options{MaxWait: time.Second},
 		Out:     t.Output(),
 	}
-	// The bug shows in most runs, but not in all.
 	if err := trial.Failover(t.Context(), 250, 20*time.Second, 2); err != nil {
-		knownbug.Shows(t, "failover-over-a-second", err)
+		t.Fatal(err)
 	}
 }
 

@@ -227,8 +227,8 @@ func (c *committer) adoptLocked() {
 		c.readMarkerLocked(c.unread[0])
 	}
 	justWon := c.justWonLocked()
-	// On a slow store the losers cannot wait until this server is busy. One win may be a quiet repository's.
-	contested := justWon && (time.Since(c.lastLoss) < linger || (c.slowLocked() && (c.wins > 1 || c.config.Peers.Isolated())))
+	// On a slow store the losers cannot wait until this server is busy, and their markers come a write after its win.
+	contested := justWon && (time.Since(c.lastLoss) < linger || c.slowLocked())
 	// Losers wait for as long as the log moves, and many servers may each win once and never lose. So every win looks.
 	unchecked := justWon && c.unlisted
 	eager := contested || time.Since(c.lastFound) < eagerTime

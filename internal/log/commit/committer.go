@@ -183,7 +183,7 @@ func (c *committer) pumpLocked() {
 	c.passSearchLocked()
 	c.adoptLocked()
 	switch {
-	case !c.hasWorkLocked() && !c.pacingLocked():
+	case !c.hasWorkLocked() && !c.keepsSwappingLocked():
 	case c.yieldingLocked():
 		c.announceLocked()
 		c.dateLocked()

@@ -15,6 +15,8 @@ const (
 	// maxPreferredLosses is how many swaps in a row a committer may lose before it yields,
 	// if it has reason to think itself the preferred one. The one that stood in for it needs two swaps for each of its last records.
 	maxPreferredLosses = 4
+	// After announceLosses it announces what is waiting, and races on. The winner is then looking for markers by the time of a yield.
+	announceLosses = 2
 	// Two that commit for one crowd each write all its entries, which everyone then reads twice. So one of them yields sooner.
 	maxCrowdLosses = 2
 	// To yield is to make no swap for a while. That lasts as long as yieldWrites writes,
@@ -78,6 +80,8 @@ func (c *committer) lostLocked() {
 	preferred := c.busyLocked() || (needed && !c.slowLocked())
 	if !preferred || c.losses > maxPreferredLosses || (c.losses > maxCrowdLosses && c.pacingLocked()) {
 		c.yieldLocked()
+	} else if c.losses == announceLosses {
+		c.announceLocked()
 	}
 }
 
@@ -105,8 +109,9 @@ func (c *committer) arriveLocked(r *request) {
 	switch {
 	case r.origin == forwarded:
 		c.lastForward = time.Now()
-		if time.Since(c.lastLoss) > busyGap && !c.slowLocked() {
-			c.losses = 0
+		if c.losses > 0 && time.Since(c.lastLoss) > busyGap && !c.slowLocked() {
+			// The yield ends too. Only a loser announces, so nobody would commit during the rest of it.
+			c.losses, c.yieldUntil = 0, time.Time{}
 		}
 	case r.origin == local && c.losses > 0 && c.wins == 0 && !c.hasWorkLocked() && !c.swapping:
 		// Someone else was winning a moment ago, and probably still is.

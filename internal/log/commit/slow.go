@@ -31,6 +31,13 @@ func (c *committer) stretchLocked(d time.Duration) time.Duration {
 	return max(d, gapWrites*c.writeTime)
 }
 
+// keepsSwappingLocked reports whether swaps go on even with nothing to link. On a slow store they do for a single
+// announcer. In a pause another server would win, and adoption, which takes most of a push's time, would begin again.
+func (c *committer) keepsSwappingLocked() bool {
+	adopting := c.wins > 0 && c.announcers > 0 && time.Since(c.lastFound) < c.stretchLocked(maxYield)
+	return c.pacingLocked() || (adopting && c.slowLocked())
+}
+
 // noteWriteLocked lets the estimate of a write leap when the store turns slow, and when it
 // recovers. The running average needs thirty won swaps for that, and a loser wins none.
 func (c *committer) noteWriteLocked(took time.Duration, size int) {

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A push has 12 s for its verdict, however slow the store is. The waits are by the world's fake
@@ -35,6 +39,67 @@ func TestSplitServersCommitInAFewWritesOnASlowStore(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The winner has peers, and one push. The marker comes after its first listing, as that of a server that it has beaten does.
+func TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a, p := w.servers[0], newProposal()
+		var swapsAtRecord atomic.Int64
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+				time.Sleep(time.Second)
+			}
+			if call.Op == buckettest.Put {
+				swapsAtRecord.Store(a.swaps.Load())
+			}
+			return apply()
+		}
+		a.submit(newProposal())
+		swaps := a.swaps.Load()
+		time.Sleep(time.Second)
+		must(bucket.Write(w.Context(), w.bucket, markerKey(testRepo, 0)+wal.NewNonce().String()+"-"+wal.NewNonce().String(), p.Bytes))
+		time.Sleep(time.Minute)
+		if !w.logged(p) {
+			w.Fatal("the marker was not adopted")
+		}
+		if swapsAtRecord.Load() == swaps {
+			w.Error("no swap was made while the record was written, so any rival would have won")
+		}
+		if made := a.swaps.Load() - swaps; made > 2*gapWrites {
+			w.Errorf("%d swaps were made for one marker", made)
+		}
+	})
+}
+
+// A push that is announced takes five or six writes, where one that is forwarded takes two or three.
+func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
+	const write, pushTime = 2500 * time.Millisecond, 12 * time.Second
+	var err error
+	inWorld(t, 2, func(w *world) {
+		log, a, b := watchLog(w), w.servers[0], w.servers[1]
+		a.peerless.Store(false)
+		log.writeDelay.Store(int64(write))
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		var others sync.WaitGroup
+		defer others.Wait()
+		defer cancel()
+		others.Go(func() {
+			for ctx.Err() == nil {
+				others.Go(func() { log.wantCommitted(a) })
+				time.Sleep(write / 4)
+			}
+		})
+		time.Sleep(10 * write)
+		own, stop := context.WithTimeout(ctx, pushTime)
+		defer stop()
+		p := newProposal()
+		_, _, _ = b.Submit(own, testRepo, p, w.head()) // Only a replica would see that it was adopted.
+		if !w.logged(p) {
+			err = fmt.Errorf("the push is not in the log after %v", pushTime)
+		}
+	})
+	knownbug.Shows(t, "no-peers-on-a-slow-store", err)
 }
 
 func TestCommitterIsWaitedForOnlyIfItsStoreIsSlow(t *testing.T) {

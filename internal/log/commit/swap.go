@@ -42,15 +42,15 @@ func (a attempt) empty() bool { return len(a.batches)+len(a.checkpoints) == 0 }
 
 // swapLocked links everything that has been seen, and reports whether it has begun a swap.
 func (c *committer) swapLocked() bool {
-	pacing := c.pacingLocked()
-	idle := len(c.ready)+len(c.checkpoints) == 0 && !pacing && !c.mayCarryLocked()
+	steady := c.keepsSwappingLocked()
+	idle := len(c.ready)+len(c.checkpoints) == 0 && !steady && !c.mayCarryLocked()
 	// A quiet repository's next swap may be days away, so this one waits for its page.
 	awaitingPage := c.spilling && !c.busyLocked()
 	if c.swapping || idle || awaitingPage || c.lookLocked() || c.awaitingRecordLocked() {
 		return false
 	}
 	a, old, waiting := c.prepareLocked(), c.head, c.sightingsLocked()
-	if a.empty() && !c.needsSwapLocked(a) && (!pacing || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
+	if a.empty() && !c.needsSwapLocked(a) && (!steady || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
 		c.writePageLocked()
 		return false
 	}

@@ -44,7 +44,7 @@ type Forked struct {
 // parent has gained since its last checkpoint.
 //
 // The fork first logs a hold on the files with their owners, and then checks that the
-// parent still uses them. A file that falls out of use is never used again, so no
+// parent still uses them, or has not closed their generation. A file that falls out of use is never used again, so no
 // sweep planned before the holds can delete them, and every later sweep sees the holds.
 //
 // An error that wraps [replica.ErrUnknown] means that the child may have been created.
@@ -88,6 +88,8 @@ type forker struct {
 	markHook HookMarker
 	// began is the parent's position when the fork began, and goal its last change.
 	began, goal wal.Position
+	// source is the parent's state whose files the attempt shares, or nil in an undelete.
+	source *wal.State
 }
 
 func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, err error) {
@@ -169,6 +171,7 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 		if err != nil {
 			return err
 		}
+		f.source = snap.State
 		// Between the goal and where the fork began, every position has the same refs.
 		from, fork = max(m.Position, f.began), &wal.Fork{
 			Ancestors: snap.Lineage(),
@@ -276,7 +279,16 @@ func tellOwners(ctx context.Context, in *env, keys []string, entry func(owned []
 	return group.Wait()
 }
 
-// checkInUse fails unless the parent still uses all the keys. That covers those that
+// ofOpenGeneration returns those of a repository's own keys that no sweep so far may delete, though it has replaced them.
+// A busy parent does so every few seconds, and a slow fork that began again each time might never end.
+func ofOpenGeneration(s *wal.State, keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		g, ours := s.Repo.GenerationOf(key)
+		return !ours || g != s.Generation
+	})
+}
+
+// checkInUse fails unless the parent still uses each key, or no sweep can have taken it. That covers those that
 // the parent has borrowed too, since its own holds, if it has them, last while it uses them.
 //
 // A derived file is not worth starting again for. If one is out of use it may have been
@@ -289,6 +301,9 @@ func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) 
 		}
 		used, err = usedKeys(ctx, snap)
 		used = append(used, snap.Incarnation().LFSPrefix())
+		if f.source != nil && snap.Continues(f.source) {
+			used = append(used, ofOpenGeneration(snap.State, keys)...)
+		}
 		return err
 	})
 	if err == nil && len(within(keys, used)) < len(keys) {

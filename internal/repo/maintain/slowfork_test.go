@@ -1,0 +1,93 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+)
+
+func (s *server) round() {
+	s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
+}
+
+// On a slow store, each attempt at a fork lasts as long as its parent takes to fold its packs and replace its tables.
+func TestForkDoesNotBeginAgainForEachRoundOfItsParent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		slow, primary := w.start(), w.start()
+		forked := primary.push("main", git.ID{}, adding(blob(1, 100)))
+		main, attempts := forked, 0
+		slow.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put && strings.HasPrefix(call.Key, testRepo.HoldPrefix()) {
+				attempts++
+				main = primary.push("main", main, adding(blob(1+attempts, 100), main))
+				primary.round()
+			}
+			return apply()
+		})
+		if err := slow.tryFork(w.Context(), child, primary.state().Born); err != nil || attempts != 1 {
+			w.Fatalf("%d attempts: %v", attempts, err)
+		}
+		primary.destroy()
+		w.checkFork(child, forked)
+	})
+}
+
+// The files that the restore removes are of the generation that is open before it and after it.
+func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		files := w.backUp()
+		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		s.push("main", main, adding(blob(2, 100), main))
+		marksFork := func(c buckettest.Call) bool { return c.Op == buckettest.Put && strings.HasPrefix(c.Key, forkedPrefix) }
+		reached := s.pauseAt(0, marksFork, func() {
+			for key := range w.backUp() {
+				if files[key] == nil {
+					must(0, w.bucket.Delete(w.Context(), key))
+				}
+			}
+			must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+			other := w.start()
+			main = other.push("main", main, adding(blob(3, 100), main))
+			other.round()
+		})
+		s.fork(child)
+		if !reached() {
+			t.Fatal("the bucket was not restored")
+		}
+		w.checkFork(child, main)
+	})
+}
+
+// The wait is by the world's fake clock. A fork takes the time of 20 writes, most of it for a fold and a checkpoint.
+func TestForkOnASlowStoreEndsInTime(t *testing.T) {
+	const write, limit = time.Second, 15 * time.Second
+	var err error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.push("other", git.ID{}, adding(blob(2, 100)))
+		born := s.state().Born
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			time.Sleep(write / 4)
+			if isWrite(call) {
+				time.Sleep(write * 3 / 4)
+			}
+			return apply()
+		})
+		begun := time.Now()
+		must(0, s.tryFork(w.Context(), child, born))
+		if took := time.Since(begun); took > limit {
+			err = fmt.Errorf("the fork took %v, at %v a write", took, write)
+		}
+	})
+	knownbug.Shows(t, "slow-forks-under-overload", err)
+}
