@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/url"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -136,6 +137,8 @@ type importer struct {
 	// the source has too. Pushes leave out the objects that those reach.
 	target map[string]git.ID
 	known  map[git.ID]bool
+	// sliceRef is [ImportRef], unless that clashes with another ref.
+	sliceRef string
 	// recent is the tips that were pushed last.
 	recent []git.ID
 	// left counts the wanted refs that the target lacks.
@@ -187,7 +190,33 @@ func (m *importer) survey(ctx context.Context, force bool) (missing []git.Ref, e
 	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
 		return nil, err
 	}
+	m.chooseSliceRef()
 	return m.missing(ctx, force)
+}
+
+// chooseSliceRef gives the same name each time, so that an import can resume. Any writer may have made a ref that is in its way.
+func (m *importer) chooseSliceRef() {
+	const folder = "refs/kedge"
+	taken := make(map[string]bool)
+	take := func(name string) {
+		for ; strings.HasPrefix(name, folder); name = path.Dir(name) {
+			taken[name] = true
+		}
+	}
+	_, isRef := m.target[folder]
+	for _, ref := range m.wanted {
+		take(ref.Name)
+		isRef = isRef || ref.Name == folder
+	}
+	for name := range m.target {
+		if strings.HasPrefix(name, folder) {
+			take(path.Dir(name)) // The ref itself may be an earlier run's.
+		}
+	}
+	m.sliceRef = ImportRef
+	for n := 1; taken[m.sliceRef] || (isRef && m.sliceRef == ImportRef); n++ {
+		m.sliceRef = fmt.Sprint(folder, "-import-", n)
+	}
 }
 
 func (m *importer) attempt(ctx context.Context) error {
@@ -224,8 +253,8 @@ func (m *importer) attempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if !m.target[ImportRef].IsZero() {
-		if err := m.push(ctx, contents{}, git.Ref{Name: ImportRef}); err != nil {
+	if !m.target[m.sliceRef].IsZero() {
+		if err := m.push(ctx, contents{}, git.Ref{Name: m.sliceRef}); err != nil {
 			return err
 		}
 	}
@@ -249,7 +278,7 @@ func (m *importer) attempt(ctx context.Context) error {
 // them every time, so of very many it gets the likeliest and a sample. That can only make a pack larger.
 func (m *importer) boundary(refs []git.Ref) map[git.ID]bool {
 	chosen := make(map[git.ID]bool)
-	likely := append([]git.ID{m.target[m.source.defaultBranch], m.target[ImportRef]}, m.recent...)
+	likely := append([]git.ID{m.target[m.source.defaultBranch], m.target[m.sliceRef]}, m.recent...)
 	for _, ref := range refs {
 		likely = append(likely, ref.ID, m.target[ref.Name])
 	}
@@ -304,7 +333,7 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 		step = min(step, len(commits)-sent)
 		send, next := m.pushWanted, ref
 		if sent+step < len(commits) {
-			send, next = m.push, git.Ref{Name: ImportRef, ID: commits[sent+step-1]}
+			send, next = m.push, git.Ref{Name: m.sliceRef, ID: commits[sent+step-1]}
 		}
 		slice := contents{tips: []git.ID{next.ID}, known: known}
 		size, err := m.source.estimatePackSize(ctx, slice)

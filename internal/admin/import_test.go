@@ -272,3 +272,21 @@ func TestLFSObjectsGoInAndOut(t *testing.T) {
 		}
 	})
 }
+
+// Any writer may make such refs, and so they can be in a backup.
+func TestImportOfRefsThatClashWithItsOwn(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	source, w := c.Init(t), viaServer(t, c)
+	source.Grow(2, 5, 20)
+	source.Git("update-ref", "refs/kedge-import-1", "main~1")
+	for i, name := range []string{"refs/kedge", admin.ImportRef + "/x"} {
+		repo := fmt.Sprint("acme/web", i)
+		source.Git("update-ref", name, "main~2")
+		w.run("import", repo, source.Dir, "--slice-bytes", "1KiB")
+		dir := t.TempDir()
+		w.run("export", repo, dir)
+		checkExport(t, source, dir, refsOf(source, "."))
+		source.Git("update-ref", "-d", name)
+	}
+}

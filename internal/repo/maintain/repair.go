@@ -51,7 +51,26 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err := r.lfsObjects(ctx, state); err != nil {
 		return r.done, err
 	}
-	return r.done, r.heldFiles(ctx, state)
+	if err := r.heldFiles(ctx, state); err != nil || len(r.done.Lost) > 0 {
+		return r.done, err
+	}
+	return r.done, r.checkNoLFSLost(ctx, repo)
+}
+
+// checkNoLFSLost fails for an object that neither the bucket nor the source has a key for.
+func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo) error {
+	j := r.newJob(repo, requestedAttempts, r.progress)
+	defer j.close()
+	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+		served := map[string]bool{}
+		for object, err := range servedLFS(ctx, r.config.Bucket, snap.State) {
+			if err != nil {
+				return err
+			}
+			served[object.OID] = true
+		}
+		return (&verifier{job: j, snap: snap}).verifyNoLFSLost(ctx, served)
+	})
 }
 
 type repair struct {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -319,5 +320,24 @@ func TestRepairGivesAnUnheldForkItsLFSObjects(t *testing.T) {
 		w.start().on(grandchild).repair(good)
 		w.start().on(grandchild).gc()
 		w.checkForkWithLFS(grandchild, main, 2)
+	})
+}
+
+// A server's cache has no LFS objects, and its operator tries other copies only until a repair succeeds.
+func TestRepairFailsWhileAnLFSObjectIsStillLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("elsewhere") // It was never uploaded.
+		s.pointToLFS("model")
+		key := s.uploadLFS("model")
+		good := w.backUp()
+		must(0, w.bucket.Delete(w.Context(), key))
+		_, err := s.Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
+		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
+			t.Errorf("a repair from a copy that lacks the object gives %v", err)
+		}
+		if done := s.repair(good); !slices.Equal(done.PutBack, []string{key}) {
+			t.Errorf("a repair from a good copy gives %+v", done)
+		}
 	})
 }
