@@ -139,6 +139,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 - [A table of attacks, judged by an innocent client](abuse.md)
 - [The fault check](fault-check.md)
 - [Why the fault check missed a dozen faults, and the drills that find them](drills.md)
+- [Drills for the mishaps behind the bugs of 2027-01-05](drills-for-mishaps.md)
 - [Sweeping the packs at every read of a request, and what that found](swept-under-a-reader.md)
 - [A simulation of the servers, and what it found](simulation.md)
 - [A simulated fleet, and what it used before the block cache](fleet-simulation.md)

@@ -22,6 +22,10 @@ type drill struct {
 	script script
 	// alone leaves out the mixed load.
 	alone bool
+	// gateway puts a proxy before the store.
+	gateway bool
+	// retain is the shortest retention window that it can work with.
+	retain time.Duration
 	// faults are dealt at random meanwhile, if there are any.
 	faults *rig.Schedule
 	// needs are requests that must have succeeded and faults that must have
@@ -65,6 +69,26 @@ var drills = []drill{
 			"land-by-merge", "land-by-rebase", "land-by-squash", "land-by-keyed-rebase", "land-by-commit", "land-by-keyed-commit", "judge-landings",
 		},
 	},
+	{
+		name: "other-buckets", script: (*record.Recorder).OtherBuckets, gateway: true,
+		needs: []string{"commit-in-copy", "delete-in-copy", "namesake", "misdirected-call"},
+	},
+	{
+		name: "false-answers", script: (*record.Recorder).FalseAnswers, gateway: true,
+		needs: []string{"false-write", "false-swap", "false-completion", "false-listing", "push-in-parts", "list-repositories", "download-afterwards"},
+	},
+	{name: "given-up", script: (*record.Recorder).GivenUp, needs: record.GivenUpKinds()},
+	{
+		name: "ways-back", script: (*record.Recorder).WaysBack, gateway: true, retain: time.Hour,
+		needs: []string{
+			"undelete", "wrong-date", "shorter-retain", "collect-in-bucket", "forced-away", "ignored-condition",
+			"export-busy", "compare-busy", "compare-import", "compare-export",
+		},
+	},
+	{
+		name: "odd-requests", script: (*record.Recorder).OddRequests,
+		needs: []string{"odd-pack", "check-out", "after-matching", "after-prune", "after-mirror", "deepen-many-v0", "deepen-many-v2", "after-sweeps"},
+	},
 }
 
 // Drills returns the names that Trial.Drill takes.
@@ -82,7 +106,7 @@ func (t Trial) Drill(ctx context.Context, name string, duration time.Duration) e
 		return fmt.Errorf("drill %q is not one of %v", name, Drills())
 	}
 	d := drills[i]
-	t.Check.Needs = d.needs
+	t.Check.Needs, t.Cluster.Gateway, t.Cluster.Retain = d.needs, d.gateway, max(t.Cluster.Retain, d.retain)
 	return t.run(ctx, func(cluster *rig.Rig, recorder *record.Recorder) error {
 		meanwhile, stop := context.WithCancel(ctx)
 		var background sync.WaitGroup

@@ -24,17 +24,34 @@ func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 var (
 	// shortDrills need few cores too.
 	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "restored-in-mid-push", "skewed-clocks", "damaged-spools", "answers", "landings"}
-	longDrills  = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
+	// mishapDrills are short too. They have a turn of their own, so as not to starve the others.
+	mishapDrills = []string{"other-buckets", "false-answers", "given-up", "ways-back", "odd-requests"}
+	longDrills   = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
 )
 
 func TestDrills(t *testing.T) { tryDrills(t, shortDrills) }
 
-// TestLongDrills runs every drill that TestDrills does not, so a new one cannot be forgotten.
+// TestMishapDrills has a mixed load in which every client waits for its answers. These scripts take many steps,
+// and on a starved machine the clients that start by the clock would pile up until none of the steps succeeded.
+func TestMishapDrills(t *testing.T) {
+	kedge := build(t)
+	for _, name := range mishapDrills {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trial := newTrial(t, kedge, record.Config{Seed: 1, Teams: 1, Rate: 300, OneRace: true})
+			trial.GitOnly = true
+			finish(t, trial, trial.Drill(t.Context(), name, 6*time.Second))
+		})
+	}
+}
+
+// TestLongDrills runs every drill that those two do not, so a new one cannot be forgotten.
 func TestLongDrills(t *testing.T) {
 	if !*longDrills {
 		t.Skip("ask for it with -long-drills")
 	}
-	tryDrills(t, slices.DeleteFunc(Drills(), func(name string) bool { return slices.Contains(shortDrills, name) }))
+	short := slices.Concat(shortDrills, mishapDrills)
+	tryDrills(t, slices.DeleteFunc(Drills(), func(name string) bool { return slices.Contains(short, name) }))
 }
 
 var timed = flag.Bool("timed", false, "run the tests that judge speed")

@@ -106,6 +106,12 @@ const (
 	Exact         Promise = "exact"
 	Revoked       Promise = "revoked"
 	Landed        Promise = "landed"
+	Listed        Promise = "listed"
+	Private       Promise = "private"
+	Undeleted     Promise = "undeleted"
+	Copied        Promise = "copied"
+	Mirrored      Promise = "mirrored"
+	OwnKeys       Promise = "own-keys"
 )
 
 // Span is the time in which something happened.

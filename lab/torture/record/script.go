@@ -33,6 +33,16 @@ type Cluster interface {
 	Collect(ctx context.Context, repo string) error
 	SkewClocks(ctx context.Context, skews ...time.Duration) error
 	Mint(ctx context.Context, subject, repos string) (string, error)
+	FalsifyAnswers(ctx context.Context, meanwhile func()) error
+	Misdate(ctx context.Context, meanwhile func()) error
+	CollectWithoutConditions(ctx context.Context, repo string) error
+	ShareBucket() (gone func() []string, err error)
+	CopyBucket(to string) error
+	Stranger(ctx context.Context, bucket string, meanwhile func(server string)) error
+	Misdirect(ctx context.Context, seed uint64, bucket string, meanwhile func()) error
+	Pause(ctx context.Context, server string, meanwhile func()) error
+	ShortenRetention(ctx context.Context, seed uint64, to time.Duration) error
+	Command(ctx context.Context, server string, args ...string) error
 }
 
 // newScript gives a script a repository whose name does not begin another's.
@@ -53,6 +63,28 @@ func (r *Recorder) repeat(ctx context.Context, d time.Duration, name string, gap
 	for n, end := 0, time.Now().Add(d); time.Now().Before(end) && ctx.Err() == nil; n++ {
 		scripts.Go(func() { run(r.newScript(ctx, name, "-", n)) })
 		rest(ctx, gap)
+	}
+}
+
+// mostTries bounds how often a script is started again once the time is up.
+const mostTries = 8
+
+// complete runs each script again and again, beside the others, until the time is up and it has once come to its end.
+func (r *Recorder) complete(ctx context.Context, d time.Duration, scripts map[string]func(*script) (ended bool)) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	end := time.Now().Add(d)
+	for name, run := range scripts {
+		all.Go(func() {
+			for n, left := 0, mostTries; left > 0 && ctx.Err() == nil; n++ {
+				if run(r.newScript(ctx, name, "-", n)) {
+					left = 1
+				}
+				if time.Now().After(end) {
+					left--
+				}
+			}
+		})
 	}
 }
 
@@ -84,6 +116,18 @@ func (s *script) ask(server, how string, promise history.Promise, request func(r
 // expect is ask for any server, until one does not refuse. It reports whether the answer was right.
 func (s *script) expect(how string, promise history.Promise, request func(route) error) bool {
 	return insist(s.ctx, func() *history.Event { return s.ask(s.anyServer(), how, promise, request) })
+}
+
+// persist is expect for a request that is safe to repeat, even if its outcome is unknown.
+func (s *script) persist(how string, promise history.Promise, request func(route) error) bool {
+	for range mostTries {
+		var last *history.Event
+		ok := insist(s.ctx, func() *history.Event { last = s.ask(s.anyServer(), how, promise, request); return last })
+		if last == nil || last.Outcome != history.Unknown {
+			return ok
+		}
+	}
+	return false
 }
 
 // send makes a request of the API that prepares for others.

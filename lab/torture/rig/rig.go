@@ -41,6 +41,8 @@ type Config struct {
 	Port int
 	// DirectReads, unless zero, is the servers' --direct-reads.
 	DirectReads int
+	// Gateway puts a proxy between the servers and the store, which some staged faults need.
+	Gateway bool
 }
 
 // Rig is a running cluster.
@@ -54,6 +56,7 @@ type Rig struct {
 	network network
 	servers []*server
 	store   *process
+	gateway *gateway
 	control *control.Client
 	// storage is held exclusively by a fault that cuts everyone off, and shared
 	// by the store's other faults. The store applies only the oldest fault that
@@ -101,6 +104,11 @@ func (r *Rig) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.control = control.New(r.store.url)
+	if r.config.Gateway {
+		if r.gateway, err = startGateway(r.store.url); err != nil {
+			return err
+		}
+	}
 	for i := range r.config.Servers {
 		if err := r.addServer(fmt.Sprintf("server-%03d", i)); err != nil {
 			return err
@@ -111,7 +119,7 @@ func (r *Rig) start(ctx context.Context) (err error) {
 
 func (r *Rig) addServer(name string) (err error) {
 	s := &server{cache: r.data(name)}
-	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.store.url+"/kedge", "--cache", s.cache,
+	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.bucketURL(), "--cache", s.cache,
 		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s",
 		"--drain-timeout", (drainTimeout - time.Second).String())
 	if err != nil {
@@ -167,6 +175,9 @@ func (r *Rig) Close() error {
 	}
 	if r.store != nil {
 		r.store.stop(syscall.SIGKILL)
+	}
+	if r.gateway != nil {
+		r.fail(r.gateway.server.Close())
 	}
 	r.fail(r.network.close())
 	r.fail(r.faults.Close())

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -181,4 +182,30 @@ func (r *Rig) SkewClocks(ctx context.Context, skews ...time.Duration) (err error
 // Mint returns a token with which a subject may write to some repositories.
 func (r *Rig) Mint(ctx context.Context, subject, repos string) (string, error) {
 	return r.kedge(ctx, "token", "--secret", r.secret, "--subject", subject, "--repo", repos, "--access", "write", "--ttl", "72h")
+}
+
+// Pause stops a server while meanwhile runs.
+func (r *Rig) Pause(ctx context.Context, url string, meanwhile func()) error {
+	k := r.newStrike(ctx, "pause", 0, 0)
+	return k.hold(r.servers[slices.Index(r.URLs(), url)], func(k *strike, s *server) error {
+		return k.during(s, history.Impaired, 0,
+			func() error { s.signal(syscall.SIGSTOP); time.Sleep(stopDelay); meanwhile(); return nil },
+			func() error { s.signal(syscall.SIGCONT); return nil })
+	})
+}
+
+// ShortenRetention restarts a server with a shorter window than the others have, as if by mistake.
+func (r *Rig) ShortenRetention(ctx context.Context, seed uint64, to time.Duration) error {
+	k := r.newStrike(ctx, "shorter-retain", seed, 0)
+	return k.hold(anyServer(k), restartWith(fmt.Sprint("--retain=", to)))
+}
+
+// Command runs a command of the program under test through a server, or on the bucket if there is none.
+func (r *Rig) Command(ctx context.Context, server string, args ...string) error {
+	where := []string{"--server", server, "--token", r.Token}
+	if server == "" {
+		where = []string{"--bucket", r.store.url + "/kedge"}
+	}
+	_, err := r.kedge(ctx, slices.Concat(args, where, []string{"--work-dir", r.data("work")})...)
+	return err
 }
