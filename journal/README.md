@@ -262,12 +262,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Other broken promises
 
-- **Open:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
+- **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
-- **Partly fixed:** [A clone fails if the disk damages the index of a pack that has been swept](bug-damaged-index-of-swept-pack.md)
+- [A clone failed if the disk damaged the index of a pack that had been swept](bug-damaged-index-of-swept-pack.md)
 - [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
-- **Partly fixed:** [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
+- [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)

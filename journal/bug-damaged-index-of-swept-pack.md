@@ -1,10 +1,16 @@
-# A clone fails if the disk damages the index of a pack that has been swept
+# A clone failed if the disk damaged the index of a pack that had been swept
 
-2027-01-05. **Partly fixed.** Class: broken promise.
+2027-01-05. **Fixed.** Class: broken promise.
 
-- **Showed:** A pack is replaced and swept while a request reads it, and then the server's disk damages its copy of that pack's index. The request ends with an error. The next one succeeds.
-- **Cause:** The block can no longer be read from the bucket.
-- **Fix:** Whoever looks an object up by its id now goes on in the present packs. A full clone or a long fetch knows its objects only by their rows in that index, so their ids are lost with it.
-- **Tried:** A sweep that spares packs while any answer is marked. A clone that had run for 10 s then ended whole. One that was too young for a mark still failed, so every sweep would also have to wait 10 s.
-  It was not kept: where clones overlap no pack would ever be swept, and `gc` would leave an expired secret in the bucket and not say so. Marks that name their packs would bound that. They were not built.
-- **Test:** `TestObjectsAreFoundAgainIfTheirIndexIsDamagedAndSwept` in `repo/maintain`; `TestCloneEndsWholeIfItsIndexIsDamagedAndSwept` there is expected to fail.
+- **Showed:** A pack was replaced and swept while a request read it, and then the server's disk damaged its copy of that pack's index. The request ended with an error. The next one succeeded.
+- **Cause:** The block could no longer be read from the bucket. A full clone or a long fetch knows its objects only by their rows in that index, so their ids were lost with it.
+- **Fix:** Whoever looks an object up by its id goes on in the present packs. And a server with a long answer lists in the bucket the files of over 256 KiB that its answers read, under the repository that owns each.
+  A sweep spares just those, so clones that overlap keep no pack for longer than its last reader. It reads the lists 10 s after its plan, by when every answer that knows a replaced file is listed.
+  A dead server's list lapses as its mark does. `--break-clones` ignores the lists, and a `--retain` of under 8 s gets no wait. [One case](bug-answer-that-cannot-be-marked.md) is left.
+- **Tried:** A sweep that spares all packs while any answer is marked. Where clones overlap, no pack would ever have been swept.
+- **Test:** In `repo/maintain`, `TestObjectsAreFoundAgainIfTheirIndexIsDamagedAndSwept`, `TestCloneEndsWholeIfItsIndexIsDamagedAndSwept`, `TestCloneOfAForkEndsWholeIfItsParentSweepsAndItsDiskIsDamaged`,
+  `TestAnswersThatOverlapKeepOnlyTheirOwnPacks`, `TestCollectionSaysThatAnExpiredObjectStaysInAReplacedPack` and `TestSweepAllGoesOnWhileARepositoryWaitsForMarks`.
+- **Cost:** A `gc` that deletes a file of over 256 KiB takes 10 s longer, in which it has no place in a lane. Routine sweeps waited longer than that already.
+  New keys, `answers/files-…`: a write a minute for each server and repository with a long answer, or every 5 s while its files change, and a read of each for a sweep.
+  Replaced files stay until the first sweep after their last reader, or for a window if its server dies. Nothing records whether they have expired objects,
+  so a `gc` that leaves any exits with status 3, unless the repository is younger than the window.

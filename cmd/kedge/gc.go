@@ -43,7 +43,7 @@ type heldBack []string
 func (heldBack) ExitCode() int { return incomplete{}.ExitCode() }
 
 func (e heldBack) Error() string {
-	return "the collection is incomplete, and objects whose window has passed may still be fetched:\n" + strings.Join(e, "\n")
+	return "the collection is incomplete, and objects whose window has passed may still be stored, or fetched:\n" + strings.Join(e, "\n")
 }
 
 func describeCollection(r maintain.Report) string {

@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -18,8 +19,6 @@ const (
 	markShare       = 4
 	maxUnmarkedTime = 5 * time.Second
 	maxMarkGap      = time.Minute
-	// unmarkTimeout bounds the removal of a mark, which a server that is stopping waits for.
-	unmarkTimeout = 2 * time.Second
 )
 
 // MarkedWithin returns how long a collector must allow for an answer's first mark to reach the bucket.
@@ -34,11 +33,12 @@ func MarkedWithin(retain time.Duration) time.Duration {
 // answers is the snapshots from which clients are being sent objects. An answer can outlast the retention window,
 // and its blocks are read from the bucket as it goes. So while one is long, the server keeps a mark
 // in the bucket that says when the oldest began, and collection counts the window back from then.
+// It also lists the files that they read, which sweeps then spare.
 type answers struct {
 	mu    sync.Mutex
 	began map[*Snapshot]time.Time
-	// marking says that a goroutine is keeping the mark.
-	marking bool
+	// These say that a goroutine is keeping the mark, and the marks of files.
+	marking, markingFiles atomic.Bool
 }
 
 // KeepObjects keeps collection from what the snapshot retains, until it is released.
@@ -58,7 +58,7 @@ func (s *Snapshot) KeepObjects() {
 func (s *Snapshot) goOnIn(present *Snapshot) *Snapshot {
 	i := slices.IndexFunc(present.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born == s.Born })
 	if i < 0 {
-		present.keepsObjects.Store(true) // For its own successor. The time is that of s.
+		present.KeepObjects() // For its own files and its own successor.
 		return present
 	}
 	defer present.Release()
@@ -95,52 +95,116 @@ func (r *Replica) LongestAnswer() (age time.Duration) {
 	return age
 }
 
-// setMarking reports whether that was a change.
-func (a *answers) setMarking(marking bool) (changed bool) {
+// filesInUse returns, by owner, the keys of the files that answers read by way of the disk.
+func (a *answers) filesInUse() map[wal.Repo][]string {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	changed = a.marking != marking
-	a.marking = marking
-	return changed
+	snapshots := slices.Collect(maps.Keys(a.began))
+	a.mu.Unlock()
+	keys := map[string]bool{}
+	for _, s := range snapshots {
+		links := slices.Clone(s.Tables)
+		for _, p := range s.Packs {
+			links = append(links, p.Link)
+		}
+		for _, d := range s.Derived {
+			links = append(links, d.Link)
+		}
+		for _, link := range links {
+			if IsReadFromDisk(link.Size) {
+				keys[link.Key] = true
+			}
+		}
+	}
+	owned := map[wal.Repo][]string{}
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		owned[wal.OwnerOf(key)] = append(owned[wal.OwnerOf(key)], key)
+	}
+	return owned
+}
+
+// IsReadFromDisk reports whether an answer may have to read a file of that size again, because the disk has damaged it.
+func IsReadFromDisk(size int64) bool { return size > smallFileBytes }
+
+func (s *Set) unmarkedTime() time.Duration { return min(s.config.Retain/markShare, maxUnmarkedTime) }
+
+func (s *Set) markGap() time.Duration {
+	return max(tickInterval, min(s.config.Retain/markShare, maxMarkGap))
 }
 
 func (r *Replica) hasLongAnswer() bool {
-	return r.LongestAnswer() >= max(tickInterval/2, min(r.set.config.Retain/markShare, maxUnmarkedTime))
+	return r.LongestAnswer() >= max(tickInterval/2, r.set.unmarkedTime())
 }
 
 // markIfDue is called at each tick.
 func (r *Replica) markIfDue() {
-	if r.hasLongAnswer() && r.answers.setMarking(true) {
+	if !r.hasLongAnswer() {
+		return
+	}
+	if !r.answers.marking.Swap(true) {
 		r.set.work.Go(r.keepMark)
+	}
+	if !r.answers.markingFiles.Swap(true) {
+		r.set.work.Go(r.keepFileMarks)
 	}
 }
 
 // keepMark returns once no answer is long. A write that fails is tried again, and the mark before it lasts for the retention.
 func (r *Replica) keepMark() {
-	defer r.answers.setMarking(false)
-	config, ctx := r.set.config, r.set.ctx
-	var marks []string
+	defer r.answers.marking.Store(false)
+	ctx := r.set.ctx
+	var mark string
 	var written time.Time
-	unmark := func(keep int) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unmarkTimeout)
-		defer cancel()
-		if len(marks) > keep {
-			_ = config.Bucket.Delete(ctx, marks[:len(marks)-keep]...) // A collection deletes those that have lapsed.
-			marks = marks[len(marks)-keep:]
-		}
-	}
-	defer unmark(0)
+	defer func() { r.set.unmark(mark) }()
 	for more := true; more && r.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
-		if time.Since(written) < max(tickInterval, min(config.Retain/markShare, maxMarkGap)) {
+		if time.Since(written) < r.set.markGap() {
 			continue
 		}
 		key := r.repo.NewAnswerMark(r.LongestAnswer())
-		if err := config.Bucket.Put(ctx, key, strings.NewReader(""), 0); err != nil {
-			config.Log.Debug("cannot mark a long answer", "repo", r.repo, "error", err)
+		if !r.set.mark(key, "") {
 			clock.Sleep(ctx, tickInterval)
 			continue
 		}
-		marks, written = append(marks, key), time.Now()
-		unmark(1)
+		written = time.Now()
+		r.set.unmark(mark)
+		mark = key
+	}
+}
+
+// keepFileMarks returns once no answer is long. A file is listed under its owner, whose sweep is the one that deletes it.
+// Each list keeps its key, so a sweep that finds the key gone knows that those answers have ended.
+func (r *Replica) keepFileMarks() {
+	defer r.answers.markingFiles.Store(false)
+	type fileMark struct {
+		key, list string
+		written   time.Time
+	}
+	ctx, marks := r.set.ctx, map[wal.Repo]*fileMark{}
+	defer func() {
+		for _, m := range marks {
+			r.set.unmark(m.key)
+		}
+	}()
+	var due time.Time
+	for more := true; more && r.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
+		if time.Now().Before(due) {
+			continue
+		}
+		due = time.Now().Add(max(tickInterval, r.set.unmarkedTime())) // So an answer is listed by the time that it is long.
+		inUse := r.answers.filesInUse()
+		for owner := range inUse {
+			if marks[owner] == nil {
+				marks[owner] = &fileMark{key: owner.NewFileMark()}
+			}
+		}
+		for owner, m := range marks {
+			list := strings.Join(inUse[owner], "\n")
+			switch {
+			case list == m.list && time.Since(m.written) < r.set.markGap():
+			case r.set.mark(m.key, list):
+				m.list, m.written = list, time.Now()
+			default:
+				m.written, due = time.Time{}, time.Now().Add(tickInterval)
+			}
+		}
 	}
 }

@@ -165,6 +165,8 @@ func New(config Config) *Set {
 		},
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
+	config.Peers.Handle(markCall, s.serveMark)
+	config.Peers.Handle(unmarkCall, s.serveUnmark)
 	s.suspectLeftovers()
 	s.work.Go(s.tick)
 	s.work.Go(s.losses.Run)

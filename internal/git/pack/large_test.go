@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -164,8 +164,31 @@ func TestHeldBlobOutlastsDamageAfterASweep(t *testing.T) {
 	}
 }
 
-func TestHeldBlobOfAnySizeOutlastsDamageAfterASweep(t *testing.T) {
-	knownbug.Shows(t, "held-blob-damaged", loseHeldBlob(t, maxLoadedBytes+BlockBytes))
+// Each blob begins when the one before has stalled in its first write. Only one that is in memory then outlasts the loss of its pack.
+func TestSlowClientsShareTheRoomForHeldBlobs(t *testing.T) {
+	const room = 16 << 20
+	whole := storeNoise(maxLoadedBytes - BlockBytes)
+	o := must(whole.At(0))
+	var send func(more int) (loaded int64)
+	send = func(more int) (loaded int64) {
+		s, sources := repacked(t, whole)
+		stall := sync.OnceFunc(func() {
+			sources[0].err = ErrGone
+			if more > 0 {
+				loaded = send(more - 1)
+			}
+		})
+		err := s.WriteEntry(writerFunc(func(p []byte) (int, error) { stall(); return len(p), nil }), must(s.Entry(must(s.Get(o.ID)))))
+		if err == nil {
+			loaded += o.Length
+		}
+		return loaded
+	}
+	for range 2 { // The room is given back.
+		if loaded := send(12); loaded > room || loaded+o.Length <= room {
+			t.Errorf("%d bytes were in memory at once, of blobs of %d", loaded, o.Length)
+		}
+	}
 }
 
 // A fullMeter has no memory to give. A server's says so only after a wait.

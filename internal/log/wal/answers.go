@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// AnswerPrefix is where servers mark the answers that they have been sending for long. A mark is an empty object.
+// AnswerPrefix is where servers mark the answers that they have been sending for long.
 func (r Repo) AnswerPrefix() string { return r.DataPrefix() + "answers/" }
 
-// NewAnswerMark returns a new key, which says that an answer had run for so long when it was written.
+// NewAnswerMark returns a new key for an empty object, which says that an answer had run for so long when it was written.
 func (r Repo) NewAnswerMark(age time.Duration) string {
 	return fmt.Sprintf("%s%d-%v", r.AnswerPrefix(), age/time.Second+1, NewNonce())
 }
@@ -27,4 +27,20 @@ func (r Repo) ParseAnswerMark(key string) (age time.Duration, ok bool) {
 	}
 	seconds, _ := strconv.Atoi(m[1]) // They are digits.
 	return time.Duration(seconds) * time.Second, true
+}
+
+// NewFileMark returns a new key for a list of the repository's files that a server's answers read, one key to a line.
+// The answers may be a fork's.
+func (r Repo) NewFileMark() string { return fmt.Sprintf("%sfiles-%v", r.AnswerPrefix(), NewNonce()) }
+
+// IsFileMark reports false for any key but those of [Repo.NewFileMark].
+func (r Repo) IsFileMark(key string) bool {
+	nonce, ours := strings.CutPrefix(key, r.AnswerPrefix()+"files-")
+	return ours && isNonce(nonce)
+}
+
+// IsMark reports whether key is a mark of either kind.
+func (r Repo) IsMark(key string) bool {
+	_, hasAge := r.ParseAnswerMark(key)
+	return hasAge || r.IsFileMark(key)
 }

@@ -2,9 +2,14 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
@@ -17,6 +22,9 @@ import (
 // minMarkLife is how long a mark counts if the retention is shorter. A server renews its own several times as often.
 const minMarkLife = 10 * time.Second
 
+// markReads bounds the marks that a sweep reads at once.
+const markReads = 16
+
 // heedingAnswers returns a collector that has read the marks of the answers that are being sent, and deleted those of servers that have died.
 func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 	c.answering = time.Time{}
@@ -28,12 +36,12 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 		if err != nil {
 			return c, fmt.Errorf("list the answers under way: %w", err)
 		}
-		age, isMark := c.repo.ParseAnswerMark(o.Key)
+		age, hasAge := c.repo.ParseAnswerMark(o.Key)
 		switch began := o.Modified.Add(-age); {
-		case !isMark:
+		case !c.repo.IsMark(o.Key):
 		case c.now.Sub(o.Modified) > max(c.retain, minMarkLife):
 			lapsed = append(lapsed, o.Key)
-		case began.Before(c.windowEnd()):
+		case hasAge && began.Before(c.windowEnd()):
 			c.answering = began
 		}
 	}
@@ -98,4 +106,63 @@ func (c collector) windowEnd() time.Time {
 		return c.now
 	}
 	return c.answering
+}
+
+// heedAnswers learns which files answers are reading, before the first page with one that an answer may need again.
+// Only an answer that began before the plan can read what the plan deletes, so once is enough, if those are all marked.
+func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
+	mayBeInUse := func(o bucket.Info) bool {
+		_, inLog := p.repo.GenerationOf(o.Key)
+		return inLog && replica.IsReadFromDisk(o.Size) && p.mayDelete(o.Key)
+	}
+	if p.inUse != nil || p.breaksClones || !slices.ContainsFunc(page, mayBeInUse) {
+		return nil
+	}
+	if wait := p.markedWithin(p.retain) - time.Since(p.made); wait > 0 && !p.report.DryRun {
+		p.progressf("Waiting %v to hear of clones that have just begun", wait.Round(time.Second))
+		if p.onWait != nil {
+			p.onWait()
+		}
+		cost.Of(ctx).Pause()
+		if !clock.Sleep(ctx, wait) {
+			return ctx.Err()
+		}
+	}
+	var (
+		mu    sync.Mutex
+		reads errgroup.Group
+	)
+	p.inUse = map[string]bool{}
+	reads.SetLimit(markReads)
+	for o, err := range bucket.Objects(ctx, p.config.Bucket, p.repo.AnswerPrefix(), "") {
+		if err != nil {
+			return errors.Join(fmt.Errorf("list the answers under way: %w", err), reads.Wait())
+		}
+		if !p.repo.IsFileMark(o.Key) {
+			continue
+		}
+		reads.Go(func() error {
+			list, _, err := p.config.Bucket.Get(ctx, o.Key, bucket.Absent)
+			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+				return fmt.Errorf("read which files are being sent: %w", err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for key := range strings.FieldsSeq(string(list)) {
+				p.inUse[key] = true
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+// noteSpared tells whoever asked for the collection that replaced files are still in the bucket. Nothing
+// records whether they have expired objects, so it is silent only if nothing can have expired.
+func (p *sweepPlan) noteSpared() {
+	s := p.state
+	isNew := s.Life == wal.Alive && s.Born == 1 && len(s.Ancestors) == 0 && s.Timeline.Reached(p.now.Add(-p.retain)) == 0
+	if p.thorough && !p.report.DryRun && !isNew && !slices.Contains(p.report.HeldBack, heldByClone) {
+		p.report.HeldBack = append(p.report.HeldBack, heldByClone)
+	}
 }

@@ -86,40 +86,54 @@ func TestMarkOfADeadServerLapses(t *testing.T) {
 	})
 }
 
-// withDamagedSweptIndex gives a story the objects of a pack whose index is on the reader's disk. Harm sweeps the pack, and damages that disk.
-func withDamagedSweptIndex(t *testing.T, story func(objects *pack.Set, files []git.ID, harm func())) {
+// longIndex returns a commit whose pack has an index that replicas keep on the disk, and its ids. Its own is the last.
+func longIndex() (c change, ids []git.ID) {
+	var files []object
+	for i := range 12_000 {
+		files = append(files, blob(i, 20))
+		ids = append(ids, files[i].id())
+	}
+	var entries []byte
+	for i, id := range ids {
+		entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: id}.Append(entries)
+	}
+	folder := object{kind: git.TypeTree, body: entries}
+	top := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nwork\n", folder.id())}
+	return change{id: top.id(), objects: append(files, folder, top)}, append(ids, top.id())
+}
+
+// startFragile returns a server, and a function that damages all that is on its disk.
+func (w *world) startFragile() (s *server, damage func()) {
+	dir := w.TempDir()
+	s = w.startWith(func(_ *server, c *replica.Config) {
+		c.Cache = must(cache.Open(dir, 0))
+		w.Cleanup(func() { _ = c.Cache.Close() })
+	})
+	return s, func() {
+		for _, path := range must(filepath.Glob(filepath.Join(dir, "*", "*"))) {
+			must(0, os.Truncate(path, 0))
+		}
+	}
+}
+
+// withDamagedSweptIndex gives a story the objects of a pack whose index is on the reader's disk. Harm collects, and damages that disk.
+func withDamagedSweptIndex(t *testing.T, story func(snap *replica.Snapshot, objects *pack.Set, files []git.ID, harm func())) {
 	inWorld(t, func(w *world) {
-		primary, dir := w.start(), w.TempDir()
-		reader := w.startWith(func(_ *server, c *replica.Config) {
-			c.Cache = must(cache.Open(dir, 0))
-			w.Cleanup(func() { _ = c.Cache.Close() })
-		})
-		var ids []git.ID
-		var files []object
-		for i := range 12_000 {
-			files = append(files, blob(i, 20))
-			ids = append(ids, files[i].id())
-		}
-		var entries []byte
-		for i, id := range ids {
-			entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: id}.Append(entries)
-		}
-		folder := object{kind: git.TypeTree, body: entries}
-		top := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nwork\n", folder.id())}
-		primary.push("main", git.ID{}, change{id: top.id(), objects: append(files, folder, top)})
+		primary := w.start()
+		reader, damage := w.startFragile()
+		c, ids := longIndex()
+		primary.push("main", git.ID{}, c)
 		reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
-			story(must(snap.Objects(w.Context()).Complete()), append(ids, top.id()), sync.OnceFunc(func() {
+			story(snap, must(snap.Objects(w.Context()).Complete()), ids, sync.OnceFunc(func() {
 				primary.gc()
-				for _, path := range must(filepath.Glob(filepath.Join(dir, "*", "*"))) {
-					must(0, os.Truncate(path, 0))
-				}
+				damage()
 			}))
 		})
 	})
 }
 
 func TestObjectsAreFoundAgainIfTheirIndexIsDamagedAndSwept(t *testing.T) {
-	withDamagedSweptIndex(t, func(objects *pack.Set, ids []git.ID, harm func()) {
+	withDamagedSweptIndex(t, func(_ *replica.Snapshot, objects *pack.Set, ids []git.ID, harm func()) {
 		harm()
 		for _, id := range ids[:100] {
 			if _, _, err := objects.Read(id); err != nil {
@@ -137,12 +151,14 @@ func (harm harmingWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// The collection begins with the answer, which has no mark yet.
 func TestCloneEndsWholeIfItsIndexIsDamagedAndSwept(t *testing.T) {
-	var wrong error
-	withDamagedSweptIndex(t, func(objects *pack.Set, ids []git.ID, harm func()) {
-		wrong = upload.WritePack(context.Background(), harmingWriter(harm), objects, nil, ids[len(ids)-1:])
+	withDamagedSweptIndex(t, func(snap *replica.Snapshot, objects *pack.Set, ids []git.ID, harm func()) {
+		snap.KeepObjects()
+		if err := upload.WritePack(context.Background(), harmingWriter(harm), objects, nil, ids[len(ids)-1:]); err != nil {
+			t.Error(err)
+		}
 	})
-	knownbug.Shows(t, "damaged-index-of-swept-pack", wrong)
 }
 
 // sends reports whether an answer from a snapshot ends whole.

@@ -9,7 +9,7 @@
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)
 //
 // It also makes forks (fork.go), undeletes (undelete.go) and verifies what is stored
-// (verify.go). Start with gc in gc.go, which runs every step in order. A job
+// (verify.go). Start with planGC in gc.go, which runs every step in order. A job
 // (job.go) can only take steps and write to the log; each kind of work is a type around one.
 //
 // Routine work is driven by commits, on the server that is winning the swaps

@@ -25,6 +25,9 @@ var ErrNoRepository = errors.New("repository not found")
 // ErrGarbageKept means that a collection did all else, but some objects that no retained ref reaches can still be fetched.
 var ErrGarbageKept = errors.New("the collection is incomplete")
 
+// heldByClone is one of [Report.HeldBack].
+const heldByClone = "a clone is still being sent; wait for it, or add --break-clones"
+
 // Options adjust [Service.GC].
 type Options struct {
 	// DryRun reports what there is to collect, and writes nothing.
@@ -75,12 +78,17 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return j.report, cmp.Or(err, ErrNoRepository)
 	}
-	err := s.lanes.runHeavy(ctx, repo, func() error {
+	var plan *sweepPlan
+	err := s.lanes.runHeavy(ctx, repo, func() (err error) {
 		if o.DryRun {
 			return collector{job: j, now: time.Now()}.dryRun(ctx)
 		}
-		return gc(ctx, j)
+		plan, err = planGC(ctx, j)
+		return err
 	})
+	if plan != nil {
+		err = plan.sweep(ctx)
+	}
 	if err == nil {
 		err = j.confirmed(ctx, j.report.describe)
 	}
@@ -91,35 +99,35 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	return j.report, err
 }
 
-// gc runs every step in order.
-func gc(ctx context.Context, j *job) error {
+// planGC runs every step in order, up to the sweep. That may have to wait, and so is done outside the lane.
+func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	c, err := newCollector(ctx, j)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.expire(ctx, math.MaxInt); err != nil {
-		return err
+		return nil, err
 	}
 	purged, err := c.purge(ctx)
 	if err == nil && !purged {
 		err = c.collectAll(ctx)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	j.progressf("Writing a checkpoint")
 	if err := checkpoint(ctx, j); err != nil {
-		return err
+		return nil, err
 	}
 	if err := (lender{j}).releaseOwnHolds(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	plan, err := planSweep(ctx, j)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	plan.now = c.now
-	return plan.sweep(ctx)
+	return plan, nil
 }
 
 // newCollector reads the bucket's time, which only a write reveals. The entry
@@ -274,7 +282,7 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	}
 	keepsDeleted := c.thorough && !c.answering.IsZero() && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
 	if keepsDeleted || holds(s.Timeline.Reached(c.windowEnd().Add(-c.retain))) {
-		c.report.HeldBack = append(c.report.HeldBack, "a clone is still being sent; wait for it, or add --break-clones")
+		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
 	}
 	c.answering = time.Time{}
 	if c.thorough && s.Life == wal.Deleted && s.Deleted <= due && (len(s.Parting) > 0 || s.Changed > c.horizon(s)) {

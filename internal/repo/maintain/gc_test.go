@@ -276,6 +276,7 @@ func TestVerifyFindsDamage(t *testing.T) {
 
 func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.hasty.Add(1)
 		s := w.start()
 		for i := range 5 {
 			s.on(wal.Repo(fmt.Sprint("small/", i))).push("main", git.ID{}, adding(blob(i, 10)))

@@ -52,6 +52,8 @@ type job struct {
 	// retain is the server's retention, or after readRetention the bucket's if that is longer.
 	retain   time.Duration
 	progress func(string)
+	// onWait, unless nil, is called before the job idles for seconds.
+	onWait func()
 	// task is the step under way.
 	task   task
 	report Report

@@ -39,6 +39,8 @@ type env struct {
 	config  Config
 	metrics metrics
 	lanes   lanes
+	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
+	markedWithin func(retain time.Duration) time.Duration
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
 	// hurried has, for each repository whose upkeep is in a hurry, the timer that will end it.
@@ -69,6 +71,7 @@ func New(config Config) *Service {
 		config.NewBudget = rewrite.NewBudget
 	}
 	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes()}, workers: make(map[wal.Repo]*worker)}
+	s.markedWithin = replica.MarkedWithin
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Replicas.GuardForks(s.guardFork)
 	config.Replicas.OnOverdue(s.onOverdue)

@@ -33,6 +33,8 @@ type sweepPlan struct {
 	born wal.Position
 	// heldAt has the position of the last hold on each key.
 	heldAt map[string]wal.Position
+	// inUse has the files that answers are reading, once heedAnswers has looked.
+	inUse map[string]bool
 	// now is a time that the bucket's clock had reached, and made is by this server's.
 	now, made time.Time
 }
@@ -142,9 +144,20 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 // sweep carries out a plan.
 func (p *sweepPlan) sweep(ctx context.Context) error {
 	p.progressf("Sweeping the bucket")
-	shouldDelete := func(o bucket.Info) bool { return p.mayDelete(o.Key) }
+	spared := 0
+	shouldDelete := func(o bucket.Info) bool {
+		if p.mayDelete(o.Key) && p.inUse[o.Key] {
+			spared++
+			return false
+		}
+		return p.mayDelete(o.Key)
+	}
 	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
 		return err
+	}
+	if spared > 0 {
+		p.progressf("%d replaced files stay in the bucket for clones that are reading them; see kedge repo gc --break-clones", spared)
+		p.noteSpared()
 	}
 	isDead := func(u bucket.Upload) bool { return p.mayDelete(u.Key) }
 	return sweepUnlisted(ctx, p.env, p.repo.MarkerPrefix(), p.repo.DataPrefix(), p.now, isDead, &p.report)
@@ -186,6 +199,9 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 	}
 	return func(yield func([]bucket.Info, error) bool) {
 		for page, err := range bucket.Pages(ctx, p.config.Bucket, p.repo.DataPrefix(), "") {
+			if err == nil {
+				err = p.heedAnswers(ctx, page)
+			}
 			if err == nil {
 				err = p.confirmed(ctx, stillValid)
 			}

@@ -87,7 +87,9 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 			return report, err
 		}
 		began := now
-		clean := v.run(inv.repo, func(ctx context.Context) (*Report, error) { return s.visit(ctx, inv, began) })
+		clean := v.run(inv.repo, func(ctx context.Context, onWait func()) (*Report, error) {
+			return s.visit(ctx, inv, began, onWait)
+		})
 		report.Visited++
 		if !clean || report.Visited%cursorRepos == 0 {
 			if now, err = s.saveCursor(ctx, inv.repo.DataPrefix()+pastGenerations); err != nil {
@@ -151,7 +153,7 @@ func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inven
 }
 
 // visit returns nil if it did not collect.
-func (s *Service) visit(ctx context.Context, inv inventory, now time.Time) (*Report, error) {
+func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, onWait func()) (*Report, error) {
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.repo, commit.Head{})
 	if err != nil {
 		return nil, err
@@ -167,7 +169,16 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time) (*Rep
 	}
 	j := s.newJob(inv.repo, requestedAttempts, nil)
 	defer j.close()
-	if err := j.runOnBudget(ctx, inv.keys, func(ctx context.Context) error { return gc(ctx, j) }); err != nil {
+	j.onWait = onWait
+	var plan *sweepPlan
+	err = j.runOnBudget(ctx, inv.keys, func(ctx context.Context) (err error) {
+		plan, err = planGC(ctx, j)
+		return err
+	})
+	if err == nil {
+		err = j.onBudget(ctx, inv.keys, plan.sweep)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &j.report, nil

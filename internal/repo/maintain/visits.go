@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
@@ -37,13 +38,14 @@ func newVisits(ctx context.Context, report *SweepReport, progress func(string)) 
 }
 
 // run begins a visit, and reports whether it soon ended with nothing collected.
-func (v *visits) run(repo wal.Repo, visit func(context.Context) (*Report, error)) (clean bool) {
+func (v *visits) run(repo wal.Repo, visit func(ctx context.Context, onWait func()) (*Report, error)) (clean bool) {
 	if v.running == maxVisits {
 		v.count(<-v.ended)
 	}
 	v.running++
+	waits := make(chan struct{})
 	go func() {
-		collected, err := visit(v.ctx)
+		collected, err := visit(v.ctx, sync.OnceFunc(func() { close(waits) }))
 		v.ended <- visited{repo, collected, err}
 	}()
 	for patience := time.After(visitPatience); ; {
@@ -53,6 +55,8 @@ func (v *visits) run(repo wal.Repo, visit func(context.Context) (*Report, error)
 			if ended.repo == repo {
 				return ended.collected == nil
 			}
+		case <-waits:
+			return false
 		case <-patience:
 			return false
 		}

@@ -43,6 +43,8 @@ type world struct {
 	*testing.T
 	bucket *buckettest.Memory
 	retain time.Duration
+	// While hasty is above zero, no sweep waits for the marks of answers that have just begun.
+	hasty atomic.Int64
 }
 
 func inWorld(t *testing.T, story func(*world)) {
@@ -87,6 +89,12 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	adjust(s, &config)
 	s.replicas = replica.New(config)
 	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain})
+	s.markedWithin = func(retain time.Duration) time.Duration {
+		if w.hasty.Load() > 0 {
+			return 0
+		}
+		return replica.MarkedWithin(retain)
+	}
 	w.Cleanup(func() {
 		s.Close()
 		s.replicas.Close()
@@ -159,6 +167,15 @@ func (s *server) gc() Report {
 	return report
 }
 
+// gc collects as the sweep of idle repositories does.
+func gc(ctx context.Context, j *job) error {
+	plan, err := planGC(ctx, j)
+	if err != nil {
+		return err
+	}
+	return plan.sweep(ctx)
+}
+
 func (s *server) stores(id git.ID) (found bool) {
 	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
 		_, found, _ = pack.NewSet(nil, must(snap.Files(s.Context(), snap.Packs))...).Find(id)
@@ -221,6 +238,8 @@ func (s *server) pauseAt(n int, match func(buckettest.Call) bool, meanwhile func
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		if match(call) && calls.Add(1) == int64(n+1) {
 			defer close(done)
+			s.hasty.Add(1) // Or the server would give its call up, and never meet the result.
+			defer s.hasty.Add(-1)
 			meanwhile()
 		}
 		return apply()

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A server that can read the bucket but not write to it would look dead to a collector. So it has a peer write its marks.
+
+const (
+	// The body of markCall is a mark's key, a newline and its content. That of unmarkCall is the key.
+	markCall   = "mark"
+	unmarkCall = "unmark"
+	// Up to markHelpers peers are asked, each once the try before has failed or taken markPatience.
+	markHelpers  = 3
+	markPatience = time.Second
+	// markTimeout bounds a peer's try. unmarkTimeout bounds the removal of a mark, which a server that is stopping waits for.
+	markTimeout   = 10 * time.Second
+	unmarkTimeout = 2 * time.Second
+)
+
+// mark reports whether the mark was written.
+func (s *Set) mark(key, content string) bool {
+	err := s.hereOrByPeer(s.ctx, markCall, key+"\n"+content, s.serveMark)
+	if err != nil {
+		s.config.Log.Debug("cannot mark a long answer", "key", key, "error", err)
+	}
+	return err == nil
+}
+
+// unmark does nothing if key is empty.
+func (s *Set) unmark(key string) {
+	if key == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), unmarkTimeout)
+	defer cancel()
+	_ = s.hereOrByPeer(ctx, unmarkCall, key, s.serveUnmark) // A collection deletes those that have lapsed.
+}
+
+func (s *Set) serveMark(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	key, content, _ := strings.Cut(string(body), "\n")
+	if err := checkMark(key); err != nil {
+		return nil, err
+	}
+	return nil, s.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))
+}
+
+func (s *Set) serveUnmark(ctx context.Context, _ cluster.Member, key []byte) ([]byte, error) {
+	if err := checkMark(string(key)); err != nil {
+		return nil, err
+	}
+	return nil, s.config.Bucket.Delete(ctx, string(key))
+}
+
+func checkMark(key string) error {
+	if repo := wal.OwnerOf(key); repo == "" || !repo.IsMark(key) {
+		return fmt.Errorf("%q is not the key of a mark", key)
+	}
+	return nil
+}
+
+// hereOrByPeer returns once this server or a peer has served a call, or all that were asked have failed.
+func (s *Set) hereOrByPeer(ctx context.Context, call, body string, serve func(context.Context, cluster.Member, []byte) ([]byte, error)) (err error) {
+	peers, self := s.config.Peers, s.config.Peers.Self()
+	members := peers.Rank("")
+	asked, first := []cluster.Member{self}, random.Below(max(1, len(members)))
+	for i := 0; i < len(members) && len(asked) <= markHelpers; i++ {
+		if m := members[(first+i)%len(members)]; m.Name != self.Name {
+			asked = append(asked, m)
+		}
+	}
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, len(asked))
+	try := func(m cluster.Member) (err error) {
+		if m.Name == self.Name {
+			_, err = serve(ctx, self, []byte(body))
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		_, err = peers.Call(ctx, m, call, []byte(body))
+		return err
+	}
+	for begun, failed := 0, 0; failed < len(asked); {
+		var next <-chan time.Time
+		if begun < len(asked) {
+			m := asked[begun]
+			tries.Go(func() { ended <- try(m) })
+			begun, next = begun+1, time.After(markPatience)
+		}
+		select {
+		case <-next:
+		case errTry := <-ended:
+			if errTry == nil {
+				return nil
+			}
+			failed, err = failed+1, errors.Join(err, errTry)
+		}
+	}
+	return err
+}
