@@ -10,6 +10,7 @@
 - **Tried:** A sweep that spares all packs while any answer is marked. Where clones overlap, no pack would ever have been swept.
 - **Test:** In `repo/maintain`, `TestObjectsAreFoundAgainIfTheirIndexIsDamagedAndSwept`, `TestCloneEndsWholeIfItsIndexIsDamagedAndSwept`, `TestCloneOfAForkEndsWholeIfItsParentSweepsAndItsDiskIsDamaged`,
   `TestAnswersThatOverlapKeepOnlyTheirOwnPacks`, `TestCollectionSaysThatAnExpiredObjectStaysInAReplacedPack` and `TestSweepAllGoesOnWhileARepositoryWaitsForMarks`.
+  The drill `swept-blocks` now collects with `--break-clones`, or no pack would be swept under its readers.
 - **Cost:** A `gc` that deletes a file of over 256 KiB takes 10 s longer, in which it has no place in a lane. Routine sweeps waited longer than that already.
   New keys, `answers/files-…`: a write a minute for each server and repository with a long answer, or every 5 s while its files change, and a read of each for a sweep.
   Replaced files stay until the first sweep after their last reader, or for a window if its server dies. Nothing records whether they have expired objects,

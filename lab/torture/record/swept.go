@@ -73,7 +73,7 @@ func (s *script) sweepUnderReaders(cluster Cluster, expire bool) error {
 		}
 	}
 	begun.Wait()
-	err := cluster.Collect(s.ctx, s.repo)
+	err := cluster.CollectUnderClones(s.ctx, s.repo) // The readers want only what is live, so they must do without their packs.
 	resume()
 	readers.Wait()
 	return err

@@ -26,6 +26,11 @@ func (r *Rig) Collect(ctx context.Context, repo string) error {
 	return err
 }
 
+// CollectUnderClones is Collect that spares nothing for the answers that are being sent.
+func (r *Rig) CollectUnderClones(ctx context.Context, repo string) error {
+	return r.administer(ctx, "repo", "gc", repo, "--break-clones")
+}
+
 // Verify has Kedge check its own bucket, which covers what no ref reaches any more.
 func (r *Rig) Verify(ctx context.Context, repo string) error {
 	return r.administer(ctx, "verify", repo)
