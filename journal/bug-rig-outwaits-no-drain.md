@@ -6,5 +6,5 @@
 - **Cause:** [a drain now lets a `gc` finish](bug-drain-ends-jobs.md), for up to `--drain-timeout`, and a `gc` waits out its primary's faults. The rig left that flag at ten minutes, though
   the guide says that a supervisor must wait for all of it. That it was a `gc` is inferred: no recorded request was open, and another slow drain's stacks showed one.
 - **Fix:** the 45 s stay. Servers get `--drain-timeout=44s`, so a job is told to run again in time. A run fails if any other request is cut off then, as it did when the server was killed.
-  A `gc` that hangs is not noticed by this rule, and was not while a drain cancelled it.
+  A `gc` that hangs is not noticed by this rule, and was not while a drain cancelled it. [Another rule](bug-gc-waits-without-bound.md) now does.
 - **Test:** `TestADrainThatCutsRequestsOffFailsTheRun` in `lab/torture/rig`.

@@ -78,7 +78,7 @@ func (c *sweepCommand) Run(ctx context.Context) error {
 		}
 		err = c.print(report, "Visited %d repositories, collected %d, and deleted %s", report.Visited, report.Collected, byteSize(report.DeletedBytes))
 		if report.Failed > 0 {
-			return fmt.Errorf("%d repositories were skipped; run kedge verify on those named above", report.Failed)
+			return fmt.Errorf("%d repositories were skipped; unless it says otherwise above, run kedge verify on each", report.Failed)
 		}
 		return err
 	})

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
@@ -242,11 +241,9 @@ func TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 		defer s.occupy(s.lanes.heavy, func(i int) string { return fmt.Sprint(testRepo, i) })()
 		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
 		defer cancel()
-		var wrong error
-		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); ctx.Err() != nil {
-			wrong = fmt.Errorf("after 90 s it had neither run nor been refused: %w", err)
+		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); ctx.Err() != nil || !errors.Is(err, ErrQueued) {
+			w.Errorf("after 90 s it had neither run nor been refused: %v", err)
 		}
-		knownbug.Shows(w, "gc-waits-without-bound", wrong)
 	})
 }
 

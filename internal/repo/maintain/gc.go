@@ -71,21 +71,28 @@ func (r *Report) addGarbage(v *survey, start, end int) {
 //
 // It is safe on any server, but belongs on the primary: elsewhere the primary's
 // merges can overtake a long collection, which then starts again.
+//
+// Requests with the same options share the next run that begins. One whose run does not begin soon gets [ErrQueued].
 func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress func(string)) (Report, error) {
-	j := s.newJob(repo, requestedAttempts, progress)
-	defer j.close()
-	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
-	if head, err := j.replica.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
-		return j.report, cmp.Or(err, ErrNoRepository)
+	r := s.config.Replicas.Open(repo)
+	defer r.Close()
+	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
+		return Report{}, cmp.Or(err, ErrNoRepository)
 	}
-	var plan *sweepPlan
-	err := s.lanes.runHeavy(ctx, repo, func() (err error) {
-		if o.DryRun {
-			return collector{job: j, now: time.Now()}.dryRun(ctx)
-		}
-		plan, err = planGC(ctx, j)
-		return err
-	})
+	return s.shareRun(ctx, runKey{repo, o}, progress)
+}
+
+// planRequested is the part of a requested collection that needs the lane. A dry run has no plan.
+func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
+	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
+	if o.DryRun {
+		return nil, collector{job: j, now: time.Now()}.dryRun(ctx)
+	}
+	return planGC(ctx, j)
+}
+
+// finishRequested is the rest.
+func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	if plan != nil {
 		err = plan.sweep(ctx)
 	}
@@ -94,9 +101,9 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 	}
 	if err == nil && j.keptGarbage > 0 {
 		err = fmt.Errorf("%w: %d unreachable objects can still be fetched, since the deltas on them are too costly for a server to make again; "+
-			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, repo)
+			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, j.repo)
 	}
-	return j.report, err
+	return err
 }
 
 // planGC runs every step in order, up to the sweep. That may have to wait, and so is done outside the lane.

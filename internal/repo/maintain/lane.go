@@ -1,13 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
@@ -45,13 +46,14 @@ func newLanes() lanes {
 }
 
 // runHeavy runs fn once this server is doing no other heavy work on the repository, and has a slot for it.
-func (l lanes) runHeavy(ctx context.Context, repo wal.Repo, fn func() error) error {
-	return l.heavyByRepo.run(ctx, string(repo), func() error { return l.heavy.run(ctx, repo, fn) })
+// It has the same place in both queues, so waiting for the first does not let the owner's later work pass it.
+func (l lanes) runHeavy(ctx context.Context, repo wal.Repo, at place, fn func() error) error {
+	return l.heavyByRepo.runAt(ctx, string(repo), at, func() error { return l.heavy.runAt(ctx, repo, at, fn) })
 }
 
 // runOnBudget is runHeavy for work that must make way for others in the end, whatever was pushed.
 func (j *job) runOnBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	return j.lanes.runHeavy(ctx, j.repo, func() error { return j.onBudget(ctx, files, fn) })
+	return j.lanes.runHeavy(ctx, j.repo, newPlace(), func() error { return j.onBudget(ctx, files, fn) })
 }
 
 func (j *job) onBudget(ctx context.Context, files int, fn func(context.Context) error) error {
@@ -79,8 +81,20 @@ func newSharedLane(slots int64) sharedLane {
 }
 
 func (l sharedLane) run(ctx context.Context, repo wal.Repo, fn func() error) error {
-	return l.byOwner.run(ctx, path.Dir(string(repo)), func() error { return l.all.run(ctx, "", fn) })
+	return l.runAt(ctx, repo, newPlace(), fn)
 }
+
+// runAt takes a new place among all owners, or one owner's long queue would come before all that another asks for.
+func (l sharedLane) runAt(ctx context.Context, repo wal.Repo, at place, fn func() error) error {
+	return l.byOwner.runAt(ctx, path.Dir(string(repo)), at, func() error { return l.all.run(ctx, "", fn) })
+}
+
+// A place orders the jobs that wait. The lowest goes first.
+type place uint64
+
+var lastPlace atomic.Uint64
+
+func newPlace() place { return place(lastPlace.Add(1)) }
 
 // A lane bounds how many jobs with the same key run at once. It holds nothing for an idle key.
 type lane struct {
@@ -90,37 +104,63 @@ type lane struct {
 	queues map[string]*queue
 }
 
+// A queue has waiters only while all its slots are taken.
 type queue struct {
-	slots *semaphore.Weighted
-	// jobs counts those that run or wait.
-	jobs int
+	running int64
+	waiting []*waiter
+}
+
+type waiter struct {
+	at      place
+	granted chan struct{}
 }
 
 func newLane(width int64) *lane { return &lane{width: width, queues: map[string]*queue{}} }
 
 func (l *lane) run(ctx context.Context, key string, fn func() error) error {
+	return l.runAt(ctx, key, newPlace(), fn)
+}
+
+func (l *lane) runAt(ctx context.Context, key string, at place, fn func() error) error {
 	cost.Of(ctx).Pause()
-	slots := l.count(key, 1)
-	defer l.count(key, -1)
-	if err := slots.Acquire(ctx, 1); err != nil {
+	w := &waiter{at, make(chan struct{})}
+	l.change(key, func(q *queue) {
+		i, _ := slices.BinarySearchFunc(q.waiting, at, func(w *waiter, at place) int { return cmp.Compare(w.at, at) })
+		q.waiting = slices.Insert(q.waiting, i, w)
+	})
+	defer l.change(key, func(q *queue) {
+		select {
+		case <-w.granted:
+			q.running--
+		default:
+			q.waiting = slices.DeleteFunc(q.waiting, func(other *waiter) bool { return other == w })
+		}
+	})
+	select {
+	case <-w.granted:
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	defer slots.Release(1)
 	return fn()
 }
 
-// count adds to a key's jobs, and returns its slots.
-func (l *lane) count(key string, jobs int) *semaphore.Weighted {
+// change edits a key's queue, and then hands out its free slots.
+func (l *lane) change(key string, edit func(*queue)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q := l.queues[key]
 	if q == nil {
-		q = &queue{slots: semaphore.NewWeighted(l.width)}
+		q = new(queue)
 		l.queues[key] = q
 	}
-	q.jobs += jobs
-	if q.jobs == 0 {
+	edit(q)
+	for ; q.running < l.width && len(q.waiting) > 0; q.running++ {
+		close(q.waiting[0].granted)
+		q.waiting = q.waiting[1:]
+	}
+	if q.running == 0 {
 		delete(l.queues, key)
 	}
-	return q.slots
 }

@@ -71,10 +71,13 @@ func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 }
 
 // mergeAll merges until no merge is worthwhile, or a collection is found open. Quiet means that
-// the pushes have stopped, or that gc was asked for.
+// the pushes have stopped, or that gc was asked for. Work that was asked for leaves what has been
+// pushed since it began, or it would never end where folds come faster than it merges.
 func (m merger) mergeAll(ctx context.Context, quiet bool) error {
+	var began wal.Position
 	for more := true; more; {
 		err := m.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+			began = cmp.Or(began, snap.Position)
 			tip, _, err := snap.Refs.Get(snap.DefaultBranch)
 			if err != nil {
 				return err
@@ -88,7 +91,8 @@ func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 			if quiet && !tip.ID.IsZero() {
 				r = cmp.Or(planReversal(snap.State), r)
 			}
-			more = r != nil && !collecting(snap.State)
+			later := r != nil && min(snap.Changed, newest(snap.State, r.inputs[:1])) > began
+			more = r != nil && !collecting(snap.State) && (m.unasked || !later)
 			if !more {
 				return nil
 			}

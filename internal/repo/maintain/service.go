@@ -51,6 +51,7 @@ type env struct {
 type Service struct {
 	*env
 	forkRounds singleflight.Group
+	requests   requests
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -72,6 +73,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes()}, workers: make(map[wal.Repo]*worker)}
 	s.markedWithin = replica.MarkedWithin
+	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Replicas.GuardForks(s.guardFork)
 	config.Replicas.OnOverdue(s.onOverdue)

@@ -69,7 +69,14 @@ func (inv *inventory) add(o bucket.Info) {
 //
 // A repository with nothing to collect costs one read, and its records if it is too small for a
 // checkpoint. A tombstone costs none.
-func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (report SweepReport, err error) {
+//
+// If it has only waited behind other work for maxQueueWait, it names the repositories that were waiting, and counts them as failed.
+func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (SweepReport, error) {
+	return s.sweepRepos(ctx, perSecond, true, progress)
+}
+
+// sweepRepos waits for every turn unless it was asked for.
+func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool, progress func(string)) (report SweepReport, err error) {
 	after, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return report, fmt.Errorf("read cursor: %w", err)
@@ -80,7 +87,7 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 	}
 	limiter := rate.NewLimiter(rate.Limit(perSecond), 1)
 	limiter.Allow() // The first visit does not wait, but takes its token.
-	v := newVisits(ctx, &report, progress)
+	v := newVisits(ctx, &report, asked, progress)
 	defer v.abandon()
 	for inv, err := range s.inventories(ctx, string(after)) {
 		if err != nil {
@@ -88,7 +95,7 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 		}
 		began := now
 		clean := v.run(inv.repo, func(ctx context.Context, onWait func()) (*Report, error) {
-			return s.visit(ctx, inv, began, onWait)
+			return s.visit(ctx, inv, began, v.waits, onWait)
 		})
 		report.Visited++
 		if !clean || report.Visited%cursorRepos == 0 {
@@ -153,7 +160,7 @@ func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inven
 }
 
 // visit returns nil if it did not collect.
-func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, onWait func()) (*Report, error) {
+func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, waits *queueWaits, onWait func()) (*Report, error) {
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.repo, commit.Head{})
 	if err != nil {
 		return nil, err
@@ -171,9 +178,12 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, onWai
 	defer j.close()
 	j.onWait = onWait
 	var plan *sweepPlan
-	err = j.runOnBudget(ctx, inv.keys, func(ctx context.Context) (err error) {
-		plan, err = planGC(ctx, j)
-		return err
+	err = waits.run(ctx, func(ctx context.Context, begin func()) error {
+		return j.runOnBudget(ctx, inv.keys, func(ctx context.Context) (err error) {
+			begin()
+			plan, err = planGC(ctx, j)
+			return err
+		})
 	})
 	if err == nil {
 		err = j.onBudget(ctx, inv.keys, plan.sweep)

@@ -21,7 +21,7 @@ func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func(
 				continue
 			}
 			log := s.config.Log
-			report, err := s.SweepAll(s.ctx, perSecond, func(line string) { log.Debug("sweeping", "progress", line) })
+			report, err := s.sweepRepos(s.ctx, perSecond, false, func(line string) { log.Debug("sweeping", "progress", line) })
 			result := []any{"visited", report.Visited, "collected", report.Collected, "failed", report.Failed, "deleted_bytes", report.DeletedBytes}
 			switch {
 			case s.ctx.Err() != nil:

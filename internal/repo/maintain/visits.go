@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ type visits struct {
 	progress func(string)
 	running  int
 	ended    chan visited
+	// asked says that a client is waiting for the sweep.
+	asked bool
+	waits *queueWaits
 }
 
 type visited struct {
@@ -31,8 +35,8 @@ type visited struct {
 	err       error
 }
 
-func newVisits(ctx context.Context, report *SweepReport, progress func(string)) *visits {
-	v := &visits{report: report, progress: progress, ended: make(chan visited, maxVisits)}
+func newVisits(ctx context.Context, report *SweepReport, asked bool, progress func(string)) *visits {
+	v := &visits{report: report, progress: progress, ended: make(chan visited, maxVisits), asked: asked, waits: newQueueWaits()}
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	return v
 }
@@ -40,7 +44,7 @@ func newVisits(ctx context.Context, report *SweepReport, progress func(string)) 
 // run begins a visit, and reports whether it soon ended with nothing collected.
 func (v *visits) run(repo wal.Repo, visit func(ctx context.Context, onWait func()) (*Report, error)) (clean bool) {
 	if v.running == maxVisits {
-		v.count(<-v.ended)
+		v.awaitOne()
 	}
 	v.running++
 	waits := make(chan struct{})
@@ -75,13 +79,74 @@ func (v *visits) count(ended visited) {
 	}
 }
 
+// awaitOne gives up the visits that are queued, if the sweep was asked for and none of them has a turn for a while.
+func (v *visits) awaitOne() {
+	for {
+		select {
+		case ended := <-v.ended:
+			v.count(ended)
+			return
+		case <-time.After(maxQueueWait):
+			if v.asked {
+				v.waits.giveUpIfAllWait()
+			}
+		}
+	}
+}
+
 func (v *visits) awaitAll() {
 	for v.running > 0 {
-		v.count(<-v.ended)
+		v.awaitOne()
 	}
 }
 
 func (v *visits) abandon() {
 	v.cancel()
 	v.awaitAll()
+}
+
+// queueWaits knows which of a sweep's collections are waiting for a slot, and how many have one.
+type queueWaits struct {
+	mu      sync.Mutex
+	waiting map[context.Context]context.CancelCauseFunc
+	begun   int
+}
+
+func newQueueWaits() *queueWaits {
+	return &queueWaits{waiting: map[context.Context]context.CancelCauseFunc{}}
+}
+
+// run calls work, which calls begin once it has a slot.
+func (q *queueWaits) run(ctx context.Context, work func(_ context.Context, begin func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	locked := func(f func()) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		f()
+	}
+	locked(func() { q.waiting[ctx] = cancel })
+	end := func() { delete(q.waiting, ctx) }
+	err := work(ctx, func() {
+		locked(func() {
+			delete(q.waiting, ctx)
+			q.begun++
+		})
+		end = func() { q.begun-- }
+	})
+	locked(end)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrQueued) {
+		return fmt.Errorf("%w; to wait for its turn, run kedge repo gc on it", cause)
+	}
+	return err
+}
+
+func (q *queueWaits) giveUpIfAllWait() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.begun == 0 {
+		for _, cancel := range q.waiting {
+			cancel(ErrQueued)
+		}
+	}
 }

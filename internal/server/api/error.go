@@ -32,6 +32,9 @@ const CodeDamaged = "damaged"
 // CodeOverLimit means that one of the operator's limits refused the request.
 const CodeOverLimit = "over_limit"
 
+// CodeQueued means that a collection has not begun. If it is asked for again soon, it has its old place.
+const CodeQueued = "queued"
+
 // An Error is why a request failed.
 type Error = client.Error
 
@@ -117,6 +120,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, maintain.ErrTooManyForks):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
+	case errors.Is(err, maintain.ErrQueued):
+		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
 	case errors.Is(err, maintain.ErrDamaged):
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: err.Error()}
 	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):

@@ -3,19 +3,29 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kedge.dev/kedge/lab/torture/history"
 )
 
 const (
 	// collectionGap is the mean rest between requested collections.
 	collectionGap = 2 * time.Second
-	// commandTimeout gives up on a server that a fault has silenced.
-	commandTimeout = 90 * time.Second
+	// commandTicks is how long a command may take, apart from pauses of its server or of the machine.
+	commandTicks = 90
 )
+
+// commandTick is shorter in tests.
+var commandTick = time.Second
+
+// endedByDrain is what a server says of a job that outlasts its drain.
+const endedByDrain = "the server is stopping, so the work may be unfinished"
 
 // Collect repacks and collects a repository now, through any server.
 func (r *Rig) Collect(ctx context.Context, repo string) error {
@@ -36,16 +46,52 @@ func (r *Rig) Verify(ctx context.Context, repo string) error {
 	return r.administer(ctx, "verify", repo)
 }
 
+// administer runs a command. Faults may make it fail, but the run fails if it hangs. A drain
+// ends a job that hangs, so one is run again as it is told to, with the time that it has left.
 func (r *Rig) administer(ctx context.Context, args ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	for ticksLeft := commandTicks; ; {
+		s := r.servers[rand.IntN(len(r.servers))]
+		healed := r.faultsHealed.Load()
+		hung, err := r.runWithin(ctx, &ticksLeft, s, args)
+		cutOff := err != nil && strings.Contains(err.Error(), endedByDrain)
+		switch {
+		case hung:
+			r.fail(fmt.Errorf("kedge %s through %s had not ended at %v, after %v: %w", args, s.name, history.Now(), commandTicks*commandTick, err))
+		case cutOff && r.faultsBegun.Load() == healed:
+			r.fail(fmt.Errorf("kedge %s through %s outlasted a drain at %v, with no other fault to hold it up: %w", args, s.name, history.Now(), err))
+		case cutOff:
+			continue
+		}
+		return err
+	}
+}
+
+func (r *Rig) runWithin(ctx context.Context, ticksLeft *int, s *server, args []string) (hung bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := r.servers[rand.IntN(len(r.servers))]
-	_, err := r.kedge(ctx, append(args, "--server", s.url, "--token", r.Token)...)
-	return err
+	ended := make(chan error, 1)
+	go func() {
+		_, err := r.kedge(ctx, append(args, "--server", s.url, "--token", r.Token)...)
+		ended <- err
+	}()
+	for *ticksLeft > 0 {
+		select {
+		case err := <-ended:
+			return false, err
+		case <-time.After(commandTick):
+			if !s.paused.Load() {
+				*ticksLeft--
+			}
+		}
+	}
+	cancel()
+	err := <-ended
+	return err != nil, err
 }
 
 // KeepCollecting collects each repository again and again until the context ends,
-// and returns how often that succeeded. Faults may rightly make it fail.
+// and returns how often that succeeded. Faults may rightly make it fail. The last
+// ones are waited for, since one that hangs would otherwise pass unseen.
 func (r *Rig) KeepCollecting(ctx context.Context, repos []string) int64 {
 	var succeeded atomic.Int64
 	var collectors sync.WaitGroup
@@ -53,7 +99,7 @@ func (r *Rig) KeepCollecting(ctx context.Context, repos []string) int64 {
 		collectors.Go(func() {
 			for ctx.Err() == nil {
 				sleep(ctx, rand.N(2*collectionGap))
-				if r.Collect(ctx, repo) == nil {
+				if ctx.Err() == nil && r.Collect(context.WithoutCancel(ctx), repo) == nil {
 					succeeded.Add(1)
 				}
 			}

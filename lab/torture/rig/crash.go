@@ -33,8 +33,8 @@ func stutter(k *strike, s *server) error { return k.pauseFor(s, k.brief()/4) }
 
 func (k *strike) pauseFor(s *server, d time.Duration) error {
 	return k.during(s, history.Impaired, d,
-		func() error { s.signal(syscall.SIGSTOP); return nil },
-		func() error { s.signal(syscall.SIGCONT); return nil })
+		func() error { s.paused.Store(true); s.signal(syscall.SIGSTOP); return nil },
+		func() error { s.signal(syscall.SIGCONT); s.paused.Store(false); return nil })
 }
 
 // restartWith gives a server one of the sets of flags until its next restart.
@@ -47,6 +47,7 @@ func restartWith(choices ...string) func(*strike, *server) error {
 // rollingRestart drains and restarts every server in turn.
 func rollingRestart(flags ...string) func(*strike) error {
 	return func(k *strike) error {
+		k.drains = true
 		for _, s := range k.servers {
 			err := k.hold(s, func(k *strike, s *server) error { return k.restart(s, syscall.SIGTERM, 0, nothing, flags...) })
 			if err != nil {

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -62,6 +63,8 @@ type Rig struct {
 	// by the store's other faults. The store applies only the oldest fault that
 	// matches a request, so another could let one through the cut.
 	storage sync.RWMutex
+	// These count the faults that have begun and ended, apart from drains.
+	faultsBegun, faultsHealed atomic.Int64
 
 	mu       sync.Mutex
 	failures []error
@@ -71,7 +74,8 @@ type server struct {
 	*process
 	cache string
 	// busy is held by the one fault that may stop, start or signal the process.
-	busy sync.Mutex
+	busy   sync.Mutex
+	paused atomic.Bool
 }
 
 // Start returns when every server is ready.

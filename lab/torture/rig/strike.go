@@ -21,6 +21,8 @@ type strike struct {
 	// These go into the history with the fault.
 	note, repo string
 	backup     *history.Span
+	// drains says that it only asks servers to stop.
+	drains bool
 }
 
 // during injects a fault, keeps it for d and heals it, and records that for
@@ -30,6 +32,10 @@ func (k *strike) during(victim *server, effect history.Effect, d time.Duration, 
 	if victim != nil {
 		e.Server = victim.url
 		k.note = victim.name + " " + k.note
+	}
+	if !k.drains {
+		k.faultsBegun.Add(1)
+		defer k.faultsHealed.Add(1)
 	}
 	if err := inject(); err != nil {
 		return fmt.Errorf("inject %s: %w", k.name, err)

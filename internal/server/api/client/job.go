@@ -13,13 +13,19 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// GC repacks and collects a repository, and calls progress at each step.
+// GC repacks and collects a repository, and calls progress at each step. It stays in the queue until its turn comes.
 func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progress func(string)) (maintain.Report, error) {
 	query := url.Values{"dry_run": {strconv.FormatBool(o.DryRun)}}
 	if o.BreakClones {
 		query.Set("break_clones", "true")
 	}
-	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
+	for {
+		report, err := runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
+		if e, ok := errors.AsType[*api.Error](err); !ok || e.Code != api.CodeQueued {
+			return report, err
+		}
+		progress("Waiting for other merges and collections")
+	}
 }
 
 // Verify checks a repository in the bucket.
