@@ -41,7 +41,17 @@ func (s *State) Lineage() []Ancestor {
 // Has reports whether a key that was listed under the ancestor's prefix is an LFS object that it had.
 func (a Ancestor) Has(listed string) (LFSKey, bool) {
 	key, ok := a.Repo.ParseLFSKey(listed)
-	return key, ok && !key.Damaged && key.Stamp <= a.Through && !slices.Contains(a.Unfinished, key.Stamp)
+	return key, ok && !key.Damaged && !key.Note && a.finished(key.Stamp)
+}
+
+// HasNote is Has for a key that was listed under [Incarnation.NotePrefix].
+func (a Ancestor) HasNote(listed string) (LFSKey, bool) {
+	key, ok := a.Repo.ParseLFSKey(listed)
+	return key, ok && key.Note && a.finished(key.Stamp)
+}
+
+func (a Ancestor) finished(stamp Position) bool {
+	return stamp <= a.Through && !slices.Contains(a.Unfinished, stamp)
 }
 
 // The log does not name LFS objects, but it orders each upload against deletions and forks. An
@@ -97,12 +107,18 @@ type LFSKey struct {
 	Stamp Position
 	// Damaged is set for the empty key that says that the object was found damaged.
 	Damaged bool
+	// Note is set for the empty key that says that the object was stored, and so names it if it is lost. It is
+	// written after the object and under another prefix, and is swept with it.
+	Note bool
 }
 
 const lfsDamagedSuffix = ".damaged"
 
 // String returns the key. Those of one object sort by stamp, each before its damage marker.
 func (k LFSKey) String() string {
+	if k.Note {
+		return fmt.Sprintf("%s%s.%020d", k.NotePrefix(), k.OID, k.Stamp)
+	}
 	key := fmt.Sprintf("%s%s.%020d", k.LFSPrefix(), k.OID, k.Stamp)
 	if k.Damaged {
 		key += lfsDamagedSuffix
@@ -111,6 +127,19 @@ func (k LFSKey) String() string {
 }
 
 func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
+
+func (r Repo) notePrefix() string { return r.DataPrefix() + "uploaded/" }
+
+// NotePrefix is where the notes of the LFS objects are.
+func (i Incarnation) NotePrefix() string {
+	return i.Repo.notePrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
+}
+
+// NoteKey returns the key of the object's note.
+func (k LFSKey) NoteKey() string {
+	k.Note = true
+	return k.String()
+}
 
 // LFSPrefix is what a fork holds to keep the LFS objects of an ancestor.
 func (i Incarnation) LFSPrefix() string {
@@ -121,11 +150,12 @@ func (i Incarnation) LFSPrefix() string {
 // repository's included.
 func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
 	rest, ours := strings.CutPrefix(key, r.lfsPrefix())
+	rest, note := strings.CutPrefix(rest, r.notePrefix())
 	rest, damaged := strings.CutSuffix(rest, lfsDamagedSuffix)
 	bornDigits, rest, _ := strings.Cut(rest, "/")
 	oid, stampDigits, _ := strings.Cut(rest, ".")
 	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
 	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
-	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Damaged: damaged}
-	return parsed, ours && errBorn == nil && errStamp == nil && !strings.Contains(oid, "/") && parsed.String() == key
+	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Damaged: damaged, Note: note}
+	return parsed, (ours || note) && errBorn == nil && errStamp == nil && !strings.Contains(oid, "/") && parsed.String() == key
 }

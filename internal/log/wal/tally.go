@@ -56,3 +56,36 @@ func (t Tally) MayHave(n int64, tag uint64) bool {
 	}
 	return t.Without(tag)[n] == 0
 }
+
+// Plus returns the tally of two lists.
+func (t Tally) Plus(other Tally) Tally {
+	sum := make(Tally, MaxTallied+1)
+	copy(sum, t)
+	for i := range sum {
+		if i < len(other) {
+			sum[i] = timesPlus(1, other[i], sum[i])
+		}
+		for k := range min(i, len(t)) {
+			if i-1-k < len(other) {
+				sum[i] = timesPlus(t[k], other[i-1-k], sum[i])
+			}
+		}
+	}
+	return sum
+}
+
+// WithoutRun takes a tally of n objects, which are too many to name. If enough of them stand together in tags to
+// leave [MaxTallied], it returns the tally of the others.
+func (t Tally) WithoutRun(n int64, tags []uint64) (_ Tally, found bool) {
+	run := int(n - MaxTallied)
+	for i := 0; i < len(tags) && run > 0; i++ {
+		t = t.Without(tags[i])
+		if i >= run {
+			t = t.With(tags[i-run])
+		}
+		if i+1 >= run && t[MaxTallied-1] != 0 && t[MaxTallied] == 0 {
+			return t, true
+		}
+	}
+	return nil, false
+}

@@ -79,8 +79,8 @@ func (v *verifier) verifyLFS(ctx context.Context) error {
 	return v.verifyNoLFSLost(ctx, served)
 }
 
-// verifyNoLFSLost needs two signs of a loss, since the log names only a few missing uploads. A pointer with
-// no object may never have had one here, and an object that is short of the count may have been uploaded again.
+// verifyNoLFSLost needs two signs of a loss, since a pointer with no object may never have had
+// one here, and an object that the bucket has lost may have been uploaded again.
 func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) error {
 	lost, mayBeLost, err := countLostLFS(ctx, v.config.Bucket, v.snap.State)
 	if lost == 0 || err != nil {
@@ -115,28 +115,90 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 		ErrDamaged, lost, len(dangling), strings.Join(dangling[:min(len(dangling), maxNamedPointers)], ", "), v.repo)
 }
 
-// countLostLFS returns by how many the stored objects are short of the uploads that were logged, and a test for an oid's being one of those.
+// countLostLFS returns how many keys of LFS objects the bucket has lost, and a test for an oid's being that of one.
+// Their notes name them. Those that have no note are known by the log's count, and named by its tally.
 func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int64, mayBeLost func(oid string) bool, _ error) {
-	var missing []wal.Ancestor
-	for _, a := range s.Lineage() {
-		if a.Uploads == 0 {
-			continue
+	var (
+		all     lfsLosses
+		missing []wal.Ancestor
+	)
+	all.named = map[string]bool{}
+	for _, a := range slices.Backward(s.Lineage()) {
+		rest, err := all.add(ctx, b, a)
+		if err != nil {
+			return 0, nil, err
 		}
-		for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
-			if err != nil {
-				return 0, nil, err
-			}
-			if key, ok := a.Has(object.Key); ok && key.Stamp != a.Born { // With that stamp it is a copy, and no upload.
-				a.Uploads, a.Tally = a.Uploads-1, a.Tally.Without(wal.TagOf(key.OID))
-			}
-		}
-		if a.Uploads > 0 {
-			lost, missing = lost+a.Uploads, append(missing, a)
+		if rest.Uploads > 0 {
+			missing = append(missing, rest)
 		}
 	}
-	return lost, func(oid string) bool {
-		return slices.ContainsFunc(missing, func(a wal.Ancestor) bool { return a.Tally.MayHave(a.Uploads, wal.TagOf(oid)) })
+	var unnamed wal.Ancestor
+	for _, a := range missing {
+		unnamed.Uploads += a.Uploads
+		unnamed.Tally = unnamed.Tally.Plus(a.Tally)
+	}
+	// If they are too many for the tally, most may have been stored again one after another, by a push or by a fork that copied them.
+	if rest, found := unnamed.Tally.WithoutRun(unnamed.Uploads, all.stored); found {
+		missing = []wal.Ancestor{{Uploads: wal.MaxTallied, Tally: rest}}
+	}
+	return all.noted + unnamed.Uploads, func(oid string) bool {
+		return all.named[oid] || slices.ContainsFunc(missing, func(a wal.Ancestor) bool { return a.Tally.MayHave(a.Uploads, wal.TagOf(oid)) })
 	}, nil
+}
+
+// lfsLosses is what the listings of a repository and its ancestors show.
+type lfsLosses struct {
+	// noted counts the notes that have no object, and named has their oids.
+	noted int64
+	named map[string]bool
+	// stored has the tags of the objects that are there, the oldest first.
+	stored []uint64
+}
+
+// add lists an ancestor's keys, and returns it with only those of its uploads that have neither an object nor a note.
+func (l *lfsLosses) add(ctx context.Context, b bucket.Bucket, a wal.Ancestor) (wal.Ancestor, error) {
+	account := func(key wal.LFSKey) {
+		if key.Stamp != a.Born { // With that stamp it is a copy, and no upload.
+			a.Uploads, a.Tally = a.Uploads-1, a.Tally.Without(wal.TagOf(key.OID))
+		}
+	}
+	notes, err := listLFS(ctx, b, a.NotePrefix(), a.HasNote)
+	if err != nil {
+		return a, err
+	}
+	objects, err := listLFS(ctx, b, a.LFSPrefix(), a.Has)
+	if err != nil {
+		return a, err
+	}
+	for _, key := range notes {
+		if _, there := slices.BinarySearchFunc(objects, key, byStamp); !there {
+			account(key)
+			l.noted++
+			l.named[key.OID] = true
+		}
+	}
+	for _, key := range objects {
+		account(key)
+		l.stored = append(l.stored, wal.TagOf(key.OID))
+	}
+	return a, nil
+}
+
+func listLFS(ctx context.Context, b bucket.Bucket, prefix string, has func(string) (wal.LFSKey, bool)) (keys []wal.LFSKey, _ error) {
+	for object, err := range bucket.Objects(ctx, b, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		if key, ok := has(object.Key); ok {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, byStamp)
+	return keys, nil
+}
+
+func byStamp(a, b wal.LFSKey) int {
+	return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), strings.Compare(a.OID, b.OID))
 }
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {

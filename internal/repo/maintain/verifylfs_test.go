@@ -20,6 +20,7 @@ func (s *server) pointToLFS(content string) {
 	s.push(content, git.ID{}, adding(object{kind: git.TypeBlob, body: text}))
 }
 
+// uploadLFS writes no note, as earlier builds did not.
 func (s *server) uploadLFS(content string) string {
 	s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
 	key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
@@ -79,20 +80,135 @@ func verifyAfterMending(t *testing.T, lost, stillLost int) (err error) {
 }
 
 func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
-	for _, lost := range []int{1, 2, wal.MaxTallied, wal.MaxTallied + 1} {
+	for _, lost := range []int{1, 2, wal.MaxTallied, wal.MaxTallied + 1, 3 * wal.MaxTallied} {
 		t.Run(fmt.Sprint(lost, " with one still lost"), func(t *testing.T) {
 			if err := verifyAfterMending(t, lost, 1); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model0")) {
 				t.Errorf("got %v", err)
 			}
 		})
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
-			if err := verifyAfterMending(t, lost, 0); lost > wal.MaxTallied {
-				knownbug.Shows(t, "verify-after-lfs-upload-again", err)
-			} else if err != nil {
+			if err := verifyAfterMending(t, lost, 0); err != nil {
 				t.Error(err)
 			}
 		})
 	}
+}
+
+func (s *server) uploadAndNoteLFS(content string) string {
+	key, _ := s.repo.ParseLFSKey(s.uploadLFS(content))
+	must(bucket.Write(s.Context(), s.bucket, key.NoteKey(), nil))
+	return key.String()
+}
+
+// mendAmidOtherUploads loses many objects, and uploads all but the first again, each after a new one. One other was never uploaded.
+func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
+	s.pointToLFS("elsewhere")
+	for i := range wal.MaxTallied + 8 {
+		content := fmt.Sprint("model", i)
+		s.pointToLFS(content)
+		must(0, s.bucket.Delete(s.Context(), upload(s, content)))
+		upload(s, fmt.Sprint("new", i))
+		if i > 0 {
+			upload(s, content)
+		}
+	}
+}
+
+func (s *server) wantLostLFS(content string) {
+	s.Helper()
+	_, err := s.Verify(s.Context(), s.repo, nil)
+	named := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), "such as "+oidOf(content)+";")
+	if named != (content != "") || (err != nil && !named) {
+		s.Errorf("with only %q lost, verify of %s gave %v", content, s.repo, err)
+	}
+}
+
+func TestNotesNameAnyNumberOfLostLFSObjects(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("old")
+		unnoted := s.uploadLFS("old")
+		s.mendAmidOtherUploads((*server).uploadAndNoteLFS)
+		s.gc()
+		fork := s.fork(child)
+		s.wantLostLFS("model0")
+		s.uploadAndNoteLFS("model0")
+		s.wantLostLFS("")
+
+		// The fork's hold keeps its parent's notes, and no others.
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		s.gc()
+		fork.wantLostLFS("model0")
+		fork.uploadAndNoteLFS("model0")
+		fork.wantLostLFS("")
+		must(0, w.bucket.Delete(w.Context(), unnoted))
+		fork.wantLostLFS("old")
+	})
+}
+
+func TestNotesAreSweptWithTheirRepository(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		s.uploadAndNoteLFS("model")
+		prefix := s.state().Incarnation().NotePrefix()
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveRetention()
+		s.gc()
+		if keys, _ := w.usage(prefix); keys > 0 {
+			w.Errorf("%d notes are left", keys)
+		}
+	})
+}
+
+// A key that the log did not count, as after an older index was put back, makes up for the lost one in the count.
+func TestStrayLFSObjectHidesNoLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
+		stray := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("stray"), Stamp: s.state().Position}
+		must(bucket.Write(w.Context(), w.bucket, stray.String(), []byte("stray")))
+		s.wantLostLFS("model")
+	})
+}
+
+func TestVerifyPassesOnceAForkHasAllThatItsAncestorsLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, lost := w.start(), map[string]string{}
+		s.pointToLFS("elsewhere")
+		for _, heir := range []wal.Repo{child, "acme/grandchild"} {
+			for i := range wal.MaxTallied + 8 {
+				content := fmt.Sprint(heir, i)
+				lost[content] = s.uploadLFS(content)
+			}
+			s = s.fork(heir)
+		}
+		s.pointToLFS("last")
+		must(0, w.bucket.Delete(w.Context(), s.uploadLFS("last")))
+		for content, key := range lost {
+			must(0, w.bucket.Delete(w.Context(), key))
+			s.uploadLFS(content)
+		}
+		s.wantLostLFS("last")
+		s.uploadLFS("last")
+		s.wantLostLFS("")
+	})
+}
+
+func TestVerifyPassesAfterManyLFSObjectsWithNoNotesAreMendedAmidOtherUploads(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.mendAmidOtherUploads((*server).uploadLFS)
+		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) {
+			w.Errorf("with one still lost, verify gave %v", err)
+		}
+		s.uploadLFS("model0")
+		_, err = s.Verify(w.Context(), testRepo, nil)
+	})
+	knownbug.Shows(t, "verify-after-lfs-upload-again", err)
 }
 
 // Each verdict is a new server's, so the tally has been through a checkpoint or a record.

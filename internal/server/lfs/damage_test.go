@@ -1,6 +1,8 @@
 package lfs_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
@@ -146,5 +148,29 @@ func TestObjectThatIsUploadedTwiceIsNotTakenForALostOne(t *testing.T) {
 	for range 2 {
 		put(t, s, c.Token, "acme/web", "twice", http.StatusOK)
 	}
+	admin(t, c, "verify", "acme/web")
+}
+
+func TestVerifyPassesOnceManyLostObjectsAreUploadedAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work, b := c.Servers[0], c.Init(t), buckettest.Open(t, c.Bucket, "bad")
+	work.Commit(map[string]string{"model": pointerTo("model 0"), "elsewhere": pointerTo("kept on another server")})
+	work.Git("push", s.Remote("acme/web"), "main")
+	const lost = wal.MaxTallied + 3
+	for i := range lost {
+		put(t, s, c.Token, "acme/web", fmt.Sprint("model ", i), http.StatusOK)
+	}
+	objects, err := bucket.ListAll(t.Context(), b, "data/acme/web/lfs/")
+	for _, o := range objects {
+		err = errors.Join(err, b.Delete(t.Context(), o.Key))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("verify", "acme/web", "--server", s.URL, "--token", c.Token); err == nil {
+		t.Error("verify has passed the loss")
+	}
+	put(t, s, c.Token, "acme/web", "model 0", http.StatusOK) // Nothing points to the others.
 	admin(t, c, "verify", "acme/web")
 }

@@ -163,6 +163,9 @@ func (s store) put(ctx context.Context, oid string, stamp wal.Position, content 
 	if err := s.bucket.Put(ctx, o.key.String(), content, size); err != nil {
 		return "", fmt.Errorf("store %s: %w", oid, err)
 	}
+	if err := s.bucket.Put(ctx, o.key.NoteKey(), strings.NewReader(""), 0); err != nil {
+		return "", fmt.Errorf("note %s: %w", oid, err)
+	}
 	o.setMark(ctx, false)
 	return o.key.String(), nil
 }
