@@ -7,4 +7,5 @@
 - **Cause:** The test was right. If the collection takes over 9 s, the upload that it holds counts as an outage of storage, and the push is refused:
   "storage is unreachable ... try again shortly". The import tried again after every other failure of storage, but took each refusal for final, and ended.
 - **Fix:** It also tries again after a refusal that ends by asking for that, with the same bound of five attempts without progress. The test now shows what the import says.
-- **Test:** `TestImportOutlastsAnOutageThatFailsAPush` in `internal/admin`.
+  So it does after "storage is unreachable for writes", which a later trial with long pauses met.
+- **Test:** `TestImportOutlastsAnOutageThatFailsAPush` and `TestPushThatIsRefusedInAnOutageIsTriedAgain` in `internal/admin`.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,13 +33,13 @@ func isTransient(err error) bool {
 	return unanswered || errors.Is(err, errInterrupted) || errors.Is(err, io.ErrUnexpectedEOF) || isRefusedForNow(err)
 }
 
-// isRefusedForNow reports whether the server has asked for a push to be repeated. Git's protocol has only words for that.
+// isRefusedForNow reports whether a push was refused for a reason that may pass. Git's protocol has only words for that.
 func isRefusedForNow(err error) bool {
 	if !errors.Is(err, errRefused) {
 		return false
 	}
 	advice := err.Error()[strings.LastIndex(err.Error(), ";")+1:]
-	return advice == " try again shortly" || advice == " try again" || advice == " push again"
+	return slices.Contains([]string{" try again shortly", " try again", " push again", " tell the server's operator if this lasts"}, advice)
 }
 
 // retry repeats attempt while it fails with a transient error. workDone counts
