@@ -10,4 +10,6 @@
   The fault check ignored a `gc` that it had to kill. It now fails if one takes 90 s, across drains and past the end of the load, or outlasts a drain with no other fault.
 - **Test:** `TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken` and those in `request_test.go`, in `internal/repo/maintain`; `TestGCAsksAgainWhileItIsQueued` in `internal/server/api/client`;
   `TestACollectionThatHangsFailsTheRun` and `TestACollectionThatOutlastsADrain` in `lab/torture/rig`.
+  The independent check was then run once, for 150 s with seed 9201, at a load of 300. Every request ended, and the slowest of 581 `gc` took 74 s. **That run failed** on another rule:
+  an LFS clone got a server error 11 s after a brief outage, from a server that was turning others away as too busy.
 - **Cost:** The API has a new code, `queued`, after which a caller must ask again. Every requested collection now has upkeep's share of the processors, as one that was relayed to the primary had, and not its owner's.
