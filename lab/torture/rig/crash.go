@@ -33,8 +33,8 @@ func stutter(k *strike, s *server) error { return k.pauseFor(s, k.brief()/4) }
 
 func (k *strike) pauseFor(s *server, d time.Duration) error {
 	return k.during(s, history.Impaired, d,
-		func() error { s.paused.Store(true); s.signal(syscall.SIGSTOP); return nil },
-		func() error { s.signal(syscall.SIGCONT); s.paused.Store(false); return nil })
+		func() error { s.signal(syscall.SIGSTOP); return nil },
+		func() error { s.signal(syscall.SIGCONT); return nil })
 }
 
 // restartWith gives a server one of the sets of flags until its next restart.

@@ -31,6 +31,8 @@ var prober = &http.Client{Timeout: time.Second}
 
 // process is a program that is stopped and started again on one port.
 type process struct {
+	paused atomic.Bool
+
 	name, url, readyPath string
 	program, log         string
 	args, env            []string
@@ -119,6 +121,7 @@ func (p *process) stop(signal syscall.Signal) {
 		return
 	}
 	p.life.serving.Store(false)
+	p.paused.Store(false)
 	if !p.life.Stop(signal, drainTimeout) {
 		p.fail(fmt.Errorf("%s ignored %q for %v", p.name, signal, drainTimeout))
 	}
@@ -138,5 +141,6 @@ func (p *process) loggedFailure() error {
 }
 
 func (p *process) signal(signal syscall.Signal) {
+	p.paused.Store(signal == syscall.SIGSTOP)
 	_ = p.life.Signal(signal) // It fails only after a crash, which is reported already.
 }

@@ -74,8 +74,7 @@ type server struct {
 	*process
 	cache string
 	// busy is held by the one fault that may stop, start or signal the process.
-	busy   sync.Mutex
-	paused atomic.Bool
+	busy sync.Mutex
 }
 
 // Start returns when every server is ready.
