@@ -44,6 +44,7 @@ const maxFailureBytes = 64 << 10
 
 // A Client calls one server. A refusal by the server is an [*Error]. After
 // any other error, as after the code "unknown_outcome", a change may have been made.
+// A proxy must not repeat requests: the refusal of a copy says nothing of the first, unless it is the answer to their key.
 type Client struct {
 	// Server is a URL with no path, such as http://127.0.0.1:7401.
 	Server string

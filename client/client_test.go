@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -108,5 +109,37 @@ func TestALandingThatWasGivenUpDoesNotLandOnceItsBranchIsPutBack(t *testing.T) {
 	defer answer.Body.Close()
 	if !maps.Equal(before, work.Listed(remote)) || answer.StatusCode != http.StatusConflict {
 		t.Errorf("the late landing gets %s; want a conflict, and no change", answer.Status)
+	}
+}
+
+// repeating sends a change twice, as a proxy might, and returns the second answer.
+type repeating struct{ between func() }
+
+func (p repeating) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := http.DefaultTransport.RoundTrip(r)
+	if err != nil || r.Method == http.MethodGet {
+		return answer, err
+	}
+	answer.Body.Close()
+	p.between()
+	again := r.Clone(r.Context())
+	again.Body, _ = r.GetBody()
+	return http.DefaultTransport.RoundTrip(again)
+}
+
+func TestRefusalOfACopyDoesNotDenyTheCommit(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	admin := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := admin.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	k := &client.Client{Server: admin.Server, Token: c.Mint(auth.Grant{ID: "brief"})}
+	k.HTTP = &http.Client{Transport: repeating{func() { _ = admin.Revoke(t.Context(), k.Token) }}}
+	commit := client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}}
+	for _, want := range []string{"unknown_outcome", "unauthenticated"} {
+		_, err := k.Commit(t.Context(), "acme/web", commit)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
 	}
 }

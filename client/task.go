@@ -152,13 +152,15 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 			done, err = Call[Committed](ctx, c, http.MethodPost, "repos/"+repo+"/"+route, url.Values{"since": {strconv.FormatUint(now, 10)}}, request)
 		}
 		refusal, _ := errors.AsType[*Error](err)
-		if err == nil || (refusal != nil && refusal.isAnswer(sent)) {
+		// A token that was good a moment ago may also have been good for a copy of the request, which a proxy sent.
+		justEnded := refusal != nil && refusal.Code == "unauthenticated" && now > 0
+		if err == nil || (refusal != nil && refusal.isAnswer(sent) && !justEnded) {
 			return done, err
 		}
 		if sent > 0 {
 			err = &Error{Status: http.StatusGatewayTimeout, Code: "unknown_outcome", Message: "the change may or may not have been made: " + err.Error()}
 		}
-		if attempt == maxAttempts {
+		if attempt == maxAttempts || justEnded {
 			return done, err
 		}
 		select {

@@ -57,4 +57,4 @@ No commit failed. Much of the command's time is in the client, which lists both 
 - The changes are in memory, about 400 bytes each, and are one event. A reader of the feed or of an earlier position that
   needs that event decodes all of it.
 - The upload is one request, and cannot resume.
-- A restore whose outcome is unknown may still land, until the generation closes. It then undoes pushes that came meanwhile, and lists them.
+- A restore whose outcome is unknown may still land, until the generation closes. That of a command undoes [no later push](bug-late-restore.md).

@@ -171,6 +171,8 @@ func advise(err error) error {
 	_, unanswered := errors.AsType[*url.Error](err)
 	var next string
 	switch {
+	case errors.Is(err, admin.ErrDoNotRepeat):
+		return err
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted; nothing is damaged, and the command can be run again")
 	case unanswered:

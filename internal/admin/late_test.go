@@ -4,23 +4,26 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
-// proxied returns a way through a proxy. It calls change for each request that is not a read, and answers 502 if that gives no status.
+// proxied returns a way through a proxy. It calls change for each request that is neither a read nor a consent, and answers 502 if that gives no status.
 func proxied(t *testing.T, c *testcluster.Cluster, change func(send func() (int, string)) (int, string)) way {
 	target, _ := url.Parse(c.Servers[0].URL)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet || strings.HasSuffix(r.URL.Path, "/git-upload-pack") || strings.Contains(r.URL.Path, "/lfs/") {
+		if r.Method == http.MethodGet || strings.HasSuffix(r.URL.Path, "/git-upload-pack") || strings.Contains(r.URL.Path, "/lfs/") ||
+			strings.HasSuffix(r.URL.Path, "/consent") {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 			return
 		}
@@ -66,54 +69,190 @@ func TestLateCommandBringsBackNoDeletedRepository(t *testing.T) {
 	}
 }
 
-func TestLateRestoreUndoesNoPush(t *testing.T) {
+// A restoreScene is a repository, and a backup of its first commit.
+type restoreScene struct {
+	*testing.T
+	c              *testcluster.Cluster
+	work           *testcluster.Repo
+	remote, backup string
+	changes        atomic.Int64
+	// proxy is the last that through has started.
+	proxy *httptest.Server
+}
+
+func newRestoreScene(t *testing.T) *restoreScene {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	remote, work, backup := c.Servers[0].Remote("acme/web"), c.Init(t), t.TempDir()
-	pushes := 0
-	push := func() {
-		pushes++
-		work.Commit(map[string]string{"a": fmt.Sprint(pushes)})
-		work.Git("push", remote, "main")
-	}
-	push()
-	viaServer(t, c).run("export", "acme/web", backup)
-	tip, branches := work.ID("HEAD"), 0
-	branch := func() {
-		branches++
-		body := fmt.Sprintf(`{"updates": [{"ref": "b%d", "new": "%v"}]}`, branches, tip)
-		if status, answer := c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/web/refs", c.Token, strings.NewReader(body)); status != http.StatusOK {
-			t.Error(answer)
-		}
-	}
+	s := &restoreScene{T: t, c: c, work: c.Init(t), remote: c.Servers[0].Remote("acme/web"), backup: t.TempDir()}
+	s.push()
+	viaServer(t, c).run("export", "acme/web", s.backup)
+	return s
+}
 
-	// A repository that changes during every attempt can still be restored.
-	proxied(t, c, func(send func() (int, string)) (int, string) {
-		branch()
+func (s *restoreScene) push() {
+	s.work.Commit(map[string]string{"a": fmt.Sprint(s.changes.Add(1))})
+	s.work.Git("push", s.remote, "main")
+}
+
+func (s *restoreScene) commit() {
+	body := fmt.Sprintf(`{"branch": "b%d", "message": "m", "files": [{"path": "b", "content": "x"}]}`, s.changes.Add(1))
+	if status, answer := s.c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/web/commits", s.c.Token, strings.NewReader(body)); status >= 300 {
+		s.Error(answer)
+	}
+}
+
+// through returns a way through a proxy that calls put for a restore, and consent for each consent that names a position.
+func (s *restoreScene) through(put, consent func(send func() (int, string)) (int, string)) way {
+	target, _ := url.Parse(s.c.Servers[0].URL)
+	s.proxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handle := put
+		if r.Method == http.MethodPost && r.URL.Query().Has("since") {
+			handle = consent
+		} else if r.Method != http.MethodPut {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		status, answer := handle(func() (int, string) {
+			again, answer := httptest.NewRequestWithContext(s.Context(), r.Method, r.URL.RequestURI(), bytes.NewReader(body)), httptest.NewRecorder()
+			again.Header.Set("Authorization", "Bearer "+s.c.Token)
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(answer, again)
+			return answer.Code, answer.Body.String()
+		})
+		http.Error(w, answer, status)
+	}))
+	s.Cleanup(s.proxy.Close)
+	return way{s.T, s.c, []string{"--server", s.proxy.URL, "--token", s.c.Token, "--work-dir", s.TempDir()}}
+}
+
+func pass(send func() (int, string)) (int, string) { return send() }
+
+func TestRepositoryThatNeverRestsCanBeRestored(t *testing.T) {
+	s := newRestoreScene(t)
+	proxied(t, s.c, func(send func() (int, string)) (int, string) {
+		s.commit()
 		return send()
-	}).run("import", "--replace", "acme/web", backup, "--work-dir", t.TempDir())
-	checkListed(t, work.Listed(remote), work.Listed(backup))
+	}).run("import", "--replace", "acme/web", s.backup, "--work-dir", t.TempDir())
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.backup))
 
-	undoesAPush := func(busy bool) error {
-		held := make(chan func() (int, string), 1)
-		proxied(t, c, func(send func() (int, string)) (int, string) {
-			if busy {
-				busy = false
-				branch()
-				return send()
-			}
-			held <- send
-			return 0, ""
-		}).fails("may or may not have been made", "import", "--replace", "acme/web", backup, "--work-dir", t.TempDir())
-		push()
-		before := work.Listed(remote)
-		if status, answer := (<-held)(); !maps.Equal(before, work.Listed(remote)) {
-			return fmt.Errorf("the restore undoes a push that came after its client gave up: %d %s", status, answer)
+	// A commit overtakes every consent, unless it is held back. None may fail.
+	var commits sync.WaitGroup
+	defer func() {
+		s.proxy.Close()
+		commits.Wait()
+	}()
+	s.through(pass, func(send func() (int, string)) (int, string) {
+		landed := make(chan struct{})
+		commits.Go(func() {
+			defer close(landed)
+			s.commit()
+		})
+		select {
+		case <-landed:
+		case <-time.After(500 * time.Millisecond):
 		}
-		return nil
+		return send()
+	}).run("import", "--replace", "acme/web", s.backup)
+}
+
+// A proxy hides the client's close, and delivers the restore late, or its consent.
+func TestLateRestoreUndoesNoPush(t *testing.T) {
+	s := newRestoreScene(t)
+	held, ended := make(chan func() (int, string), 1), make(chan int, 2)
+	hold := func(send func() (int, string)) (int, string) {
+		select {
+		case held <- send:
+		default:
+		}
+		return http.StatusBadGateway, "no upstream"
 	}
-	if err := undoesAPush(false); err != nil {
-		t.Error(err)
+	start := func(send func() (int, string)) {
+		go func() {
+			status, _ := send()
+			ended <- status
+		}()
 	}
-	knownbug.Shows(t, "late-restore", undoesAPush(true))
+	checkRefused := func() {
+		t.Helper()
+		if status := <-ended; status != http.StatusConflict {
+			t.Fatalf("a restore that was given up ends with %d", status)
+		}
+	}
+
+	// The first consent is held, and the client then gives up.
+	asked := make(chan struct{})
+	tell := sync.OnceFunc(func() { close(asked) })
+	s.through(func(send func() (int, string)) (int, string) {
+		start(send)
+		<-asked
+		return http.StatusBadGateway, "no upstream"
+	}, func(send func() (int, string)) (int, string) {
+		defer tell()
+		return hold(send)
+	}).fails("may or may not have been made", "import", "--replace", "acme/web", s.backup)
+	s.push()
+	if status, answer := (<-held)(); status != http.StatusOK || !strings.Contains(answer, `"asked":true`) {
+		t.Fatalf("the restore should need more than the late consent: %d %s", status, answer)
+	}
+	s.push() // It waits for the pause to lapse.
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+
+	// The restore itself is held. Once it is ready it takes the place of the first.
+	late := make(chan func() (int, string), 1)
+	s.through(func(send func() (int, string)) (int, string) {
+		late <- send
+		return http.StatusBadGateway, "no upstream"
+	}, pass).fails("no ref was changed", "import", "--replace", "acme/web", s.backup)
+	s.push()
+	start(<-late)
+	checkRefused()
+	s.push()
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+
+	// It gains nothing from the consent to another.
+	viaServer(t, s.c).run("import", "--replace", "acme/web", s.backup)
+	checkRefused()
+}
+
+// A proxy sends the restore twice, and passes on the refusal of the second.
+func TestReplaceNeverDeniesARestoreThatWasMade(t *testing.T) {
+	s := newRestoreScene(t)
+	for status, code := range map[int]string{401: "unauthenticated", 403: "over_limit", 404: "not_found", 429: "rate_limited"} {
+		s.push()
+		s.through(func(send func() (int, string)) (int, string) {
+			send()
+			return status, fmt.Sprintf(`{"error": {"status": %d, "code": %q, "message": "refused"}}`, status, code)
+		}, pass).fails("may or may not have been made", "import", "--replace", "acme/web", s.backup)
+		checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.backup))
+	}
+}
+
+func TestInterruptedReplaceDoesNotAdviseARepeat(t *testing.T) {
+	s := newRestoreScene(t)
+	made, over := make(chan struct{}), make(chan struct{})
+	defer close(over)
+	command := s.through(func(send func() (int, string)) (int, string) {
+		send()
+		close(made)
+		<-over
+		return http.StatusBadGateway, "no upstream"
+	}, pass).command("import", "--replace", "acme/web", s.backup)
+	var said bytes.Buffer
+	command.Stderr = &said
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	<-made
+	_ = command.Process.Signal(os.Interrupt)
+	if err := command.Wait(); err == nil || !strings.Contains(said.String(), "may or may not have been made") {
+		t.Errorf("it ends with %v, and says: %s", err, &said)
+	}
+}
+
+func TestRepeatedSettingsAreNotDenied(t *testing.T) {
+	s := newRestoreScene(t)
+	proxied(t, s.c, func(send func() (int, string)) (int, string) {
+		send()
+		return send()
+	}).fails("perhaps by a copy of it", "repo", "set", "acme/web", "list_all_on_push=true")
 }

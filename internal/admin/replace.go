@@ -3,6 +3,7 @@ package admin
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,15 +14,28 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
+
+// A command asks whether its restore is ready with gaps that double, and waits consentTimeout for each answer.
+const (
+	firstConsentGap = 20 * time.Millisecond
+	maxConsentGap   = time.Second
+	consentTimeout  = 15 * time.Second
+)
+
+// ErrDoNotRepeat marks the failure of a restore that has been made, or may have been.
+var ErrDoNotRepeat = errors.New("a second would undo the pushes since")
 
 // A Replacement is what an import with Replace changed.
 type Replacement struct {
@@ -31,7 +45,7 @@ type Replacement struct {
 	Omitted int `json:"omitted_updates,omitempty"`
 }
 
-// replace restores the source onto the repository, as one entry. It is never repeated unless it was refused,
+// replace restores the source onto the repository, as one entry. It is never repeated,
 // since a second restore would undo the pushes that came after the first.
 func (m *importer) replace(ctx context.Context) error {
 	before, err := m.remote.Describe(ctx, string(m.Repo))
@@ -56,20 +70,9 @@ func (m *importer) replace(ctx context.Context) error {
 		return err
 	}
 	m.Progress(fmt.Sprintf("Sending %d refs and their objects: %s", len(m.wanted), humanize.IBytes(uint64(m.done.SentBytes))))
-	position, err := m.sendBundle(ctx, before.Position, 0, io.NewSectionReader(bundle, 0, m.done.SentBytes))
-	if moved, ok := errors.AsType[*api.Error](err); ok && moved.Code == "moved" {
-		// No copy of that request can apply any more. This one cannot be kept from landing by pushes, so only its age protects them.
-		m.Progress("The repository is being changed meanwhile. Sending again, to undo those changes too")
-		var now api.Repo
-		if now, err = m.remote.Describe(ctx, string(m.Repo)); err != nil {
-			return fmt.Errorf("no ref was changed: %w", err)
-		}
-		position, err = m.sendBundle(ctx, wal.Position(moved.Position), now.Position, io.NewSectionReader(bundle, 0, m.done.SentBytes))
-	}
-	if err != nil && !changedNothing(err) {
-		return fmt.Errorf("the restore may or may not have been made; before you repeat it, look for it in kedge log %s (%w)", m.Repo, err)
-	} else if err != nil {
-		return fmt.Errorf("no ref was changed: %w", err)
+	position, err := m.restore(ctx, before.Position, io.NewSectionReader(bundle, 0, m.done.SentBytes))
+	if err != nil {
+		return err
 	}
 	m.done.Replaced = &Replacement{Position: position}
 	page, err := m.remote.Events(ctx, string(m.Repo), url.Values{"before": {fmt.Sprint(position + 1)}, "limit": {"1"}})
@@ -84,19 +87,47 @@ func (m *importer) replace(ctx context.Context) error {
 		err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error { return m.checkReplaced(ctx, position) })
 	}
 	if err != nil {
-		return fmt.Errorf("the restore was made at position %d, and a second would undo the pushes since; but its check failed: %w", position, err)
+		return fmt.Errorf("the restore was made at position %d, and %w; but its check failed: %w", position, ErrDoNotRepeat, err)
 	}
 	return nil
 }
 
-// changedNothing reports whether an error proves that a restore was not made. A proxy's own
-// answer does not. Nor does a conflict or a busy server, since a proxy may have sent the restore twice.
-func changedNothing(err error) bool {
-	refusal, answered := errors.AsType[*api.Error](err)
-	if !answered || refusal.Code == api.CodeUnknown || refusal.Code == api.CodeConflict || refusal.Status == http.StatusServiceUnavailable {
-		return false
+// restore sends the bundle, and consents while it waits for the answer. No error proves that a restore was not made,
+// since a proxy may have sent it twice. But none is made without a consent.
+func (m *importer) restore(ctx context.Context, since wal.Position, bundle io.Reader) (wal.Position, error) {
+	ticket := rand.Text()
+	waiting, stop := context.WithCancel(ctx)
+	consented := make(chan bool)
+	go func() { consented <- m.keepConsenting(waiting, ticket) }()
+	position, err := m.sendBundle(ctx, since, ticket, bundle)
+	stop()
+	switch sent := <-consented; {
+	case err == nil:
+		return position, nil
+	case sent:
+		return 0, fmt.Errorf("the restore may or may not have been made, and %w; look for it in kedge log %s (%w)", ErrDoNotRepeat, m.Repo, err)
 	}
-	return refusal.Code != "" || refusal.Status < http.StatusInternalServerError
+	return 0, fmt.Errorf("no ref was changed: %w", err)
+}
+
+// keepConsenting answers a restore whenever it asks, until ctx ends. It reports whether it has sent any consent.
+// It names only positions that it has been told, so no later push is undone, however late a request arrives.
+func (m *importer) keepConsenting(ctx context.Context, ticket string) (sent bool) {
+	var last api.Asked
+	for gap := firstConsentGap; ; gap = min(2*gap, maxConsentGap) {
+		query := url.Values{"ticket": {ticket}}
+		if last.Asked && ctx.Err() == nil {
+			query.Set("since", fmt.Sprint(last.Position))
+			sent = true
+			gap = firstConsentGap
+		} else if !clock.Sleep(ctx, gap) {
+			return sent
+		}
+		call, cancel := context.WithTimeout(ctx, consentTimeout)
+		// After a failure it asks again, perhaps of another server. The restore's own answer says if that was in vain.
+		last, _ = client.Call[api.Asked](call, &m.remote.Client, http.MethodPost, "repos/"+string(m.Repo)+"/bundle/consent", query, nil)
+		cancel()
+	}
 }
 
 // writeBundle writes every ref of the source, and the objects that the repository's refs do not reach.
@@ -126,12 +157,10 @@ func (m *importer) writeBundle(ctx context.Context, w io.Writer) error {
 	return m.source.writePack(ctx, w, contents{tips: tips, known: known})
 }
 
-func (m *importer) sendBundle(ctx context.Context, since, sent wal.Position, bundle io.Reader) (wal.Position, error) {
+func (m *importer) sendBundle(ctx context.Context, since wal.Position, ticket string, bundle io.Reader) (wal.Position, error) {
 	m.done.DefaultBranch = m.source.defaultBranch
 	query := url.Values{"default_branch": {m.done.DefaultBranch}, "admit": {strings.Join(m.Admit, ",")}, "since": {fmt.Sprint(since)}}
-	if sent > 0 {
-		query.Set("sent", fmt.Sprint(sent))
-	}
+	query.Set("ticket", ticket)
 	path := api.Prefix + "repos/" + string(m.Repo) + "/bundle?" + query.Encode()
 	answer, err := m.remote.send(ctx, http.MethodPut, path, http.Header{"Content-Type": {"application/x-git-bundle"}}, bundle)
 	if err != nil {

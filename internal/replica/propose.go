@@ -78,6 +78,9 @@ func (r *Replica) ProposeIf(
 			return wal.Verdict{}, err
 		}
 	}
+	if err := r.awaitRestore(ctx, &e); err != nil {
+		return wal.Verdict{}, err
+	}
 	if e.Push != nil && len(e.Push.Updates) > fewUpdates {
 		weight := int64(min(len(e.Push.Updates), maxUpdatesInFlight))
 		cost.Of(ctx).Pause()

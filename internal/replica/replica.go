@@ -58,6 +58,7 @@ type Replica struct {
 	borrowed, borrowedSafely *borrowCheck
 	// packs is those of the latest read state, and outlasts a reset.
 	packs packList
+	pause pause
 
 	advancing
 	following

@@ -126,6 +126,7 @@ var doorRows = map[string]doorRow{
 	"PUT /api/v1/repos/{owner}/{name}/bundle": {
 		effect: pushes, target: apiRepo + "/bundle", body: text("# v2 git bundle\n{first} refs/heads/main\n\n"), said: func(*scene) int { return 0 },
 	},
+	"POST /api/v1/repos/{owner}/{name}/bundle/consent": {effect: changes, target: apiRepo + "/bundle/consent?ticket=0123456789abcdef"},
 	"POST /api/v1/repos/{owner}/{name}/commits": {
 		effect: pushes, target: apiRepo + "/commits",
 		body: text(`{"branch": "main", "message": "held", "files": [{"path": "held", "content": "x"}], "idempotency_key": "k"}`),

@@ -223,3 +223,27 @@ func TestALandingOfUnknownOutcomeStaysCharged(t *testing.T) {
 		t.Errorf("want an unknown outcome and then no room, got %.300s and %.300s", first, second)
 	}
 }
+
+// A busy server checks a push against the refs that it had before it read the index.
+func TestRefsAreCountedAsOfThePush(t *testing.T) {
+	s := newWorld(t).newScene(doorRows[gitPush], doorEvent{})
+	s.setLimits("owner:{owner}", `"refs": 2`)
+	creates := doorRows[gitPush]
+	creates.body = func(s *scene) string {
+		return strings.Replace(strings.Replace(s.pushBody(), s.tip, git.ID{}.String(), 1), "heads/main", "heads/next", 1)
+	}
+	pushAfter := func(update string) (bool, string) {
+		for i := range 8 {
+			s.commit(s.other, fmt.Sprint(i))
+			s.do(s.tested, "GET", s.expand(apiRepo), "")
+		}
+		s.do(s.other, "POST", s.expand(apiRepo+"/refs"), s.expand(`{"updates": [{"ref": "spare", `+update+`}]}`))
+		return s.ask(gitPush, creates)
+	}
+	if _, answer := pushAfter(`"new": "{tip}"`); !strings.Contains(answer, "refs limit") {
+		t.Errorf("want no room once another server has made a ref: %.400s", answer)
+	}
+	if succeeded, answer := pushAfter(`"old": "{tip}", "delete": true`); !succeeded {
+		t.Errorf("want room once another server has deleted a ref: %.400s", answer)
+	}
+}

@@ -80,6 +80,8 @@ type Entry struct {
 	Restore     *Restore     `cbor:"37,keyasint,omitempty"`
 	Derive      *Derive      `cbor:"38,keyasint,omitempty"`
 	Refuse      *Refuse      `cbor:"39,keyasint,omitempty"`
+	Ask         *Ask         `cbor:"45,keyasint,omitempty"`
+	Consent     *Consent     `cbor:"46,keyasint,omitempty"`
 
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
@@ -97,7 +99,7 @@ type operation interface {
 // operations returns those that are set.
 func (e *Entry) operations() []operation {
 	return slices.Concat(
-		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Touch), ifSet(e.Refuse),
+		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),

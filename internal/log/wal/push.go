@@ -26,6 +26,8 @@ type Push struct {
 	Stack *Stack `cbor:"17,keyasint,omitempty"`
 	// Lead is how far ahead of the log the entry's stamp was. See [State.LeadFor].
 	Lead Position `cbor:"18,keyasint,omitempty"`
+	// Lapsed, unless zero, is the pause that the push has waited out. See [Consent].
+	Lapsed Position `cbor:"19,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -51,6 +53,9 @@ func (u Update) needsForce() bool {
 // apply decides a push. With an idempotency key, only the first verdict counts.
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 	s.Lead = min(p.Lead, maxLead)
+	if p.Lapsed == s.Waiting.Paused {
+		s.Waiting.Paused = 0
+	}
 	if p.Stack != nil {
 		return p.applyStack(s, e)
 	}

@@ -70,6 +70,7 @@ func (r *Restore) valid() bool {
 func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	// The fence stands whatever the verdict, which [Index.Alive] cannot work out.
 	s.Restored = s.Position
+	s.Waiting = WaitingRestore{}
 	files := append([]*Pack{{Link: r.Refs}, {Link: r.Ancestors}}, r.Packs...)
 	switch {
 	case s.Life != Alive:

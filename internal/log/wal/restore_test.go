@@ -159,3 +159,35 @@ func TestRestoreUndoesNoChangeIfItIsExclusiveOrLate(t *testing.T) {
 		s.lands(restore, c.want)
 	}
 }
+
+func TestConsentCoversOneRestoreAndNoLaterChange(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	consent := func(ticket string, seen Position, want Code) {
+		s.log(Entry{Consent: &Consent{Ticket: ticket, Seen: seen}}, want)
+	}
+	s.log(Entry{Ask: &Ask{Ticket: "ours"}}, Accepted)
+	consent("another", s.Position, Outdated)
+	consent("ours", s.Position+1, Outdated)
+	for pause := range maxPauses {
+		if s.HasConsent("ours") || !s.NeedsConsent("ours") || s.Waiting.Paused != 0 {
+			t.Fatalf("want a restore that waits, and no pause: %+v", s.Waiting)
+		}
+		consent("ours", s.Position, Accepted)
+		if !s.HasConsent("ours") || s.HasConsent("another") {
+			t.Fatalf("want consent for one restore: %+v", s.Waiting)
+		}
+		name := topic + string(rune('a'+pause))
+		s.log(pushOf(set(name, none, valueA)), Accepted)
+		if s.HasConsent("ours") || s.Waiting.Paused == 0 {
+			t.Fatalf("a push that was under way should void the consent, and leave the pause: %+v", s.Waiting)
+		}
+		held := pushOf(set(name, valueA, valueB))
+		held.Push.Lapsed = s.Waiting.Paused
+		s.log(held, Accepted)
+	}
+	consent("ours", 1, Accepted)
+	if s.NeedsConsent("ours") || s.Waiting.Paused != 0 {
+		t.Errorf("want no more pauses: %+v", s.Waiting)
+	}
+}

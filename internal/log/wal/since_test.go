@@ -22,6 +22,7 @@ func (s story) lateEntries() []Entry {
 		{Subscribe: &Subscribe{Hook: Hook{ID: "late"}}}, {Unsubscribe: &Unsubscribe{ID: "hook"}},
 		{Acknowledge: &Acknowledge{ID: "hook", Through: 1 << 20}},
 		{BeginUpload: &BeginUpload{}}, {FinishUpload: &FinishUpload{Stamp: s.Position}},
+		{Ask: &Ask{Ticket: "late"}}, {Consent: &Consent{Seen: 1}},
 	}
 }
 

@@ -68,7 +68,8 @@ type Facts struct {
 	// Inherited is the highest version that a ref from the parent of a fork can have.
 	Inherited uint64 `cbor:"42,keyasint,omitempty"`
 	// Restored is the position of the last [Restore], accepted or not.
-	Restored Position `cbor:"44,keyasint,omitempty"`
+	Restored Position       `cbor:"44,keyasint,omitempty"`
+	Waiting  WaitingRestore `cbor:"45,keyasint,omitzero"`
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`

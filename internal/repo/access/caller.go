@@ -199,7 +199,7 @@ func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.
 // checkUnchanged refuses an entry that could undo what its client has done since giving it up.
 func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 	conflict := func(what string) error {
-		return &Denial{Status: http.StatusConflict, Reason: "the " + what + " have changed since the request arrived, so it changed nothing; try again"}
+		return &Denial{Status: http.StatusConflict, Reason: "the " + what + " have changed since the request was made, perhaps by a copy of it; read them before you try again"}
 	}
 	needsRepository := e.Delete != nil || e.Configure != nil || e.Subscribe != nil
 	switch {

@@ -99,16 +99,25 @@ func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, propose func() (wal.Verdict, error)) (wal.Verdict, error) {
 	limits := d.gate.Limits
 	added, freed := effectOf(base, e)
-	var refs int64
-	if base.Life == wal.Alive {
-		refs = base.RefCount
-	}
 	take := limits.Take
 	if e.Fork != nil && e.Fork.Ancestors[0].Undeleted {
 		take = limits.TakeToUndelete
 	}
-	if err := take(ctx, d.token, d.Repo(), refs, added); err != nil {
-		return wal.Verdict{}, overLimit(err)
+	takeAt := func(s *wal.State) error {
+		var refs int64
+		if s.Life == wal.Alive {
+			refs = s.RefCount
+		}
+		return overLimit(take(ctx, d.token, d.Repo(), refs, added))
+	}
+	var err error
+	if e.Push != nil && added[limit.Refs] > 0 {
+		err = d.withPresentRefs(ctx, takeAt)
+	} else {
+		err = takeAt(base)
+	}
+	if err != nil {
+		return wal.Verdict{}, err
 	}
 	verdict, err := propose()
 	switch {
@@ -124,6 +133,26 @@ func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, 
 	}
 	limits.Give(d.token, d.Repo(), freed)
 	return verdict, err
+}
+
+// withPresentRefs is for counting the refs before a push, whose own snapshot may never have been confirmed. The replica
+// has passed a confirmed position since. But as with any refusal, only a confirmed snapshot has the last word.
+func (d *door) withPresentRefs(ctx context.Context, take func(*wal.State) error) error {
+	s, err := d.replica.Await(ctx, func(*wal.State) bool { return true })
+	if err != nil {
+		return err
+	}
+	defer s.Release()
+	err = take(s.State)
+	if denial, ok := errors.AsType[*Denial](err); !ok || denial.Limit.Resource != limit.Refs || denial.Limit.RetryAfter > 0 {
+		return err
+	}
+	confirmed, err := d.Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	defer confirmed.Release()
+	return take(confirmed.State)
 }
 
 func (d *door) bornAt(ctx context.Context, position wal.Position) bool {

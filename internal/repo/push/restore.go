@@ -29,6 +29,9 @@ const (
 	// A restore waits backoffStep for each attempt that has failed. Even a stale attempt makes
 	// a deletion stale, and the other way round, so one of the two has to give way.
 	backoffStep = 50 * time.Millisecond
+	// A restore looks for its client's consent every consentGap, and is refused after consentTimeout.
+	consentGap     = 40 * time.Millisecond
+	consentTimeout = time.Minute
 )
 
 var errRivalRestore = &Refusal{
@@ -45,8 +48,8 @@ type RestoreRequest struct {
 	Since wal.Position
 	// Exclusive has any change after Since refuse the restore, so that it undoes nothing that its client has not seen.
 	Exclusive bool
-	// Sent, unless zero, is the position at which the client began to send. It is refused if it arrives late, and after a change.
-	Sent wal.Position
+	// Ticket, unless empty, has the restore wait for its client's [wal.Consent], and undo nothing after that.
+	Ticket string
 	// Bundle is a Git bundle whose refs are sorted by name. Its pack may leave out
 	// what the repository has.
 	Bundle io.Reader
@@ -136,9 +139,6 @@ func (r *restorer) receive(ctx context.Context) error {
 	r.Since = min(cmp.Or(r.Since, s.Position), s.Position)
 	if err := r.checkWanted(s.State); err != nil {
 		return err
-	}
-	if r.Sent > 0 && s.Overtakes(r.Sent, false) {
-		return overtaken(s.State)
 	}
 	bundle := bufio.NewReaderSize(r.Bundle, 64<<10)
 	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle)))
@@ -270,6 +270,13 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 			return wal.Verdict{}, err
 		}
 	}
+	if r.Ticket != "" {
+		restore.Exclusive = true
+		if restore.Sent, err = r.awaitConsent(ctx, s.State); err != nil {
+			return wal.Verdict{}, err
+		}
+		return r.propose(ctx, s.State, e)
+	}
 	// The work above may have taken longer than an entry may.
 	now, err := r.target.Recent(ctx)
 	if err != nil {
@@ -282,6 +289,37 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 		restore.Sent = r.Since
 	}
 	return r.propose(ctx, s.State, e)
+}
+
+// awaitConsent returns the position up to which the client lets the restore undo changes, once there is no later change.
+func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (wal.Position, error) {
+	if err := r.prepare(ctx, base, wal.Entry{Ask: &wal.Ask{Ticket: r.Ticket}}); err != nil {
+		return 0, err
+	}
+	for deadline := time.Now().Add(consentTimeout); ; {
+		now, err := r.target.Confirm(ctx)
+		if err != nil {
+			return 0, err
+		}
+		s := now.State
+		now.Release()
+		switch err := r.checkWanted(s); {
+		case err != nil:
+			return 0, err
+		case s.HasConsent(r.Ticket):
+			return s.Waiting.Seen, nil
+		case s.Waiting.Ticket != r.Ticket:
+			return 0, errRivalRestore
+		case !s.NeedsConsent(r.Ticket) || time.Now().After(deadline):
+			refusal := overtaken(s)
+			refusal.Reason = "the restore's client did not consent in time to undoing the latest changes"
+			return 0, refusal
+		}
+		cost.Of(ctx).Pause()
+		if !clock.Sleep(ctx, consentGap) {
+			return 0, ctx.Err()
+		}
+	}
 }
 
 // plan yields the present value of each ref that the restore moves forward. It
@@ -323,13 +361,8 @@ func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
 	}
 	key := s.Repo.NewKey(s.Generation, u.kind)
 	r.intended = append(r.intended, key)
-	switch verdict, err := r.propose(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key}}); {
-	case errors.Is(err, replica.ErrUnknown):
-		return replica.ErrUnconfirmed // Only the intent's outcome is unknown.
-	case err != nil:
+	if err := r.prepare(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key}}); err != nil {
 		return err
-	case verdict.Code != wal.Accepted:
-		return replica.ErrOvertaken
 	}
 	link, err := wal.LinkOf(key, u.content, u.content.Len())
 	if err != nil {
@@ -339,6 +372,19 @@ func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
 		return fmt.Errorf("store %s: %w", key, err)
 	}
 	u.link = link
+	return nil
+}
+
+// prepare logs an entry that comes before the restore's own.
+func (r *restorer) prepare(ctx context.Context, s *wal.State, e wal.Entry) error {
+	switch verdict, err := r.propose(ctx, s, e); {
+	case errors.Is(err, replica.ErrUnknown):
+		return replica.ErrUnconfirmed // Only this entry's outcome is unknown.
+	case err != nil:
+		return err
+	case verdict.Code != wal.Accepted:
+		return replica.ErrOvertaken
+	}
 	return nil
 }
 

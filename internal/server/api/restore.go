@@ -5,17 +5,58 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 // maxBundleMemoryBytes covers the values of a few million refs. All else of a bundle goes to the disk.
 const maxBundleMemoryBytes = 64 << 20
+
+var ticketForm = regexp.MustCompile(`^[0-9A-Za-z_-]{16,64}$`)
+
+// Asked says whether a restore waits for its client to consent to undoing the changes up to a position.
+type Asked struct {
+	Position wal.Position `json:"position"`
+	Asked    bool         `json:"asked"`
+}
+
+func (x *exchange) ticket() (string, error) {
+	ticket := x.query.Get("ticket")
+	if !ticketForm.MatchString(ticket) {
+		return "", invalid("ticket must be 16 to 64 random letters, digits, - or _")
+	}
+	return ticket, nil
+}
+
+// consent lets a restore undo the changes up to since, if that is given, and says whether it needs more.
+func (x *exchange) consent() error {
+	ticket, errTicket := x.ticket()
+	seen, errSince := x.position("since")
+	if err := cmp.Or(x.decodeNothing(), errTicket, errSince); err != nil {
+		return err
+	}
+	if seen > 0 {
+		_, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+			if s.Waiting.Ticket != ticket || seen > s.Position {
+				return wal.Entry{}, problem(http.StatusConflict, "no restore with that ticket is waiting, or the log has not reached that position")
+			}
+			return wal.Entry{Consent: &wal.Consent{Ticket: ticket, Seen: seen}}, nil
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	return x.browse(func(r *browse.Repository) error {
+		return x.reply(http.StatusOK, Asked{r.Now.Position, r.Now.NeedsConsent(ticket)})
+	})
+}
 
 // restore gives the repository exactly the refs of the bundle in the body.
 func (x *exchange) restore() error {
@@ -26,12 +67,14 @@ func (x *exchange) restore() error {
 	if names := x.query.Get("admit"); names != "" {
 		request.Options = []string{push.AdmitOption + names}
 	}
-	since, errSince := x.position("since")
-	sent, errSent := x.position("sent")
-	if err := cmp.Or(errSince, errSent); err != nil {
+	since, err := x.position("since")
+	if err == nil && x.query.Has("ticket") {
+		request.Ticket, err = x.ticket()
+	}
+	if err != nil {
 		return err
 	}
-	request.Exclusive, request.Sent = since > 0 && sent == 0, sent
+	request.Exclusive = since > 0 && request.Ticket == ""
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}

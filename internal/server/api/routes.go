@@ -67,7 +67,8 @@ var routes = []route{
 	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, "since " + keyHeader},
 	{"POST", repoPath + "/commits", write, (*exchange).createCommit, "since " + keyHeader},
 	{"POST", repoPath + "/merges", write, (*exchange).merge, "since " + keyHeader},
-	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since sent"},
+	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since ticket"},
+	{"POST", repoPath + "/bundle/consent", admin, (*exchange).consent, "ticket since"},
 	{"POST", repoPath + "/forks", read, (*exchange).fork, "free_since"},
 
 	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
