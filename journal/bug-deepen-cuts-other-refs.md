@@ -13,4 +13,9 @@
   for 3 more gets them all, and one of a 30 GB repository would too. Three histories of `TestAgainstStockGit` then differ from stock Git, and three other tests
   that count a deepening's commits fail. It was not kept: it gives every v0 deepening a wrong depth, to spare a few clients a cut that loses no object.
   Sparing only what the server's refs reach would cost the same wherever there is an old tag, and miss a deleted one. No answer gives the depth that was asked for, never cuts, and never refuses.
-- **Test:** `TestDeepenInProtocolV0SparesRefsThatAreNotFetched` in `git/upload`, expected to fail.
+  This was checked against Git 2.55's `fetch-pack.c`: the boundary of every later answer is read and thrown away.
+- **In v2:** Kedge already never says `ready` to a deepening. But once anything has been acknowledged, Git adds `done` to its first round of 256 haves, which is the fifth, whatever the answers say.
+  So two clients that differ only in an older tag send the same requests. To acknowledge nothing was tried. Git then named all its 609 commits, but it repeats only those that were acknowledged, so its last request had no `have`.
+  The tag was cut all the same, and the pack could leave nothing out. Rounds go to any server and carry no name, so none can remember the others. To acknowledge only the commits that a cut would hide fails too:
+  the first of them ends the naming, and every ordinary deepening is sent what it already has.
+- **Test:** `TestDeepenInProtocolV0SparesRefsThatAreNotFetched` and `TestDeepenInProtocolV2SparesRefsThatAreNotNamed` in `git/upload`, expected to fail.

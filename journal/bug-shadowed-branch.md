@@ -6,7 +6,7 @@
   commit.
 - **Cause:** Git resolves a short name through several folders, and a protection covered one.
 - **Fix:** The log refuses a ref that would be taken for a protected one, in a push or a restore (`wal/shadow.go`). That includes
-  a tag `origin/main`, and a new branch with a protected tag's name. A namesake from before the protection stays: see [that](bug-earlier-namesake.md).
+  a tag `origin/main`, and a new branch with a protected tag's name. For a namesake from before the protection, see [that](bug-earlier-namesake.md).
   An independent check found three ways round, now closed. Under `*` any writer could tag `main` at its present commit, or branch from a
   protected tag and then move the branch. A namesake could be planted before its protected ref. And the API took a branch `heads/main` for
   `GET ~/refs/heads/main`, and a branch `tags/v1` for the tag. It also found that `refs/remotes/origin/main` was refused for no reason.

@@ -8,7 +8,7 @@
 - Two ways in which a deleted repository's hook lost events and said nothing: [the entry](bug-webhook-name-reuse.md).
 - A revocation of a garbled id was confirmed: [the entry](bug-revocation-that-did-nothing.md).
 
-**Still open:** [a namesake from before a protection](bug-earlier-namesake.md).
+**Fixed later:** [a namesake from before a protection](bug-earlier-namesake.md).
 
 **Held:**
 

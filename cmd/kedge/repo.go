@@ -115,8 +115,9 @@ func describeSettings(s api.Settings) []byte {
 }
 
 type setCommand struct {
-	Repo     repoName `arg:"" help:"OWNER/NAME."`
-	Settings []string `arg:"" sep:"none" help:"NAME=VALUE. kedge repo show lists the names."`
+	Repo          repoName `arg:"" help:"OWNER/NAME."`
+	Settings      []string `arg:"" sep:"none" help:"NAME=VALUE. kedge repo show lists the names."`
+	KeepNamesakes bool     `help:"Set protections even if Git would take another ref, such as a tag main, for a protected one."`
 	remoteFlags
 }
 
@@ -134,7 +135,11 @@ func (c *setCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.with(ctx, func(r *admin.Remote) error {
-		now, err := r.Configure(ctx, string(c.Repo), changes)
+		var flags []string
+		if c.KeepNamesakes {
+			flags = []string{"keep_namesakes"}
+		}
+		now, err := r.Configure(ctx, string(c.Repo), changes, flags...)
 		if err != nil {
 			return err
 		}

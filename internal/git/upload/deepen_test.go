@@ -296,3 +296,23 @@ func TestDeepenInProtocolV0SparesRefsThatAreNotFetched(t *testing.T) {
 	}
 	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
 }
+
+// Git names its newest commits first, and gives up after about 500 once any has been acknowledged.
+func TestDeepenInProtocolV2SparesRefsThatAreNotNamed(t *testing.T) {
+	t.Parallel()
+	h, client := lineOf(t, 10)
+	h.origin.Git("tag", "v1", "main~2")
+	var script []byte
+	for i := range 600 {
+		script = fmt.Appendf(script, "commit refs/heads/topic/%d\ncommitter A <a@b> %d +0000\ndata 0\nfrom main^0\n", i, 4000000000+i)
+	}
+	h.origin.Pipe(script, "fast-import", "--quiet")
+	h.publish()
+	client.Git("fetch", "--tags", "origin", "refs/heads/topic/*:refs/remotes/topic/*")
+	client.Git("-c", "protocol.version=2", "fetch", "--deepen=3")
+	var wrong error
+	if got := client.Git("rev-list", "--count", "v1"); got != "8" {
+		wrong = fmt.Errorf("the tag has %s of its 8 commits", got)
+	}
+	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
+}

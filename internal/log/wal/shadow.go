@@ -2,9 +2,11 @@ package wal
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -160,4 +162,72 @@ func (p Protection) forbidsShadow(u Update, name string, exists, release bool) b
 	// is kept free of that: to protect every branch or tag, or v*, must not forbid all of the other kind.
 	folder := strings.HasSuffix(p.Pattern, "/*") && strings.Count(p.Pattern, "/") > strings.Count(branchPrefix, "/")
 	return excluded && folder && !strings.HasPrefix(u.Name, branchPrefix)
+}
+
+// Guards reports whether a protection limits the values that a ref can be given.
+func (s Settings) Guards(name string) bool {
+	return slices.ContainsFunc(s.Protections, func(p Protection) bool { return p.guardsValue() && Matches(p.Pattern, name) })
+}
+
+// A Shadow is a ref that would be taken for a protected one.
+type Shadow struct{ Name, Protected string }
+
+// shadowFolders pairs the folders of refs that can be protected with those of their namesakes.
+var shadowFolders = []Shadow{
+	{"refs/", branchPrefix}, {tagPrefix, branchPrefix}, {tagPrefix + "origin/", branchPrefix}, {tagPrefix + "remotes/origin/", branchPrefix},
+	{"refs/", tagPrefix}, {branchPrefix, tagPrefix},
+}
+
+// Shadows returns the refs that would be taken for ones which the settings guard, up to a limit.
+func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) (found []Shadow, _ error) {
+	for _, p := range s.Protections {
+		for _, folders := range shadowFolders {
+			short, wild, guards := p.guardsIn(folders.Protected)
+			for from := short; guards && len(found) < limit; {
+				name, err := firstInBoth(ctx, present, folders, short, from, wild)
+				if err != nil {
+					return nil, err
+				}
+				if name == "" {
+					break
+				}
+				if shadow := (Shadow{folders.Name + name, folders.Protected + name}); !slices.Contains(found, shadow) {
+					found = append(found, shadow)
+				}
+				from = name + "\x00"
+			}
+		}
+	}
+	return found, nil
+}
+
+// guardsIn returns the short name that a protection guards in a folder, or if wild is set, how those names start.
+func (p Protection) guardsIn(folder string) (short string, wild, guards bool) {
+	prefix, wild := strings.CutSuffix(p.Pattern, "*")
+	if short, inside := strings.CutPrefix(prefix, folder); inside {
+		return short, wild, p.guardsValue()
+	}
+	return "", wild, wild && strings.HasPrefix(folder, prefix) && p.guardsValue()
+}
+
+// firstInBoth returns the first short name, not before from, that both folders have. It is short itself, or if wild
+// is set any that starts with it. Each folder skips to the other's next name, so the work is bounded by the smaller.
+func firstInBoth(ctx context.Context, present *refs.Map, folders Shadow, short, from string, wild bool) (string, error) {
+	for i := 0; ; i++ {
+		folder, next := []string{folders.Name, folders.Protected}[i%2], ""
+		for ref, err := range present.From(folder+short, folder+from) {
+			if err != nil {
+				return "", err
+			}
+			next = ref.Name[len(folder):]
+			break
+		}
+		if err := cost.Check(ctx); err != nil || next == "" || (!wild && next != short) {
+			return "", err
+		}
+		if next == from && i > 0 {
+			return next, nil
+		}
+		from = next
+	}
 }

@@ -198,13 +198,16 @@ func (r *Repository) pastRef(name string, id git.ID) (refs.Ref, error) {
 	return ref, err
 }
 
-// Ref finds a ref by its full name, or by the name of a branch or else a tag.
+// Ref finds a ref by its full name, or by the name of a branch or else a tag, unless only the tag is protected.
 // The empty name and HEAD mean the default branch.
 func (r *Repository) Ref(name string) (refs.Ref, error) {
 	if name == "" || name == "HEAD" {
 		name = r.DefaultBranch()
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
+	if r.Now.Settings.Guards(names[2]) && !r.Now.Settings.Guards(names[1]) {
+		names[1], names[2] = names[2], names[1]
+	}
 	// Otherwise any writer could take over a protected ref's longer names, with a branch such as heads/main.
 	switch folder, _, _ := strings.Cut(name, "/"); {
 	case folder == name:

@@ -2,11 +2,11 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -22,7 +22,11 @@ func protectedWeb(t *testing.T, protections string) (a, bot, agent caller, first
 	return a, writer("bot"), writer("agent"), first, second
 }
 
-const postRefs = "POST " + web + "/refs"
+const (
+	postRefs   = "POST " + web + "/refs"
+	protecting = "PATCH " + web + "/settings"
+	keeping    = protecting + "?keep_namesakes=true"
+)
 
 func creating(ref string, id git.ID) string { return forcing(ref, git.ID{}, id) }
 
@@ -61,7 +65,7 @@ func TestProtectedRefIsNotMadeBehindAPlantedOne(t *testing.T) {
 	bot.ok(postRefs, creating("refs/tags/stable-1", first))
 	bot.ok(postRefs, forcing("stable-1", first, second))
 	backup := a.ok("GET "+web+"/bundle", "")
-	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "stable-*", "no_force": true}]}`)
+	a.ok(keeping, `{"protections": [{"pattern": "stable-*", "no_force": true}]}`)
 	a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "stable-1", "old": "%s", "delete": true}]}`, second))
 	a.ok("PUT "+web+"/bundle", backup)
 }
@@ -85,7 +89,7 @@ func TestEarlierBranchWithAProtectedTagsNameIsNotMoved(t *testing.T) {
 			for _, ref := range []string{"refs/tags/v1", "v1", "v2"} {
 				agent.ok(postRefs, creating(ref, first))
 			}
-			a.ok("PATCH "+web+"/settings", `{"protections": [{`+rule+`}]}`)
+			a.ok(keeping, `{"protections": [{`+rule+`}]}`)
 			agent.fails("protected", postRefs, forcing("v1", first, second))
 			agent.ok(postRefs, forcing("v2", first, second))
 			a.ok(postRefs, forcing("v1", first, second))
@@ -102,10 +106,63 @@ func TestNamesakeFromBeforeAProtection(t *testing.T) {
 	a, _, agent, first, second := protectedWeb(t, `[]`)
 	agent.ok(postRefs, creating("refs/tags/v1", first))
 	agent.ok(postRefs, creating("v1", second))
-	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "refs/tags/v1", "no_force": true}]}`)
-	var err error
-	if ref := get[RefAt](a, web+"/refs/v1"); ref.ID != first {
-		err = fmt.Errorf("the protected tag's short name gives %s", ref.Name)
+	const protection = `{"protections": [{"pattern": "refs/tags/v1", "no_force": true}]}`
+	equal(t, "the ref at fault", a.fails("protected", protecting, protection).Ref, "refs/heads/v1")
+	equal(t, "protections", len(get[SettingsAt](a, web+"/settings").Protections), 0)
+
+	// No writer can keep the tag unprotected.
+	a.ok(keeping, protection)
+	equal(t, "the short name", get[RefAt](a, web+"/refs/v1").ID, first)
+	equal(t, "the branch", get[RefAt](a, web+"/refs/heads/v1").ID, second)
+	a.ok(protecting, `{"list_all_on_push": true}`)
+	a.fails("protected", protecting, protection)
+	a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, second))
+	agent.fails("protected", postRefs, creating("v1", second))
+	a.ok(protecting, protection)
+}
+
+func TestProtectionIsRefusedForEveryNamesakeAndNoOtherRef(t *testing.T) {
+	a, _, _, first, _ := protectedWeb(t, `[]`)
+	for _, ref := range []string{"a/1", "a/3", "a/4", "refs/tags/a/0", "refs/tags/a/2", "refs/tags/a/40", "refs/tags/a/5", "refs/tags/main2"} {
+		a.ok(postRefs, creating(ref, first))
 	}
-	knownbug.Shows(t, "earlier-namesake", err)
+	protect := func(pattern string) string {
+		return fmt.Sprintf(`{"protections": [{"pattern": %q, "no_force": true}]}`, pattern)
+	}
+	a.ok(protecting, protect("refs/*"))
+	for namesake, patterns := range map[string][]string{
+		"refs/tags/a/4": {"a/4", "a/*", "*", "refs/*", "refs/h*"}, "refs/a/4": {"a/4"},
+		"refs/tags/origin/a/3": {"a/*"}, "refs/tags/remotes/origin/a/3": {"a/3"},
+		"refs/heads/a/5": {"refs/tags/a/5", "refs/tags/*"}, "refs/a/2": {"refs/tags/a*"},
+	} {
+		a.ok(protecting, `{"protections": []}`)
+		a.ok(postRefs, creating(namesake, first))
+		for _, pattern := range patterns {
+			equal(t, pattern, a.fails("protected", protecting, protect(pattern)).Ref, namesake)
+		}
+		for _, pattern := range []string{"main", "a", "a/1", "refs/tags/a/0", "refs/notes/*"} {
+			a.ok(protecting, protect(pattern))
+		}
+		a.ok(protecting, `{"protections": [{"pattern": "refs/*", "no_delete": true}]}`)
+		a.ok(protecting, `{"protections": []}`)
+		a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, namesake, first))
+	}
+}
+
+func TestNamesakeThatRacesAProtectionIsReported(t *testing.T) {
+	c, admins := start(t, 1)
+	first := admins[0].create().ID
+	do := func(method, path, body string) bool {
+		status, _ := c.Servers[0].Do(method, Prefix+web+path, c.Token, strings.NewReader(body))
+		return status == http.StatusOK
+	}
+	for i := range 20 {
+		name, planted := fmt.Sprint("b", i), make(chan bool)
+		admins[0].ok(postRefs, creating(name, first))
+		go func() { planted <- do(http.MethodPost, "/refs", creating("refs/tags/"+name, first)) }()
+		protected := do(http.MethodPatch, "/settings", fmt.Sprintf(`{"protections": [{"pattern": %q, "no_force": true}]}`, name))
+		if <-planted && protected {
+			t.Fatalf("%s is said to be protected, and has a namesake", name)
+		}
+	}
 }

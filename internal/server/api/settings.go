@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -18,6 +20,9 @@ const (
 	maxRules   = 64
 	maxWriters = 256
 )
+
+// maxNamesakes bounds those that one refusal names.
+const maxNamesakes = 10
 
 // Settings are a repository's options and policy.
 type Settings struct {
@@ -206,11 +211,34 @@ func (x *exchange) getSettings() error {
 	})
 }
 
+// checkNamesakes fails if Git would take another ref for a protected one.
+func (x *exchange) checkNamesakes(settings wal.Settings, s *wal.State) error {
+	shadows, err := settings.Shadows(x.ctx, s.Refs, maxNamesakes)
+	if err != nil || len(shadows) == 0 {
+		return err
+	}
+	var found []string
+	for _, shadow := range shadows {
+		found = append(found, Shown(shadow.Name)+" for the protected "+Shown(shadow.Protected))
+	}
+	if len(found) == maxNamesakes {
+		found = append(found, "and perhaps more")
+	}
+	refused := refusal(wal.Verdict{Code: wal.ProtectedFromShadow})
+	refused.Ref = Shown(shadows[0].Name)
+	refused.Message = "Git would take " + strings.Join(found, ", ") +
+		". Delete the namesakes, or give keep_namesakes (--keep-namesakes) to accept that: once you then delete them, no other writer can put them back"
+	return refused
+}
+
 func (x *exchange) changeSettings() error {
 	patch, err := x.body(maxSmallBodyBytes)
 	if err != nil {
 		return err
 	}
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(patch, &fields) // A bad one is refused below.
+	vouches := fields["protections"] != nil && !x.flag("keep_namesakes")
 	var settings wal.Settings
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
 		next, err := settingsOf(s.Settings).patched(patch)
@@ -225,10 +253,24 @@ func (x *exchange) changeSettings() error {
 			next.DefaultBranch = s.Settings.DefaultBranch
 		}
 		settings, err = next.check()
+		if err == nil && vouches {
+			err = x.checkNamesakes(settings, s)
+		}
 		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
 	}))
 	if err != nil {
 		return err
+	}
+	if vouches && len(settings.Protections) > 0 {
+		// A writer may have got in between the check and the entry. From the entry on, none can.
+		err = x.caller.WithSnapshot(x.ctx, x.caller.ReadRecentToWrite, nil, func(s *replica.Snapshot) error {
+			return x.checkNamesakes(settings, s.State)
+		})
+		if e, refused := errors.AsType[*Error](err); refused {
+			return problem(http.StatusGatewayTimeout, "the settings were changed, but meanwhile %s", e.Message)
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		}
 	}
 	settings.Revision = verdict.Position
 	awaitPublic(settings)

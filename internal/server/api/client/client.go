@@ -79,11 +79,14 @@ func (c *Client) Undelete(ctx context.Context, repo string, request api.Undelete
 	return create[api.Undeleted](ctx, c, cmp.Or(request.Name, repo), "repos/"+repo+"/undelete", request)
 }
 
-// Configure changes the settings that are given, by their names in JSON.
-func (c *Client) Configure(ctx context.Context, repo string, changes map[string]any) (api.SettingsAt, error) {
+// Configure changes the settings that are given, by their names in JSON. Flags are parameters to turn on.
+func (c *Client) Configure(ctx context.Context, repo string, changes map[string]any, flags ...string) (api.SettingsAt, error) {
 	since, err := c.fromNow(ctx, repo)
 	if err != nil {
 		return api.SettingsAt{}, err
+	}
+	for _, flag := range flags {
+		since.Set(flag, "true")
 	}
 	return Call[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", since, changes)
 }
