@@ -143,17 +143,21 @@ func TestUploadsAgainstAnUndelete(t *testing.T) {
 		go func() { answered <- fmt.Sprint(s.Do(http.MethodPut, lfsPath("acme/web", content), c.Token, body)) }()
 		return answered
 	}
-	held := c.Fault("hold,ops=put,key=/lfs/")
-	stored := upload("stored", strings.NewReader("stored"))
-	held.Await(1)
 	// This is more than sockets hold, so the write ends only once the server is reading.
 	slow := noise(1, 32<<20)
 	body, sender := io.Pipe()
 	arriving := upload(slow, body)
 	_, _ = io.WriteString(sender, slow)
+	// The server gives up a write that is held for long, so nothing slow is done meanwhile.
+	held := c.Fault("hold,ops=put,key=/lfs/")
+	stored := upload("stored", strings.NewReader("stored"))
+	held.Await(1)
 
-	w.run("repo", "delete", "acme/web")
-	w.run("repo", "undelete", "acme/web")
+	for _, call := range [][2]string{{http.MethodDelete, ""}, {http.MethodPost, "/undelete"}} {
+		if status, answer := s.Do(call[0], "/api/v1/repos/acme/web"+call[1], c.Token, nil); status >= http.StatusMultipleChoices {
+			t.Fatalf("%v gives %d %s", call, status, answer)
+		}
+	}
 	held.End()
 	sender.Close()
 	if answer := <-arriving; !strings.HasPrefix(answer, "404") {
