@@ -9,6 +9,7 @@
   server, with a position that it has been told. Any change after that position makes the restore's entry stale. So all that is undone was logged while the command still waited.
   A consent also begins a pause, in which receivers hold pushes back, and the command consents again if one was under way. The pause ends with the restore, or lapses.
   No verdict rests on it, or on a clock. A restore that comes late gets no consent, and pauses nobody.
+  The receiver catches up with collections after the consent. Without that, `TestRestoreUnderPushesClonesAndCollections` failed.
   To stop writes with a protection was not chosen: it would refuse pushes for the whole upload, and outlast a command that died.
   A `PUT ~/bundle` with neither `since` nor a ticket is [a request with no position](bug-unread-request.md).
 - **Test:** `TestLateRestoreUndoesNoPush` and `TestRepositoryThatNeverRestsCanBeRestored` in `admin`; `TestConsentCoversOneRestoreAndNoLaterChange` in `wal`.

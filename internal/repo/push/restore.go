@@ -234,15 +234,15 @@ func peeled(ctx context.Context, objects *pack.Set, m *refs.Map) iter.Seq2[git.R
 	}
 }
 
-// attempt does whatever s leaves to be done, and proposes the entry.
-func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verdict, err error) {
+// catchUp does whatever s leaves to be done before the entry can be proposed.
+func (r *restorer) catchUp(ctx context.Context, s *replica.Snapshot) (err error) {
 	if err := r.checkWanted(s.State); err != nil {
-		return wal.Verdict{}, err
+		return err
 	}
 	if s.Generation != r.checked.Generation || !s.Continues(r.checked) {
 		changed, err := r.result.Check(ctx, s.Live(ctx), s.Copyable(ctx))
 		if err != nil {
-			return wal.Verdict{}, err
+			return err
 		}
 		if changed {
 			r.notePack()
@@ -252,11 +252,31 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 	if r.ancestors == nil {
 		if r.ancestors, _, err = r.writeTable(r.plan(ctx, s)); err != nil {
 			r.ancestors = nil
-			return wal.Verdict{}, err
+			return err
 		}
 	}
 	for _, u := range []*upload{r.refs, r.ancestors, r.pack} {
 		if err := r.store(ctx, s.State, u); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attempt catches up with s, and proposes the entry.
+func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdict, error) {
+	if err := r.catchUp(ctx, s); err != nil {
+		return wal.Verdict{}, err
+	}
+	if r.Ticket != "" {
+		consented, err := r.awaitConsent(ctx, s.State)
+		if err != nil {
+			return wal.Verdict{}, err
+		}
+		defer consented.Release()
+		// Collections go on during that wait, and each would make the entry stale.
+		s = consented
+		if err := r.catchUp(ctx, s); err != nil {
 			return wal.Verdict{}, err
 		}
 	}
@@ -272,9 +292,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 	}
 	if r.Ticket != "" {
 		restore.Exclusive = true
-		if restore.Sent, err = r.awaitConsent(ctx, s.State); err != nil {
-			return wal.Verdict{}, err
-		}
+		restore.Sent = s.Waiting.Seen
 		return r.propose(ctx, s.State, e)
 	}
 	// The work above may have taken longer than an entry may.
@@ -291,33 +309,31 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (_ wal.Verd
 	return r.propose(ctx, s.State, e)
 }
 
-// awaitConsent returns the position up to which the client lets the restore undo changes, once there is no later change.
-func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (wal.Position, error) {
+// awaitConsent returns a snapshot whose every change the client lets the restore undo.
+func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (*replica.Snapshot, error) {
 	if err := r.prepare(ctx, base, wal.Entry{Ask: &wal.Ask{Ticket: r.Ticket}}); err != nil {
-		return 0, err
+		return nil, err
 	}
 	for deadline := time.Now().Add(consentTimeout); ; {
 		now, err := r.target.Confirm(ctx)
-		if err != nil {
-			return 0, err
+		if err != nil || now.HasConsent(r.Ticket) {
+			return now, err
 		}
 		s := now.State
 		now.Release()
 		switch err := r.checkWanted(s); {
 		case err != nil:
-			return 0, err
-		case s.HasConsent(r.Ticket):
-			return s.Waiting.Seen, nil
+			return nil, err
 		case s.Waiting.Ticket != r.Ticket:
-			return 0, errRivalRestore
+			return nil, errRivalRestore
 		case !s.NeedsConsent(r.Ticket) || time.Now().After(deadline):
 			refusal := overtaken(s)
 			refusal.Reason = "the restore's client did not consent in time to undoing the latest changes"
-			return 0, refusal
+			return nil, refusal
 		}
 		cost.Of(ctx).Pause()
 		if !clock.Sleep(ctx, consentGap) {
-			return 0, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
