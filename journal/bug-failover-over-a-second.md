@@ -11,4 +11,13 @@
   Also, a push waited unannounced through all five losses, and then for the other's next listing.
 - **Fix:** Forgetting the losses ends the yield. And a committer announces what is waiting after its second loss, while it races on.
 - **Test:** `TestCommitterThatForgetsItsLossesDoesNotSitOutItsYield` and `TestPreferredCommitterAnnouncesWhileItRacesOn` in `commit`. `go test ./lab/torture -run Failover -timed` judges speed, so CI does not run it.
+  These are all the timed runs, on six cores of a machine at a load of 60 to 530. Some builds had logging added. The figure is the slowest push, in ms.
+
+  | seed | 4215 | 7112 | 4212 |
+  |---|---|---|---|
+  | before | **1,506**, 483, **1,130** | 845 | |
+  | after | 801, 575, 743, 690 | 675, 523 | **4,303**, 757, 521 |
+
+  **The failure with seed 4212 stands.** It came in the middle of a pause, and not at a waking. For 17 s pushes were slow while listings were not, and a swap timed out.
+  So the stand-in's writes probably stalled, on a disk that other work shared; nothing measured the disk in that run. Under a fake clock, stalled writes give such waits both with this fix and without it.
 - **Cost:** One more marker in a contest that lasts for two swaps. In a split, a losing group's committer races again after a second, where it waited for up to 2.5.
