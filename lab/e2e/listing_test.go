@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
@@ -81,6 +82,39 @@ func TestViews(t *testing.T) {
 	agent.Git("push", "origin", "HEAD:agent/1/x", "HEAD:refs/heads/agent/1/y")
 	agent.Git("push", "origin", "--delete", "agent/1/x")
 	agent.Fails("outside this view", "push", "origin", "HEAD:refs/heads/zoo")
+}
+
+func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s, remote := c.Servers[0], c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{"a": "1"})
+	ann.Git("push", remote, "main:refs/heads/agent/4/x", "main:refs/heads/agent/42/x")
+	prunes := func(view string) error {
+		plan := ann.Git("push", "--porcelain", "--dry-run", "--prune", remote+"/only/"+view, "refs/heads/*:refs/heads/*")
+		if !strings.Contains(plan, "agent/4/x") {
+			t.Errorf("%s does not show its own branch:\n%s", view, plan)
+		}
+		if strings.Contains(plan, "agent/42/x") {
+			return fmt.Errorf("a push through %s would delete agent/42/x", view)
+		}
+		return nil
+	}
+	if err := prunes("agent/4%2F"); err != nil {
+		t.Error(err)
+	}
+
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/acme/web.git/only/agent/4%2F/info/refs?service=git-receive-pack", nil)
+	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "User-Agent": {"JGit/6.10.0"}}
+	response, err := c.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	_, listing := s.Do(http.MethodGet, strings.TrimPrefix(response.Header.Get("Location"), s.URL), c.Token, nil)
+	if !strings.Contains(listing, "agent/4/x") || strings.Contains(listing, "agent/42/x") {
+		t.Errorf("another client is redirected to the listing %q", listing)
+	}
+	knownbug.Shows(t, "view-loses-its-slash", prunes("agent/4/"))
 }
 
 // TestUploadsAfterMainMoved prints the sizes that journal/push-listing.md quotes.

@@ -53,6 +53,9 @@ func ParsePatch(ctx context.Context, text string) (Patch, error) {
 		if f.IsNew || f.IsCopy {
 			continue
 		}
+		if !f.IsDelete && !f.IsRename && f.OldName != f.NewName {
+			return nil, fmt.Errorf("%w: the patch compares %.200q with another path, and neither renames nor copies it", ErrEdit, f.OldName)
+		}
 		if changed[f.OldName] {
 			return nil, fmt.Errorf("%w: the patch changes %.200q twice; send one commit's at a time", ErrEdit, f.OldName)
 		}
@@ -138,6 +141,9 @@ func (s *source) apply(f *gitdiff.File) (edit Edit, err error) {
 		if edit.Mode, old, err = s.read(f.OldName); err != nil {
 			return edit, err
 		}
+		if isLink := edit.Mode == git.ModeSymlink; f.OldMode != 0 && isLink != (git.Mode(f.OldMode).Canonical() == git.ModeSymlink) {
+			return edit, fmt.Errorf("%w: %.200q has the mode %o, and not %o", ErrPatch, name, edit.Mode, git.Mode(f.OldMode))
+		}
 	}
 	if f.NewMode != 0 {
 		edit.Mode = git.Mode(f.NewMode).Canonical()
@@ -164,13 +170,19 @@ func applyHunks(old []byte, hunks []*gitdiff.TextFragment) (content []byte, err 
 		line++
 		return taken
 	}
+	// Only the last line may lack its newline. Any other would be joined to the next.
+	joins := false
+	add := func(text []byte) {
+		joins = joins || (len(text) > 0 && len(content) > 0 && content[len(content)-1] != '\n')
+		content = append(content, text...)
+	}
 	for _, hunk := range hunks {
 		start := hunk.OldPosition
 		if hunk.OldLines == 0 {
 			start++ // Such a hunk names the line before it.
 		}
 		for line < start && len(old) > 0 {
-			content = append(content, next()...)
+			add(next())
 		}
 		if line != start {
 			return nil, fmt.Errorf("no hunk can start at line %d", hunk.OldPosition)
@@ -180,9 +192,13 @@ func applyHunks(old []byte, hunks []*gitdiff.TextFragment) (content []byte, err 
 				return nil, fmt.Errorf("line %d differs", line-1)
 			}
 			if l.New() {
-				content = append(content, l.Line...)
+				add([]byte(l.Line))
 			}
 		}
 	}
-	return append(content, old...), nil
+	add(old)
+	if joins {
+		return nil, errors.New("the file does not end where the patch takes it to")
+	}
+	return content, nil
 }

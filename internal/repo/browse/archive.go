@@ -3,6 +3,7 @@ package browse
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -140,6 +141,7 @@ func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified t
 			if err != nil {
 				return err
 			}
+			target, _, _ = bytes.Cut(target, []byte{0}) // As in a checkout. No tar can hold the rest.
 			header.Typeflag, header.Linkname = tar.TypeSymlink, string(target)
 			return archive.WriteHeader(header)
 		}

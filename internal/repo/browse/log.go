@@ -2,7 +2,10 @@ package browse
 
 import (
 	"cmp"
+	"container/heap"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,13 +22,15 @@ const (
 	// A page of a log ends once it has gone through maxLogBytes of commits and trees. Even
 	// with no filters, that is enough for 50,000 commits of a large project.
 	maxLogBytes = 8 * maxParsedBytes
-	// maxLogTips bounds the lines of history that a log follows at once.
-	maxLogTips = 512
+	// maxLogTips bounds the lines of history that a log follows at once, and maxCursorTips those that fit in a URL.
+	maxLogTips    = 1 << 21
+	maxCursorTips = 512
+	// tipBytes is the memory of one, in a slice that grows.
+	tipBytes = 48
 	// A commit is returned with no more than this of its message, of each name
-	// and address, and of its parents.
+	// and address.
 	maxMessageBytes = 64 << 10
 	maxPersonBytes  = 1 << 10
-	maxParents      = maxLogTips + 1
 )
 
 // A Commit is a commit, with its parts read.
@@ -63,7 +68,7 @@ func (r *Repository) commit(id git.ID) (Commit, error) {
 	}
 	c, err := git.ParseCommit(body)
 	return Commit{
-		ID: id, Tree: c.Tree, Parents: append([]git.ID{}, c.Parents[:min(len(c.Parents), maxParents)]...),
+		ID: id, Tree: c.Tree, Parents: append([]git.ID{}, c.Parents...),
 		Author: personOf(c.Author), Committer: personOf(c.Committer), Message: clip(c.Message, maxMessageBytes),
 	}, err
 }
@@ -92,32 +97,63 @@ type tip struct {
 	level uint32
 }
 
-// A LogCursor is the commits from which a page of a log starts.
-type LogCursor []git.ID
+func (t tip) compare(other tip) int {
+	return cmp.Or(cmp.Compare(t.level, other.level), t.id.Compare(other.id))
+}
+
+// tips is a heap whose top is the highest. Since that is always taken first, a
+// commit cannot be reached again once it has been, and no visited set is needed.
+type tips []tip
+
+func (h tips) Len() int           { return len(h) }
+func (h tips) Less(i, j int) bool { return h[i].compare(h[j]) > 0 }
+func (h tips) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *tips) Push(t any)        { *h = append(*h, t.(tip)) }
+
+func (h *tips) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// A LogCursor is where a page of a log starts. It has no tips at the end.
+type LogCursor struct {
+	Tips []git.ID
+	// Resume, unless zero, is the highest commit that earlier pages have not passed. A branch that takes
+	// many landings has more lines than a URL can name, so they are found again from earlier tips.
+	Resume git.ID
+}
 
 // String returns the cursor as it travels in a URL, which is empty at the end.
 func (c LogCursor) String() string {
-	ids := make([]string, len(c))
-	for i, id := range c {
+	ids := make([]string, len(c.Tips))
+	for i, id := range c.Tips {
 		ids[i] = id.String()
 	}
-	return strings.Join(ids, ".")
+	if c.Resume.IsZero() {
+		return strings.Join(ids, ".")
+	}
+	return strings.Join(ids, ".") + "-" + c.Resume.String()
 }
 
 // ParseLogCursor is the inverse of [LogCursor.String].
 func ParseLogCursor(text string) (c LogCursor, ok bool) {
+	text, resume, resumes := strings.Cut(text, "-")
+	if resumes && c.Resume.UnmarshalText([]byte(resume)) != nil {
+		return LogCursor{}, false
+	}
 	for part := range strings.SplitSeq(text, ".") {
 		id, err := git.ParseID(part)
 		if err != nil {
-			return nil, false
+			return LogCursor{}, false
 		}
-		c = append(c, id)
+		c.Tips = append(c.Tips, id)
 	}
 	return c, true
 }
 
 // Log returns up to limit commits from the history of the given ones, each before
-// its parents, and the commits from which the next page starts. With a path, it
+// its parents, and where the next page starts. With a path, it
 // returns those that differ there from all their parents.
 func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit, next LogCursor, err error) {
 	names, filters := splitPath(path), paths.Filters(nil)
@@ -126,19 +162,32 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 		filters, used = r.pathFilters()
 	}
 	hash, before := paths.HashOf(names), r.parsedBytes
-	tips, err := r.addTips(nil, from)
-	for parsed := 0; err == nil && len(tips) > 0 && parsed < maxLogBytes; {
-		last := len(tips) - 1
+	var open tips
+	resume := tip{level: math.MaxUint32}
+	if !from.Resume.IsZero() {
+		resume, err = r.tipOf(from.Resume)
+	}
+	if err == nil {
+		err = r.addTips(&open, from.Tips)
+	}
+	for parsed := 0; err == nil && len(open) > 0; {
+		top := open[0]
+		if parsed >= maxLogBytes && top.compare(resume) >= 0 {
+			return nil, next, fmt.Errorf("a history that has had so many parallel lines for so long is %w", ErrTooLarge)
+		} else if parsed >= maxLogBytes {
+			break
+		}
 		var c Commit
 		var follow []git.ID
 		changed := false
 		var verdict paths.Verdict
-		if c.ID, verdict, err = filters.Skip(r.ctx, tips[last].id, hash); c.ID != tips[last].id {
+		if c.ID, verdict, err = filters.Skip(r.ctx, top.id, hash); c.ID != top.id {
 			follow = []git.ID{c.ID}
 			used()
 		} else if err == nil {
 			c, follow, changed, err = r.simplify(c.ID, names, verdict)
 		}
+		changed = changed && top.compare(resume) <= 0
 		// The page ends before a commit that it has no room for, so the next is not empty.
 		if changed && r.pageIsFull(len(page), limit) {
 			break
@@ -146,16 +195,31 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 		if changed {
 			page, err = append(page, c), r.keep(c.textBytes())
 		}
+		for len(open) > 0 && open[0] == top {
+			heap.Pop(&open)
+		}
 		if err = cmp.Or(err, cost.Check(r.ctx)); err == nil {
-			tips, err = r.addTips(tips[:last], follow)
+			err = r.addTips(&open, follow)
 		}
 		parsed += r.parsedBytes - before
 		r.parsedBytes = before // No tree is kept.
 	}
-	for _, t := range tips {
-		next = append(next, t.id)
+	if err != nil {
+		return nil, next, err
 	}
-	return page, next, err
+	return page, open.cursor(from), nil
+}
+
+// cursor returns where the page starts that follows the one from a cursor.
+func (h tips) cursor(from LogCursor) (next LogCursor) {
+	named := make(map[git.ID]bool)
+	for _, t := range h {
+		named[t.id] = true
+		if len(named) > maxCursorTips {
+			return LogCursor{Tips: from.Tips, Resume: h[0].id}
+		}
+	}
+	return LogCursor{Tips: slices.SortedFunc(maps.Keys(named), git.ID.Compare)}
 }
 
 // pathFilters returns those of the changed-path filters that can be read, and a function that counts their use.
@@ -169,26 +233,28 @@ func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
 	return filters, used
 }
 
-// addTips keeps tips sorted by level. Since the highest is always taken first, a
-// commit cannot be reached again once it has been, and no visited set is needed.
-func (r *Repository) addTips(tips []tip, ids []git.ID) ([]tip, error) {
+func (r *Repository) tipOf(id git.ID) (tip, error) {
+	o, err := r.object(id, git.TypeCommit)
+	return tip{id, o.Level}, err
+}
+
+// addTips may add a commit that is there already. Its copies come to the top together.
+func (r *Repository) addTips(open *tips, ids []git.ID) error {
+	room := cap(*open)
 	for _, id := range ids {
-		o, err := r.object(id, git.TypeCommit)
+		t, err := r.tipOf(id)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		t := tip{id, o.Level}
-		i, found := slices.BinarySearchFunc(tips, t, func(a, b tip) int {
-			return cmp.Or(cmp.Compare(a.level, b.level), a.id.Compare(b.id))
-		})
-		if !found {
-			tips = slices.Insert(tips, i, t)
-		}
-		if len(tips) > maxLogTips {
-			return nil, fmt.Errorf("a history of over %d parallel lines is %w", maxLogTips, ErrTooLarge)
-		}
+		heap.Push(open, t)
 	}
-	return tips, nil
+	switch {
+	case len(*open) > maxLogTips:
+		return fmt.Errorf("a history of over %d parallel lines is %w", maxLogTips, ErrTooLarge)
+	case cap(*open) > max(room, maxCursorTips):
+		return cost.Of(r.ctx).Reserve("lines", int64(cap(*open)*tipBytes))
+	}
+	return nil
 }
 
 // simplify says whether a commit changed a path and, as Git does, follows only

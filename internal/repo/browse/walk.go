@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -39,11 +40,40 @@ type walker struct {
 	resumes bool
 	visit   visitor
 	steps   int
+	// sortedBytes is the memory of the trees that it has had to sort.
+	sortedBytes int64
+}
+
+// inOrder is iterate, but sorts a tree that was admitted out of order. Pages would skip some of its entries.
+func (w *walker) inOrder(tree git.ID) (git.TreeIter, error) {
+	first, err := w.iterate(tree)
+	count, sorted := 0, true
+	var previous git.TreeEntry
+	for it := first; it.Next(); previous = it.Entry {
+		count++
+		sorted = sorted && previous.Compare(it.Entry) <= 0
+	}
+	if sorted || err != nil {
+		return first, err
+	}
+	w.sortedBytes += int64(count*itemBytes + len(first.Rest()))
+	if err := cost.Of(w.ctx).Reserve("sorted trees", w.sortedBytes); err != nil {
+		return first, err
+	}
+	entries, body := make([]git.TreeEntry, 0, count), make([]byte, 0, len(first.Rest()))
+	for first.Next() {
+		entries = append(entries, first.Entry)
+	}
+	slices.SortFunc(entries, git.TreeEntry.Compare)
+	for _, e := range entries {
+		body = e.Append(body)
+	}
+	return git.IterTree(body), first.Err()
 }
 
 func (w *walker) trees(prefix string, from, to git.ID) error {
-	a, errA := w.iterate(from)
-	b, errB := w.iterate(to)
+	a, errA := w.inOrder(from)
+	b, errB := w.inOrder(to)
 	if err := cmp.Or(errA, errB, cost.Check(w.ctx)); err != nil {
 		return err
 	}

@@ -39,12 +39,12 @@ func (x *exchange) listCommits() error {
 func (x *exchange) logStart(r *browse.Repository) (browse.LogCursor, error) {
 	if x.after() == "" {
 		c, err := r.Resolve(x.query.Get("ref"))
-		return browse.LogCursor{c.ID}, err
+		return browse.LogCursor{Tips: []git.ID{c.ID}}, err
 	}
 	if from, ok := browse.ParseLogCursor(x.after()); ok {
 		return from, nil
 	}
-	return nil, errCursor
+	return browse.LogCursor{}, errCursor
 }
 
 func (x *exchange) getCommit() error {

@@ -35,7 +35,7 @@ func (v *visit) commits() error {
 	if err != nil {
 		return err
 	}
-	if len(next) > 0 {
+	if len(next.Tips) > 0 {
 		page.Next = v.location.URL("commits", "ref", v.location.Ref, "path", page.Path, "from", next.String())
 	}
 	return v.show("commits", frame{Title: "Commits", Tab: "commits"}, page)
@@ -46,14 +46,14 @@ func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 	if v.query.Get("from") == "" {
 		commit, err := r.Resolve(v.location.Ref)
 		if v.isUnborn(err) {
-			return nil, nil
+			return browse.LogCursor{}, nil
 		}
-		return browse.LogCursor{commit.ID}, err
+		return browse.LogCursor{Tips: []git.ID{commit.ID}}, err
 	}
 	if from, ok := browse.ParseLogCursor(v.query.Get("from")); ok {
 		return from, nil
 	}
-	return nil, errNoPage
+	return browse.LogCursor{}, errNoPage
 }
 
 type commitPage struct {

@@ -57,7 +57,8 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
 func ownURL(r *http.Request) *url.URL {
-	own := &url.URL{Path: path.Join("/", r.Header.Get("X-Forwarded-Prefix"), r.URL.Path)}
+	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
+	own := &url.URL{Path: strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/") + r.URL.Path}
 	// A proxy may have dropped the port from Host. Only libgit2 is known to do without one.
 	if r.Header.Get("X-Forwarded-Proto") == "" || !strings.Contains(r.UserAgent(), "(libgit2 ") {
 		own.Scheme, own.Host = reply.Scheme(r), r.Host
