@@ -7,4 +7,5 @@
 - **Fix:** Only the refusal: it now says that the cache has no room, and names `--cache-limit`.
 - **Tried:** Copying from a block that cannot be kept. The test's 300 lookups then succeeded, but read 254 MB from the bucket for a pack of 2 MB. At that rate 1.3 million lookups would read a terabyte, at any reader's wish,
   and hang where they now fail. It was not kept. A real fix must evict the blocks of an open index, which readers use in place and without a lock.
+  Those in memory could be evicted safely, but that is no help: lookups are random, and each miss reads a block of 256 KiB to check its hash.
 - **Test:** `TestCacheThatIsTooSmallCostsOnlyTime` in `internal/replica`, expected to fail. `TestCacheThatIsTooSmallIsNamed` checks the words.

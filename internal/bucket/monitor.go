@@ -23,6 +23,8 @@ const (
 	// first request after an outage succeeds, and one that waits twice more after
 	// the 9 s still ends within 15 s.
 	graceTicks = 4
+	// Calls that have had no answer for outageTicks are in an outage, however brief.
+	outageTicks = 2
 
 	// A server that has made steadySwaps swaps finds it odd to hear nothing for as long as silentSwaps take, or minSilence.
 	steadySwaps = 64
@@ -54,6 +56,10 @@ type Monitor struct {
 	// was anyone waiting.
 	silentTicks, idleTicks int
 	ticking                bool
+	// calls are under way. UnansweredTicks is those of silentTicks at which any was.
+	calls, unansweredTicks int
+	// lastOutage is the latest tick that was in an outage.
+	lastOutage time.Time
 	// answered is when storage last answered, or zero if a call has failed since.
 	answered time.Time
 	// lastAnswer is the same, whatever has failed since.
@@ -132,6 +138,12 @@ func (m *Monitor) tick() {
 	if len(m.waits) == 0 {
 		m.idleTicks++
 	}
+	if m.calls > 0 {
+		m.unansweredTicks++
+		if m.unansweredTicks >= outageTicks {
+			m.lastOutage = time.Now()
+		}
+	}
 	if m.idleTicks > graceTicks {
 		// Nobody is asking, so further silence would say nothing of the store.
 		m.ticking = false
@@ -184,7 +196,7 @@ func (m *Monitor) ping(ctx context.Context) error {
 }
 
 func (m *Monitor) forgetSilenceLocked() {
-	m.silentTicks = 0
+	m.silentTicks, m.unansweredTicks = 0, 0
 	if m.recovered != nil {
 		close(m.recovered)
 		m.recovered = nil
@@ -248,6 +260,13 @@ func (m *Monitor) LastCallFailed() bool {
 	return m.answered.IsZero()
 }
 
+// SinceOutage returns the time since storage last kept all calls waiting for about a second.
+func (m *Monitor) SinceOutage() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.lastOutage)
+}
+
 // Twins returns how many calls have been sent a second time. See [Hedge].
 func (m *Monitor) Twins() int64 { return m.inner.twins.Load() }
 
@@ -290,7 +309,13 @@ func (m *Monitor) call(ctx context.Context, send func(context.Context) error) er
 	defer done()
 	m.mu.Lock()
 	recovered := m.recovered
+	m.calls++
 	m.mu.Unlock()
+	defer func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.calls--
+	}()
 	if recovered != nil {
 		select {
 		case <-recovered:

@@ -87,7 +87,10 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 // serve answers on a listener, with flow control for every request, until the server is closed.
 func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.Server, failed <-chan error) {
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
-	s.flow = flow.New(flow.Config{MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, Wait: s.bucket.Wait, Metrics: s.metrics})
+	s.flow = flow.New(flow.Config{
+		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
+	})
 	s.flow.Guard(web, s.identify)
 	web.Handler = guard.Handler(web.Handler)
 	if s.AccessLog != nil {

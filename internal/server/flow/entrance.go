@@ -12,6 +12,10 @@ const (
 	// for overloadedWait, since a long queue that never empties serves no more of them.
 	overloadTime   = 2 * time.Second
 	overloadedWait = 500 * time.Millisecond
+	// An outage of storage leaves a backlog, which is not an overload: a server that is 90% busy clears that of
+	// 5 s in 45. So for catchUpTime after one, starts wait for up to catchUpWait. Pushes go last, and need that long.
+	catchUpTime = time.Minute
+	catchUpWait = 20 * time.Second
 	// An operation's first turn is short, and its work comes round trips later. So those that have
 	// waited for backlogWait are let in one by one, and not all in the first quiet moment.
 	backlogWait = overloadedWait / 2
@@ -42,6 +46,9 @@ func (t *Ticket) enter(stage Stage) error {
 	e.waiting++
 	t.entrance = e
 	t.c.mu.Unlock()
+	if since := t.c.config.SinceOutage; since != nil && since() < catchUpTime {
+		maxWait = catchUpWait
+	}
 
 	err := t.work(startRank+time.Duration(stage), maxWait, 0)
 

@@ -52,8 +52,10 @@ type Config struct {
 	// Shrink empties caches, when the heap is near the budget.
 	Shrink func()
 	// Wait returns the context for a wait for memory. It ends if the bucket is down, when none may come free.
-	Wait    func(context.Context) (_ context.Context, done func())
-	Metrics prometheus.Registerer
+	Wait func(context.Context) (_ context.Context, done func())
+	// SinceOutage, unless nil, returns the time since the bucket last kept all requests waiting.
+	SinceOutage func() time.Duration
+	Metrics     prometheus.Registerer
 }
 
 // A Controller shares one server among its clients. It is safe for concurrent use.

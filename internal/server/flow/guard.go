@@ -142,11 +142,20 @@ func closeAfterAnswer(w http.ResponseWriter, conn *Conn) {
 	conn.stopReading()
 }
 
+// BusyStatus returns the status with which a request is turned away. It needs a Retry-After.
+// Git LFS repeats a batch after a 429, but after a 503 it fails the clone or the push.
+func BusyStatus(r *http.Request) int {
+	if strings.HasPrefix(r.UserAgent(), "git-lfs/") {
+		return http.StatusTooManyRequests
+	}
+	return http.StatusServiceUnavailable
+}
+
 // sayBusy answers a client of the API in the form that all its errors have.
 func sayBusy(w http.ResponseWriter, r *http.Request) {
 	const status = http.StatusServiceUnavailable
 	if !strings.HasPrefix(r.URL.Path, "/api/v1/") {
-		http.Error(w, cost.ErrBusy.Error(), status)
+		http.Error(w, cost.ErrBusy.Error(), BusyStatus(r))
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

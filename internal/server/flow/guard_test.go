@@ -191,6 +191,27 @@ func TestCallOfTheAPIIsTurnedAwayInJSON(t *testing.T) {
 	})
 }
 
+func TestGitLFSIsTurnedAwayWithAStatusThatItRepeats(t *testing.T) {
+	onSite(t, func(s *site) {
+		fresh := s.dial("")
+		s.mu.Lock()
+		s.queues[processors].lease = 3 * maxStartWait
+		s.mu.Unlock()
+		io.WriteString(fresh, post("as=a&sleep=1")+post("as=a", "User-Agent: git-lfs/3.3.0"))
+		s.pass(time.Millisecond)
+		s.request("a").Work(0)
+		s.expect("the request before it", fresh, http.StatusOK)
+		refusal, err := http.ReadResponse(fresh.in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer refusal.Body.Close()
+		if refusal.StatusCode != http.StatusTooManyRequests || refusal.Header.Get("Retry-After") == "" {
+			t.Errorf("got %s with %v, want 429 with Retry-After", refusal.Status, refusal.Header)
+		}
+	})
+}
+
 func TestStartThatIsTurnedAwayIsNotAwaitedForItsBody(t *testing.T) {
 	onSite(t, func(s *site) {
 		fresh := s.dial("")

@@ -70,6 +70,8 @@ type objectError struct {
 func readBatch(body io.Reader) (*batchRequest, error) {
 	b := new(batchRequest)
 	switch err := json.NewDecoder(io.LimitReader(body, maxBatchBytes)).Decode(b); {
+	case errors.Is(err, cost.ErrBusy):
+		return nil, err
 	case err != nil:
 		return nil, refuse(http.StatusBadRequest, "a batch must be JSON, of at most %d bytes: %v", maxBatchBytes, err)
 	case len(b.Objects) > maxBatchObjects:

@@ -13,6 +13,7 @@
 package lfs
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -170,14 +172,17 @@ func refuse(status int, format string, args ...any) error {
 
 func (x *exchange) fail(err error) {
 	denial, byClient := errors.AsType[*access.Denial](err)
+	// A request that is cut off may only have seen its context end.
+	busy := errors.Is(err, cost.ErrBusy) || errors.Is(context.Cause(x.r.Context()), cost.ErrBusy)
 	switch {
 	case byClient:
 	case errors.Is(err, errDamaged):
 		x.warn(err)
 		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() +
 			"; anyone who has it can repair it with: git lfs push --all origin"}
-	case errors.Is(err, cost.ErrBusy):
-		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: cost.ErrBusy.Error()}
+	case busy:
+		denial = &access.Denial{Status: flow.BusyStatus(x.r), Reason: cost.ErrBusy.Error()}
+		x.w.Header().Set("Retry-After", "1")
 	default:
 		x.warn(err)
 		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}

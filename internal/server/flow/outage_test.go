@@ -1,0 +1,108 @@
+package flow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// withStorage returns a bucket whose calls take 10 ms, and a function that keeps them all waiting for a time.
+func (r *rig) withStorage() (storage *bucket.Monitor, outage func(time.Duration)) {
+	var back atomic.Int64
+	store := buckettest.NewMemory()
+	store.Intercept(func(_ context.Context, _ buckettest.Call, do func() error) error {
+		time.Sleep(max(10*time.Millisecond, time.Duration(back.Load())-now()))
+		return do()
+	})
+	storage = bucket.Monitored(store)
+	r.config.SinceOutage = storage.SinceOutage
+	return storage, func(d time.Duration) {
+		back.Store(int64(now() + d))
+		r.pass(d)
+	}
+}
+
+// An operation is two requests. Each reads the bucket, and then computes.
+func TestBacklogOfABriefOutageIsNotTurnedAway(t *testing.T) {
+	for _, percent := range []time.Duration{50, 90} {
+		for _, length := range []time.Duration{2 * time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprintf("%d%% busy, out for %v", percent, length), func(t *testing.T) {
+				onRig(t, func(r *rig) {
+					const each = 3 * slice
+					storage, outage := r.withStorage()
+					var had, begun, refused atomic.Int64
+					ask := func(stage Stage) error {
+						ticket := r.request("a")
+						defer end(ticket)
+						if err := ticket.begin(stage, 0); err != nil {
+							return err
+						}
+						ticket.Pause()
+						storage.Get(r.ctx, "index", bucket.Absent)
+						return compute(ticket, each, &had)
+					}
+					var operations sync.WaitGroup
+					operations.Go(func() {
+						for until := now() + 8*length; now() < until; time.Sleep(2 * each * 100 / percent) {
+							operations.Go(func() {
+								stage := Stage(begun.Add(1) % 2)
+								if ask(stage) != nil || ask(Continues) != nil {
+									refused.Add(1)
+								}
+							})
+						}
+					})
+					r.pass(time.Second)
+					outage(length)
+					operations.Wait()
+					if refused.Load() > 0 {
+						t.Errorf("%d of %d operations were refused", refused.Load(), begun.Load())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {
+	onRig(t, func(r *rig) {
+		storage, outage := r.withStorage()
+		r.queues[processors].lease = forever
+		r.request("a").Work(0)
+		_, done := storage.Watch(r.ctx)
+		defer done()
+		read := func() error {
+			_, _, err := storage.Get(r.ctx, "index", bucket.Absent)
+			return err
+		}
+		expectWait := func(when string, want time.Duration) {
+			fresh := r.request("a")
+			defer end(fresh)
+			err := fresh.begin(Starts, 0)
+			if waited := now() - fresh.arrived; !errors.Is(err, cost.ErrBusy) || waited != want {
+				t.Errorf("a start %s: %v after %v, want a refusal after %v", when, err, waited, want)
+			}
+		}
+		for range 100 {
+			read()
+			r.pass(1237 * time.Millisecond)
+		}
+		expectWait("on a server that seldom needs storage", maxStartWait)
+		r.running.Go(func() {
+			time.Sleep(time.Millisecond)
+			read()
+		})
+		outage(2 * time.Second)
+		expectWait("just after an outage", catchUpWait)
+		r.pass(catchUpTime - catchUpWait)
+		expectWait("long after it", maxStartWait)
+	})
+}
