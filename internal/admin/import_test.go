@@ -280,7 +280,7 @@ func TestImportOfRefsThatClashWithItsOwn(t *testing.T) {
 	source, w := c.Init(t), viaServer(t, c)
 	source.Grow(2, 5, 20)
 	source.Git("update-ref", "refs/kedge-import-1", "main~1")
-	for i, name := range []string{"refs/kedge", admin.ImportRef + "/x"} {
+	for i, name := range []string{"refs/kedge", admin.ImportRef + "/x", admin.ImportRef} {
 		repo := fmt.Sprint("acme/web", i)
 		source.Git("update-ref", name, "main~2")
 		w.run("import", repo, source.Dir, "--slice-bytes", "1KiB")

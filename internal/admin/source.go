@@ -126,7 +126,7 @@ func (s *source) list(ctx context.Context, url string) (names map[string]bool, h
 			if head.ID, err = git.ParseID(value); err != nil {
 				return errors.New("only SHA-1 repositories can be imported")
 			}
-		case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}") && name != ImportRef:
+		case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}"):
 			names[name] = true
 		}
 		return nil
@@ -194,9 +194,7 @@ func (s *source) readRefs(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if ref.Name != ImportRef {
-				s.refs = append(s.refs, ref)
-			}
+			s.refs = append(s.refs, ref)
 		}
 		return lines.Err()
 	})
