@@ -44,17 +44,24 @@ type Repaired struct {
 // stores only what a confirmed state or a hold names, and only bytes that match its hash.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{env: s.env, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
+	r.checked, r.checkedLFS = map[string]bool{}, map[string]wal.Position{}
 	state, err := r.files(ctx, repo)
 	if state == nil || err != nil {
 		return r.done, err
 	}
-	if err := r.lfsObjects(ctx, state); err != nil {
+	if _, err := r.lfsObjects(ctx, state); err != nil {
 		return r.done, err
 	}
-	if err := r.heldFiles(ctx, state); err != nil || len(r.done.Lost) > 0 {
+	forks, err := r.heldFiles(ctx, state)
+	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
-	return r.done, r.checkNoLFSLost(ctx, repo)
+	for _, user := range append([]wal.Repo{repo}, forks...) {
+		if err := r.checkNoLFSLost(ctx, user); err != nil {
+			return r.done, err
+		}
+	}
+	return r.done, nil
 }
 
 // checkNoLFSLost fails for an object that neither the bucket nor the source has a key for.
@@ -79,6 +86,15 @@ type repair struct {
 	tempDir  string
 	progress func(string)
 	done     Repaired
+	// checked has the keys that have been read, so that what many forks share is read once.
+	checked map[string]bool
+	// checkedLFS has, for each prefix, the latest stamp that has been looked for.
+	checkedLFS map[string]wal.Position
+}
+
+// skips reports whether a key that a repository uses is no concern of the repair's. Of a fork, only what it borrows is.
+func (r *repair) skips(user wal.Repo, key string) bool {
+	return r.checked[key] || (user != r.done.Repo && wal.OwnerOf(key) != r.done.Repo)
 }
 
 // files repairs all that a repository links. It returns its state, or nil if that is lost.
@@ -113,7 +129,9 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	}
 	byKey := map[string][]bucket.Link{}
 	for _, link := range links {
-		byKey[link.Key] = append(byKey[link.Key], link)
+		if !r.skips(repo, link.Key) {
+			byKey[link.Key] = append(byKey[link.Key], link)
+		}
 	}
 	j.progressf("Reading %d files of %s from the bucket", len(byKey), repo)
 	keys := slices.Sorted(maps.Keys(byKey))
@@ -129,6 +147,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	_ = group.Wait() // Each has a verdict of its own.
 	for i, key := range keys {
 		err := verdicts[i]
+		r.checked[key] = true
 		if loss.Is(err) {
 			_, err = r.linkedFile(ctx, j, byKey[key])
 		}
@@ -246,47 +265,56 @@ func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
 	return r.config.Bucket.Delete(ctx, key)
 }
 
-// heldFiles repairs the forks that hold a missing file. A hold has only keys, and the
-// hashes are in the fork's log.
-func (r *repair) heldFiles(ctx context.Context, state *wal.State) error {
-	stored, err := r.list(ctx, state.Repo.DataPrefix())
-	if err != nil {
-		return err
-	}
-	missing := func(key string) bool {
-		_, isFile := state.Repo.GenerationOf(key)
-		_, there := stored[key]
-		return isFile && !there && !slices.Contains(r.done.PutBack, key) && !slices.Contains(r.done.Lost, key)
+// heldFiles repairs what only forks use. A hold has only keys, and the hashes are in the fork's log.
+// It returns the forks that have LFS objects here which the repository itself has not.
+func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
+	unchecked := func(key string) bool {
+		own := slices.ContainsFunc(keptLineage(state), func(a wal.Ancestor) bool { return a.LFSPrefix() == key })
+		return !own && !r.checked[key]
 	}
 	for _, share := range state.Holds {
 		for _, holder := range share.Holders {
-			if !slices.ContainsFunc(share.Keys, missing) {
+			if !slices.ContainsFunc(share.Keys, unchecked) {
 				break
 			}
-			if _, err := r.files(ctx, holder.Repo); err != nil && !errors.Is(err, ErrNoRepository) {
-				return err
+			fork, err := r.files(ctx, holder.Repo)
+			var more bool
+			if fork != nil && err == nil {
+				more, err = r.lfsObjects(ctx, fork)
+			}
+			if err != nil && !errors.Is(err, ErrNoRepository) {
+				return nil, err
+			}
+			if more {
+				forks = append(forks, holder.Repo)
 			}
 		}
 	}
-	return nil
+	return forks, nil
 }
 
 // lfsObjects repairs the LFS objects that the repository would serve. The log names only
 // their prefixes, so one that is missing is known only if the source has its key.
-func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
+// It reports whether it had any to look for that no earlier call had.
+func (r *repair) lfsObjects(ctx context.Context, state *wal.State) (more bool, _ error) {
 	j := r.newJob(state.Repo, requestedAttempts, r.progress)
 	defer j.close()
 	for _, a := range keptLineage(state) {
+		if through, seen := r.checkedLFS[a.LFSPrefix()]; r.skips(state.Repo, a.LFSPrefix()) || (seen && through >= a.Through) {
+			continue
+		}
+		r.checkedLFS[a.LFSPrefix()], more = a.Through, true
 		stored, err := r.list(ctx, a.LFSPrefix())
 		copied, errCopied := r.from.Keys(ctx, a.LFSPrefix())
 		if err := cmp.Or(err, errCopied); err != nil {
-			return err
+			return more, err
 		}
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(copied, maps.Keys(stored))))) {
 			key, ok := a.Has(name)
-			if !ok {
+			if !ok || r.checked[name] {
 				continue
 			}
+			r.checked[name] = true
 			err := ErrDamaged
 			if object, there := stored[name]; there {
 				err = verifyLFSObject(ctx, r.config.Bucket, lfsObject{key, object.Size})
@@ -295,11 +323,11 @@ func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
 				err = r.putBackLFS(ctx, j, key)
 			}
 			if err != nil {
-				return err
+				return more, err
 			}
 		}
 	}
-	return nil
+	return more, nil
 }
 
 // keptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.

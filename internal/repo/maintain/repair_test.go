@@ -341,3 +341,32 @@ func TestRepairFailsWhileAnLFSObjectIsStillLost(t *testing.T) {
 		}
 	})
 }
+
+// The parent has been purged, so only holds name its files and its LFS objects. The second fork has more of both.
+func TestRepairOfAParentReadsWhatOnlyItsForksHold(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		s.uploadLFS("first")
+		s.fork(grandchild)
+		s.pointToLFS("model")
+		lfs := s.uploadLFS("model")
+		packs := s.fork(child).state().Packs
+		s.destroy()
+		good := w.backUp()
+		damage := func(key string) { must(bucket.Write(w.Context(), w.bucket, key, good.damaged()[key])) }
+		lose := func(key string) { must(0, w.bucket.Delete(w.Context(), key)) }
+		for _, key := range []string{packs[0].Link.Key, packs[len(packs)-1].Link.Key, lfs} {
+			for _, harm := range []func(string){damage, lose} {
+				harm(key)
+				if done, err := w.start().Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {}); err == nil && len(done.Lost) == 0 {
+					t.Errorf("a repair with no copy of %s has succeeded", key)
+				}
+				if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{key}) || len(done.Lost) > 0 {
+					t.Errorf("without %s, a repair gives %+v", key, done)
+				}
+			}
+		}
+		must(w.start().Verify(w.Context(), child, nil))
+	})
+}
