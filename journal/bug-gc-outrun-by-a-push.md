@@ -7,8 +7,8 @@
 - **Cause:** The rescue keeps all that later packs rest on. The collector knew, and left it to the next collection without a word.
 - **Fix:** A requested collection makes another pass if it rescued anything, if another server ended it, or if a pack that it does not know has come among the old ones.
   After three passes it gives up, and its result has `held_back`.
-  By reading, a rival's pack is not noticed if pushes were waiting to be folded at the survey. That takes two servers that collect one repository at once.
+  At first a rival's pack was not noticed if pushes were waiting to be folded at the survey. Now any unknown pack ahead of the condemned ones is.
   A push that brings the garbage along in its own pack has pushed it anew.
-- **Test:** `TestRequestedCollectionRemovesWhatAPushRestedOnMeanwhile`, `TestRequestedCollectionRemovesWhatARivalStagedMeanwhile` and `TestCollectionThatPushesKeepOutrunningSaysSo` in `internal/repo/maintain`.
+- **Test:** `TestRequestedCollectionRemovesWhatAPushRestedOnMeanwhile`, `TestRequestedCollectionRemovesWhatARivalStagedMeanwhile`, `TestRivalsPackIsNoticedThoughPushesWaitToBeFolded` and `TestCollectionThatPushesKeepOutrunningSaysSo` in `internal/repo/maintain`.
   The further pass hides what two older tests look for, so `TestSweepDoesNotVouchForWhatItRescued` looks for it in a collection of one pass.
 - **Cost:** Such a `gc` can take three times as long, and counts an object once for each pass that found it.

@@ -62,9 +62,13 @@ func (s *Snapshot) goOnIn(present *Snapshot) *Snapshot {
 		return present
 	}
 	defer present.Release()
+	return s.withPacksOf(present.Recoverable[i])
+}
+
+func (s *Snapshot) withPacksOf(d wal.DeletedRepo) *Snapshot {
 	var list packList
 	var files []*pack.File
-	for _, listed := range present.Recoverable[i].Fork.Packs {
+	for _, listed := range d.Fork.Packs {
 		p := list.add(listed, s.replica.newPack(listed, nil))
 		defer p.release()
 		p.stored.unlisted.Store(true) // It is no loss if the log has given it up by the time that it is read.

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -262,6 +263,25 @@ func (s *Snapshot) ObjectsAtDeletion(ctx context.Context) (count int, _ error) {
 		count += p.file.Len()
 	}
 	return count, nil
+}
+
+// WithDeleted lends fn the packs and the refs of the i'th recoverable repository.
+func (s *Snapshot) WithDeleted(ctx context.Context, i int, fn func([]*pack.File, *refs.Map) error) error {
+	kept := s.withPacksOf(s.Recoverable[i])
+	defer kept.Release()
+	files, err := kept.Files(ctx, s.Recoverable[i].Fork.Packs)
+	if err != nil {
+		return err
+	}
+	tables, err := builder{s.replica.Files, nil}.loadTables(ctx, s.DeletedRefs[i].Tables)
+	if err != nil {
+		return err
+	}
+	defer releaseTables(tables)
+	if changes := s.DeletedRefs[i].Changes; changes != nil {
+		return fn(files, changes.Rebase(opened(tables), 0))
+	}
+	return fn(files, refs.NewMap(opened(tables)...))
 }
 
 // maxPrefetchNames covers the forms in which Git asks for a few refs.

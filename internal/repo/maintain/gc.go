@@ -10,8 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -195,7 +200,7 @@ func (c collector) collectAll(ctx context.Context) error {
 		collected, err = c.collectOnce(ctx)
 	}
 	if err == nil && c.thorough {
-		err = c.step(ctx, taskCollect, c.noteKeptGarbage)
+		err = errors.Join(c.step(ctx, taskCollect, c.noteKeptGarbage), c.step(ctx, taskCollect, c.noteEarlierGarbage))
 	}
 	if err != nil {
 		return err
@@ -248,13 +253,21 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err != nil {
 		return collected, err
 	}
-	if err := c.step(ctx, taskRescue, c.drop); err != nil {
+	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
+	isUnknown := func(p *wal.Pack) bool { return known != nil && !slices.Contains(known, p.Link.Name()) }
+	var intruded bool
+	err = c.step(ctx, taskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
+		if start, end := snap.Condemned(); start < end && slices.ContainsFunc(snap.Packs[:start], isUnknown) {
+			intruded = true
+		}
+		return c.drop(ctx, snap)
+	})
+	if err != nil {
 		return collected, err
 	}
 	err = c.step(ctx, taskRescue, func(_ context.Context, snap *replica.Snapshot) error {
-		// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
-		if known != nil && slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
-			return p.Repacked && p.Newest <= collected.Position && !slices.Contains(known, p.Link.Name())
+		if intruded || slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
+			return p.Repacked && p.Newest <= collected.Position && isUnknown(p)
 		}) {
 			collected, c.mayHaveMissed = wal.Collected{}, true
 		}
@@ -278,6 +291,42 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 			"the deleted repository is kept with its garbage until that window ends; if it is undeleted, collect it again")
 	}
 	return err
+}
+
+// noteEarlierGarbage does the same for the name's earlier repositories. Their events are not read, so any object that
+// their last refs do not reach counts, unless nothing in them can have expired.
+func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapshot) error {
+	due := snap.Timeline.Reached(c.now.Add(-c.retain))
+	for i, d := range snap.Recoverable {
+		isNew := d.Fork.Ancestors[0].Born > due && len(d.Fork.Ancestors) == 1
+		// One whose own window has passed is kept for a clone, of which noteHeldBack has told.
+		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Deleted) {
+			continue
+		}
+		c.progressf("Marking in the repository that was deleted at position %d", d.Position)
+		isClean := false
+		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
+			marker := prune.NewMarker(pack.NewSet(nil), files, c.newSource(files))
+			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
+				for ref, err := range last.Scan("", "") {
+					if !yield(ref.ID, err) {
+						return
+					}
+				}
+			})
+			isClean = err == nil && marker.Marked().Len() == countObjects(files)
+			return err
+		})
+		if err != nil && !loss.Is(err) && !errors.Is(err, pack.ErrGone) { // Its damage must not keep the present one from being collected.
+			return err
+		}
+		if !isClean {
+			c.report.HeldBack = append(c.report.HeldBack, fmt.Sprintf("the repository that was deleted at position %d is kept with its garbage "+
+				"until that window ends, and can be undeleted with it; collect again then", d.Position))
+			break
+		}
+	}
+	return nil
 }
 
 // noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.

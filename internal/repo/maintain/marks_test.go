@@ -284,3 +284,43 @@ func TestPeerWritesAndDeletesNothingButMarks(t *testing.T) {
 		}
 	})
 }
+
+// The plan is made, and then the sweep waits for marks, outside its lane.
+func TestSweepThatHasWaitedDeletesNothingThatCameIntoUse(t *testing.T) {
+	undelete := func(s *server, as wal.Repo) { must(0, s.undelete(s.state().Deleted, as)) }
+	for name, meanwhile := range map[string]func(*server, littered) wal.Repo{
+		"a fork": func(s *server, _ littered) wal.Repo { s.fork(child); s.deleteRepository(); return child },
+		"an undelete": func(s *server, _ littered) wal.Repo {
+			s.deleteRepository()
+			undelete(s, testRepo)
+			return testRepo
+		},
+		"an undelete under another name": func(s *server, _ littered) wal.Repo {
+			s.deleteRepository()
+			undelete(s, child)
+			return child
+		},
+		"the garbage again": func(s *server, l littered) wal.Repo {
+			s.push("again", git.ID{}, adding(l.garbageFile, l.main))
+			return testRepo
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s, other := w.start(), w.start()
+				l := s.litter()
+				s.uploadLFS("model")
+				var user wal.Repo
+				report := must(s.GC(w.Context(), testRepo, Options{}, func(line string) {
+					if strings.HasPrefix(line, "Waiting") {
+						user = meanwhile(other, l)
+					}
+				}))
+				if report.DeletedBytes < litterBytes {
+					t.Errorf("the sweep has left what was planned: %+v", report)
+				}
+				w.checkForkWithLFS(user, l.main, 1)
+			})
+		})
+	}
+}

@@ -171,7 +171,10 @@ func TestCollectionSaysThatAnUndeleteWouldBringGarbageBack(t *testing.T) {
 		if !s.stores(l.garbage) {
 			t.Fatal("the undelete brought no garbage back")
 		}
-		s.gc()
+		if held := s.gc().HeldBack; len(held) != 1 || s.stores(l.garbage) {
+			t.Errorf("while the first deletion can be undone again: %q", held)
+		}
+		w.outliveRetention()
 		s.push("main", l.main, adding(blob(4, 100), l.main))
 		s.deleteRepository()
 		if held := s.gc().HeldBack; len(held) > 0 {
@@ -183,6 +186,20 @@ func TestCollectionSaysThatAnUndeleteWouldBringGarbageBack(t *testing.T) {
 // The rival's horizon is earlier, so what it stages is partly garbage by the other's.
 func TestRequestedCollectionRemovesWhatARivalStagedMeanwhile(t *testing.T) {
 	t.Parallel()
+	stageAtEveryStep(t, func(*server, string) {})
+}
+
+func TestRivalsPackIsNoticedThoughPushesWaitToBeFolded(t *testing.T) {
+	t.Parallel()
+	stageAtEveryStep(t, func(other *server, line string) {
+		if line == "" || strings.HasPrefix(line, "Merging") { // Before the fold, and during it.
+			at := int(other.state().Position)
+			other.push(fmt.Sprint(at), git.ID{}, adding(blob(100+at, 100)))
+		}
+	})
+}
+
+func stageAtEveryStep(t *testing.T, onProgress func(other *server, line string)) {
 	atEveryStep(t, func(w *world, n int) bool {
 		s, rival := w.start(), w.start()
 		main := s.push("main", git.ID{}, adding(blob(1, 100)))
@@ -196,12 +213,43 @@ func TestRequestedCollectionRemovesWhatARivalStagedMeanwhile(t *testing.T) {
 		snap := must(j.replica.Confirm(w.Context()))
 		defer snap.Release()
 		v := must(early.survey(w.Context(), snap, 0, len(snap.Packs), early.horizon(snap.State)))
+		onProgress(rival, "")
 		reached := s.pauseAt(n, isWrite, func() { _ = early.stage(w.Context(), v, 0, len(v.packs)) })
-		s.gc()
+		must(s.GC(w.Context(), testRepo, Options{}, func(line string) { onProgress(rival, line) }))
 		staged := reached()
 		if s.stores(file.id()) {
 			w.Error("the rival's garbage is left")
 		}
 		return staged
 	})
+}
+
+func TestCollectionSaysThatAnEarlierRepositoryHasGarbage(t *testing.T) {
+	for name, c := range map[string]struct {
+		beforeDeletion func(*server)
+		held           int
+	}{
+		"expired garbage": {func(s *server) { s.litter() }, 1},
+		"collected":       {func(s *server) { s.litter(); s.gc() }, 0},
+		"young":           {func(s *server) { s.delete("old", s.push("old", git.ID{}, adding(blob(1, 100)))) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s := w.start()
+				c.beforeDeletion(s)
+				s.push("last", git.ID{}, adding(blob(9, 100))) // No table has this ref yet.
+				s.reuseName()
+				for range 2 {
+					if held := s.gc().HeldBack; len(held) != c.held {
+						t.Errorf("within its window: %q", held)
+					}
+				}
+				w.outliveRetention()
+				if held := s.gc().HeldBack; len(held) > 0 {
+					t.Errorf("after its window: %q", held)
+				}
+				w.checkFreed()
+			})
+		})
+	}
 }
