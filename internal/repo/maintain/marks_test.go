@@ -324,3 +324,22 @@ func TestSweepThatHasWaitedDeletesNothingThatCameIntoUse(t *testing.T) {
 		})
 	}
 }
+
+// It has just been written to, so the rest of that sweep takes it for busy.
+func TestNextSweepFinishesARepositoryThatWasWaitingForMarks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.on("small/app").push("main", git.ID{}, adding(blob(1, 10)))
+		l := s.litter()
+		ctx, interrupt := context.WithCancel(w.Context())
+		defer interrupt()
+		if first, err := s.SweepAll(ctx, 10, func(string) { interrupt() }); err == nil || first.Collected != 0 {
+			t.Fatalf("the first part did %+v: %v", first, err)
+		}
+		must(w.start().SweepAll(w.Context(), 10, func(string) {}))
+		w.outliveRetention()
+		must(w.start().SweepAll(w.Context(), 10, func(string) {}))
+		w.checkFreed()
+		w.check(l.main)
+	})
+}
