@@ -68,3 +68,19 @@ func TestCollectorIsKilledWhileItsGarbageIsRevived(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectionOutlastsAPrimaryThatCannotWrite(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2})
+	healthy, primary := c.Servers[0], c.Servers[1] // The rank follows from their names.
+	repo := c.Init(t)
+	repo.Commit(map[string]string{"file": rand.Text()})
+	repo.Git("push", healthy.Remote(collected), "main")
+	c.Fault("quota,client=" + primary.Name)
+	testcluster.Eventually(t, "the primary has failed at a collection", func() bool {
+		if done, report := collect(c, healthy); !done {
+			t.Fatal(report)
+		}
+		return strings.Contains(primary.Log(), "route=collect")
+	})
+}

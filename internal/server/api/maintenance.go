@@ -13,8 +13,10 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -23,6 +25,8 @@ const (
 	collectCall = "collect"
 	// primaryTimeout is how long the primary has to accept that.
 	primaryTimeout = 3 * time.Second
+	// codeNoStorage tells the server that relayed a collection to make it itself. No client sees it.
+	codeNoStorage = "no_storage"
 )
 
 // Peers is what the API needs of a [cluster.Cluster].
@@ -76,7 +80,14 @@ func (h *Handler) collectForPeer(ctx context.Context, _ cluster.Member, body []b
 	ctx = h.AsUpkeep(ctx)
 	defer cost.Of(ctx).Pause()
 	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: collectCall, URL: &url.URL{Path: string(c.Repo)}}}
-	streamJob(x, h.collector(c), func(line []byte) { _, _ = w.Write(line) }) // If the peer has gone, the context ends.
+	work := func(ctx context.Context, progress func(string)) (maintain.Report, error) {
+		report, err := h.collector(c)(ctx, progress)
+		if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed) || errors.Is(err, replica.ErrUnknown) {
+			err = &Error{Status: http.StatusServiceUnavailable, Code: codeNoStorage, Message: x.explain(err).Message}
+		}
+		return report, err
+	}
+	streamJob(x, work, func(line []byte) { _, _ = w.Write(line) }) // If the peer has gone, the context ends.
 	return nil
 }
 
@@ -90,7 +101,7 @@ func (x *exchange) requireLog() error {
 }
 
 // relayToPrimary has the first-ranked server run a job, where no background
-// repack can race with it, and reports whether that server accepted it. A job that
+// repack can race with it, and reports whether that server accepted it and could use the bucket. A job that
 // runs in both places only wastes work.
 func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	if x.Peers == nil {
@@ -114,6 +125,10 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	x.w.Stream(jobLinesType)
 	lines := bufio.NewScanner(answer)
 	for watchdog.Reset(3 * keepAliveGap); lines.Scan(); watchdog.Reset(3 * keepAliveGap) {
+		var line JobLine[struct{}]
+		if json.Unmarshal(lines.Bytes(), &line) == nil && line.Error != nil && line.Error.Code == codeNoStorage {
+			return false, nil
+		}
 		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil {
 			return true, err
 		}
