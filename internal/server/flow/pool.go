@@ -37,7 +37,9 @@ type pool struct {
 	capacity int64
 	// patience is how long a request must have stalled to give way to one of its own account.
 	patience time.Duration
-	maxWait  time.Duration
+	// maxWait is how long a claim waits. For large memory it begins again whenever an earlier
+	// claim is granted, so a line that moves refuses nobody, however slow the server is.
+	maxWait time.Duration
 	// waiters is in order of arrival.
 	waiters []*claim
 	ticks   int
@@ -48,6 +50,7 @@ type claim struct {
 	ticket  *Ticket
 	bytes   int64
 	granted chan struct{}
+	timeout *time.Timer
 }
 
 // holdLocked sets what a ticket has of a pool.
@@ -164,6 +167,7 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		}
 	}
 	stride := 1 + len(places)/searchesPerTick
+	moved := false
 	p.waiters = slices.DeleteFunc(p.waiters, func(w *claim) bool {
 		t := w.ticket
 		if t.account == nil {
@@ -173,8 +177,12 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		mayTry := (fits && kind.isLarge() && t.held[kind] > 0) || (!blocked[t.account] && (fits || (p.ticks+places[t.account])%stride == 0))
 		if !mayTry || !c.takeLocked(kind, t, w.bytes) {
 			blocked[t.account] = true
+			if moved && kind == largeMemory {
+				w.timeout.Reset(p.maxWait)
+			}
 			return false
 		}
+		moved = true
 		t.waitingSince = now() // It has not stalled by waiting here.
 		close(w.granted)
 		return true

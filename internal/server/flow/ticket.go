@@ -125,20 +125,20 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 	if next.started {
 		return next, nil
 	}
-	if err := t.awaitLocked(ctx, next.granted, maxWait, "time"); err != nil {
+	var timeout <-chan time.Time
+	if maxWait > 0 {
+		timeout = time.After(maxWait)
+	}
+	if err := t.awaitLocked(ctx, next.granted, timeout, "time"); err != nil {
 		q.leave(t.c.root, next)
 		return nil, err
 	}
 	return next, nil
 }
 
-// awaitLocked releases the lock until granted is closed, the request ends, or maxWait passes, unless that is zero.
-func (t *Ticket) awaitLocked(ctx context.Context, granted <-chan struct{}, maxWait time.Duration, short string) (err error) {
+// awaitLocked releases the lock until granted is closed, the request ends, or the timeout comes.
+func (t *Ticket) awaitLocked(ctx context.Context, granted <-chan struct{}, timeout <-chan time.Time, short string) (err error) {
 	t.c.mu.Unlock()
-	var timeout <-chan time.Time
-	if maxWait > 0 {
-		timeout = time.After(maxWait)
-	}
 	select {
 	case <-granted:
 	case <-ctx.Done():
@@ -268,11 +268,12 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 	}
 	t.pauseLocked()
 	p, w := t.c.pools[kind], &claim{ticket: t, bytes: bytes, granted: make(chan struct{})}
+	w.timeout = time.NewTimer(p.maxWait)
 	p.waiters = append(p.waiters, w)
 	t.c.wakeLocked()
 	ctx, done := t.c.config.Wait(t.ctx)
 	defer done()
-	err := t.awaitLocked(ctx, w.granted, p.maxWait, kind.String())
+	err := t.awaitLocked(ctx, w.granted, w.timeout.C, kind.String())
 	if slices.Contains(p.waiters, w) {
 		p.waiters = without(p.waiters, w)
 	}
