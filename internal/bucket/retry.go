@@ -46,13 +46,15 @@ func retry(ctx context.Context, firstStallTimeout time.Duration, attempt func(co
 		stallTimeout = limit
 	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		err := attempt(t.attempt(ctx, stallTimeout))
+		watched := t.attempt(ctx, stallTimeout)
+		err := attempt(watched)
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
 		if err == nil || !isTransient(err) {
 			return err
 		}
+		t.excuse(dueOf(watched))
 		left := limit - t.sinceProgress()
 		if left <= 0 {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -68,7 +70,8 @@ func retry(ctx context.Context, firstStallTimeout time.Duration, attempt func(co
 			stallTimeout = limit
 			continue
 		}
-		if backOff(ctx, backoff) {
+		if due := time.Now().Add(backoff); backOff(ctx, backoff) {
+			t.excuse(due)
 			continue
 		}
 		if errors.Is(err, context.Cause(ctx)) {

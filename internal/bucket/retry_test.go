@@ -244,3 +244,58 @@ func TestSlowTransferIsNotCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseOfTheServerIsNotSilenceOfTheStore(t *testing.T) {
+	for _, outage := range []string{"errors", "resets", "silence"} {
+		for failures, want := range map[int32]error{2: nil, 1000: ErrUnavailable} {
+			synctest.Test(t, func(t *testing.T) {
+				var requests atomic.Int32
+				b := piped(t, func(w http.ResponseWriter, r *http.Request) {
+					if requests.Add(1) <= failures {
+						outages[outage](w, r)
+					}
+				})
+				begun, pause := time.Now(), time.Minute
+				err := retry(t.Context(), briefStallTimeout, func(ctx context.Context) error {
+					request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "http://store/name/k", nil)
+					response, err := b.transport.send(request)
+					if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+						err = errors.New(response.Status)
+					}
+					time.Sleep(time.Until(begun.Add(pause))) // The process stands still before it sees how the first attempt ended.
+					return err
+				})
+				if took := time.Since(begun) - pause; !errors.Is(err, want) || took > refusalTime {
+					t.Errorf("%d %s: got %v, %v after the pause; want %v", failures, outage, err, took, want)
+				}
+			})
+		}
+	}
+}
+
+// A pausing context stops whoever first waits on it.
+type pausing struct {
+	context.Context
+	once sync.Once
+}
+
+func (p *pausing) Done() <-chan struct{} {
+	p.once.Do(func() { time.Sleep(time.Minute) })
+	return p.Context.Done()
+}
+
+func TestPauseBetweenAttemptsIsNotSilenceOfTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attempts := 0
+		err := retry(&pausing{Context: t.Context()}, briefStallTimeout, func(context.Context) error {
+			attempts++
+			if attempts <= 2 {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

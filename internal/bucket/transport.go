@@ -82,12 +82,40 @@ func (t *transfer) sinceProgress() time.Duration {
 	return time.Since(t.progressed)
 }
 
+// excuse follows a wait. If that has ended after it was due, this process stood
+// still or had no processor, and that time says nothing of the store.
+func (t *transfer) excuse(due time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if late := time.Since(due); !due.IsZero() && late > 0 {
+		t.progressed = t.progressed.Add(late)
+	}
+}
+
 // An attempt is one request of a transfer. The transfer's lock guards it.
 type attempt struct {
 	*transfer
 	stallTimeout time.Duration
 	movedBytes   int64
 	firstByte    time.Time
+	// due is when it counts as stalled, or zero if nothing has been sent.
+	due time.Time
+}
+
+// allow gives the attempt d from now to move a byte.
+func (a *attempt) allow(timer *time.Timer, d time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.due = time.Now().Add(d)
+	timer.Reset(d)
+}
+
+// dueOf returns when the attempt of a context should have ended at the latest, or zero.
+func dueOf(ctx context.Context) time.Time {
+	a := ctx.Value(attemptKey{}).(*attempt)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.due
 }
 
 type attemptKey struct{}
@@ -149,11 +177,11 @@ func (t transport) send(req *http.Request) (*http.Response, error) {
 		if quiet < briefStallTimeout/2 {
 			noteProgress(ctx)
 		}
-		timer.Reset(a.stallTimeout - quiet)
+		a.allow(timer, a.stallTimeout-quiet)
 	})
-	timer.Reset(a.stallTimeout)
+	a.allow(timer, a.stallTimeout)
 	moved := func(n int) {
-		timer.Reset(a.stallTimeout)
+		a.allow(timer, a.stallTimeout)
 		if a.count(n) {
 			noteProgress(ctx)
 		}
@@ -175,7 +203,7 @@ func (t transport) send(req *http.Request) (*http.Response, error) {
 		finish()
 		return nil, err
 	}
-	timer.Reset(a.stallTimeout)
+	a.allow(timer, a.stallTimeout)
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		moved = func(int) {} // The text of an error is no progress.
 	}
