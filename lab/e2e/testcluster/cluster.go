@@ -9,7 +9,6 @@ package testcluster
 
 import (
 	"cmp"
-	"context"
 	"net/url"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ import (
 
 const (
 	// waitTimeout bounds a wait for something that must happen. It only turns a
-	// hang into a failure, so it is generous.
+	// hang into a failure, so it is generous. See [patience].
 	waitTimeout = 90 * time.Second
 	pollGap     = 20 * time.Millisecond
 )
@@ -113,7 +112,7 @@ type Fault struct {
 // Await waits until the fault has struck n requests.
 func (f *Fault) Await(n int) {
 	f.cluster.t.Helper()
-	ctx, cancel := context.WithTimeout(f.cluster.t.Context(), waitTimeout)
+	ctx, cancel := withPatience(f.cluster.t.Context())
 	defer cancel()
 	_, err := f.cluster.Store.AwaitFault(ctx, f.id, n)
 	must(f.cluster.t, err)
@@ -128,8 +127,8 @@ func (f *Fault) End() {
 // Eventually waits for a state of another process that sends no event.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for waited := Stopwatch(); !done(); time.Sleep(pollGap) {
-		if waited() > waitTimeout {
+	for over := patience(); !done(); time.Sleep(pollGap) {
+		if over() {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -45,14 +46,14 @@ var build = sync.OnceValues(func() (string, error) {
 // Kedge runs the program to its end, with nothing in its environment that is not
 // the cluster's Env. It returns standard output, and standard error in the error.
 func (c *Cluster) Kedge(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	ctx, cancel := withPatience(c.t.Context())
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, Program(c.t), args...)
 	cmd.Env, cmd.Stderr = c.environment(), &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		err = fmt.Errorf("kedge %s: %w: %s", strings.Join(args, " "), err, &stderr)
+		err = fmt.Errorf("kedge %s: %w: %s", strings.Join(args, " "), cmp.Or(context.Cause(ctx), err), &stderr)
 	}
 	return string(out), err
 }

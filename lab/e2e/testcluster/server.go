@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"kedge.dev/kedge/internal/base/child"
 )
@@ -54,7 +53,7 @@ func newServer(c *Cluster, flags []string) *Server {
 func (s *Server) Start() {
 	c := s.cluster
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	ctx, cancel := withPatience(context.Background())
 	defer cancel()
 	process, err := child.Command{
 		Argv: slices.Concat([]string{
@@ -76,13 +75,15 @@ func (s *Server) Signal(signal syscall.Signal) {
 
 // Wait returns the result of the process, once it has ended.
 func (s *Server) Wait() error {
+	ctx, cancel := withPatience(context.Background())
+	defer cancel()
 	select {
 	case <-s.process.Exited():
 		if state := s.process.Wait(); !state.Success() {
 			return errors.New(state.String())
 		}
 		return nil
-	case <-time.After(waitTimeout):
+	case <-ctx.Done():
 		return errors.New(s.Name + " is still running")
 	}
 }

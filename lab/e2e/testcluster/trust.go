@@ -3,6 +3,7 @@ package testcluster
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net/http"
 	"os"
 	"testing"
@@ -27,7 +28,7 @@ func (c *Cluster) CertificateFile() string { return c.trust.certPath }
 func newTrust(t testing.TB, secure bool) trust {
 	transport := &http.Transport{DisableKeepAlives: true}
 	client := &http.Client{
-		Transport: transport, Timeout: waitTimeout,
+		Transport:     patientTransport{transport},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if !secure {
@@ -44,4 +45,28 @@ func newTrust(t testing.TB, secure bool) trust {
 		flags:  []string{"--tls-cert", certPath, "--tls-key", keyPath, "--tls-ca", certPath},
 		gitEnv: []string{"GIT_SSL_CAINFO=" + certPath},
 	}
+}
+
+// A patientTransport gives up on a request, and the body of its answer, when [patience] ends.
+type patientTransport struct{ http.RoundTripper }
+
+func (p patientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := withPatience(request.Context())
+	response, err := p.RoundTripper.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	response.Body = patientBody{response.Body, cancel}
+	return response, nil
+}
+
+type patientBody struct {
+	io.ReadCloser
+	cancel func()
+}
+
+func (b patientBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
 }
