@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -71,6 +73,19 @@ func TestExportNeedsOnlyToRead(t *testing.T) {
 	}
 }
 
+func packBytes(t *testing.T, c *testcluster.Cluster) (total int64) {
+	found, err := buckettest.Open(t, c.Bucket, "test").List(t.Context(), "data/", "", 1000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, object := range found {
+		if strings.HasSuffix(object.Key, ".pack") {
+			total += object.Size
+		}
+	}
+	return total
+}
+
 // The export's downloads are held while a collection replaces and deletes the very
 // packs that they ask for.
 func TestExportOfOlderPositionAgainstCollection(t *testing.T) {
@@ -99,7 +114,11 @@ func TestExportOfOlderPositionAgainstCollection(t *testing.T) {
 			}
 			held.Await(3)
 			if retain == "1s" {
-				collector.awaitExpiry("acme/web", uint64(at))
+				// A sweep spares what an answer reads, so the position may expire before its objects are gone.
+				testcluster.Eventually(t, "only the first commit's file is stored", func() bool {
+					collector.awaitExpiry("acme/web", uint64(at))
+					return packBytes(t, c) < 300<<10
+				})
 			} else {
 				report := result[maintain.Report](collector, "repo", "gc", "acme/web")
 				if left := packKeys(t, c); slices.ContainsFunc(asked, func(key string) bool { return slices.Contains(left, key) }) {
