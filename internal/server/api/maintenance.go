@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -101,8 +102,8 @@ func (x *exchange) requireLog() error {
 }
 
 // relayToPrimary has the first-ranked server run a job, where no background
-// repack can race with it, and reports whether that server accepted it and could use the bucket. A job that
-// runs in both places only wastes work.
+// repack can race with it, and reports whether that server accepted it. If that server
+// then fails, the job runs here, on the same answer. A job that runs in both places only wastes work.
 func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	if x.Peers == nil {
 		return false, nil
@@ -126,18 +127,27 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	lines := bufio.NewScanner(answer)
 	for watchdog.Reset(3 * keepAliveGap); lines.Scan(); watchdog.Reset(3 * keepAliveGap) {
 		var line JobLine[struct{}]
-		if json.Unmarshal(lines.Bytes(), &line) == nil && line.Error != nil && line.Error.Code == codeNoStorage {
-			return false, nil
+		if json.Unmarshal(lines.Bytes(), &line) != nil || isServersOwn(line.Error) {
+			break
 		}
-		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil {
+		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil || line.Report != nil || line.Error != nil {
 			return true, err
 		}
 	}
-	if lines.Err() != nil && x.working.Err() != nil {
+	cancel()
+	if x.working.Err() != nil {
 		last, _ := json.Marshal(JobLine[struct{}]{Error: errStopping})
 		return true, x.w.Send(append(last, '\n'))
 	}
-	return true, lines.Err()
+	if x.ctx.Err() == nil {
+		streamJob(x, x.collector(c), func(line []byte) { _ = x.w.Send(line) }) // If the client has gone, the context ends.
+	}
+	return true, nil
+}
+
+// isServersOwn reports whether a job may have failed only because its server is stopping, or is cut off from storage.
+func isServersOwn(e *Error) bool {
+	return e != nil && slices.Contains([]string{errStopping.Code, CodeUnknown, codeNoStorage}, e.Code) && e.Message != cost.ErrBusy.Error()
 }
 
 func (x *exchange) verify() error {
