@@ -48,9 +48,17 @@ func (l *List) relog(ctx context.Context) (bool, error) {
 			copied = append(copied, e)
 		}
 	}
-	for batch := range slices.Chunk(copied, maxRelogged) {
-		// Most copies are only newer than that snapshot. This one is read after the listing, and has those.
-		_, err := change(ctx, c, pruneActor, func(s *wal.State) (updates []wal.Update, _ error) {
+	// Most copies are only newer than that snapshot. The next is read after the listing, and has those.
+	_, err = logMissing(ctx, c, copied)
+	return len(copied) > 0, err
+}
+
+// logMissing logs the entries that the list does not have, and returns the keys that their copies would have.
+func logMissing(ctx context.Context, c *replica.Replica, entries []entry) (copies []string, _ error) {
+	for batch := range slices.Chunk(entries, maxRelogged) {
+		var missing []entry
+		position, err := change(ctx, c, pruneActor, func(s *wal.State) (updates []wal.Update, _ error) {
+			missing = nil
 			seen := make(map[entry]bool)
 			for _, e := range batch {
 				_, logged, err := s.Refs.Get(e.keyName())
@@ -58,17 +66,20 @@ func (l *List) relog(ctx context.Context) (bool, error) {
 					return nil, err
 				}
 				if !logged && !seen[e] && e.until >= droppedBefore(s) {
-					updates = append(updates, e.creation()...)
+					updates, missing = append(updates, e.creation()...), append(missing, e)
 				}
 				seen[e] = true
 			}
 			return updates, nil
 		})
 		if err != nil {
-			return false, err
+			return copies, err
+		}
+		for _, e := range missing {
+			copies = append(copies, e.copyKey(position))
 		}
 	}
-	return len(copied) > 0, nil
+	return copies, nil
 }
 
 // entryOfCopy reports false for a key that is not of copyKey's making.

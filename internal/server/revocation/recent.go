@@ -1,6 +1,8 @@
 package revocation
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,16 +16,19 @@ type recent struct {
 	mu sync.RWMutex
 	// times counts the acknowledgements of each revocation.
 	times map[key]int
+	// awaited has the entries that no snapshot has been seen to have, however old they are.
+	awaited map[entry]bool
 }
 
 // add makes a logged revocation take effect at once, even if storage is down. It
 // is kept until every snapshot that is still in use must have it.
-func (r *recent) add(k key) {
+func (r *recent) add(k key, e entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.times == nil {
-		r.times = map[key]int{}
+		r.times, r.awaited = map[key]int{}, map[entry]bool{}
 	}
+	r.awaited[e] = true
 	r.times[k]++
 	time.AfterFunc(MaxAge+readTimeout, func() {
 		r.mu.Lock()
@@ -33,6 +38,20 @@ func (r *recent) add(k key) {
 			delete(r.times, k)
 		}
 	})
+}
+
+func (r *recent) unseen() []entry {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Collect(maps.Keys(r.awaited))
+}
+
+func (r *recent) seen(entries []entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range entries {
+		delete(r.awaited, e)
+	}
 }
 
 func (r *recent) revokes(g *auth.Grant) bool {

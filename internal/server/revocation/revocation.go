@@ -161,7 +161,7 @@ func (l *List) refresh(ctx context.Context, since time.Time) error {
 		if err != nil {
 			return err
 		}
-		changed := head.Version != l.head.Version
+		changed := head.Version != l.head.Version || len(l.recent.unseen()) > 0
 		// This comes first, so that no check sees a list that has lost entries.
 		if (changed || l.cached.confirmedAt().IsZero()) && !l.config.Passive {
 			copied, err := l.relog(ctx)
@@ -200,15 +200,30 @@ func (l *List) withReadLock(ctx context.Context, read func(context.Context) erro
 }
 
 // loadLocked caches a confirmed snapshot on which try succeeds. The replica repairs any
-// corrupt file that try meets.
+// corrupt file that try meets. The snapshot has all that this server knew to be revoked.
 func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error) error {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
-	return c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
-		err := try(s)
-		if err == nil {
-			l.cached.replace(s.Clone())
+	own := l.recent.unseen()
+	for {
+		var lost []entry
+		err := c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
+			if !l.config.Passive {
+				if lost, err = l.lostIn(s.State, own); err != nil || len(lost) > 0 {
+					return err
+				}
+			}
+			if err = try(s); err == nil {
+				l.cached.replace(s.Clone())
+				l.recent.seen(own)
+			}
+			return err
+		})
+		if err != nil || len(lost) == 0 {
+			return err
 		}
-		return err
-	})
+		if err := l.restoreLocked(ctx, c, lost); err != nil {
+			return err
+		}
+	}
 }

@@ -64,7 +64,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	l.recent.add(k)
+	l.recent.add(k, e)
 	err = l.config.Bucket.Put(ctx, e.copyKey(cmp.Or(earlier, position)), bytes.NewReader(nil), 0)
 	unheard := l.notify()
 	if err != nil {

@@ -1,0 +1,118 @@
+package revocation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// putBack leaves a bucket with exactly the keys and bytes of a backup.
+func putBack(t *testing.T, b, backup *buckettest.Memory) {
+	present, err := bucket.ListAll(t.Context(), b, "")
+	for _, o := range present {
+		err = errors.Join(err, b.Delete(t.Context(), o.Key))
+	}
+	for o, errList := range bucket.Objects(t.Context(), backup, "", "") {
+		data, _, errGet := backup.Get(t.Context(), o.Key, bucket.Absent)
+		_, errPut := bucket.Write(t.Context(), b, o.Key, data)
+		err = errors.Join(err, errList, errGet, errPut)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt(t *testing.T) {
+	for name, stage := range map[string]struct{ emptyBackup, inTables, onlyAnswered, overwritten, idle bool }{
+		"plain":                        {},
+		"the backup has no list":       {emptyBackup: true},
+		"its ref tables are lost too":  {inTables: true},
+		"its replica was dropped":      {inTables: true, idle: true},
+		"no snapshot ever had it":      {onlyAnswered: true},
+		"the log has grown past it":    {overwritten: true},
+		"a new list has grown past it": {emptyBackup: true, overwritten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := buckettest.NewMemory()
+				running := start(t, b)
+				if !stage.emptyBackup {
+					revoke(t, running, "earlier", "")
+				}
+				backup := b.Copy()
+				if stage.onlyAnswered {
+					_ = running.readLock.Acquire(t.Context(), 1)
+					revoke(t, running, token.ID, "")
+					running.readLock.Release(1)
+				} else {
+					other := start(t, b)
+					revoke(t, other, token.ID, "")
+					if stage.inTables {
+						fill(t, other, 0, 2000)
+					}
+					countRefs(t, running)
+				}
+				if stage.idle {
+					time.Sleep(time.Hour)
+				}
+				for range 2 {
+					putBack(t, b, backup)
+					if stage.overwritten {
+						fresh := start(t, b)
+						for i := range 5 {
+							revoke(t, fresh, fmt.Sprint("later ", i), "")
+						}
+					}
+					time.Sleep(2 * MaxAge)
+					var admitted atomic.Bool
+					b.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+						if revoked, _ := running.cached.revokes(token); !revoked && !stage.onlyAnswered {
+							admitted.Store(true)
+						}
+						return apply()
+					})
+					if err := running.Check(t.Context(), token); !errors.Is(err, errRevoked) || admitted.Load() {
+						t.Fatalf("the server that knew says %v; it forgot for a moment: %v", err, admitted.Load())
+					}
+					time.Sleep(MaxAge)
+					b.Intercept(nil)
+					restarted := start(t, b)
+					if err := restarted.Check(t.Context(), token); !errors.Is(err, errRevoked) {
+						t.Errorf("a new server says %v", err)
+					}
+					if err := errors.Join(running.Check(t.Context(), of("innocent")), restarted.Check(t.Context(), of("innocent"))); err != nil {
+						t.Error(err)
+					}
+					copies, err := bucket.ListAll(t.Context(), b, copyPrefix)
+					if entries := countRefs(t, restarted) / 2; len(copies) != entries || err != nil {
+						t.Errorf("%d entries have %d copies: %v", entries, len(copies), err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The bucket is then, byte for byte, one in which the token was never revoked.
+func TestRevocationOutlastsARestoreThatNoServerOutlasts(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		b := buckettest.NewMemory()
+		l := start(t, b)
+		revoke(t, l, "earlier", "")
+		backup := b.Copy()
+		revoke(t, l, token.ID, "")
+		if err := start(t, backup).Check(t.Context(), token); !errors.Is(err, errRevoked) {
+			wrong = errors.Join(errors.New("the revoked token is not refused"), err)
+		}
+	})
+	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
+}
