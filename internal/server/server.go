@@ -274,15 +274,15 @@ func (s *server) assemble(others peers) {
 			return browse.Usage(ctx, s.bucket, owner, s.maintenance.KeptForOthers)
 		},
 	})
+	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, NewPush: s.lfs.Resume,
 	}
 	s.api = api.New(api.Config{
 		Gate: s.gate, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
 		DataKey: s.dataKey, AsUpkeep: func(ctx context.Context) context.Context { return s.flow.Upkeep(ctx, false) },
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})
-	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 	s.assembled.Store(true)
 }
 

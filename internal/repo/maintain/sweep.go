@@ -150,7 +150,7 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 			spared++
 			return false
 		}
-		return p.mayDelete(o.Key)
+		return p.mayDelete(o.Key) || (p.repo.IsStopKey(o.Key) && p.now.Sub(o.Modified) > wal.StopLife)
 	}
 	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -97,8 +98,9 @@ func (x *exchange) batch() error {
 	if err != nil {
 		return err
 	}
-	objects, maxBytes, err := x.lookUp(request)
-	if err == nil && request.Operation == "upload" {
+	x.uploading = request.Operation == "upload"
+	objects, from, err := x.lookUp(request)
+	if err == nil && x.uploading {
 		err = x.verify(objects)
 	}
 	if err != nil {
@@ -107,7 +109,7 @@ func (x *exchange) batch() error {
 	answer := batchAnswer{Transfer: "basic", Objects: make([]objectAnswer, len(objects))}
 	growth := limit.Amounts{}
 	for i, p := range request.Objects {
-		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], maxBytes)
+		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], from)
 		if _, wanted := answer.Objects[i].Actions["upload"]; wanted {
 			growth[limit.Bytes] += p.Size
 		}
@@ -120,23 +122,25 @@ func (x *exchange) batch() error {
 	return nil
 }
 
-// lookUp returns the stored object for each pointer, or nil, and the largest size
-// that may be uploaded.
-func (x *exchange) lookUp(request *batchRequest) (objects []*object, maxBytes int64, err error) {
+// lookUp returns the stored object for each pointer, or nil, and where it looked.
+func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store, err error) {
 	take := x.storeToRead
-	if request.Operation == "upload" {
+	if x.uploading {
 		take = x.storeToWrite
 	}
-	store, err := take(x.r.Context())
+	from, err = take(x.r.Context())
+	if from.everDeleted && x.uploading && x.byGitLFS() {
+		err = x.checkStop(x.r.Context())
+	}
 	if err != nil {
-		return nil, 0, err
+		return nil, from, err
 	}
 	oids := make([]string, len(request.Objects))
 	for i, p := range request.Objects {
 		oids[i] = p.OID
 	}
-	objects, err = store.findAll(x.r.Context(), oids)
-	return objects, store.maxBytes, err
+	objects, err = from.findAll(x.r.Context(), oids)
+	return objects, from, err
 }
 
 // verify reads up to maxCheckBytes of the objects, and marks those that are damaged,
@@ -166,7 +170,7 @@ func (x *exchange) verify(objects []*object) error {
 	return group.Wait()
 }
 
-func (x *exchange) answerFor(operation string, p pointer, stored *object, maxBytes int64) objectAnswer {
+func (x *exchange) answerFor(operation string, p pointer, stored *object, from store) objectAnswer {
 	refused := func(code int, format string, args ...any) objectAnswer {
 		return objectAnswer{pointer: p, Error: &objectError{code, fmt.Sprintf(format, args...)}}
 	}
@@ -176,20 +180,22 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, maxByt
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
 	case upload && stored != nil && stored.size == p.Size && !stored.marked:
 		return objectAnswer{pointer: p}
-	case upload && p.Size > maxBytes:
-		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", maxBytes)
+	case upload && p.Size > from.maxBytes:
+		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:
 		return refused(http.StatusNotFound, "the object was never uploaded; its owner can run: git lfs push --all origin")
 	case !upload && stored.size != p.Size:
 		return refused(http.StatusUnprocessableEntity,
 			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all origin", stored.size, p.Size)
 	}
-	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID)}}
+	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID, from.position)}}
 }
 
 // actionFor returns an object's URL on the host that the client used, with the client's own token.
-func (x *exchange) actionFor(oid string) action {
+// It is only for the repository that had the name at that position.
+func (x *exchange) actionFor(oid string, at wal.Position) action {
 	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
+	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
 	a := action{Href: href.String()}
 	a.Header.Authorization = x.r.Header.Get("Authorization")
 	return a

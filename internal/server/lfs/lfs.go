@@ -83,6 +83,8 @@ type exchange struct {
 	// oid is empty in a batch, and caller until the request has been let in.
 	oid    string
 	caller *access.Caller
+	// uploading says that the request is an upload, or a batch of them.
+	uploading bool
 }
 
 // Serve answers a request.
@@ -95,6 +97,9 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 		}
 	}()
 	err := x.serve(route)
+	if errors.Is(err, access.ErrDeleted) && x.uploading && x.byGitLFS() {
+		x.stop()
+	}
 	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, cost.ErrDiskFull)
 	switch {
 	case interrupted && r.Method == http.MethodPut:
@@ -161,6 +166,9 @@ func (x *exchange) serve(route Route) (err error) {
 		if x.caller, err = x.Gate.Authorize(x.r, x.repo, r.need); err != nil {
 			return err
 		}
+		if err := x.bindToLink(); err != nil {
+			return err
+		}
 		return r.serve(x)
 	}
 	return refuse(http.StatusMethodNotAllowed, "wrong method for this path")
@@ -200,7 +208,11 @@ func (x *exchange) fail(err error) {
 	text, _ := json.Marshal(body) // It is made of strings.
 	x.w.Header().Set("Content-Type", mediaType)
 	x.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
-	x.w.WriteHeader(denial.Status)
+	status := denial.Status
+	if x.r.Method == http.MethodPut && x.byGitLFS() {
+		status = uploadStatus(status, errors.Is(err, access.ErrDeleted))
+	}
+	x.w.WriteHeader(status)
 	_, _ = x.w.Write(text) // A client that has gone needs no answer.
 }
 

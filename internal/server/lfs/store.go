@@ -46,6 +46,9 @@ type store struct {
 	// lineage is where to look. It is empty if the repository does not exist.
 	lineage  []wal.Ancestor
 	maxBytes int64
+	position wal.Position
+	// everDeleted says that a repository of this name has been deleted.
+	everDeleted bool
 }
 
 // An object is a stored key, whose bytes have not been checked.
@@ -58,12 +61,12 @@ type object struct {
 	marked bool
 }
 
-func (x *exchange) emptyStore() store {
-	return store{bucket: x.Bucket, maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes)}
+func (x *exchange) emptyStore(s *replica.Snapshot) store {
+	return store{bucket: x.Bucket, maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Deleted > 0}
 }
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
-	found := x.emptyStore()
+	found := x.emptyStore(s)
 	found.lineage = s.Lineage()
 	if limit := s.Settings.MaxPushBytes; limit > 0 {
 		found.maxBytes = min(found.maxBytes, limit)
@@ -87,7 +90,7 @@ func (x *exchange) storeToWrite(ctx context.Context) (store, error) {
 	}
 	defer s.Release()
 	if s.Life != wal.Alive {
-		return x.emptyStore(), nil
+		return x.emptyStore(s), nil
 	}
 	return x.storeOf(s), nil
 }

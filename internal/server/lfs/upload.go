@@ -20,6 +20,7 @@ import (
 // reach its key before all of it has been hashed.
 func (x *exchange) upload() error {
 	ctx := x.r.Context()
+	x.uploading = true
 	if err := x.caller.BeginUpload(ctx); err != nil {
 		return err
 	}

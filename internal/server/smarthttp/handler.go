@@ -46,6 +46,8 @@ type Handler struct {
 	UploadPack *upload.Server
 	Limits     ingest.Limits
 	Log        *slog.Logger
+	// NewPush, unless nil, is told when a push lists a name of which a repository has been deleted.
+	NewPush func(*http.Request, wal.Repo)
 }
 
 // An exchange is one request and its answer.

@@ -47,6 +47,9 @@ func (x *exchange) listForPush() error {
 		if x.redirectListing(s) {
 			return nil
 		}
+		if s.Deleted > 0 && x.NewPush != nil {
+			x.NewPush(x.r, s.Repo)
+		}
 		if s.Life != wal.Alive {
 			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(&replica.Snapshot{State: wal.NewState(s.Repo)}), s.UploadCache(), pushCapabilities, nil)
 		}

@@ -1,0 +1,96 @@
+package lfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// The uploads of one push must end when its repository is deleted, or they would revive the name or land in its
+// successor. A link says at which position its batch was answered, so a transfer is refused exactly. But git-lfs then
+// asks about its next 100 objects, and a batch repeats nothing of an earlier answer. So a refusal also leaves a stop in
+// the bucket, and that token's batches are refused until it lists the refs for a new push, or the stop has lapsed.
+
+// sinceParameter has a link's position.
+const sinceParameter = "since"
+
+var errStopped = refuse(http.StatusConflict, "the repository was deleted while this token was uploading to it; "+
+	"to upload to this name anew, run git push again, or wait %.0f minutes", wal.StopLife.Minutes())
+
+// bindToLink binds the request to the position in its URL, if there is one.
+func (x *exchange) bindToLink() error {
+	query := x.r.URL.Query()
+	if !query.Has(sinceParameter) {
+		return nil
+	}
+	since, err := strconv.ParseUint(query.Get(sinceParameter), 10, 64)
+	if err != nil {
+		return refuse(http.StatusBadRequest, "%s must be a position", sinceParameter)
+	}
+	x.caller.Bind(wal.Position(since))
+	return nil
+}
+
+func (x *exchange) byGitLFS() bool { return strings.HasPrefix(x.r.UserAgent(), "git-lfs/") }
+
+// uploadStatus returns the status that makes git-lfs do the right thing about a refused upload.
+func uploadStatus(status int, deleted bool) int {
+	switch {
+	case deleted:
+		// It answers any 4xx or 5xx but 422 with a new batch. Only a 3xx that is no redirect is a final failure.
+		return http.StatusMultipleChoices
+	case status == http.StatusUnprocessableEntity:
+		return http.StatusBadRequest // After a 422 it would exit with 0.
+	}
+	return status
+}
+
+func (x *exchange) stopKey() string { return x.repo.StopKey(auth.FromRequest(x.r)) }
+
+func (x *exchange) touch(ctx context.Context, key string) error {
+	return x.Bucket.Put(ctx, key, strings.NewReader(""), 0)
+}
+
+// stop is for an upload, or a batch of them, whose repository has been deleted.
+func (x *exchange) stop() {
+	if err := x.touch(x.r.Context(), x.stopKey()); err != nil {
+		x.warn(fmt.Errorf("store a stop: %w", err))
+	}
+}
+
+// checkStop refuses a batch of uploads that may belong to a push which has been stopped.
+func (x *exchange) checkStop(ctx context.Context) error {
+	_, stop, err := x.Bucket.Get(ctx, x.stopKey(), bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read a stop: %w", err)
+	}
+	clockKey := x.repo.StopKey("") // No upload is without a token, so this only tells the bucket's time.
+	if err := x.touch(ctx, clockKey); err != nil {
+		return fmt.Errorf("date a stop: %w", err)
+	}
+	_, clock, err := x.Bucket.Get(ctx, clockKey, bucket.Absent)
+	switch {
+	case err != nil:
+		return fmt.Errorf("date a stop: %w", err)
+	case clock.Modified.Sub(stop.Modified) <= wal.StopLife:
+		return errStopped
+	}
+	return nil
+}
+
+// Resume removes the stop of a request's token, which is beginning a new push. If that fails, the push is told to try again.
+func (h *Handler) Resume(r *http.Request, repo wal.Repo) {
+	key := repo.StopKey(auth.FromRequest(r))
+	if _, _, err := h.Bucket.Get(r.Context(), key, bucket.Absent); err == nil {
+		_ = h.Bucket.Delete(r.Context(), key)
+	}
+}
