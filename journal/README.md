@@ -155,7 +155,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
-- **Open:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
+- **Partly fixed:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
 - **Partly fixed:** [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
@@ -319,6 +319,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
+- [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
 - [An independent check of linking only what has been seen](checked-linking.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)

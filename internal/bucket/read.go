@@ -72,8 +72,12 @@ func (r *reader) get(ctx context.Context, key, header, value string) (*http.Resp
 		return nil, err
 	}
 	resp, err := r.http.Do(req)
-	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
-		return resp, err
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
+		NoteTag(ctx, Tag(resp.Header.Get(tagHeader)))
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	return nil, readFailure(resp)

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"time"
@@ -70,20 +71,27 @@ func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size in
 		stallTimeout = bulkStallTimeout
 	}
 	return retry(ctx, stallTimeout, func(ctx context.Context) error {
+		tag := rand.Text()
 		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &b.name, Key: b.fullKey(key), Body: io.NewSectionReader(body, 0, size),
+			Bucket: &b.name, Key: b.fullKey(key), Body: io.NewSectionReader(body, 0, size), Metadata: map[string]string{tagName: tag},
 		})
-		if err == nil && aws.ToString(out.ETag) == "" {
+		if err != nil {
+			return err
+		}
+		if aws.ToString(out.ETag) == "" {
 			return unproven("ETag")
 		}
-		return err
+		NoteTag(ctx, Tag(tag))
+		return nil
 	})
 }
 
 func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	upload := Upload{Key: key}
+	upload, tag := Upload{Key: key}, rand.Text() // An upload is completed only once.
 	err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
-		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.fullKey(key)})
+		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+			Bucket: &b.name, Key: b.fullKey(key), Metadata: map[string]string{tagName: tag},
+		})
 		if err != nil {
 			return err
 		}
@@ -99,7 +107,10 @@ func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size in
 	if err == nil {
 		// No abort may follow this, even if it fails. It may yet land, and Ceph would then
 		// keep an object whose parts are gone.
-		return b.complete(ctx, upload, parts)
+		if err = b.complete(ctx, upload, parts); err == nil {
+			NoteTag(ctx, Tag(tag))
+		}
+		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 	defer cancel()

@@ -58,12 +58,17 @@ var _ bucket.Bucket = (*Memory)(nil)
 type contents struct {
 	mu      sync.Mutex
 	objects btree.Map[string, object]
+	// untagged is true of a store that keeps no metadata.
+	untagged bool
 }
 
 type object struct {
 	bucket.Info
 	data []byte
+	tag  bucket.Tag
 }
+
+var puts atomic.Int64
 
 // NewMemory returns an empty bucket.
 func NewMemory() *Memory { return &Memory{contents: new(contents)} }
@@ -77,6 +82,21 @@ func (m *Memory) Copy() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return &Memory{contents: &contents{objects: *m.objects.Copy()}}
+}
+
+// Become gives the bucket exactly the objects of another.
+func (m *Memory) Become(backup *Memory) {
+	objects := backup.Copy().objects.Copy()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.objects = *objects
+}
+
+// KeepTags says whether later writes keep their tags, as they do at first.
+func (m *Memory) KeepTags(keep bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.untagged = !keep
 }
 
 // Intercept passes later calls on this handle through hook. Nil removes it.
@@ -102,9 +122,12 @@ func versionOf(data []byte) bucket.Version {
 	return bucket.Version(fmt.Sprintf(`"%x"`, sum[:16]))
 }
 
-func (c *contents) set(key string, data []byte, version bucket.Version) {
+func (c *contents) set(key string, data []byte, version bucket.Version, tag bucket.Tag) {
 	info := bucket.Info{Key: key, Size: int64(len(data)), Version: version, Modified: time.Now().Truncate(time.Second)}
-	c.objects.Set(key, object{info, data})
+	if c.untagged {
+		tag = ""
+	}
+	c.objects.Set(key, object{info, data, tag})
 }
 
 func (c *contents) find(key string) (object, error) {
@@ -128,6 +151,7 @@ func (m *Memory) Get(ctx context.Context, key string, known bucket.Version) ([]b
 	if err != nil {
 		return nil, bucket.Info{}, err
 	}
+	bucket.NoteTag(ctx, o.tag)
 	return bytes.Clone(o.data), o.Info, nil
 }
 
@@ -142,6 +166,7 @@ func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 			return fmt.Errorf("%w: %s has %d bytes, not %d at %d", bucket.ErrMismatch, key, o.Size, len(dst), offset)
 		}
 		copy(dst, o.data[offset:])
+		bucket.NoteTag(ctx, o.tag)
 		return nil
 	})
 }
@@ -152,9 +177,10 @@ func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, size), data); err != nil {
 		return err
 	}
-	version := versionOf(data)
+	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(puts.Add(1)))
 	return m.do(ctx, Call{Put, key}, func() error {
-		m.set(key, data, version)
+		m.set(key, data, version, tag)
+		bucket.NoteTag(ctx, tag)
 		return nil
 	})
 }
@@ -166,7 +192,7 @@ func (m *Memory) Swap(ctx context.Context, key string, old bucket.Version, body 
 		if o, _ := m.objects.Get(key); o.Version != old {
 			return fmt.Errorf("%s: %w", key, bucket.ErrConflict)
 		}
-		m.set(key, data, version)
+		m.set(key, data, version, "")
 		return nil
 	})
 	if err != nil {

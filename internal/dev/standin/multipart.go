@@ -22,7 +22,7 @@ func (d *disk) beginUpload(req *request) (reply, error) {
 	id := rand.Text()
 	key := uploadKey(req.path(), id)
 	err := d.update([]string{key}, func(m objects) error {
-		m[key] = &object{header: header{Modified: time.Now().Unix()}}
+		m[key] = &object{header: header{Modified: time.Now().Unix(), Tag: req.header.Get(tagHeader)}}
 		return nil
 	})
 	if err != nil {

@@ -16,7 +16,11 @@ type header struct {
 	Size     int64  `cbor:"1,keyasint,omitempty"`
 	ETag     string `cbor:"2,keyasint,omitempty"` // quoted, as HTTP has it
 	Modified int64  `cbor:"3,keyasint,omitempty"` // Unix seconds
+	Tag      string `cbor:"6,keyasint,omitempty"`
 }
+
+// tagHeader is the only metadata that is kept.
+const tagHeader = "X-Amz-Meta-Write"
 
 // An object is immutable once stored. Its content is either Data or Pieces.
 type object struct {

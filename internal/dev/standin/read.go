@@ -37,6 +37,9 @@ func (d *disk) readOnce(req *request) (reply, error) {
 		"Etag":          {o.ETag},
 		"Last-Modified": {time.Unix(o.Modified, 0).UTC().Format(http.TimeFormat)},
 	}}
+	if o.Tag != "" {
+		r.header.Set(tagHeader, o.Tag)
+	}
 	if matches(o, req.header.Get("If-None-Match")) {
 		r.status = http.StatusNotModified
 		return r, nil

@@ -101,7 +101,7 @@ func (u *upstream) translate(ctx context.Context, req *request) (*http.Request, 
 	default:
 		path = httpbinding.EscapePath("/"+u.prefix+req.path()[len(req.bucket)+1:], false)
 	}
-	for _, name := range []string{"If-Match", "If-None-Match", "Range"} {
+	for _, name := range []string{"If-Match", "If-None-Match", "Range", tagHeader} {
 		if value := req.header.Get(name); value != "" {
 			header.Set(name, value)
 		}

@@ -22,7 +22,7 @@ func (d *disk) put(req *request) (reply, error) {
 		if ifNoneMatch != "" && m[key] != nil {
 			return errPrecondition
 		}
-		req.content.Modified = time.Now().Unix()
+		req.content.Modified, req.content.Tag = time.Now().Unix(), req.header.Get(tagHeader)
 		m[key] = &req.content.object
 		return nil
 	})

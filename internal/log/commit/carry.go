@@ -115,12 +115,12 @@ func (c *committer) storeCarriedLocked() {
 	head := c.head
 	c.startLocked(func(ctx context.Context) func() {
 		record, _ := head.Index.Carried()
-		mark := wal.NewMark()
-		err := c.putRecord(ctx, record, record.Carried, mark)
+		write := recordSighting(c.repo, record, wal.NewMark())
+		err := c.putRecord(ctx, record, record.Carried, &write)
 		return func() {
 			c.storing = false
 			if err == nil {
-				c.noteKeptLocked(recordSighting(c.repo, record, mark))
+				c.noteKeptLocked(write)
 			}
 			switch {
 			case err != nil:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -340,8 +341,13 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 			b.data, b.files = data, recordSighting(c.repo, b.record, wal.NewMark())
 		}
 		c.config.OnRecord(c.repo, b.record.Link(c.repo).Key, data)
+		var tags chan map[string]bucket.Tag
+		if len(b.files.keys) > 1 {
+			tags = make(chan map[string]bucket.Tag, 1)
+			c.work.Go(func() { tags <- c.tagsOf(ctx, b.files.keys[1:]) })
+		}
 		begun := time.Now()
-		err := c.putRecord(ctx, b.record, data, b.files.mark)
+		err := c.putRecord(ctx, b.record, data, &b.files)
 		took := time.Since(begun)
 		return func() {
 			c.writing--
@@ -351,14 +357,37 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 			}
 			c.noteWriteLocked(took, len(data))
 			c.giveWayLocked(before)
-			c.ready = append(c.ready, b)
+			c.readyLocked(b, tags)
 		}
 	})
 }
 
-func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte, mark wal.Mark) error {
-	object := mark.After(data)
-	err := c.config.Bucket.Put(ctx, record.Link(c.repo).Key, bytes.NewReader(object), int64(len(object)))
+// readyLocked takes a durable record, once the tags of its proposals' files have come. No other record waits for them.
+func (c *committer) readyLocked(b *batch, tags <-chan map[string]bucket.Tag) {
+	ready := func(found map[string]bucket.Tag) {
+		maps.Copy(b.files.tags, found)
+		c.ready = append(c.ready, b)
+	}
+	switch {
+	case tags == nil:
+		ready(nil)
+	case len(tags) > 0:
+		ready(<-tags)
+	default:
+		c.startLocked(func(context.Context) func() {
+			found := <-tags
+			return func() { ready(found) }
+		})
+	}
+}
+
+// putRecord writes a record with the mark of its sighting, and gives that its tag.
+func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte, s *sighting) error {
+	key, object := record.Link(c.repo).Key, s.mark.After(data)
+	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error {
+		return c.config.Bucket.Put(ctx, key, bytes.NewReader(object), int64(len(object)))
+	})
+	s.tags = map[string]bucket.Tag{key: tag}
 	if err == nil {
 		c.metrics.records.Inc()
 	}
@@ -382,14 +411,18 @@ func (c *committer) writePageLocked() {
 	c.spilling = true
 	generation := c.head.Index.Generation
 	c.startLocked(func(ctx context.Context) func() {
-		link, err := bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode())
+		var link bucket.Link
+		tag, err := bucket.Tagged(ctx, func(ctx context.Context) (err error) {
+			link, err = bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode())
+			return err
+		})
 		return func() {
 			c.spilling = false
 			if err != nil {
 				c.failAllLocked(fmt.Errorf("write page: %w", err))
 				return
 			}
-			c.page = &spill{page: page, link: link, generation: generation, files: sighting{keys: []string{link.Key}}}
+			c.page = &spill{page: page, link: link, generation: generation, files: sighting{keys: []string{link.Key}, tags: map[string]bucket.Tag{link.Key: tag}}}
 		}
 	})
 }

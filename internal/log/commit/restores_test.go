@@ -37,6 +37,8 @@ type operator struct {
 	// heads is all that have been current. A replica may still have any of them.
 	heads  []Head
 	broken error
+	// tagged says that the store keeps tags, and that backups do.
+	tagged bool
 }
 
 // watched is one server's way to the bucket. It sends no twins.
@@ -79,7 +81,11 @@ func (o *operator) call(_ context.Context, call buckettest.Call, apply func() er
 	if o.left > 0 && o.dice.IntN(12) == 0 {
 		o.left, o.made = o.left-1, o.made+1
 		o.history = o.history[:max(1, len(o.history)-1-o.dice.IntN(1+o.dice.IntN(5)))]
-		o.w.become(o.history[len(o.history)-1])
+		if backup := o.history[len(o.history)-1]; o.tagged {
+			o.w.bucket.Become(backup)
+		} else {
+			o.w.become(backup)
+		}
 	}
 	err := apply()
 	if err == nil && (call.Op == buckettest.Put || call.Op == buckettest.Swap) {
@@ -329,10 +335,11 @@ func TestSwapThatLosesToItsTwinDoesNotBringItsVersionBack(t *testing.T) {
 	})
 }
 
-// A write that is sent twice has the same bytes both times. The attempt that was given up lands between two restores.
+// Something between the server and the store repeats a request, tag and all. The copy lands between two restores.
 func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 	var wrong error
 	inWorld(t, 1, func(w *world) {
+		w.bucket.KeepTags(true)
 		a := w.servers[0]
 		a.submit(newProposal())
 		var (

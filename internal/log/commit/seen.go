@@ -27,8 +27,9 @@ import (
 // The version may be anyone's. A committer that has no other swap to make makes one that links nothing.
 // What holds of a version holds of those that follow from it, but a committer knows that only of its own swaps.
 //
-// The write that is seen must be the one that came before the version. Other files are written once, but anyone may write
-// a record whose bytes an index has, at any time. So each such write has a [wal.Mark] of its own, and the rule is applied to that.
+// The write that is seen must be the one that came before the version. Anyone may write a record whose bytes an index has,
+// at any time, so each such write has a [wal.Mark] of its own. And any write may be sent again while an earlier attempt
+// is still on its way, so each attempt has a [bucket.Tag]. The rule is applied to one mark and one tag.
 
 const (
 	// maxLooks bounds the files that one search looks for at once, and maxSearches the searches.
@@ -64,6 +65,8 @@ type sighting struct {
 	// If markAt is not zero, the one file is a record of that size, and only its write with this mark counts.
 	markAt int64
 	mark   wal.Mark
+	// tags has, by key, the attempt at each file's write that is known to have landed.
+	tags map[string]bucket.Tag
 	// If dated, the version of the index with this many swaps was current at some time after they were written.
 	dated bool
 	swaps uint64
@@ -78,6 +81,11 @@ func (s *sighting) precedes(h Head) bool { return s.dated && h.Index.Swaps > s.s
 
 // seen reports whether the files may be linked on top of a head.
 func (s *sighting) seen(h Head) bool { return len(s.keys) == 0 || (s.precedes(h) && s.on == h.Version) }
+
+// overtaken reports whether a look has found another attempt at a file's write. That may have landed after the version.
+func (s *sighting) overtaken(key string, found sight) bool {
+	return found.tag != "" && found.tag != s.tags[key]
+}
 
 func (s *sighting) due(h Head) bool { return s.precedes(h) && !s.seen(h) && !s.sought }
 
@@ -295,8 +303,9 @@ func (c *committer) lookLocked() bool {
 func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight) (err error) {
 	for _, record := range kept {
 		if key := record.Link(c.repo).Key; errors.Is(sights[key].err, bucket.ErrNotFound) {
-			mark := wal.NewMark()
-			sights[key] = sight{mark: mark, err: c.putRecord(ctx, record, record.Carried, mark)}
+			s := recordSighting(c.repo, record, wal.NewMark())
+			errPut := c.putRecord(ctx, record, record.Carried, &s)
+			sights[key] = sight{s.mark, s.tags[key], errPut}
 			err = errors.Join(err, sights[key].err)
 		}
 	}
@@ -310,8 +319,10 @@ func (c *committer) sortKeptLocked(kept []wal.RecordRef, sights map[string]sight
 		key := record.Link(c.repo).Key
 		switch found, s := sights[key], c.kept[key]; {
 		case found.err != nil:
-		case s == nil || s.mark != found.mark:
-			c.noteKeptLocked(recordSighting(c.repo, record, found.mark))
+		case s == nil || s.mark != found.mark || s.overtaken(key, found):
+			other := recordSighting(c.repo, record, found.mark)
+			other.tags = map[string]bucket.Tag{key: found.tag}
+			c.noteKeptLocked(other)
 		case slices.Contains(older, s):
 			s.on = on
 		}
@@ -327,6 +338,7 @@ type target struct {
 // A sight is what a look found.
 type sight struct {
 	mark wal.Mark
+	tag  bucket.Tag
 	err  error
 }
 
@@ -356,6 +368,8 @@ func failuresOf(sightings []*sighting, sights map[string]sight) map[string]error
 		for _, key := range s.keys {
 			if found := sights[key]; found.err != nil || found.mark != s.mark {
 				failures[key] = cmp.Or(found.err, bucket.ErrNotFound)
+			} else if s.overtaken(key, found) {
+				failures[s.keys[0]] = bucket.ErrNotFound // Of a batch that is the record. No entry's file is gone.
 			}
 		}
 	}
@@ -391,7 +405,16 @@ func (l *earlyLook) found(ctx context.Context, after bucket.Version) map[string]
 	return map[string]sight{}
 }
 
-func (c *committer) look(ctx context.Context, targets []target) map[string]sight {
+// tagsOf looks for files that others have written, so that the look after a version can tell whether it sees the same writes.
+func (s *Service) tagsOf(ctx context.Context, keys []string) map[string]bucket.Tag {
+	tags := map[string]bucket.Tag{}
+	for key, found := range s.look(ctx, targetsOf("", []*sighting{{keys: keys}}, nil)) {
+		tags[key] = found.tag
+	}
+	return tags
+}
+
+func (s *Service) look(ctx context.Context, targets []target) map[string]sight {
 	var (
 		mu     sync.Mutex
 		sights = map[string]sight{}
@@ -400,7 +423,7 @@ func (c *committer) look(ctx context.Context, targets []target) map[string]sight
 	group.SetLimit(maxLooks)
 	for _, t := range targets {
 		group.Go(func() error {
-			found := c.lookAt(ctx, t)
+			found := s.lookAt(ctx, t)
 			mu.Lock()
 			defer mu.Unlock()
 			sights[t.key] = found
@@ -411,16 +434,17 @@ func (c *committer) look(ctx context.Context, targets []target) map[string]sight
 	return sights
 }
 
-func (c *committer) lookAt(ctx context.Context, t target) sight {
+func (s *Service) lookAt(ctx context.Context, t target) sight {
 	if t.markAt == 0 {
-		return sight{err: bucket.Look(ctx, c.config.Bucket, t.key)}
+		tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return bucket.Look(ctx, s.config.Bucket, t.key) })
+		return sight{tag: tag, err: err}
 	}
 	mark := make([]byte, wal.MarkBytes)
-	err := c.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt)
+	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return s.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt) })
 	if errors.Is(err, bucket.ErrMismatch) {
 		return sight{} // An earlier build wrote it.
 	}
-	return sight{wal.Mark(mark), err}
+	return sight{wal.Mark(mark), tag, err}
 }
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry

@@ -76,7 +76,7 @@ func (c *committer) swapLocked() bool {
 		)
 		if record, carried := a.index.Carried(); carried {
 			c.config.OnRecord(c.repo, record.Link(c.repo).Key, record.Carried)
-			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, a.carried.files.mark) })
+			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, &a.carried.files) })
 		}
 		begun, encoded, other := time.Now(), a.index.Encode(), *a.index
 		other.Nonce = wal.NewNonce()

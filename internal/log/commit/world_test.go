@@ -43,6 +43,7 @@ type world struct {
 func inWorld(t *testing.T, servers int, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, bucket: buckettest.NewMemory()}
+		w.bucket.KeepTags(false) // They would hide a fault of the marks, on which a store without metadata relies.
 		for i := range servers {
 			s := newServer(w, string(rune('a'+i)))
 			w.servers = append(w.servers, s)
