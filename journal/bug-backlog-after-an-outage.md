@@ -12,4 +12,4 @@
 - **Test:** `TestBacklogOfABriefOutageIsNotTurnedAway`, `TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut` and `TestGitLFSIsTurnedAwayWithAStatusThatItRepeats`
   in `internal/server/flow`; `TestStockClientRepeatsABatchThatMeetsABusyServer` in `internal/server/lfs`.
 - **Cost:** In that minute a real overload is refused after 20 s, not half a second, and its queue takes more memory. So it is on a store that takes about a second for every call.
-  The backlog must still fit: a server has memory for about 3,000 waiting requests for each GiB of `--memory`. One that is over 90% busy may not catch up in time.
+  The backlog must still fit: a server has memory for about 3,000 waiting requests for each GiB of `--memory`, or 340 that need half a MiB each. One that is over 90% busy may not catch up in time.

@@ -85,6 +85,22 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) error {
 
 // AwaitBase returns a snapshot once the replica has moved to a checkpoint that the index has had, or to a later
 // one. If an older index is put back meanwhile, that may never happen, and the snapshot has an earlier Base.
+// It fails if the checkpoint cannot be loaded, though the replica goes on following the log, and trying.
 func (r *Replica) AwaitBase(ctx context.Context, checkpoint wal.Position) (*Snapshot, error) {
-	return r.Await(ctx, func(s *wal.State) bool { return s.Base >= min(checkpoint, r.head.Index.Checkpoint.Position) })
+	r.mu.Lock()
+	earlier := r.rebaseFailure
+	r.mu.Unlock()
+	var (
+		moved   bool
+		failure error
+	)
+	snapshot, err := r.Await(ctx, func(s *wal.State) bool {
+		moved, failure = s.Base >= min(checkpoint, r.head.Index.Checkpoint.Position), r.rebaseFailure
+		return moved || failure != earlier //nolint:errorlint // It asks for a later failure, of any kind.
+	})
+	if err == nil && !moved {
+		snapshot.Release()
+		return nil, failure
+	}
+	return snapshot, err
 }

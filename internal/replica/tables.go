@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -42,6 +46,8 @@ type rebasing struct {
 	loadingRebase bool
 	// rebase is loaded, and waits for the goroutine that advances the replica.
 	rebase *rebase
+	// rebaseFailure is why a checkpoint last could not be loaded, unless it had been replaced. Each is a new value.
+	rebaseFailure error
 }
 
 type rebase struct {
@@ -69,6 +75,7 @@ func (r *Replica) startRebaseLocked() {
 		}
 		if err != nil {
 			r.set.config.Log.Debug("cannot load checkpoint", "repo", r.repo, "error", err)
+			r.failRebase(err, resets)
 			clock.Sleep(r.ctx, retryPause)
 		}
 		r.mu.Lock()
@@ -87,6 +94,16 @@ func (r *Replica) startRebaseLocked() {
 	})
 	if !begun {
 		old.Release()
+	}
+}
+
+// failRebase tells those who wait for a checkpoint, unless a newer one may do better.
+func (r *Replica) failRebase(err error, resets int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.resets == resets && !errors.Is(err, bucket.ErrNotFound) {
+		r.rebaseFailure = fmt.Errorf("load the checkpoint of %s: %w", r.repo, err)
+		r.notifyLocked()
 	}
 }
 
