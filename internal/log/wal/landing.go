@@ -22,6 +22,8 @@ const maxLandingRefusalBytes = refusalWeight * (32 << 20)
 // has one update, which may leave the branch as it is. With no update, it only stores its pack, for a later stack.
 type Stack struct {
 	Landings []Landing `cbor:"1,keyasint,omitempty"`
+	// MindsNamesakes is unset in the stacks of earlier builds, which did not ask [Namesakes]. Those keep their verdicts.
+	MindsNamesakes bool `cbor:"2,keyasint,omitempty"`
 }
 
 // A Landing is one request to merge something into a branch, with its outcome.
@@ -36,6 +38,8 @@ type Landing struct {
 	Code Code `cbor:"5,keyasint,omitempty"`
 	// Refusal means nothing to the log.
 	Refusal []byte `cbor:"6,keyasint,omitempty"`
+	// Administers says that its sender is an administrator of all refs.
+	Administers bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Landed is what an [Event] tells of a landing.
@@ -82,18 +86,19 @@ func (s *State) isPending(l Landing) bool {
 }
 
 // AdmitLanding returns what the keys and the protections say to a landing.
-func (s *State) AdmitLanding(branch string, l *Landing) Code {
+func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 	if l.Once != nil {
 		if code := s.roomForKey(l.receipt(l.Once.Key, 0)); code != Accepted {
-			return code
+			return code, nil
 		}
 	}
-	return s.Settings.permit(Update{Name: branch, New: git.ID{1}}, l.Actor, true)
+	// A landing can only move its branch forward, so the values do not matter.
+	return s.Settings.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
 }
 
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
 func (c Code) byAdmission() bool {
-	return c == Repeated || c == NoRoomForKey || c == ProtectedFromWriter
+	return c == Repeated || c == NoRoomForKey || c == ProtectedFromWriter || c == ProtectedFromShadow
 }
 
 // answersKey reports whether a landing's code is the answer to its idempotency key too.
@@ -138,7 +143,10 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		return verdict(Moved)
 	case !u.Old.IsZero() && s.ChangedAt(current) > e.Since:
 		return verdict(Stale)
-	case !p.Stack.stands(s, u.Name):
+	}
+	if stands, err := p.Stack.stands(s, u.Name); err != nil {
+		return Verdict{}, err
+	} else if !stands {
 		return verdict(Outdated)
 	}
 	event, tip := Event{Kind: EventPush, Updates: p.Updates}, u.Old
@@ -159,19 +167,28 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 }
 
 // stands reports whether each landing is still to be answered, and is admitted or not as its stacker found.
-func (k *Stack) stands(s *State, branch string) bool {
+func (k *Stack) stands(s *State, branch string) (bool, error) {
 	seen := make(map[Digest]bool, len(k.Landings))
 	first := func(id Digest) bool {
 		defer func() { seen[id] = true }()
 		return !seen[id]
 	}
-	return !slices.ContainsFunc(k.Landings, func(l Landing) bool {
+	for _, l := range k.Landings {
 		outcome, _ := s.Answer(&l)
-		admitted := s.AdmitLanding(branch, &l)
+		admitted, err := s.AdmitLanding(branch, &l)
+		if err != nil {
+			return false, err
+		}
+		if admitted == ProtectedFromShadow && !k.MindsNamesakes {
+			admitted = Accepted
+		}
 		misjudged := admitted != l.Code && (admitted != Accepted || l.Code.byAdmission())
 		keyTwice := l.Once != nil && !first(l.Once.Key)
-		return outcome != Pending || !first(l.ID) || keyTwice || (misjudged && l.Code != Withdrawn)
-	})
+		if outcome != Pending || !first(l.ID) || keyTwice || (misjudged && l.Code != Withdrawn) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func (s *State) answer(l *Landing) {

@@ -139,3 +139,26 @@ func TestAStackWithNoUpdateOnlyStoresItsPack(t *testing.T) {
 		t.Errorf("want no event for it, got %+v", s.Events())
 	}
 }
+
+func TestLandingsMindNamesakesButEarlierStacksKeepTheirVerdicts(t *testing.T) {
+	s := newLandingStory(t)
+	s.log(pushOf(set("refs/tags/main", none, valueA)), Accepted)
+	minding := func(from, to git.ID, l Landing) Entry {
+		e := stackOf(from, to, l)
+		e.Push.Stack.MindsNamesakes = true
+		return e
+	}
+	s.log(minding(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Outdated)
+	// The protection comes between the making of a stack and its entry.
+	overtaken := minding(valueA, valueB, s.landing("bob", Accepted, valueB))
+	s.log(Entry{Configure: &Configure{Settings: Settings{Protections: []Protection{{Pattern: "refs/tags/main", Writers: []string{"ann"}}}}}}, Accepted)
+	s.log(overtaken, Outdated)
+	s.log(minding(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Accepted)
+	s.log(minding(valueA, valueB, s.landing("ann", Accepted, valueB)), Accepted)
+	admin := s.landing("bob", Accepted, valueC)
+	admin.Administers = true
+	s.log(minding(valueB, valueC, admin), Accepted)
+
+	s.log(stackOf(valueC, valueC, s.landing("bob", Conflict, valueC)), Accepted)
+	s.log(stackOf(valueC, valueA, s.landing("bob", Accepted, valueA)), Accepted)
+}

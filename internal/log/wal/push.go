@@ -136,7 +136,7 @@ func (s *State) appendPack(p *Pack) {
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	refuse := func(i int, code Code) (Verdict, error) { return Verdict{Code: code, Update: uint32(i)}, nil }
-	settings := s.Settings.For(e.Actor)
+	guard := s.Settings.guardOfPush(e.Actor, p.Rights)
 	deleted := s.deletions.after(e.Since, p.Updates)
 	for i, u := range p.Updates {
 		current, _, err := s.Refs.Get(u.Name)
@@ -149,7 +149,8 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if s.latestChange(u.Name, current, deleted) > e.Since {
 			return refuse(i, Stale)
 		}
-		if code := settings.Permit(u, e.Actor); code != Accepted {
+		// The guard asks this again below. The first fault of the first update is the verdict.
+		if code := guard.settings.Permit(u, e.Actor); code != Accepted {
 			return refuse(i, code)
 		}
 		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
@@ -169,12 +170,11 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 			s.write(after, u, e)
 		}
 	}
-	namesakes := s.Settings.NamesakesOfPush(e.Actor, p.Rights)
 	for i, u := range p.Updates {
-		if shadows, err := namesakes.Forbid(u, s.Refs, after); err != nil {
+		if code, err := guard.Judge(u, s.Refs, after); err != nil {
 			return Verdict{}, err
-		} else if shadows {
-			return refuse(i, ProtectedFromShadow)
+		} else if code != Accepted {
+			return refuse(i, code)
 		}
 		if !creates(u) {
 			continue

@@ -87,15 +87,12 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	} else if err != nil {
 		return Verdict{}, err
 	}
-	settings, namesakes := s.Settings.For(e.Actor), s.Settings.NamesakesOfRestore(e.Actor)
+	guard := s.Settings.GuardOfRestore(e.Actor)
 	for _, u := range updates {
-		if code := settings.Permit(u, e.Actor); code != Accepted {
-			return verdict(code)
-		}
-		if shadows, err := namesakes.Forbid(u, s.Refs, wanted); err != nil {
+		if code, err := guard.Judge(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err
-		} else if shadows {
-			return verdict(ProtectedFromShadow)
+		} else if code != Accepted {
+			return verdict(code)
 		}
 	}
 	s.Packs = append(s.Packs, r.Packs...)

@@ -39,13 +39,6 @@ func (s Settings) NamesakesOfPush(actor string, rights DefaultBranchRights) Name
 	return n
 }
 
-// NamesakesOfRestore returns the rule for a restore, which an administrator makes, and which leaves no ref that it has not chosen.
-func (s Settings) NamesakesOfRestore(actor string) Namesakes {
-	n := s.NamesakesOfPush(actor, MayChangeDefault)
-	n.restores = true
-	return n
-}
-
 // Forbid reports whether an update writes a ref that would be taken for a protected one, or
 // makes a protected one for which another would be taken.
 func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {

@@ -148,7 +148,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 		}
 	}
 	allRefs := len(c.Grant.RefPrefixes) == 0
-	administers := c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil
+	administers := c.administers()
 	r.Actor = c.Actor()
 	switch {
 	case administers:
@@ -164,6 +164,8 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	}
 	return push.Do(ctx, &c.door, r)
 }
+
+func (c *Caller) administers() bool { return c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil }
 
 // Propose logs any other entry in the caller's name, once, as [replica.Replica.Propose] does.
 // Base must have come from this caller.

@@ -25,7 +25,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 		return land.Result{}, err
 	}
 	r = c.bound(r)
-	r.Grant = c.Grant
+	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
 	return c.door.gate.Lander.Do(ctx, &c.door, r)
 }

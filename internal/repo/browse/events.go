@@ -143,8 +143,8 @@ type EventQuery struct {
 	// After is where the page starts, or with Newest, where it must end. Zero
 	// means as far back as is retained.
 	After wal.Position
-	// FromStart says that a zero After means the repository's first event, even
-	// if that has expired.
+	// FromStart says that the caller gave After, and needs all events after it. Zero
+	// then means the repository's first event, even if that has expired.
 	FromStart bool
 	// Newest turns the order around, to start just before Before, unless that is
 	// zero, or else at the repository's position.
@@ -167,7 +167,8 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 		q.After = history.Oldest(r.Now.State)
 	}
 	events := history.After(r.ctx, r.Now.State, r.fetch, q.After)
-	if q.Newest {
+	// In either order, a caller who asks for events that have expired is told so.
+	if q.Newest && (!q.FromStart || q.After >= history.Oldest(r.Now.State)) {
 		events = history.Back(r.ctx, r.Now.State, r.fetch, min(r.Position, cmp.Or(q.Before, r.Position+1)-1))
 	}
 	for e, err := range events {

@@ -111,9 +111,10 @@ type Request struct {
 	Arrived time.Time
 	// Named, unless zero, is a position that the client gave.
 	Named wal.Position
-	// Grant and Accounts are the sender's.
-	Grant    *auth.Grant
-	Accounts []wal.Account
+	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
+	Grant       *auth.Grant
+	Accounts    []wal.Account
+	Administers bool
 }
 
 // A Result is the branch after a landing. That of a dry run has only the tree, and the position at which it was tried.
@@ -360,7 +361,9 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 	if s.Life != wal.Alive {
 		return nil, refusal(wal.NoRepository)
 	}
-	if code := s.AdmitLanding(o.Branch, &o.Landing); code != wal.Accepted {
+	if code, err := s.AdmitLanding(o.Branch, &o.Landing); err != nil {
+		return nil, err
+	} else if code != wal.Accepted {
 		return nil, refusal(code)
 	}
 	if err := o.catchUp(ctx, s); err != nil {

@@ -57,7 +57,7 @@ type order struct {
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
 	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
-		Accounts: r.Accounts, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
+		Accounts: r.Accounts, Administers: r.Administers, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
 

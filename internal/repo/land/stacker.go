@@ -2,6 +2,7 @@ package land
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -149,7 +150,7 @@ func (k *stacker) round(s *replica.Snapshot) error {
 		return err
 	}
 	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried}, push.Request{
-		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings},
+		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings, MindsNamesakes: true},
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits,
 	})
 	return k.judge(err, len(landings))
@@ -221,11 +222,11 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 		if repeat || len(landings) == maxStackLandings || (full && !late && len(landings) > 0) {
 			continue
 		}
-		err := cost.Check(stack.ctx)
-		if err != nil {
+		code, err := s.AdmitLanding(k.name, &l)
+		if err = cmp.Or(err, cost.Check(stack.ctx)); err != nil {
 			return nil, nil, err
 		}
-		if code := s.AdmitLanding(k.name, &l); (full && late) || k.Revoked(k.ctx, w.Grant) != nil {
+		if (full && late) || k.Revoked(k.ctx, w.Grant) != nil {
 			err = refusal(wal.Withdrawn)
 		} else if code != wal.Accepted {
 			err = refusal(code)

@@ -341,8 +341,7 @@ func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (*replica.
 // plan yields the present value of each ref that the restore moves forward. It
 // fails, and names the ref, if a protection forbids one of the changes.
 func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.Ref, error] {
-	objects, settings := withPack(s.Objects(ctx), r.result), s.Settings.For(r.Actor)
-	namesakes := s.Settings.NamesakesOfRestore(r.Actor)
+	objects, guard := withPack(s.Objects(ctx), r.result), s.Settings.GuardOfRestore(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
 		for u, err := range wal.Differences(s.Refs, r.wanted) {
 			if errors.Is(err, wal.ErrTooManyChanges) {
@@ -354,12 +353,8 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 			if err = cmp.Or(err, cost.Check(ctx)); err == nil && !u.New.IsZero() {
 				u.Forced, err = isForced(objects, u)
 			}
-			code := settings.Permit(u, r.Actor)
-			shadows, errShadows := namesakes.Forbid(u, s.Refs, r.wanted)
-			if shadows {
-				code = wal.ProtectedFromShadow
-			}
-			if err = cmp.Or(err, errShadows); err == nil && code != wal.Accepted {
+			code, errGuard := guard.Judge(u, s.Refs, r.wanted)
+			if err = cmp.Or(err, errGuard); err == nil && code != wal.Accepted {
 				err = &Refusal{Update: AllUpdates, Reason: fmt.Sprintf("%s: %v", u.Name, code), Verdict: wal.Verdict{Code: code}}
 			}
 			forward := !u.Forced && !u.Old.IsZero() && !u.New.IsZero()

@@ -109,6 +109,11 @@ func TestFeedIsPagedAndExpires(t *testing.T) {
 	a.fails("expired", "GET "+web+"/events?after=2", "")
 	a.fails("expired", "GET "+web+"/events?after=0", "")
 	a.fails("expired", "GET "+web+"/events?after=2&stream=true", "")
+	a.fails("expired", "GET "+web+"/events?after=2&order=desc", "")
+	a.fails("expired", "GET "+web+"/events?after=0&before=99", "")
+	made := a.commit("main", "a", "last")
+	a.ok(fmt.Sprintf("GET %s/events?order=desc&after=%d", web, made.Position), "")
+	a.ok("GET "+web+"/events?order=desc", "")
 	a.fails("expired", "GET "+web+"/refs?at=2", "")
 	a.fails("not_found", "GET "+web+"/events?after=9999", "")
 }
