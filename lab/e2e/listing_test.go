@@ -56,6 +56,7 @@ func TestViews(t *testing.T) {
 		{c.Token, "/only/agent/1", "heads/agent/1/x heads/main"},
 		{c.Token, "/only/agent/1/", "heads/agent/1/x heads/main"},
 		{c.Token, "/only/z", "heads/main heads/zoo"},
+		{c.Token, "/only/z*", "heads/main heads/zoo"},
 		{c.Token, "/only/m", "heads/main"},
 		{c.Token, "/only/refs/tags", "heads/main tags/v1"},
 		{c.Token, "/only/refs", "heads/agent/1/x heads/agent/2/x heads/main heads/zoo tags/v1"},
@@ -95,7 +96,7 @@ func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
 			t.Errorf("%s does not show its own branch:\n%s", view, plan)
 		}
 		if strings.Contains(plan, "agent/42/x") {
-			return fmt.Errorf("a push through %s would delete agent/42/x", view)
+			return fmt.Errorf("a push through %s would ask to delete agent/42/x", view)
 		}
 		return nil
 	}
@@ -115,6 +116,33 @@ func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
 		t.Errorf("another client is redirected to the listing %q", listing)
 	}
 	knownbug.Shows(t, "view-loses-its-slash", prunes("agent/4/"))
+}
+
+func TestPushThroughAViewHarmsNoNeighbour(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{"a": "1"})
+	ann.Git("push", remote, "main:refs/heads/agent/4/x", "main:refs/heads/agent/42/x", "main:refs/heads/release-1")
+	mirror := c.Clone(t, "--mirror", remote+"/only/agent/4/")
+	ann.Commit(files{"a": "2"})
+	ann.Git("push", remote+"/only/agent/4", "main:refs/heads/agent/42/x", "main:refs/heads/agent/43/x")
+
+	const all, advice = "refs/heads/*:refs/heads/*", "end the URL with %2F"
+	ann.Fails(advice, "push", "--prune", remote+"/only/agent/4/", all)
+	ann.Git("push", remote+"/only/agent/4*", "--delete", "agent/43/x")
+	mirror.Fails(advice, "push", "--mirror")
+	checkRef(t, ann, remote, "refs/heads/agent/42/x", "main")
+
+	// What is in the folder, or is asked for in so many words, can be forced and deleted.
+	ann.Git("push", remote+"/only/agent/4/", "main:refs/heads/agent/4/x")
+	ann.Git("push", remote+"/only/agent/4/", "+main~:refs/heads/agent/4/x")
+	ann.Git("push", remote+"/only/agent/4/x", "--delete", "agent/4/x")
+	ann.Git("push", remote+"/only/release-", "--delete", "release-1")
+	ann.Git("push", remote+"/only/agent/4*", "+main~:refs/heads/agent/42/x")
+	ann.Git("push", "--prune", remote+"/only/agent/4*", all)
+	if listed := ann.Listed(remote); len(listed) != 2 {
+		t.Errorf("want only HEAD and main, got %v", listed)
+	}
 }
 
 // TestUploadsAfterMainMoved prints the sizes that journal/push-listing.md quotes.

@@ -40,7 +40,7 @@ type Update struct {
 	// Forced says that New replaces Old without descending from it, or moves a tag.
 	Forced bool `cbor:"5,keyasint,omitempty"`
 	// ForwardOnly refuses the update if Git would need --force for it. Git's own
-	// pushes never set it, since the client makes that check.
+	// pushes set it only for a view's neighbours, since the client makes that check.
 	ForwardOnly bool `cbor:"6,keyasint,omitempty"`
 }
 

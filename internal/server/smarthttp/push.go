@@ -63,6 +63,9 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if c.lands() {
 		return c, x.land(c, body, report)
 	}
+	if err := x.spareNeighbours(c.updates); err != nil {
+		return c, err
+	}
 	_, err = x.caller.Push(x.ctx, push.Request{
 		Updates: c.updates, Options: c.options, Listed: x.listed,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
@@ -71,6 +74,23 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	})
 	return c, err
 }
+
+// spareNeighbours keeps --prune and --mirror from deleting or forcing what they may have been shown by mistake.
+func (x *exchange) spareNeighbours(updates []wal.Update) error {
+	for i, u := range updates {
+		if u.Old.IsZero() || !mayBeNeighbour(x.Route.view, u.Name) {
+			continue
+		}
+		if u.New.IsZero() {
+			return &push.Refusal{Update: i, Reason: neighbourAdvice}
+		}
+		updates[i].ForwardOnly = true
+	}
+	return nil
+}
+
+const neighbourAdvice = "this view may be meant as a folder, so it deletes and forces nothing outside that: " +
+	"end the URL with %2F for the folder, or with * for every name that starts so"
 
 // refuseUnread answers a request of which not one command could be read.
 func (x *exchange) refuseUnread(err error, report *report) error {
@@ -98,6 +118,8 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	switch code := refusal.Verdict.Code; {
 	case code == wal.Moved && !c.updates[refusal.Update].Old.IsZero():
 		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
+	case code == wal.NotForward:
+		refusal.Reason = neighbourAdvice
 	case code == wal.Clash:
 		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
 	}

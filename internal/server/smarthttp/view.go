@@ -27,12 +27,23 @@ const defaultBranchOnly view = "\x00"
 // newView combines the view in a URL with the one in a token.
 func newView(inURL string, grant *auth.Grant) view {
 	if inURL != "" {
-		inURL = auth.ViewPrefix(inURL)
+		inURL = auth.ViewPrefix(strings.TrimSuffix(inURL, "*"))
 	}
 	if prefix, ok := overlap(inURL, grant.ShownPrefix()); ok {
 		return view(prefix)
 	}
 	return defaultBranchOnly
+}
+
+// mayBeNeighbour reports whether the view in a URL shows a ref only if it is not meant as a folder. Git sends
+// /only/agent/4/ as it does /only/agent/4, so the caller may never have asked for agent/42.
+// A view that ends in a slash or a star says what it means, as does one such as release-.
+func mayBeNeighbour(inURL, name string) bool {
+	if inURL == "" || strings.ContainsAny(inURL[len(inURL)-1:], "/*-_.") {
+		return false
+	}
+	rest, shown := strings.CutPrefix(name, auth.ViewPrefix(inURL))
+	return shown && rest != "" && rest[0] != '/'
 }
 
 // overlap returns the prefix of the names that have both prefixes, if any do.
