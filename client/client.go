@@ -44,7 +44,7 @@ const maxFailureBytes = 64 << 10
 
 // A Client calls one server. A refusal by the server is an [*Error]. After
 // any other error, as after the code "unknown_outcome", a change may have been made.
-// A proxy must not repeat requests: the refusal of a copy says nothing of the first, unless it is the answer to their key.
+// If a proxy repeats a request, the refusal of the copy says nothing of the first, except for [Client.Commit] and [Client.Land].
 type Client struct {
 	// Server is a URL with no path, such as http://127.0.0.1:7401.
 	Server string
@@ -56,6 +56,10 @@ type Client struct {
 // Open sends a request to a path under /api/v1/, with a body in JSON unless
 // it is nil, and returns a successful answer, which the caller must close.
 func (c *Client) Open(ctx context.Context, method, path string, query url.Values, body any) (*http.Response, error) {
+	return c.open(ctx, method, path, query, http.Header{}, body)
+}
+
+func (c *Client) open(ctx context.Context, method, path string, query url.Values, header http.Header, body any) (*http.Response, error) {
 	var data []byte
 	if body != nil {
 		var err error
@@ -69,6 +73,7 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 	if err != nil {
 		return nil, err
 	}
+	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
@@ -87,7 +92,10 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 
 // Call is [Client.Open] for an answer in JSON.
 func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (answer T, err error) {
-	response, err := c.Open(ctx, method, path, query, body)
+	return decode[T](c.Open(ctx, method, path, query, body))
+}
+
+func decode[T any](response *http.Response, err error) (answer T, _ error) {
 	if err != nil {
 		return answer, err
 	}

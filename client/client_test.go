@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"net/http"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/client"
@@ -141,5 +143,49 @@ func TestRefusalOfACopyDoesNotDenyTheCommit(t *testing.T) {
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != want {
 			t.Errorf("got %v, want %s", err, want)
 		}
+	}
+}
+
+type transport func(*http.Request) (*http.Response, error)
+
+func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// A proxy sends a commit twice. The first is still being stored, and has taken the room that the second needs.
+func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("limits", "owner:acme", "bytes=300KB", "--server", k.Server, "--token", k.Token); err != nil {
+		t.Fatal(err)
+	}
+	held := c.Fault("hold,ops=put,key=.pack")
+	k.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodGet || held == nil {
+			return http.DefaultTransport.RoundTrip(r)
+		}
+		var first sync.WaitGroup
+		defer first.Wait()
+		defer held.End()
+		first.Go(func() {
+			if answer, err := http.DefaultTransport.RoundTrip(r); err == nil {
+				answer.Body.Close()
+			}
+		})
+		held.Await(1)
+		held = nil
+		again := r.Clone(r.Context())
+		again.Body, _ = r.GetBody()
+		return http.DefaultTransport.RoundTrip(again)
+	})}
+	content := make([]byte, 200_000)
+	rand.Read(content)
+	_, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: content}}})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "over_limit" {
+		t.Fatalf("got %v, want the limit's refusal", err)
+	}
+	if status, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web/refs/main", c.Token, nil); status != http.StatusNotFound {
+		t.Errorf("the commit was refused, but its branch gives %d %s", status, answer)
 	}
 }

@@ -96,7 +96,7 @@ type Commit struct {
 	Files   []File `json:"files,omitempty"`
 	// Patch is the output of git diff. Like all the text here it must be UTF-8, so send other files as Files.
 	Patch string `json:"patch,omitempty"`
-	// Key makes it safe to repeat the call, for an hour. It defaults to a random one.
+	// Key makes it safe to repeat the call, for an hour. It defaults to a random one. After a refusal, even a limit's, use a new one.
 	Key string `json:"idempotency_key"`
 }
 
@@ -149,7 +149,8 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 		now, err := c.Position(ctx, repo)
 		if err == nil {
 			sent++
-			done, err = Call[Committed](ctx, c, http.MethodPost, "repos/"+repo+"/"+route, url.Values{"since": {strconv.FormatUint(now, 10)}}, request)
+			query, header := url.Values{"since": {strconv.FormatUint(now, 10)}}, http.Header{"Idempotency-Final": {"true"}}
+			done, err = decode[Committed](c.open(ctx, http.MethodPost, "repos/"+repo+"/"+route, query, header, request))
 		}
 		refusal, _ := errors.AsType[*Error](err)
 		// A token that was good a moment ago may also have been good for a copy of the request, which a proxy sent.
@@ -176,8 +177,10 @@ func (e *Error) isAnswer(attempts int) bool {
 	switch {
 	case e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests:
 		return false
-	case e.Code == "unauthenticated" || e.Code == "forbidden" || e.Code == "over_limit":
-		return attempts == 1
+	case e.Code == "over_limit":
+		return e.Position > 0 // A copy that is still on its way may be what has taken the room.
+	case e.Code == "unauthenticated" || e.Code == "forbidden":
+		return attempts == 1 || e.Position > 0
 	}
 	return true
 }

@@ -8,6 +8,6 @@
 - **Cause:** One copy's refusal was taken for the outcome of all.
 - **Fix:** A restore needs its command's [consent](bug-late-restore.md), so the command says "no ref was changed" only if it sent none, and an interruption keeps its words.
   The refusal of settings or hooks says that a copy may have changed them. The client says `unknown_outcome` if its token was good a moment before.
-  Its other refusals speak only of the copy that was refused, as its documentation now says: a limit's refusal is not its key's answer.
+  A limit's refusal of a copy was [fixed later](bug-limit-refuses-a-copy.md).
 - **Test:** `TestReplaceNeverDeniesARestoreThatWasMade`, `TestInterruptedReplaceDoesNotAdviseARepeat` and `TestRepeatedSettingsAreNotDenied` in `admin`; `TestRefusalOfACopyDoesNotDenyTheCommit` in `client`.
 - **Cost:** A restore that is refused after its consent, as by the limit on refs, is reported as unknown, with the reason.

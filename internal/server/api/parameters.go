@@ -11,6 +11,9 @@ import (
 // keyHeader carries an idempotency key.
 const keyHeader = "Idempotency-Key"
 
+// finalHeader asks that even a refusal for a limit or for access be the key's answer, so that no copy of the request can apply after it.
+const finalHeader = "Idempotency-Final"
+
 // valueChecks covers the parameters for which a bad value would otherwise be read as
 // the default. An empty value always passes.
 var valueChecks = map[string]func(string) bool{

@@ -94,8 +94,8 @@ func (x *exchange) answer(c change) (*wal.Receipt, error) {
 	if err != nil && once != nil {
 		// A transient error answers only this attempt. Any other is logged as the key's answer.
 		e := x.explain(err)
-		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests || e.Status == http.StatusUnauthorized ||
-			e.Code == CodeOverLimit || e.Code == codeForbidden {
+		sparesKey := (e.Code == CodeOverLimit || e.Code == codeForbidden) && x.r.Header.Get(finalHeader) != "true"
+		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests || e.Status == http.StatusUnauthorized || sparesKey {
 			return nil, errors.Join(e, err)
 		}
 		receipt, err = x.logRefusal(once, *e)
