@@ -14,6 +14,13 @@ type pause struct {
 	ends  time.Time
 }
 
+type holdKey struct{}
+
+// HoldUntil returns a context whose pushes end any pause that lasts beyond a time.
+func HoldUntil(ctx context.Context, latest time.Time) context.Context {
+	return context.WithValue(ctx, holdKey{}, latest)
+}
+
 // awaitRestore holds a push back while the repository is paused. If the pause lapses
 // first, the push says so, which ends it for all.
 func (r *Replica) awaitRestore(ctx context.Context, e *wal.Entry) error {
@@ -27,6 +34,9 @@ func (r *Replica) awaitRestore(ctx context.Context, e *wal.Entry) error {
 	}
 	p := r.pause
 	r.mu.Unlock()
+	if latest, ok := ctx.Value(holdKey{}).(time.Time); ok && latest.Before(p.ends) {
+		p.ends = latest
+	}
 
 	cost.Of(ctx).Pause()
 	brief, cancel := context.WithDeadline(ctx, p.ends)
