@@ -214,6 +214,18 @@ func TestLateRestoreUndoesNoPush(t *testing.T) {
 	checkRefused()
 }
 
+func TestLateRestoreWithAPositionAndNoTicketUndoesNoPush(t *testing.T) {
+	s := newRestoreScene(t)
+	const path = "/api/v1/repos/acme/web/bundle"
+	_, bundle := s.c.Servers[0].Do(http.MethodGet, path, s.c.Token, nil)
+	s.push()
+	status, answer := s.c.Servers[0].Do(http.MethodPut, path+"?since=1", s.c.Token, strings.NewReader(bundle))
+	if status != http.StatusConflict || !strings.Contains(answer, `"moved"`) {
+		t.Errorf("got %d %s; want it to be refused as overtaken", status, answer)
+	}
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+}
+
 // A proxy sends the restore twice, and passes on the refusal of the second.
 func TestReplaceNeverDeniesARestoreThatWasMade(t *testing.T) {
 	s := newRestoreScene(t)
