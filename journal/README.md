@@ -183,6 +183,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
 - [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
 - [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
+- [A fork was acknowledged on a file that a restore of the bucket had removed](bug-fork-across-a-restore.md)
+- [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bug-sweep-across-a-restore.md)
 - [Two restores in a row could leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
 - [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
 - [Kedge deleted files on a disk that it had not made](bug-store-deletes-users-files.md)
@@ -318,6 +320,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
+- [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)

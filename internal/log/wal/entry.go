@@ -56,7 +56,7 @@ type Entry struct {
 	// Since is the position of the log when the change was requested. The entry does not
 	// apply if the repository has been deleted since, or one of its refs has changed.
 	Since Position `cbor:"8,keyasint,omitempty"`
-	// Needs is the keys that were written for the entry, and that none of its links names.
+	// Needs is the keys that must be seen before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`

@@ -109,14 +109,14 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 		fork.Derived = nil
 	}
 	keys := slices.Concat(needed, wal.DerivedKeys(fork.Derived))
+	var needs []string
 	if err = hold(ctx, f.parent.env, holder, keys, fork.Ancestors); err == nil {
-		err = f.checkInUse(ctx, needed, fork)
+		needs, err = f.checkInUse(ctx, needed, fork)
 	}
 	err = definite(err)
 	if err == nil {
 		result.From = from
 		// Each copy was written after its hold was logged, so a backup that has it has the hold, and the files.
-		var needs []string
 		for _, owner := range slices.Sorted(maps.Keys(byOwner(keys))) {
 			needs = append(needs, owner.HoldKey(holder))
 		}
@@ -291,28 +291,39 @@ func ofOpenGeneration(s *wal.State, keys []string) []string {
 // checkInUse fails unless the parent still uses each key, or no sweep can have taken it. That covers those that
 // the parent has borrowed too, since its own holds, if it has them, last while it uses them.
 //
+// It returns the keys that the fork's entry must need, since a restore may have removed them and left a log that
+// continues the source. Those are the replaced ones, and the latest records, which that log may have only in its index.
+//
 // A derived file is not worth starting again for. If one is out of use it may have been
 // swept before it was held, so the fork goes without that kind.
-func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) error {
-	var used []string
-	err := f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) (needs []string, err error) {
+	var used, open, latest []string
+	err = f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if err := (borrower{f.parent}).copyUnheld(ctx, snap); err != nil {
 			return err
 		}
 		used, err = usedKeys(ctx, snap)
 		used = append(used, snap.Incarnation().LFSPrefix())
+		open, latest = nil, nil
+		for _, record := range snap.Head.Index.Tail {
+			latest = append(latest, record.Link(snap.Repo).Key)
+		}
 		if f.source != nil && snap.Continues(f.source) {
-			used = append(used, ofOpenGeneration(snap.State, keys)...)
+			open = ofOpenGeneration(snap.State, keys)
 		}
 		return err
 	})
-	if err == nil && len(within(keys, used)) < len(keys) {
-		return errOvertaken
+	if err == nil && len(within(keys, slices.Concat(used, open))) < len(keys) {
+		return nil, errOvertaken
 	}
 	for _, d := range fork.Derived {
 		if len(within(wal.DerivedKeys([]wal.Derived{d}), used)) == 0 {
 			fork.Derived = slices.DeleteFunc(slices.Clone(fork.Derived), func(other wal.Derived) bool { return other.Kind == d.Kind })
 		}
 	}
-	return err
+	slices.Sort(used)
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		_, inUse := slices.BinarySearch(used, key)
+		return inUse && !slices.Contains(latest, key)
+	}), err
 }

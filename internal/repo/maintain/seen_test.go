@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // putBackAt backs the bucket up before the server's n'th write, and puts it back before a later one.
@@ -106,4 +107,34 @@ func TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain(t *testing.T)
 			})
 		})
 	}
+}
+
+// The backup is from just before the collection's checkpoint, so its log continues the plan's. But its next checkpoint
+// builds on the one before, whose table the plan has for replaced.
+func TestSweepSparesWhatACheckpointKeepsAfterARestore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sweeper, s := w.start(), w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		s.round()
+		main = s.push("main", main, adding(blob(2, litterBytes), main))
+		var image backup
+		must(sweeper.GC(w.Context(), testRepo, Options{}, func(line string) {
+			switch line {
+			case "Writing a checkpoint":
+				image = w.image()
+			case "Sweeping the bucket":
+				w.turn(w.image(), image)
+				s.log(wal.Entry{Delete: &wal.Delete{}})
+				s.round()
+			}
+		}))
+		cold := w.start()
+		parent, fork := access.Own(cold.replicas, testRepo, ""), access.Own(cold.replicas, child, "")
+		defer parent.Close()
+		defer fork.Close()
+		if _, err := cold.Undelete(w.Context(), parent, fork, s.state().Deleted, nil); err != nil {
+			w.Fatal(err)
+		}
+		w.checkFork(child, main)
+	})
 }

@@ -11,10 +11,16 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 func (s *server) round() {
 	s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
+}
+
+// marksFork is a fork's first write after it has chosen its files.
+func marksFork(c buckettest.Call) bool {
+	return c.Op == buckettest.Put && strings.HasPrefix(c.Key, forkedPrefix)
 }
 
 // On a slow store, each attempt at a fork lasts as long as its parent takes to fold its packs and replace its tables.
@@ -47,7 +53,6 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 		files := w.backUp()
 		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		s.push("main", main, adding(blob(2, 100), main))
-		marksFork := func(c buckettest.Call) bool { return c.Op == buckettest.Put && strings.HasPrefix(c.Key, forkedPrefix) }
 		reached := s.pauseAt(0, marksFork, func() {
 			for key := range w.backUp() {
 				if files[key] == nil {
@@ -61,7 +66,7 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 		})
 		s.fork(child)
 		if !reached() {
-			t.Fatal("the bucket was not restored")
+			w.Fatal("the bucket was not restored")
 		}
 		w.checkFork(child, main)
 	})
@@ -90,4 +95,43 @@ func TestForkOnASlowStoreEndsInTime(t *testing.T) {
 		}
 	})
 	knownbug.Shows(t, "slow-forks-under-overload", err)
+}
+
+// A checkpoint takes no position. So the log that is put back from just before one still continues the log that had it.
+func TestForkSharesNoTableOfACheckpointThatARestoreHasUndone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.fold()
+		image := w.image()
+		reached := s.pauseAt(0, marksFork, func() { w.turn(w.image(), image) })
+		s.fork(child)
+		if !reached() {
+			w.Fatal("the bucket was not restored")
+		}
+		w.checkFork(child, main)
+	})
+}
+
+// The index that is put back is whole, and its generation is open again.
+func TestForkSharesNothingThatWasSweptBeforeItsParentsIndexWasPutBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, primary := w.start(), w.start()
+		main := primary.push("main", git.ID{}, adding(blob(1, 100)))
+		primary.round()
+		reached := s.pauseAt(0, marksFork, func() {
+			main = primary.push("main", main, adding(blob(2, 100), main))
+			primary.round()
+			index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+			primary.log(wal.Entry{Condemn: &wal.Condemn{}})
+			primary.runJob(func(ctx context.Context, j *job) error { return must(planSweep(ctx, j)).sweep(ctx) })
+			must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+			w.check(main)
+		})
+		s.fork(child)
+		if !reached() {
+			w.Fatal("the index was not put back")
+		}
+		w.checkFork(child, main)
+	})
 }

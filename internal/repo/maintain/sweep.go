@@ -191,25 +191,45 @@ func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.T
 // pagesUnder lists the repository's data, and checks after each page that the plan
 // is still valid. A restored log writes to generations that the plan takes for closed.
 func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, error] {
-	stillValid := func(_ context.Context, snap *replica.Snapshot) error {
-		if !snap.Continues(p.state) || snap.Head.Index.Contradicts(p.index) {
-			return errOvertaken
-		}
-		return nil
-	}
 	return func(yield func([]bucket.Info, error) bool) {
 		for page, err := range bucket.Pages(ctx, p.config.Bucket, p.repo.DataPrefix(), "") {
 			if err == nil {
 				err = p.heedAnswers(ctx, page)
 			}
 			if err == nil {
-				err = p.confirmed(ctx, stillValid)
+				err = p.checkStillValid(ctx)
 			}
 			if !yield(page, err) {
 				return
 			}
 		}
 	}
+}
+
+// checkStillValid fails unless the log continues the plan's. A checkpoint takes no position, so a restore can undo
+// the plan's and leave such a log. A later checkpoint may then keep what the plan's had replaced, and forks hold it.
+func (p *sweepPlan) checkStillValid(ctx context.Context) error {
+	valid := false
+	err := p.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
+		valid = snap.Continues(p.state) && !snap.Head.Index.Contradicts(p.index)
+		checkpoint := snap.Head.Index.Checkpoint
+		if !valid || checkpoint.Position == p.index.Checkpoint.Position {
+			return nil
+		}
+		m, err := checkpoint.Manifest(ctx, p.replica.ReadFile)
+		if err != nil {
+			return err
+		}
+		for _, link := range checkpoint.Links(m) {
+			p.named[link.Key] = true
+		}
+		p.spareHeld(snap.Holds...)
+		return nil
+	})
+	if err == nil && !valid {
+		return errOvertaken
+	}
+	return err
 }
 
 func deleteWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool, r *Report) error {

@@ -1,0 +1,3 @@
+# An independent check of forks, and of what holds a file against a sweep
+
+2027-01-05.
