@@ -113,6 +113,7 @@ var meantToFail = map[string]string{
 	"tree-bomb-searches": `^413`,
 	"json-bomb":          `needs either new or delete`,
 	"hooks":              `hook not found`,
+	"consent-flood":      `no restore with that ticket`,
 	// This answer comes only once the revocation has been logged.
 	"revocation-flood":   `its token may still work`,
 	"minted-revocations": `its token may still work`,

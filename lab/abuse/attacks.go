@@ -284,6 +284,9 @@ var onChanges = []*attack{
 		body: func(t turn) []byte { return marshal(object{"id": fmt.Sprint(t.n)}) }},
 	{name: "fork-flood", on: manyTags, needs: auth.Admin, clients: 128, most: 500, lines: lines("POST " + api + "/forks"),
 		body: func(t turn) []byte { return marshal(object{"name": fmt.Sprint(t.repo, "-", t.n)}) }},
+	{name: "consent-flood", needs: auth.Admin, clients: 128, lines: lines(
+		"POST "+api+"/bundle/consent?ticket=0123456789abcdef", "POST "+api+"/bundle/consent?ticket=0123456789abcdef&since=1",
+	)},
 	// Each replaces every ref with another.
 	{name: "restores", needs: auth.Admin, clients: 8, most: 32, lines: lines("PUT " + api + "/bundle"), body: func(t turn) []byte {
 		bundle := fmt.Appendf(nil, "# v2 git bundle\n%s refs/heads/main\n", t.tip)
