@@ -149,18 +149,17 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 142, 21 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 177, 19 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
-- **Partly fixed:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
-- **Partly fixed:** [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
 - **Open:** [A store whose clock is wrong can end the retention window early](bug-stores-clock-is-believed.md)
 - **Open:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
+- **Partly fixed:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
 - [A landing or a repeated key was acknowledged without the checks that a push waits for](bug-acknowledged-by-a-bystander.md)
 - [Any status of 200 was taken for the store's success](bug-any-answer-taken-for-success.md)
 - [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bug-balancer-repeats-delete.md)
@@ -172,10 +171,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The empty file, pushed as a delta, made a repository that nobody could clone](bug-empty-file-as-delta.md)
 - [A failed export erased whatever else had been put into its folder](bug-export-erases-what-it-did-not-write.md)
 - [An export said that it had succeeded, and lacked data](bug-export-leaves-data-out.md)
+- [A fork was acknowledged on a file that a restore of the bucket had removed](bug-fork-across-a-restore.md)
 - [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bug-forms-of-lfs-pointers.md)
+- [An import left out a source's `refs/kedge/import` without a word](bug-import-drops-its-own-ref.md)
 - [An import said that it had succeeded, and lacked data](bug-import-leaves-data-out.md)
 - [A warm or restarted server built on what the bucket no longer had](bug-index-ahead-of-files.md)
+- [Two restores in a row could leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
 - [A request that its client had given up applied later, and undid newer work](bug-late-requests.md)
+- [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
 - [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
 - [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
@@ -183,11 +186,9 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
 - [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
 - [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
-- [A fork was acknowledged on a file that a restore of the bucket had removed](bug-fork-across-a-restore.md)
-- [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bug-sweep-across-a-restore.md)
-- [Two restores in a row could leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
 - [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
 - [Kedge deleted files on a disk that it had not made](bug-store-deletes-users-files.md)
+- [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bug-sweep-across-a-restore.md)
 - [The sweep deleted keys that Kedge had not written](bug-sweep-deletes-foreign-keys.md)
 - [The documented way from an older bucket lost settings and LFS objects](bug-way-across-formats.md)
 
@@ -195,18 +196,28 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - **Open:** [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bug-deepen-cuts-other-refs.md)
 - **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
+- **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
 - [`git fetch --deepen` shortened the branches that it fetched](bug-deepen-shortens-branches.md)
+- [A command could deny a change that had been made](bug-denied-though-made.md)
+- [The feed, newest first, left out expired events without a word](bug-expired-events-newest-first.md)
 - [An export at the position of a deletion gave the refs of the name's next repository](bug-export-at-the-deletion.md)
 - [A requested `gc` that kept garbage reported success](bug-gc-keeps-garbage.md)
 - [On versitygw, a repository named `.sgwtmp` worked and was never listed](bug-hidden-repository-name.md)
 - [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
 - [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
 - [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
+- [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
+- [Pages skipped the files of a tree that was out of order](bug-pages-of-unsorted-trees.md)
+- [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
+- [The limit on refs was judged by a count that was out of date](bug-refs-counted-too-early.md)
+- [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bug-repair-skips-what-forks-hold.md)
+- [`kedge repair` succeeded while an LFS object was still lost](bug-repair-succeeds-without-lfs.md)
 - [A read that began after a restore was served from the abandoned log](bug-restore-missed.md)
 - [Collection broke a clone that outlasted the retention window](bug-slow-clone-collected.md)
+- [A second undelete hid the loss of an LFS object](bug-undelete-forgets-lost-lfs.md)
 - [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
 - [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
 - [`verify` called a repository sound that had lost an LFS object](bug-verify-misses-lost-lfs.md)
@@ -214,18 +225,24 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Security
 
-- **Partly fixed:** [A ref that had a protected ref's short name before the protection is still taken for it](bug-earlier-namesake.md)
+- **Partly fixed:** [The LFS uploads of a push went on after its repository was deleted](bug-lfs-push-outlives-repository.md)
+- **Partly fixed:** [A revoked token worked again after the whole bucket was put back](bug-revocation-lost-with-bucket.md)
 - [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
 - [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
 - [A writer could take the default branch from a protected main](bug-default-branch-late.md)
+- [A ref that had a protected ref's short name before the protection was still taken for it](bug-earlier-namesake.md)
 - [An empty list allowed everything](bug-empty-list.md)
 - [An escaped letter took a stranger past HAProxy to the metrics](bug-escaped-path-passes-proxy.md)
 - [A restore during a fork removed the key that says how far the fork sees](bug-forked-key-removed.md)
+- [`kedge repo gc` succeeded, and kept garbage that a push or a rival had saved meanwhile](bug-gc-outrun-by-a-push.md)
+- [`kedge repo gc` succeeded, and kept what a deleted repository should have lost](bug-gc-silent-about-deleted.md)
 - [The runbook for a committed secret ended with status 0, and the secret was still served](bug-gc-succeeds-with-secret-kept.md)
 - [The byte 0xff hid a hostile submodule from the check](bug-gitmodules-ff.md)
 - [A stranger could end a server with two messages to its gossip port](bug-gossip-echo-kills.md)
 - [Given a folder that is no repository, an import published the one around it](bug-import-enclosing-repo.md)
+- [A landing moved a branch that had a protected tag's name](bug-landing-on-a-namesake.md)
 - [A late undelete, fork or creation brought back a repository that had been deleted](bug-late-creations.md)
+- [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bug-merge-hides-forks-garbage.md)
 - [`kedge token` printed a token for every repository when it was asked for a narrow one](bug-mint-wider-than-asked.md)
 - [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bug-older-index-opens-doors.md)
 - [One repository decided the bytes of another's answers](bug-other-tenants-bytes.md)
@@ -238,13 +255,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Crashes and hangs
 
-- **Open:** [A requested `gc` can wait for its turn without a bound](bug-gc-waits-without-bound.md)
 - **Open:** [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
 - [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
 - [A mapped file that was cut short ended the process](bug-cache-cut.md)
+- [A checkpoint that could not be read was awaited for ever](bug-checkpoint-awaited-for-ever.md)
 - [A primary with a full disk filled the memory of every other server](bug-full-disk-fills-peers.md)
 - [The `gc` of a deleted parent of 32,768 forks seemed to hang](bug-gc-of-many-forks.md)
+- [A requested `gc` could wait for its turn without a bound](bug-gc-waits-without-bound.md)
 - [A small `.gitmodules` took minutes to check](bug-gitmodules-burns-cpu.md)
 - [HEAD of a stream never returned](bug-head-of-a-stream.md)
 - [Idle repositories kept all their small pushes in memory](bug-idle-repos-fill-memory.md)
@@ -266,25 +284,33 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
-- [A clone failed if the disk damaged the index of a pack that had been swept](bug-damaged-index-of-swept-pack.md)
-- [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
-- [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
+- [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
+- [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
 - [A server took its own store for another, and broke off a clone](bug-cut-off-check-finds-another-store.md)
+- [A clone failed if the disk damaged the index of a pack that had been swept](bug-damaged-index-of-swept-pack.md)
 - [SIGTERM failed a running `gc`, `verify` or `sweep`](bug-drain-ends-jobs.md)
 - [Branches did not expire in a repository that was pushed to seldom but steadily](bug-expiry-never-due.md)
+- [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
 - [Very small and very busy repositories kept their garbage for ever](bug-garbage-never-collected.md)
+- [A `gc` through a healthy server failed if the primary could not write to the bucket](bug-gc-fails-with-its-primary.md)
+- [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
+- [The history of a branch with many landings could not be listed](bug-history-of-many-landings.md)
+- [Any writer could make a repository's backups fail to import](bug-import-ref-clashes.md)
+- [Large requests were cut off in a line for memory that was moving](bug-moving-line-for-memory-refused.md)
 - [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)
 - [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bug-no-thin-advice.md)
 - [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
+- [A restore's pause could fail a landing](bug-pause-fails-landings.md)
+- [A server took its own pause for an outage of storage](bug-pause-taken-for-outage.md)
 - [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
 - [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
 - [A repository that had just been made public was refused](bug-public-but-refused.md)
@@ -292,6 +318,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A push from a clone with over 100,000 shallow commits was called malformed](bug-push-limits.md)
 - [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
+- [A `gc` failed when another server died](bug-relayed-gc.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
 - [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
@@ -305,7 +332,10 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Tests
 
+- [Tests of the benchmark offered more than a starved server can do](bug-bench-tests-overloaded-servers.md)
 - [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
+- [A test of draining failed when the machine stalled for a second](bug-drain-test-met-a-stall.md)
+- [A test expected an export to fail that could still succeed](bug-export-test-expected-a-loss.md)
 - [The fault check no longer noticed a panic](bug-fault-check-misses-panics.md)
 - [An import gave up when a push was refused with "try again shortly"](bug-import-gave-up-in-an-outage.md)
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
@@ -313,6 +343,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The fault check gave a drain ten minutes, and killed it after 45 s](bug-rig-outwaits-no-drain.md)
 - [A test damaged a file in a way that the race detector took for a race](bug-test-damages-a-layer-unlocked.md)
 - [Tests of unsent bodies, and of the cluster, could fail after a stall](bug-tests-after-a-stall.md)
+- [Tests took a server with no processor for one that hangs](bug-tests-counted-starved-time.md)
 - [Tests failed because the machine was slow, or stood still](bug-tests-on-a-slow-machine.md)
 - [Two tests could pick one port, and take each other's process for their own](bug-tests-share-a-port.md)
 
@@ -322,12 +353,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
-- [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
+- [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
+- [An independent check of the later fixes to upkeep](checked-later-upkeep-fixes.md)
 - [An independent check of linking only what has been seen](checked-linking.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)
 - [An independent check of the operator's procedures](checked-operations.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
+- [An independent check of a restore's consent](checked-restore-consent.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
 - [An independent check of changed and removed tests](checked-tests.md)
 - [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
