@@ -2,17 +2,14 @@ package bench
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -55,38 +52,6 @@ func printed(result *report.Result) string {
 	return out.String()
 }
 
-// runAtMachinesPace returns a run that is good, or else one that the machine is not to blame for. A load
-// arrives by the clock, so servers that get no processors must refuse some of it. Then the same requests
-// are spread over more time. The last such run stands, and so does any with another kind of failure.
-func runAtMachinesPace(t *testing.T, subject Subject, load Load, good func(*report.Result) bool) *report.Result {
-	const step, slowest = 3, 9
-	for slower := 1; ; slower *= step {
-		starved := testcluster.Starved()
-		result, err := Run(t.Context(), subject, load)
-		must(t, err)
-		lost := starved()
-		if good(result) || !onlyOverloaded(result) || lost < time.Second || slower == slowest {
-			return result
-		}
-		t.Logf("the machine withheld %v from this run:\n%s", lost, printed(result))
-		for _, d := range []*time.Duration{&load.Duration, &load.Event.For, &load.FullCloneEvery, &load.Field.UnshallowEvery} {
-			*d *= step
-		}
-		load.Pushes, load.Reads = load.Pushes/step, load.Reads/step
-	}
-}
-
-// onlyOverloaded reports whether every failure is of a kind that a want of processors brings.
-func onlyOverloaded(result *report.Result) bool {
-	for cause, failure := range result.Failures {
-		signs := []string{cost.ErrBusy.Error(), errAllBusy.Error(), errNoFirstByte.Error()}
-		if cause != "timeout" && !slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(failure.First, sign) }) {
-			return false
-		}
-	}
-	return true
-}
-
 func TestFieldRunGetsRightAnswers(t *testing.T) {
 	subject := startField(t)
 	for name, realGit := range map[string]bool{"generator": false, "git": true} {
@@ -100,11 +65,8 @@ func TestFieldRunGetsRightAnswers(t *testing.T) {
 			}
 			// Arrivals are random, so it may take several runs to meet every kind.
 			for runs := 0; len(missing) > 0; runs++ {
-				// What follows a push is counted only if that push ends within the run.
-				result := runAtMachinesPace(t, subject, load, func(r *report.Result) bool {
-					isNew := func(kind report.Kind) bool { return missing[kind] }
-					return len(r.Failures) == 0 && slices.ContainsFunc(slices.Collect(maps.Keys(r.Latency)), isNew)
-				})
+				result, err := Run(t.Context(), subject, load)
+				must(t, err)
 				if len(result.Failures) > 0 || runs == 20 {
 					t.Fatalf("never sent: %v\n%s", missing, printed(result))
 				}
@@ -150,11 +112,9 @@ func TestSlowClonesAreHeldAndMetered(t *testing.T) {
 	must(t, model.Load(t.Context(), subject.Cluster.Remote(0, subject.Repository), subject.Progress))
 	load.WarmUp, load.Duration, load.Reads = 2*time.Second, 6*time.Second, 0
 	load.Event = Event{Kind: SlowClones, For: 2 * time.Second, Clones: 3, ReadRate: 1000}
-	held := func(r *report.Result) bool {
-		return r.Failed() == 0 && r.Latency[report.SlowClone].Count() == 6 && strings.HasPrefix(r.Event.Outcome, "6 of 6")
-	}
-	result := runAtMachinesPace(t, subject, load, held)
-	if !held(result) {
+	result, err := Run(t.Context(), subject, load)
+	must(t, err)
+	if result.Failed() > 0 || result.Latency[report.SlowClone].Count() != 6 || !strings.HasPrefix(result.Event.Outcome, "6 of 6") {
 		t.Errorf("want six clones that were read to the end of the event:\n%s", printed(result))
 	}
 	if runtime.GOOS == "linux" && !strings.Contains(printed(result), "for each of its 3 slow clones") {
