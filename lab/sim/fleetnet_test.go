@@ -298,6 +298,9 @@ func (n *node) Stream(ctx context.Context, to cluster.Member, name string, body 
 					m.asked[asked] = true
 					m.passedOn[to.Name] += len(data)
 				}
+				if name == "feed" {
+					m.fed[n.Name] += len(data)
+				}
 			})
 			return w.Write(data)
 		})))

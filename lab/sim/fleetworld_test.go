@@ -241,6 +241,8 @@ type meter struct {
 	// passedOn is the stored bytes for which peers have asked a server, each call counted once in asked.
 	passedOn map[string]int
 	asked    map[string]bool
+	// fed is the bytes that have come down the tree to a server.
+	fed map[string]int
 	// waits has the times of the jobs that have ended well, by their kind.
 	waits    map[string][]time.Duration
 	failures []error
@@ -249,7 +251,7 @@ type meter struct {
 func newMeter() *meter {
 	return &meter{
 		sent: map[string]int{}, received: map[string]int{}, calls: map[string]int{}, passedOn: map[string]int{},
-		asked: map[string]bool{}, waits: map[string][]time.Duration{},
+		asked: map[string]bool{}, fed: map[string]int{}, waits: map[string][]time.Duration{},
 	}
 }
 

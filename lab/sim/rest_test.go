@@ -36,8 +36,10 @@ func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
 		if missed := 30 * logBytes(following); float64(waking.received[idle.Name]) > missed*2/3 {
 			f.t.Errorf("it read %d bytes to catch up, want far less than the %.0f that it had missed", waking.received[idle.Name], missed)
 		}
-		if again := f.during(time.Second, func() {}); logBytes(again) < logBytes(following)/2 {
-			f.t.Error("it does not follow again")
+		// In one second logBytes can be far too low: it takes off a block that is passed on, though the server had it already.
+		again := f.during(time.Second, func() {})
+		if fed := again.perSecond(again.fed[idle.Name]); fed < logBytes(following)/2 {
+			f.t.Errorf("it does not follow again: it is fed %.0f bytes a second, and took in %.0f before", fed, logBytes(following))
 		}
 	})
 }
