@@ -28,6 +28,8 @@ const (
 	projectReadGap = 100 * time.Millisecond
 	// A slow reader stops for up to maxStall when its pack begins, so that its files are replaced under it.
 	maxStall = 5 * time.Second
+	// The drill gives up on collections once so many have failed with no server impaired.
+	maxFailedCollections = 3
 )
 
 // A projectFetch is a client that has some of a project, and asks for more.
@@ -67,7 +69,8 @@ var projectReads = map[string]func(s *script, tip *node) func(route) error{
 func DerivedReads() []string { return slices.Sorted(maps.Keys(projectReads)) }
 
 // DerivedFiles reads a project in every way that derived files serve, while they are replaced,
-// collected and damaged. Each answer is checked object by object.
+// collected and damaged. Each answer is checked object by object. Faults may keep the servers
+// down for most of d, so all of it goes on until it has shown what it must, or has had a fair chance to.
 func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Duration) error {
 	s := r.newScript(ctx, "project")
 	// trunk is the last commit that main has reached, and will never leave behind.
@@ -77,19 +80,34 @@ func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Dur
 	for cluster.Collect(ctx, s.repo) != nil && rest(ctx, time.Second) {
 	}
 
-	during, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
+	during, stop := context.WithCancel(ctx)
+	defer stop()
 	var (
 		all                sync.WaitGroup
 		collections        int
+		failures           []error
 		errUses, errDamage error
+		settled, used      atomic.Bool
+		answered           sync.Map
 	)
-	all.Go(func() { errUses = cluster.WatchDerivedUses(during) })
+	all.Go(func() {
+		defer stop()
+		unanswered := func(how string) bool { _, ok := answered.Load(how); return !ok }
+		awaitEnd(during, cluster, d, settled.Load, func() bool { return used.Load() && !slices.ContainsFunc(DerivedReads(), unanswered) })
+	})
+	all.Go(func() {
+		errUses = cluster.WatchDerivedUses(during)
+		used.Store(true)
+	})
 	all.Go(func() {
 		for rest(during, time.Second) {
-			if cluster.Collect(ctx, s.repo) == nil {
+			impaired := cluster.WatchImpairments()
+			if err := cluster.Collect(ctx, s.repo); err == nil {
 				collections++
+			} else if !impaired() {
+				failures = append(failures, err)
 			}
+			settled.Store(collections > 0 || len(failures) >= maxFailedCollections)
 		}
 	})
 	all.Go(func() {
@@ -102,7 +120,10 @@ func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Dur
 			reader, reads := s.helper(i), DerivedReads()
 			for n := i; rest(during, projectReadGap); n++ {
 				how := reads[n%len(reads)]
-				reader.ask(reader.anyServer(), how, history.Exact, projectReads[how](reader, trunk.Load().back(reader.random.IntN(2)*reader.random.IntN(farCommits))))
+				e := reader.ask(reader.anyServer(), how, history.Exact, projectReads[how](reader, trunk.Load().back(reader.random.IntN(2)*reader.random.IntN(farCommits))))
+				if e.Outcome == history.OK {
+					answered.Store(how, true)
+				}
 			}
 		})
 	}
@@ -117,9 +138,23 @@ func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Dur
 	}
 	all.Wait()
 	if collections == 0 {
-		return errors.Join(errUses, errDamage, errors.New("no collection finished while the project was being read"))
+		return errors.Join(errUses, errDamage, errors.New("no collection finished while the project was being read"), errors.Join(failures...))
 	}
 	return errors.Join(errUses, errDamage)
+}
+
+// awaitEnd returns once d has passed and settled is true. While shown is false, only time with no server impaired counts.
+func awaitEnd(ctx context.Context, cluster Cluster, d time.Duration, settled, shown func() bool) {
+	var unimpaired time.Duration
+	for end := time.Now().Add(d); time.Now().Before(end) || !settled() || (!shown() && unimpaired < d); {
+		impaired := cluster.WatchImpairments()
+		if !rest(ctx, projectReadGap) {
+			return
+		}
+		if !impaired() {
+			unimpaired += projectReadGap
+		}
+	}
 }
 
 // moveMainTo pushes until main is at c. The server has base, which may be nil.

@@ -31,6 +31,7 @@ type Cluster interface {
 	SpoilBlocks(ctx context.Context) error
 	CountOutlastedSweeps(ctx context.Context) error
 	Collect(ctx context.Context, repo string) error
+	WatchImpairments() (impaired func() bool)
 	CollectUnderClones(ctx context.Context, repo string) error
 	SkewClocks(ctx context.Context, skews ...time.Duration) error
 	Mint(ctx context.Context, subject, repos string) (string, error)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,6 +46,27 @@ func watchCounters(ctx context.Context, urls []string, series *regexp.Regexp) (t
 		}
 	}
 	return total, servers
+}
+
+// awaitCount reports whether any server has counted anything before the context ends.
+// It looks often, since a count is lost when its server is killed.
+func awaitCount(ctx context.Context, urls []string, series *regexp.Regexp) bool {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var counted atomic.Bool
+	var all sync.WaitGroup
+	for _, url := range urls {
+		all.Go(func() {
+			for ; ctx.Err() == nil; sleep(ctx, counterSample/10) {
+				if count, err := readCounter(url, series); err == nil && count > 0 {
+					counted.Store(true)
+					stop()
+				}
+			}
+		})
+	}
+	all.Wait()
+	return counted.Load()
 }
 
 // watchCounter adds up a counter over a server's lives.

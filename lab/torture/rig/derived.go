@@ -49,15 +49,15 @@ func (r *Rig) DamageDerived(ctx context.Context, repo string, seed uint64) error
 	return err
 }
 
-// WatchDerivedUses fails, when the context ends, unless answers have been taken from
-// every kind of derived file. No client can tell, so only the servers' counters show it.
+// WatchDerivedUses returns once answers have been taken from every kind of derived file,
+// and fails if the context ends first. No client can tell, so only the servers' counters show it.
 func (r *Rig) WatchDerivedUses(ctx context.Context) error {
 	errs := make([]error, len(derivedKinds))
 	var all sync.WaitGroup
 	for i, kind := range derivedKinds {
 		all.Go(func() {
 			series := regexp.MustCompile(`(?m)^kedge_derived_uses_total{kind="` + kind + `"} (\S+)$`)
-			if total, _ := watchCounters(ctx, r.URLs(), series); total == 0 {
+			if !awaitCount(ctx, r.URLs(), series) {
 				errs[i] = fmt.Errorf("no server has used a derived file of the kind %q, so the run shows nothing of those", kind)
 			}
 		})

@@ -65,6 +65,8 @@ type Rig struct {
 	storage sync.RWMutex
 	// These count the faults that have begun and ended, apart from drains.
 	faultsBegun, faultsHealed atomic.Int64
+	// These count the faults that are not harmless.
+	impairmentsBegun, impairmentsHealed atomic.Int64
 
 	mu       sync.Mutex
 	failures []error

@@ -37,6 +37,10 @@ func (k *strike) during(victim *server, effect history.Effect, d time.Duration, 
 		k.faultsBegun.Add(1)
 		defer k.faultsHealed.Add(1)
 	}
+	if effect != history.Harmless {
+		k.impairmentsBegun.Add(1)
+		defer k.impairmentsHealed.Add(1)
+	}
 	if err := inject(); err != nil {
 		return fmt.Errorf("inject %s: %w", k.name, err)
 	}
@@ -68,3 +72,9 @@ func (k *strike) briefOrLong() time.Duration {
 func oneOf[T any](k *strike, choices ...T) T { return choices[k.random.IntN(len(choices))] }
 
 func nothing() error { return nil }
+
+// WatchImpairments returns a function that says whether a fault that is not harmless has been under way since this call.
+func (r *Rig) WatchImpairments() (impaired func() bool) {
+	healed := r.impairmentsHealed.Load()
+	return func() bool { return r.impairmentsBegun.Load() > healed }
+}
