@@ -6,6 +6,6 @@
   Both fail in the same way on cores with 15 busy loops each.
 - **Cause:** `testcluster` gave each request and each command 90 s by the clock. Nothing hung. Each test needs about 15 s of a processor, and did not get it in time.
 - **Fix:** The limit is still 90 s, for all of that package's waits. It leaves out the time that the test's processes stood still or queued for a processor, as Linux counts it.
-  On a quiet machine that is nothing. A deadlock queues for none, so its time counts on any machine.
+  On a quiet machine that is nothing. All the package's processes are added up, so a busy loop or another test's work also delays the report of a hang. No wait lasts over 15 minutes.
 - **Test:** Those two pass beside the same loops. With a hang planted in the reading of a push's commands, the first still fails, also beside busy loops.
   `TestOnlyQueueingForAProcessorIsLost` and `TestThreadsOfChildrenAreRead` check the measure.

@@ -12,7 +12,11 @@ import (
 	"time"
 )
 
-const starvationTick = time.Second
+const (
+	starvationTick = time.Second
+	// longestWait ends a wait whatever was lost. The queueing of a busy loop, or of another test, is lost too.
+	longestWait = 10 * waitTimeout
+)
 
 // Starved returns a function that says how much time this process and those below it have lost since this
 // call, because they had work and no processor, or stood still. Time in which they wait for anything
@@ -73,10 +77,14 @@ func lost(before, after map[string]threadTimes, passed time.Duration) time.Durat
 // Time that is [Starved] does not count, so a slow machine is allowed as much work as a fast one.
 func patience() (over func() bool) {
 	begun, starved := time.Now(), Starved()
-	return func() bool { return time.Since(begun)-starved() > waitTimeout }
+	return func() bool { return isOver(time.Since(begun), starved()) }
 }
 
-var errHangs = fmt.Errorf("gave up after %v, not counting what the machine withheld", waitTimeout)
+func isOver(passed, lost time.Duration) bool {
+	return passed-lost > waitTimeout || passed > longestWait
+}
+
+var errHangs = fmt.Errorf("gave up after %v, not counting what the machine withheld, or after %v in all", waitTimeout, longestWait)
 
 // withPatience returns a context that ends when [patience] does.
 func withPatience(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -28,6 +28,13 @@ func TestOnlyQueueingForAProcessorIsLost(t *testing.T) {
 	}
 }
 
+func TestWaitEndsHoweverMuchIsLost(t *testing.T) {
+	const late = time.Second
+	if !isOver(waitTimeout+late, 0) || isOver(waitTimeout+late, 2*late) || !isOver(longestWait+late, longestWait) {
+		t.Error("want a wait to end after waitTimeout that was not lost, or after longestWait")
+	}
+}
+
 func TestThreadsOfChildrenAreRead(t *testing.T) {
 	pid := strconv.Itoa(os.Getpid())
 	for _, file := range []string{"schedstat", "children"} {
