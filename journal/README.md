@@ -311,6 +311,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
 - [A restore's pause could fail a landing](bug-pause-fails-landings.md)
 - [A server took its own pause for an outage of storage](bug-pause-taken-for-outage.md)
+- [Repeated uploads of one LFS object held up other clients' pushes](bug-repeated-lfs-uploads-hold-up-pushes.md)
 - [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
 - [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
 - [A repository that had just been made public was refused](bug-public-but-refused.md)
@@ -362,6 +363,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
 - [An independent check of a restore's consent](checked-restore-consent.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
+- [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
 - [An independent check of changed and removed tests](checked-tests.md)
 - [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
 - [Faults that had been described, but never staged](faults-without-a-script.md)

@@ -1,12 +1,15 @@
 package lfs_test
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -173,4 +176,39 @@ func TestVerifyPassesOnceManyLostObjectsAreUploadedAgain(t *testing.T) {
 	}
 	put(t, s, c.Token, "acme/web", "model 0", http.StatusOK) // Nothing points to the others.
 	admin(t, c, "verify", "acme/web")
+}
+
+// A write between the committer's two looks at a file holds up its whole record, and so other clients' pushes.
+func TestUploadOfAWholeObjectDoesNotWriteItAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, b, content := c.Servers[0], buckettest.Open(t, c.Bucket, "reader"), noise(1, 1000)
+	upload := func() bucket.Tag {
+		put(t, s, c.Token, "acme/web", content, http.StatusOK)
+		get(t, s, c.Token, "acme/web", content, http.StatusOK)
+		tag, err := bucket.Tagged(t.Context(), func(ctx context.Context) error {
+			stored, err := bucket.ListAll(ctx, b, "data/acme/web/lfs/")
+			i := slices.IndexFunc(stored, func(o bucket.Info) bool { return o.Size > 0 })
+			if err != nil || i < 0 {
+				return cmp.Or(err, bucket.ErrNotFound)
+			}
+			return bucket.Look(ctx, b, stored[i].Key)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return tag
+	}
+	first := upload()
+	// An attempt at the first write may land late, so one upload in several must leave the tag alone.
+	for i, next := 0, upload(); next != first; i++ {
+		if i == 3 {
+			t.Fatal("each upload writes the object again")
+		}
+		first, next = next, upload()
+	}
+	for _, with := range []string{noise(2, 1000), content[:500], content + "more"} {
+		damage(t, c, content, with) // No reader has marked it.
+		upload()
+	}
 }

@@ -160,10 +160,17 @@ func (s store) put(ctx context.Context, oid string, stamp wal.Position, content 
 	if err != nil {
 		return "", err
 	}
+	// A whole one is left alone. Each write of it would hold up the record of any other upload that is ending.
+	whole := o != nil && o.size == size && size <= maxCheckBytes && o.check(ctx) == nil
 	if o == nil {
 		o = &object{bucket: s.bucket, key: wal.LFSKey{Incarnation: s.lineage[0].Incarnation, OID: oid, Stamp: stamp}}
 	}
-	if err := s.bucket.Put(ctx, o.key.String(), content, size); err != nil {
+	if whole {
+		_, err = io.Copy(io.Discard, io.NewSectionReader(content, 0, size)) // A disk that damages uploads is still reported.
+	} else {
+		err = s.bucket.Put(ctx, o.key.String(), content, size)
+	}
+	if err != nil {
 		return "", fmt.Errorf("store %s: %w", oid, err)
 	}
 	if err := s.bucket.Put(ctx, o.key.NoteKey(), strings.NewReader(""), 0); err != nil {
