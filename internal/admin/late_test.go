@@ -24,7 +24,7 @@ func proxied(t *testing.T, c *testcluster.Cluster, change func(send func() (int,
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet || strings.HasSuffix(r.URL.Path, "/git-upload-pack") || strings.Contains(r.URL.Path, "/lfs/") ||
 			strings.HasSuffix(r.URL.Path, "/consent") {
-			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			fullDuplex(httputil.NewSingleHostReverseProxy(target)).ServeHTTP(w, r)
 			return
 		}
 		body, _ := io.ReadAll(r.Body)
@@ -109,7 +109,7 @@ func (s *restoreScene) through(put, consent func(send func() (int, string)) (int
 		if r.Method == http.MethodPost && r.URL.Query().Has("since") {
 			handle = consent
 		} else if r.Method != http.MethodPut {
-			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			fullDuplex(httputil.NewSingleHostReverseProxy(target)).ServeHTTP(w, r)
 			return
 		}
 		body, _ := io.ReadAll(r.Body)

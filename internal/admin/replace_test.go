@@ -125,7 +125,7 @@ func TestReplaceThroughAProxyThatMisbehaves(t *testing.T) {
 		sent := make(chan func() (int, string), 1)
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodPut {
-				httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+				fullDuplex(httputil.NewSingleHostReverseProxy(target)).ServeHTTP(w, r)
 				return
 			}
 			body, _ := io.ReadAll(r.Body)

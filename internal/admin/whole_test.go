@@ -52,16 +52,24 @@ func (w way) defaultBranch(repo string) string {
 	return result[api.Repo](w, "repo", "show", repo).DefaultBranch
 }
 
+// fullDuplex keeps an early answer from closing a body that the proxy is still sending, after which it would cut that answer off.
+func fullDuplex(proxy http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		proxy.ServeHTTP(w, r)
+	})
+}
+
 // behind returns a way through a proxy, which calls before for each request.
 func behind(t *testing.T, c *testcluster.Cluster, token string, before func(*http.Request)) way {
 	server, err := url.Parse(c.Servers[0].URL)
 	if err != nil {
 		t.Fatal(err)
 	}
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+	proxy := httptest.NewServer(fullDuplex(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(server)
 		before(r.Out)
-	}})
+	}}))
 	t.Cleanup(proxy.Close)
 	return way{t, c, []string{"--server", proxy.URL, "--token", token, "--work-dir", t.TempDir()}}
 }

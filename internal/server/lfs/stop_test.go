@@ -39,12 +39,17 @@ func withFiles(t *testing.T, c *testcluster.Cluster, n int) (work *testcluster.R
 // balanced returns a remote whose requests go to each server in turn, after a call of before.
 func balanced(t *testing.T, c *testcluster.Cluster, repo string, before func(*http.Request)) string {
 	var turn atomic.Int64
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		before(r.In)
 		to, _ := url.Parse(c.Servers[int(turn.Add(1))%len(c.Servers)].URL)
 		r.SetURL(to)
 		r.Out.Host = r.In.Host
-	}})
+	}}
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Or an early answer closes the body that the proxy is still sending, and it then cuts that answer off.
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		proxy.ServeHTTP(w, r)
+	}))
 	t.Cleanup(front.Close)
 	return testcluster.WithToken(front.URL+"/"+repo+".git", c.Token)
 }
