@@ -89,7 +89,7 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	limiter.Allow() // The first visit does not wait, but takes its token.
 	v := newVisits(ctx, &report, asked, progress)
 	defer v.abandon()
-	for inv, err := range s.inventories(ctx, string(after)) {
+	for inv, err := range s.inventories(ctx, string(after), now) {
 		if err != nil {
 			return report, err
 		}
@@ -134,28 +134,47 @@ func (s *Service) saveCursor(ctx context.Context, after string) (time.Time, erro
 
 // inventories lists the data and not the indexes, which skips tombstones and
 // finds what a first push left behind if its server died before the swap.
-func (s *Service) inventories(ctx context.Context, after string) iter.Seq2[inventory, error] {
+func (s *Service) inventories(ctx context.Context, after string, now time.Time) iter.Seq2[inventory, error] {
 	return func(yield func(inventory, error) bool) {
 		var inv inventory
-		for o, err := range bucket.Objects(ctx, s.config.Bucket, wal.DataPrefix, after) {
+		for page, err := range bucket.Pages(ctx, s.config.Bucket, wal.DataPrefix, after) {
 			if err != nil {
 				yield(inventory{}, err)
 				return
 			}
-			if !wal.IsDataKey(o.Key) {
-				continue
-			}
-			if repo := wal.OwnerOf(o.Key); repo != inv.repo {
-				if inv.repo != "" && !yield(inv, nil) {
-					return
+			s.deleteLapsedStops(ctx, page, now)
+			for _, o := range page {
+				if !wal.IsDataKey(o.Key) {
+					continue
 				}
-				inv = inventory{repo: repo}
+				if repo := wal.OwnerOf(o.Key); repo != inv.repo {
+					if inv.repo != "" && !yield(inv, nil) {
+						return
+					}
+					inv = inventory{repo: repo}
+				}
+				inv.add(o)
 			}
-			inv.add(o)
 		}
 		if inv.repo != "" {
 			yield(inv, nil)
 		}
+	}
+}
+
+// deleteLapsedStops needs no plan. A stop comes with no entry, so its name may never be collected again.
+func (s *Service) deleteLapsedStops(ctx context.Context, page []bucket.Info, now time.Time) {
+	var keys []string
+	for _, o := range page {
+		if repo := wal.OwnerOf(o.Key); repo != "" && repo.IsStopKey(o.Key) && now.Sub(o.Modified) > wal.StopLife {
+			keys = append(keys, o.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return
+	}
+	if err := s.config.Bucket.Delete(ctx, keys...); err != nil {
+		s.config.Log.Warn("cannot delete lapsed stops; the next sweep will try again", "error", err)
 	}
 }
 
