@@ -115,8 +115,9 @@ func (g *Grant) coversRef(ref string) bool {
 }
 
 // ViewPrefix returns the prefix of the refs that a view shows: the view itself
-// if it is "refs" or under it, and otherwise that prefix of the branches.
+// if it is "refs" or under it, and otherwise that prefix of the branches. A star at its end adds nothing.
 func ViewPrefix(view string) string {
+	view = strings.TrimSuffix(view, "*")
 	if view == "refs" || strings.HasPrefix(view, "refs/") {
 		return view
 	}

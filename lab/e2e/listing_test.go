@@ -61,6 +61,7 @@ func TestViews(t *testing.T) {
 		{c.Token, "/only/refs/tags", "heads/main tags/v1"},
 		{c.Token, "/only/refs", "heads/agent/1/x heads/agent/2/x heads/main heads/zoo tags/v1"},
 		{narrow, "", "heads/agent/1/x heads/main"},
+		{c.Mint(auth.Grant{View: "z*"}), "", "heads/main heads/zoo"},
 		{narrow, "/only/refs", "heads/agent/1/x heads/main"},
 		{narrow, "/only/agent/2", "heads/main"},
 	} {

@@ -64,7 +64,8 @@ func Match(r *http.Request) (Route, bool) {
 	}
 	path, _, _ := strings.Cut(r.URL.Path[:at], "/~") // What follows is for Git's pushes.
 	parts := strings.SplitN(strings.TrimPrefix(path, "/"), "/", 4)
-	hasView := (len(parts) == 4 && parts[2] == "only") || (len(parts) == 3 && parts[2] == auth.ActiveView)
+	// git-lfs adds ".git" to a remote's URL that does not end so.
+	hasView := (len(parts) == 4 && parts[2] == "only") || (len(parts) == 3 && strings.TrimSuffix(parts[2], ".git") == auth.ActiveView)
 	if len(parts) != 2 && !hasView {
 		return Route{}, false
 	}

@@ -27,7 +27,7 @@ const defaultBranchOnly view = "\x00"
 // newView combines the view in a URL with the one in a token.
 func newView(inURL string, grant *auth.Grant) view {
 	if inURL != "" {
-		inURL = auth.ViewPrefix(strings.TrimSuffix(inURL, "*"))
+		inURL = auth.ViewPrefix(inURL)
 	}
 	if prefix, ok := overlap(inURL, grant.ShownPrefix()); ok {
 		return view(prefix)
