@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -150,18 +152,9 @@ type transport func(*http.Request) (*http.Response, error)
 
 func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
-// A proxy sends a commit twice. The first is still being stored, and has taken the room that the second needs.
-func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
-	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
-	if err := k.Create(t.Context(), "acme/web"); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := c.Kedge("limits", "owner:acme", "bytes=300KB", "--server", k.Server, "--token", k.Token); err != nil {
-		t.Fatal(err)
-	}
-	held := c.Fault("hold,ops=put,key=.pack")
-	k.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+// repeatingHeld is a proxy that sends the first change again once the fault holds it, and passes on the second answer.
+func repeatingHeld(held *testcluster.Fault) *http.Client {
+	return &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
 		if r.Method == http.MethodGet || held == nil {
 			return http.DefaultTransport.RoundTrip(r)
 		}
@@ -179,6 +172,19 @@ func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
 		again.Body, _ = r.GetBody()
 		return http.DefaultTransport.RoundTrip(again)
 	})}
+}
+
+// A proxy sends a commit twice. The first is still being stored, and has taken the room that the second needs.
+func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("limits", "owner:acme", "bytes=300KB", "--server", k.Server, "--token", k.Token); err != nil {
+		t.Fatal(err)
+	}
+	k.HTTP = repeatingHeld(c.Fault("hold,ops=put,key=.pack"))
 	content := make([]byte, 200_000)
 	rand.Read(content)
 	_, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: content}}})
@@ -187,5 +193,32 @@ func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
 	}
 	if status, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web/refs/main", c.Token, nil); status != http.StatusNotFound {
 		t.Errorf("the commit was refused, but its branch gives %d %s", status, answer)
+	}
+}
+
+// A proxy sends a request twice. The first is still being logged, and has taken the owner's last room.
+func TestCreationThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("limits", "owner:*", "repositories=1", "--server", k.Server, "--token", k.Token); err != nil {
+		t.Fatal(err)
+	}
+	for repo, create := range map[string]func(context.Context, string) error{
+		"ann/new":  k.Create,
+		"bob/fork": func(ctx context.Context, child string) error { return k.Fork(ctx, "acme/web", child) },
+	} {
+		t.Run(repo, func(t *testing.T) {
+			k.HTTP = repeatingHeld(c.Fault("hold,ops=put+swap,key=" + repo))
+			err := create(t.Context(), repo)
+			status, _ := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo, c.Token, nil)
+			var wrong error
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "over_limit" && status == http.StatusOK {
+				wrong = fmt.Errorf("the repository was made, but the client says: %w", err)
+			}
+			knownbug.Shows(t, "limit-refuses-a-copy", wrong)
+		})
 	}
 }
