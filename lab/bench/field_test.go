@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,9 @@ func fieldLoad() Load {
 	}
 	return load
 }
+
+// jobsAtOnce keeps requests overlapping, and is too few for a server to turn any away.
+const jobsAtOnce = 8
 
 func startField(t *testing.T) Subject {
 	program := testcluster.Program(t)
@@ -57,25 +61,21 @@ func TestFieldRunGetsRightAnswers(t *testing.T) {
 	for name, realGit := range map[string]bool{"generator": false, "git": true} {
 		t.Run(name, func(t *testing.T) {
 			load := fieldLoad()
-			load.Field.RealGit, load.Plain = realGit, !realGit
-			missing := map[report.Kind]bool{
-				report.SmallLoop: true, report.LargeLoop: true, report.LateLoop: true, report.ListGone: true, report.FetchByID: true,
-				report.Behind: true, report.Deepen: true, report.Unshallow: true, report.Blobs: true,
-				report.Shallow: true, report.Blobless: true, report.FullClone: true, report.OldByID: true, report.Checkout: true,
+			load.Field.RealGit, load.Plain, load.atOnce = realGit, !realGit, jobsAtOnce
+			// Arrivals are random. The rarest kind is due 14 times, and so is missed in about one run of a million.
+			load.Duration = 12 * time.Second
+			result, err := Run(t.Context(), subject, load)
+			must(t, err)
+			missing := slices.DeleteFunc([]report.Kind{
+				report.SmallLoop, report.LargeLoop, report.LateLoop, report.ListGone, report.FetchByID,
+				report.Behind, report.Deepen, report.Unshallow, report.Blobs,
+				report.Shallow, report.Blobless, report.FullClone, report.OldByID, report.Checkout,
+			}, func(kind report.Kind) bool { return result.Latency[kind] != nil })
+			if len(result.Failures) > 0 || len(missing) > 0 {
+				t.Fatalf("never sent: %v\n%s", missing, printed(result))
 			}
-			// Arrivals are random, so it may take several runs to meet every kind.
-			for runs := 0; len(missing) > 0; runs++ {
-				result, err := Run(t.Context(), subject, load)
-				must(t, err)
-				if len(result.Failures) > 0 || runs == 20 {
-					t.Fatalf("never sent: %v\n%s", missing, printed(result))
-				}
-				if late := result.Latency[report.LateLoop]; late != nil && int(late.Count()) != len(result.LateUploads) {
-					t.Errorf("%d late loops, but these uploads: %v", late.Count(), result.LateUploads)
-				}
-				for kind := range result.Latency {
-					delete(missing, kind)
-				}
+			if late := result.Latency[report.LateLoop]; int(late.Count()) != len(result.LateUploads) {
+				t.Errorf("%d late loops, but these uploads: %v", late.Count(), result.LateUploads)
 			}
 		})
 	}
@@ -112,6 +112,7 @@ func TestSlowClonesAreHeldAndMetered(t *testing.T) {
 	must(t, model.Load(t.Context(), subject.Cluster.Remote(0, subject.Repository), subject.Progress))
 	load.WarmUp, load.Duration, load.Reads = 2*time.Second, 6*time.Second, 0
 	load.Event = Event{Kind: SlowClones, For: 2 * time.Second, Clones: 3, ReadRate: 1000}
+	load.atOnce = jobsAtOnce
 	result, err := Run(t.Context(), subject, load)
 	must(t, err)
 	if result.Failed() > 0 || result.Latency[report.SlowClone].Count() != 6 || !strings.HasPrefix(result.Event.Outcome, "6 of 6") {

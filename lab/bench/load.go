@@ -95,6 +95,10 @@ type Load struct {
 	Field Field `json:"field"`
 	// LeavesMain leaves the default branch to others: it is not moved, and full clones are of agents' branches.
 	LeavesMain bool `json:"leaves_main,omitempty"`
+
+	// atOnce, if set, closes the load, for tests that must not depend on the machine's speed. The same jobs
+	// fall due, but each waits until fewer than so many are under way. All is counted, however late it comes.
+	atOnce int
 }
 
 // Field says how clients differ from those that the zero Field has: alike, alone

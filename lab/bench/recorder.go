@@ -53,6 +53,8 @@ func causeOf(err error) string {
 type recorder struct {
 	start, end time.Time // of the measured part
 	interval   time.Duration
+	// closed counts what comes after the end too, in the last interval.
+	closed bool
 
 	mu     sync.Mutex
 	result report.Result
@@ -83,12 +85,12 @@ func (r *recorder) record(due time.Time, o outcome, kinds ...report.Kind) {
 		if o.err == nil && r.measures(o.at) {
 			r.result.AddFinished(kind, 1)
 			if kind == report.Loop {
-				r.result.Timeline[o.at.Sub(r.start)/r.interval].Loops++
+				r.intervalAt(o.at).Loops++
 			}
 		}
 		if r.measures(due) {
 			r.result.Latency.Of(kind).Record(o.at.Sub(due), o.err)
-			r.result.Timeline[due.Sub(r.start)/r.interval].Latency.Of(kind).Record(o.at.Sub(due), o.err)
+			r.intervalAt(due).Latency.Of(kind).Record(o.at.Sub(due), o.err)
 		}
 	}
 }
@@ -115,7 +117,13 @@ func (r *recorder) finished(kind report.Kind) int64 {
 	return r.result.Finished[kind]
 }
 
-func (r *recorder) measures(t time.Time) bool { return !t.Before(r.start) && t.Before(r.end) }
+func (r *recorder) measures(t time.Time) bool {
+	return !t.Before(r.start) && (t.Before(r.end) || r.closed)
+}
+
+func (r *recorder) intervalAt(t time.Time) *report.Interval {
+	return &r.result.Timeline[min(int(t.Sub(r.start)/r.interval), len(r.result.Timeline)-1)]
+}
 
 // blame counts err, if it is not nil, under its cause.
 func (r *recorder) blame(what report.Kind, err error) {

@@ -23,6 +23,8 @@ type run struct {
 	servers *servers
 	begin   time.Time // of the warm-up
 	work    sync.WaitGroup
+	// turns holds a value for each job of a stream that is under way, if the load is closed.
+	turns chan struct{}
 }
 
 // Run sends the load and returns what it measured. Failed requests are part of
@@ -49,6 +51,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 		r.begin = r.begin.Add(time.Until(load.StartAt))
 	}
 	r.recorder = newRecorder(r.begin.Add(load.WarmUp), load.Duration, load.Interval)
+	r.turns, r.closed = make(chan struct{}, load.atOnce), load.atOnce > 0
 	r.result.Generators = []report.Generator{{Shard: load.Shard, Cores: runtime.NumCPU()}}
 	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up", load.Duration, load.WarmUp))
 	r.launch(ctx)
@@ -119,7 +122,13 @@ type job func(ctx context.Context, due time.Time, random *rand.Rand)
 func (r *run) stream(ctx context.Context, in window, perSecond float64, j job) {
 	r.work.Go(func() {
 		for due := range follow(ctx, poisson(newRandom(), perSecond, in.bursts), in.from, in.to) {
+			if r.closed {
+				r.turns <- struct{}{}
+			}
 			r.work.Go(func() {
+				if r.closed {
+					defer func() { <-r.turns }()
+				}
 				r.record(due, ended(nil), report.Lag)
 				r.perform(ctx, due, j)
 			})
@@ -128,7 +137,11 @@ func (r *run) stream(ctx context.Context, in window, perSecond float64, j job) {
 }
 
 func (r *run) perform(ctx context.Context, due time.Time, j job) {
-	ctx, cancel := context.WithDeadline(ctx, due.Add(r.load.Timeout))
+	from := due
+	if r.closed {
+		from = time.Now()
+	}
+	ctx, cancel := context.WithDeadline(ctx, from.Add(r.load.Timeout))
 	defer cancel()
 	j(ctx, due, newRandom())
 }

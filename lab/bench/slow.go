@@ -21,6 +21,8 @@ type slowClones struct {
 	*run
 	// reading counts those that have had the first byte of a pack, and not the last.
 	reading, received atomic.Int64
+	// answered counts the clones that have had a first byte, or have ended without one.
+	answered atomic.Int64
 }
 
 // cloneSlowly starts the clients evenly over one period, and keeps them for another.
@@ -45,6 +47,12 @@ func (r *run) cloneSlowly(ctx context.Context, at time.Time) (string, error) {
 			}
 		})
 	}
+	if r.closed { // The last to be answered is kept for a period too.
+		for giveUp := time.Now().Add(r.load.Timeout); s.answered.Load() < int64(len(mine)) && time.Now().Before(giveUp) && ctx.Err() == nil; {
+			sleepUntil(ctx, time.Now().Add(readyEvery))
+		}
+		sleepUntil(ctx, time.Now().Add(e.For))
+	}
 	sleepUntil(ctx, end)
 	reading := s.reading.Load()
 	r.result.Event.SlowClones = float64(reading) / float64(len(r.Cluster.Servers)) // nothing else touches it until the run has ended
@@ -58,6 +66,8 @@ var errNoFirstByte = errors.New("no byte of the pack had come when the event end
 // clone records the time to the first byte of the pack, unless it fails.
 func (s *slowClones) clone(ctx context.Context, server int) {
 	due, random := time.Now(), newRandom()
+	answered := sync.OnceFunc(func() { s.answered.Add(1) })
+	defer answered()
 	b := s.branches.take(random)
 	if b == nil {
 		s.record(due, ended(errAllBusy), report.SlowClone)
@@ -73,6 +83,7 @@ func (s *slowClones) clone(ctx context.Context, server int) {
 		if o.at.IsZero() {
 			o.at = time.Now()
 			s.reading.Add(1)
+			answered()
 		}
 		return false
 	}
