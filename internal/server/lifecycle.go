@@ -17,14 +17,18 @@ import (
 const (
 	// maxStartWait is how long a starting server waits for the bucket.
 	maxStartWait = time.Minute
+	// maxStartHold is how long a request waits for a starting server.
+	maxStartHold = 10 * time.Second
 	watchGap     = time.Second
 
 	otherStore = "the bucket is not the one that this server started on: " + cluster.IDKey + " is missing or has changed. " +
 		"See where --bucket leads. If the bucket was replaced on purpose, restart the server"
 )
 
+var errStarting = errors.New("the server is still starting, and waits for its storage; try again shortly, or on another server")
+
 // A startup handler makes requests wait until the server has its routes, and refuses
-// them in an outage. Without it they would sit unanswered in the listener's queue.
+// them in an outage, or if that takes long. Without it they would sit unanswered in the listener's queue.
 type startup struct {
 	storage *bucket.Monitor
 	// routes is set before done is closed.
@@ -45,11 +49,14 @@ func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		(*pings).ServeHTTP(w, r)
 		return
 	}
-	if err := s.await(r.Context()); err != nil {
+	switch err := s.await(r.Context()); {
+	case errors.Is(err, errStarting):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
 		http.Error(w, replica.Explain(err), http.StatusServiceUnavailable)
-		return
+	default:
+		s.routes.ServeHTTP(w, r)
 	}
-	s.routes.ServeHTTP(w, r)
 }
 
 func (s *startup) await(ctx context.Context) error {
@@ -65,6 +72,9 @@ func (s *startup) await(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	case <-time.After(maxStartHold):
+		// A store that answers reads and holds writes is no outage to the monitor.
+		return errStarting
 	}
 }
 

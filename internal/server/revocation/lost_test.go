@@ -16,6 +16,7 @@ import (
 
 // putBack leaves a bucket with exactly the keys and bytes of a backup.
 func putBack(t *testing.T, b, backup *buckettest.Memory) {
+	synctest.Wait() // A read that is due at this instant must not meet the bucket half restored.
 	present, err := bucket.ListAll(t.Context(), b, "")
 	for _, o := range present {
 		err = errors.Join(err, b.Delete(t.Context(), o.Key))
