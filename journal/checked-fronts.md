@@ -18,3 +18,15 @@
   A server whose own copy of the revocations is damaged just as the bucket is put back forgets those that it cannot read.
 - **Not done:** The tests of these fixes were not run with the fixes taken out.
 - **Changed tests:** `TestViewOfAFolderHasNoOtherAgentsBranch` has only a new message.
+
+## A second check, of those fixes and of the start
+
+- **[A start that does not end](bug-starting-server-holds-requests.md): holds.** With swaps held, and with half of the replies held, `/readyz` and a listing get 503 after 10 s. Its test fails without the limit.
+  `kedge dev`, the labs and the Kubernetes probes ask until they get 200. Only `TestServerWhoseStoreHasChangedRefuses` relied on being held, and it now waits for `/readyz` first.
+- **[The wait in `putBack`](bug-revocation-test-raced-its-restore.md): as strict.** No assertion changed. A server was made to read at each step of a restore in turn: the revoked token was never admitted, there or by a new server.
+  An entry can be left without its copy, if the restore deletes that after the read. The log and the running servers still have it.
+- **[Test proxies in full duplex](bug-test-proxy-cuts-answers.md): as strict.** No assertion, fault or limit changed.
+- **[The sweep of stops](bug-stops-never-swept.md): holds, by reading.** It deletes only `data/OWNER/NAME/stopped/` and 24 hex digits. Its test fails without it.
+  Not staged: a lapsed stop that is renewed between the listing and the deletion goes too, as in a repository's own sweep.
+- **LFS through `URL/active`: holds, by reading.** The repository and the rights are the same by either path.
+- **A star in a token's view:** narrowing compares the prefixes that listings use, so no new token is wider. [An older one could be](bug-star-widens-an-older-token.md), which is fixed.

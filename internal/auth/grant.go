@@ -115,13 +115,12 @@ func (g *Grant) coversRef(ref string) bool {
 }
 
 // ViewPrefix returns the prefix of the refs that a view shows: the view itself
-// if it is "refs" or under it, and otherwise that prefix of the branches. A star at its end adds nothing.
+// if it is "refs" or under it, and otherwise that prefix of the branches. A star at its end is then dropped.
 func ViewPrefix(view string) string {
-	view = strings.TrimSuffix(view, "*")
-	if view == "refs" || strings.HasPrefix(view, "refs/") {
-		return view
+	if view != "refs" && !strings.HasPrefix(view, "refs/") {
+		view = "refs/heads/" + view
 	}
-	return "refs/heads/" + view
+	return strings.TrimSuffix(view, "*")
 }
 
 // ShownPrefix returns the prefix of the refs that the grant's view shows. It is empty if

@@ -48,6 +48,7 @@ func TestServerWhoseStoreHasChangedRefuses(t *testing.T) {
 		t.Fatalf("%s %s is never answered with %d", method, path, want)
 	}
 	const repo = "/api/v1/repos/acme/web"
+	await(http.MethodGet, "/readyz", http.StatusOK) // A slow start would refuse the PUT.
 	ask(http.MethodPut, repo)
 	await(http.MethodGet, repo, http.StatusOK)
 
