@@ -45,14 +45,11 @@ type Repaired struct {
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{env: s.env, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
 	r.checked, r.checkedLFS = map[string]bool{}, map[string]wal.Position{}
-	state, err := r.files(ctx, repo)
-	if state == nil || err != nil {
-		return r.done, err
+	r.parts, r.damagedFor = map[string][]bucket.Link{}, map[string]wal.Repo{}
+	forks, err := r.everything(ctx, repo)
+	for _, key := range slices.Sorted(maps.Keys(r.damagedFor)) {
+		err = cmp.Or(err, r.sharedRecord(ctx, key))
 	}
-	if _, err := r.lfsObjects(ctx, state); err != nil {
-		return r.done, err
-	}
-	forks, err := r.heldFiles(ctx, state)
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
@@ -62,6 +59,32 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 		}
 	}
 	return r.done, nil
+}
+
+// everything repairs all but the records of which only packs are in use. It returns what heldFiles does.
+func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Repo, _ error) {
+	state, err := r.files(ctx, repo)
+	if state == nil || err != nil {
+		return nil, err
+	}
+	if _, err := r.lfsObjects(ctx, state); err != nil {
+		return nil, err
+	}
+	return r.heldFiles(ctx, state)
+}
+
+// sharedRecord comes last, so that a copy is checked for every fork's packs before it replaces them.
+func (r *repair) sharedRecord(ctx context.Context, key string) error {
+	if slices.Contains(r.done.PutBack, key) && !slices.ContainsFunc(r.parts[key], func(link bucket.Link) bool {
+		_, err := bucket.Read(ctx, r.config.Bucket, link)
+		return err != nil
+	}) {
+		return nil
+	}
+	j := r.newJob(r.damagedFor[key], requestedAttempts, r.progress)
+	defer j.close()
+	_, err := r.linkedFile(ctx, j, r.parts[key])
+	return err
 }
 
 // checkNoLFSLost fails for an object that neither the bucket nor the source has a key for.
@@ -88,6 +111,10 @@ type repair struct {
 	done     Repaired
 	// checked has the keys that have been read, so that what many forks share is read once.
 	checked map[string]bool
+	// parts has what has been read of the records of which only packs are in use. Another fork may use another of their packs,
+	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
+	parts      map[string][]bucket.Link
+	damagedFor map[string]wal.Repo
 	// checkedLFS has, for each prefix, the latest stamp that has been looked for.
 	checkedLFS map[string]wal.Position
 }
@@ -129,7 +156,8 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	}
 	byKey := map[string][]bucket.Link{}
 	for _, link := range links {
-		if !r.skips(repo, link.Key) {
+		read := slices.ContainsFunc(r.parts[link.Key], func(l bucket.Link) bool { return l.Offset == link.Offset && l.Size == link.Size })
+		if !read && !r.skips(repo, link.Key) {
 			byKey[link.Key] = append(byKey[link.Key], link)
 		}
 	}
@@ -147,9 +175,15 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	_ = group.Wait() // Each has a verdict of its own.
 	for i, key := range keys {
 		err := verdicts[i]
-		r.checked[key] = true
-		if loss.Is(err) {
+		whole := wal.KindOf(key) != wal.KindRecord || slices.ContainsFunc(byKey[key], func(l bucket.Link) bool { return l.Offset == 0 })
+		r.checked[key] = whole
+		switch {
+		case whole && loss.Is(err):
 			_, err = r.linkedFile(ctx, j, byKey[key])
+		case loss.Is(err):
+			r.parts[key], r.damagedFor[key], err = slices.Concat(byKey[key], r.parts[key]), repo, nil
+		case !whole:
+			r.parts[key] = append(r.parts[key], byKey[key]...)
 		}
 		if err != nil {
 			return nil, err

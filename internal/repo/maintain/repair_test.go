@@ -13,10 +13,13 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
@@ -368,5 +371,57 @@ func TestRepairOfAParentReadsWhatOnlyItsForksHold(t *testing.T) {
 			}
 		}
 		must(w.start().Verify(w.Context(), child, nil))
+	})
+}
+
+// Each fork has merged away the pack that the other still uses.
+func TestRepairReadsEachForksPackInOneRecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(0, 100)))
+		// While the first writes are under way, the other pushes gather in one record.
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+				time.Sleep(20 * time.Millisecond)
+			}
+			return apply()
+		})
+		var pushes sync.WaitGroup
+		for i := 1; i <= 12; i++ {
+			pushes.Go(func() { s.push(fmt.Sprint("branch", i), git.ID{}, adding(blob(i, 100))) })
+		}
+		pushes.Wait()
+		s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) }) // So the forks come before a fold.
+		packs, second := s.state().Packs, 1
+		for packs[second].Link.Key != packs[second-1].Link.Key {
+			second++
+		}
+		for name, run := range map[wal.Repo][2]int{child: {second, len(packs)}, grandchild: {0, second}} {
+			fork := s.fork(name)
+			j := fork.newJob(name, 1, nil)
+			must(0, j.step(w.Context(), taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+				return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[run[0]:run[1]]})
+			}))
+			j.close()
+		}
+		s.destroy()
+		good, key := w.backUp(), packs[second].Link.Key
+		damagedAt := func(p *wal.Pack) []byte {
+			data := slices.Clone(good[key])
+			data[p.Link.Offset+p.Link.Size/2]++
+			return data
+		}
+		for i, p := range packs[second-1 : second+1] {
+			must(bucket.Write(w.Context(), w.bucket, key, damagedAt(p)))
+			if done := w.start().repair(backup{}); !slices.Equal(done.Lost, []string{key}) {
+				t.Errorf("with pack %d damaged and no copy, a repair gives %+v", i, done)
+			}
+			if done := w.start().repair(backup{key: damagedAt(packs[second-i])}); len(done.PutBack) > 0 || len(done.Lost) != 1 {
+				t.Errorf("with pack %d damaged, and the other in the copy, a repair gives %+v", i, done)
+			}
+			if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{key}) || len(done.Lost) > 0 {
+				t.Errorf("with pack %d damaged, a repair gives %+v", i, done)
+			}
+		}
 	})
 }
