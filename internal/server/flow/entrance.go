@@ -46,11 +46,16 @@ func (t *Ticket) enter(stage Stage) error {
 	e.waiting++
 	t.entrance = e
 	t.c.mu.Unlock()
+	ctx := t.ctx
 	if since := t.c.config.SinceOutage; since != nil && since() < catchUpTime {
+		// The outage may not be over. If it turns out to be a long one, the refusal must not wait.
+		var done func()
+		ctx, done = t.c.config.Wait(ctx)
+		defer done()
 		maxWait = catchUpWait
 	}
 
-	err := t.work(startRank+time.Duration(stage), maxWait, 0)
+	err := t.workUnless(ctx, startRank+time.Duration(stage), maxWait, 0)
 
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()

@@ -106,3 +106,27 @@ func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {
 		expectWait("long after it", maxStartWait)
 	})
 }
+
+func TestStartDoesNotWaitOutALongOutage(t *testing.T) {
+	onRig(t, func(r *rig) {
+		store := buckettest.NewMemory()
+		store.Intercept(func(ctx context.Context, _ buckettest.Call, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		storage := bucket.Monitored(store)
+		r.config.SinceOutage, r.config.Wait = storage.SinceOutage, storage.Wait
+		r.queues[processors].lease = forever
+		r.request("a").Work(0)
+		r.running.Go(func() { storage.Get(r.ctx, "index", bucket.Absent) })
+		r.pass(2 * time.Second)
+		for _, when := range []string{"early in an outage", "later"} {
+			fresh := r.request("a")
+			err := fresh.begin(Starts, 0)
+			if waited := now() - fresh.arrived; err == nil || waited > 15*time.Second {
+				t.Errorf("a start %s: %v after %v, want a refusal within 15 s", when, err, waited)
+			}
+			end(fresh)
+		}
+	})
+}

@@ -80,6 +80,11 @@ func (t *Ticket) Work(bytes int64) error {
 }
 
 func (t *Ticket) work(handicap, maxWait, long time.Duration) error {
+	return t.workUnless(t.ctx, handicap, maxWait, long)
+}
+
+// workUnless gives up the wait for a processor if ctx ends.
+func (t *Ticket) workUnless(ctx context.Context, handicap, maxWait, long time.Duration) error {
 	t.asking.Lock()
 	defer t.asking.Unlock()
 	if long < slice && now() < time.Duration(t.sliceEnds.Load()) {
@@ -95,7 +100,7 @@ func (t *Ticket) work(handicap, maxWait, long time.Duration) error {
 		// Other accounts may be waiting for that place, so it goes first in its own.
 		rank = -1
 	}
-	turn, err := t.awaitTurnLocked(t.ctx, processors, t.width, rank, maxWait)
+	turn, err := t.awaitTurnLocked(ctx, processors, t.width, rank, maxWait)
 	t.longStep = step
 	if err != nil {
 		t.pauseLocked()
