@@ -24,8 +24,13 @@ Nine parts of these fixes were taken out in turn, and a test failed each time. T
 
 - Tags ask more of a store. When half of all reads lost their metadata, 244 of 300 pushes timed out, and when it was altered, all did. Nothing is lost, and no such store is known.
   To take an untagged first look for any tag would drop the guard after a restore from a backup without metadata. So it is [a demand on the store](../docs/stores.md).
-- By reading, a repair reads each key once. If two forks use different packs in one record, and neither has the other's, the second pack is not read.
-- By reading, an overloaded server can keep a start waiting for 20 s in a long outage too, which is more than the 15 s that are promised.
+
+**A later check of what was left:**
+
+- Staged and fixed: [a repair skipped a second fork's pack](bug-repair-skips-a-second-pack.md), and [a start waited for 20 s in a long outage](bug-start-waits-out-a-long-outage.md).
+- An altered tag now counts as none. [Metadata on only some reads](bug-metadata-on-some-reads.md) stays open, and `kedge bucket check` looks for it.
+- The fix for repeated LFS uploads was only read, and nothing found. The client's bytes are hashed before the stored object is looked at, and that is hashed whole.
+  The upload's last entry needs the same key as before, and a sweep goes by that key and not by its date.
 
 **Changed tests:** none of its own. Those that the fixes changed:
 

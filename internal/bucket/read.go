@@ -76,7 +76,7 @@ func (r *reader) get(ctx context.Context, key, header, value string) (*http.Resp
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
-		NoteTag(ctx, Tag(resp.Header.Get(tagHeader)))
+		NoteTag(ctx, parseTag(resp.Header.Get(tagHeader)))
 		return resp, nil
 	}
 	defer resp.Body.Close()

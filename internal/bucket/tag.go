@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 )
 
@@ -13,6 +14,15 @@ const (
 	tagName   = "write"
 	tagHeader = "X-Amz-Meta-Write"
 )
+
+// parseTag takes what is not a [crypto/rand.Text] for no tag. The store has altered it, so it would never be the one that was written.
+func parseTag(value string) Tag {
+	const minChars, alphabet = 26, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
+	if len(value) < minChars || strings.Trim(value, alphabet) != "" {
+		return ""
+	}
+	return Tag(value)
+}
 
 type tagKey struct{}
 

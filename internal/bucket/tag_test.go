@@ -2,6 +2,12 @@ package bucket_test
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -60,5 +66,34 @@ func TestAttemptThatLandsLateHasATagOfItsOwn(t *testing.T) {
 	must(t, store.ClearFaults(t.Context()))
 	if found := seenTag(t, b); found == retry || found == "" {
 		t.Errorf("the retry has the tag %q, and the first attempt %q", retry, found)
+	}
+}
+
+// An altered tag would never be the one that was written, and the committer would write each record again for ever.
+func TestTagThatTheStoreAltersCountsAsNone(t *testing.T) {
+	t.Parallel()
+	address, _ := buckettest.StartStandin(t)
+	store, err := url.Parse(address)
+	must(t, err)
+	for name, alter := range map[string]func(string) string{
+		"lower case": strings.ToLower,
+		"quoted":     strconv.Quote,
+		"cut short":  func(tag string) string { return tag[:16] },
+		"repeated":   func(tag string) string { return tag + "," + tag },
+	} {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: store.Scheme, Host: store.Host})
+		proxy.ModifyResponse = func(resp *http.Response) error {
+			if tag := resp.Header.Get("X-Amz-Meta-Write"); tag != "" {
+				resp.Header.Set("X-Amz-Meta-Write", alter(tag))
+			}
+			return nil
+		}
+		gateway := httptest.NewServer(proxy)
+		t.Cleanup(gateway.Close)
+		b := buckettest.Open(t, gateway.URL+store.Path, buckettest.Name)
+		putTagged(t, b, []byte("data"))
+		if found := seenTag(t, b); found != "" {
+			t.Errorf("%s: found the tag %q", name, found)
+		}
 	}
 }

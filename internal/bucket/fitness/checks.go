@@ -2,6 +2,7 @@ package fitness
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,7 @@ var checks = []struct {
 	{"Over a thousand keys can be listed and deleted.", checkPages},
 	{"A key may have any characters.", checkNames},
 	{"Objects are dated by one clock, which is within an hour of this machine's.", checkClock},
+	{"An object's metadata comes with every read, or with none.", checkMetadata},
 }
 
 func checkReads(t *trial) {
@@ -171,4 +173,17 @@ func checkClock(t *trial) {
 	spread, took := dates[len(dates)-1].Sub(dates[0]), time.Since(start)
 	t.require(spread <= took+2*time.Second, "writes within %v are dated %v apart", took, spread)
 	t.require(start.Sub(dates[0]).Abs() < time.Hour && dates[0].Nanosecond() == 0, "a write at %v is dated %v", start.UTC(), dates[0])
+}
+
+// checkMetadata reads over many connections at once, since only some of a store's gateways may pass metadata on.
+func checkMetadata(t *trial) {
+	t.put("k", []byte("x"))
+	tags := make([]bucket.Tag, 32)
+	t.together(len(tags), func(t *trial, i int) {
+		t.call("a read", nil, func() (err error) {
+			tags[i], err = bucket.Tagged(t.ctx, func(ctx context.Context) error { return bucket.Look(ctx, t.bucket, t.prefix+"k") })
+			return err
+		})
+	})
+	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so pushes would time out")
 }

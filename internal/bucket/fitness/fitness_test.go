@@ -109,6 +109,9 @@ func (b *flawed) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	if b.flaw == "ignores ranges" {
 		offset = 0
 	}
+	if b.flaw == "drops metadata at times" && b.reads.Add(1)%2 == 0 {
+		defer bucket.NoteTag(ctx, "")
+	}
 	return b.Bucket.ReadAt(ctx, key, dst, offset)
 }
 
@@ -147,6 +150,7 @@ func TestEachCheckCatchesAFlaw(t *testing.T) {
 		{"lists one page", "Over a thousand"},
 		{"decodes keys", "A key may"},
 		{"has two clocks", "Objects are dated"},
+		{"drops metadata at times", "An object's metadata"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			caught := func(r fitness.Result) bool { return strings.HasPrefix(r.Promise, c[1]) && r.Err != nil }

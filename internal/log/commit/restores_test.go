@@ -368,3 +368,30 @@ func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 	})
 	knownbug.Shows(t, "write-that-lands-twice", wrong)
 }
+
+// forgetful is a store with two gateways, of which one passes no metadata on. Reads take them in turn.
+type forgetful struct {
+	bucket.Bucket
+	reads *atomic.Int64
+}
+
+func (f forgetful) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+	if wal.KindOf(key) != wal.KindPack || f.reads.Add(1)%2 == 0 {
+		return f.Bucket.ReadAt(ctx, key, dst, offset)
+	}
+	_, err := bucket.Tagged(ctx, func(ctx context.Context) error { return f.Bucket.ReadAt(ctx, key, dst, offset) })
+	return err
+}
+
+func TestPushLandsThoughSomeReadsLackMetadata(t *testing.T) {
+	var failure error
+	inWorld(t, 1, func(w *world) {
+		w.bucket.KeepTags(true)
+		a := w.servers[0]
+		a.config.Bucket = forgetful{a.config.Bucket, new(atomic.Int64)}
+		ctx, cancel := context.WithTimeout(w.Context(), 12*time.Second)
+		defer cancel()
+		_, _, failure = a.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}}), Head{})
+	})
+	knownbug.Shows(t, "metadata-on-some-reads", failure)
+}
