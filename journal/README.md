@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 177, 19 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 191, 21 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -195,6 +195,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Wrong answers
 
 - **Open:** [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bug-deepen-cuts-other-refs.md)
+- **Partly fixed:** [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
 - **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
 - **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
@@ -207,16 +208,17 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
 - [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
 - [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
-- [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
 - [Pages skipped the files of a tree that was out of order](bug-pages-of-unsorted-trees.md)
 - [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
 - [The limit on refs was judged by a count that was out of date](bug-refs-counted-too-early.md)
+- [`kedge repair` of a parent succeeded while a second fork's pack in one record was damaged](bug-repair-skips-a-second-pack.md)
 - [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bug-repair-skips-what-forks-hold.md)
 - [`kedge repair` succeeded while an LFS object was still lost](bug-repair-succeeds-without-lfs.md)
 - [A read that began after a restore was served from the abandoned log](bug-restore-missed.md)
 - [Collection broke a clone that outlasted the retention window](bug-slow-clone-collected.md)
+- [A token's view that ended in a star showed only the default branch](bug-star-in-a-tokens-view.md)
 - [A second undelete hid the loss of an LFS object](bug-undelete-forgets-lost-lfs.md)
 - [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
 - [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
@@ -252,6 +254,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A revocation was confirmed and did nothing, and an early token could not be revoked](bug-revocation-that-did-nothing.md)
 - [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
 - [A tag could take the place of a protected branch](bug-shadowed-branch.md)
+- [A token that an older build had narrowed to the view `refs*` listed more than its parent](bug-star-widens-an-older-token.md)
 
 ### Crashes and hangs
 
@@ -277,6 +280,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A writer's own push id made a server spin for ever, and a shared refusal was written to](bug-push-id-spins.md)
 - [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bug-readers-take-others-places.md)
 - [Tiny restores of large forks took a server past six times its memory](bug-restores-fill-memory.md)
+- [A starting server held every request for minutes if the store answered reads but not swaps](bug-starting-server-holds-requests.md)
 - [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bug-sweep-never-ends.md)
 - [Putting an older index back could stop a repository's upkeep for good](bug-upkeep-stuck-after-restore.md)
 
@@ -284,6 +288,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
+- **Partly fixed:** [Pushes time out if only some reads of the store have an object's metadata](bug-metadata-on-some-reads.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
@@ -305,13 +310,13 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - [The history of a branch with many landings could not be listed](bug-history-of-many-landings.md)
 - [Any writer could make a repository's backups fail to import](bug-import-ref-clashes.md)
+- [Git LFS did not work through `URL/active`](bug-lfs-through-the-active-view.md)
 - [Large requests were cut off in a line for memory that was moving](bug-moving-line-for-memory-refused.md)
 - [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)
 - [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bug-no-thin-advice.md)
 - [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
 - [A restore's pause could fail a landing](bug-pause-fails-landings.md)
 - [A server took its own pause for an outage of storage](bug-pause-taken-for-outage.md)
-- [Repeated uploads of one LFS object held up other clients' pushes](bug-repeated-lfs-uploads-hold-up-pushes.md)
 - [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
 - [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
 - [A repository that had just been made public was refused](bug-public-but-refused.md)
@@ -320,12 +325,15 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
 - [A `gc` failed when another server died](bug-relayed-gc.md)
+- [Repeated uploads of one LFS object held up other clients' pushes](bug-repeated-lfs-uploads-hold-up-pushes.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
 - [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
 - [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
 - [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
+- [In a long outage, an overloaded server took 20 s to refuse a request](bug-start-waits-out-a-long-outage.md)
+- [Stops of LFS uploads could stay in the bucket for ever](bug-stops-never-swept.md)
 - [A request failed with its check of `cluster/id`, though later checks had passed](bug-stuck-check-of-the-store.md)
 - [Using a deleted repository's name again dropped its undelivered events](bug-webhook-name-reuse.md)
 - [An event was never delivered if its commit woke no sender](bug-webhook-not-woken.md)
@@ -336,13 +344,18 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Tests of the benchmark offered more than a starved server can do](bug-bench-tests-overloaded-servers.md)
 - [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
 - [A test of draining failed when the machine stalled for a second](bug-drain-test-met-a-stall.md)
+- [A drill's faults killed the only collection that it had time for](bug-drill-lost-its-only-collection.md)
 - [A test expected an export to fail that could still succeed](bug-export-test-expected-a-loss.md)
 - [The fault check no longer noticed a panic](bug-fault-check-misses-panics.md)
 - [An import gave up when a push was refused with "try again shortly"](bug-import-gave-up-in-an-outage.md)
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
 - [Two planted bugs were caught only by luck](bug-rare-planted-bugs.md)
+- [A test said that a server did not follow again, though it did](bug-rest-test-miscounts.md)
+- [A test of revocations restored the bucket while a server was reading it](bug-revocation-test-raced-its-restore.md)
 - [The fault check gave a drain ten minutes, and killed it after 45 s](bug-rig-outwaits-no-drain.md)
+- [The README's command for the tests could fail for its total time alone](bug-test-command-runs-out-of-time.md)
 - [A test damaged a file in a way that the race detector took for a race](bug-test-damages-a-layer-unlocked.md)
+- [A test's proxy cut off a push's answer now and then](bug-test-proxy-cuts-answers.md)
 - [Tests of unsent bodies, and of the cluster, could fail after a stall](bug-tests-after-a-stall.md)
 - [Tests took a server with no processor for one that hangs](bug-tests-counted-starved-time.md)
 - [Tests failed because the machine was slow, or stood still](bug-tests-on-a-slow-machine.md)
@@ -353,6 +366,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
+- [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
 - [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
@@ -363,7 +377,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
 - [An independent check of a restore's consent](checked-restore-consent.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
-- [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
+- [An independent check of tests that were changed for a starved machine](checked-starved-tests.md)
 - [An independent check of changed and removed tests](checked-tests.md)
+- [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
 - [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
 - [Faults that had been described, but never staged](faults-without-a-script.md)
