@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 191, 21 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 192, 22 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -293,6 +293,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
+- **Open:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
 - [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
