@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,21 +31,30 @@ type Error struct {
 	Paths []string `json:"paths,omitempty"`
 	// Position is where the log refused the change, if it did. For the description of a repository that does not exist, see [Client.Position].
 	Position uint64 `json:"position,omitempty"`
+	// Cause is the refusal that the client got, if it says "unknown_outcome" because another copy of the request may apply.
+	Cause *Error `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Refusal returns what the server said: the cause if there is one, and otherwise e.
+func (e *Error) Refusal() *Error { return cmp.Or(e.Cause, e) }
 
 // A Failure is the body of every answer that is not a success.
 type Failure struct {
 	Error *Error `json:"error"`
 }
 
+const codeUnknown = "unknown_outcome"
+
 // maxFailureBytes bounds what is read of an answer that is not a success.
 const maxFailureBytes = 64 << 10
 
 // A Client calls one server. A refusal by the server is an [*Error]. After
 // any other error, as after the code "unknown_outcome", a change may have been made.
-// If a proxy repeats a request, the refusal of the copy says nothing of the first, except for [Client.Commit] and [Client.Land].
+//
+// A proxy may send a request twice, and the refusal of one copy does not stop the other. So a change that has no
+// idempotency key ends with "unknown_outcome", unless every copy must be refused. [Error.Refusal] then tells why this one was.
 type Client struct {
 	// Server is a URL with no path, such as http://127.0.0.1:7401.
 	Server string
@@ -55,6 +65,7 @@ type Client struct {
 
 // Open sends a request to a path under /api/v1/, with a body in JSON unless
 // it is nil, and returns a successful answer, which the caller must close.
+// Its refusal is the server's own, and so speaks only of the copy that got it.
 func (c *Client) Open(ctx context.Context, method, path string, query url.Values, body any) (*http.Response, error) {
 	return c.open(ctx, method, path, query, http.Header{}, body)
 }
@@ -90,9 +101,32 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	return nil, failure.Error
 }
 
-// Call is [Client.Open] for an answer in JSON.
-func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (answer T, err error) {
-	return decode[T](c.Open(ctx, method, path, query, body))
+// Call is [Client.Open] for an answer in JSON. A refusal that may not hold for every copy of the request is an unknown outcome.
+func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (T, error) {
+	answer, err := decode[T](c.Open(ctx, method, path, query, body))
+	if refusal, ok := errors.AsType[*Error](err); ok && c.mayHaveChanged(method, path, body, refusal) {
+		message := refusal.Message + "; but if a proxy sent the request twice, the other copy may have made the change, or may yet"
+		err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: message, Cause: refusal}
+	}
+	return answer, err
+}
+
+// mayHaveChanged reports whether another copy of a request may apply, though this one was refused.
+func (c *Client) mayHaveChanged(method, path string, body any, refusal *Error) bool {
+	storesNothing := method == http.MethodGet || method == http.MethodHead || path == "tokens"
+	switch {
+	case storesNothing, c.Token == "", refusal.Code == "invalid", refusal.Code == codeUnknown:
+		return false
+	case refusal.Code == "forbidden":
+		// A token's scope never changes. But these routes may read a repository that was public a moment ago.
+		return strings.HasSuffix(path, "/forks") || strings.HasSuffix(path, "/merges")
+	}
+	var keyed struct {
+		Key string `json:"idempotency_key"`
+	}
+	data, _ := json.Marshal(body)    // It has been sent.
+	_ = json.Unmarshal(data, &keyed) // Then it has no key.
+	return keyed.Key == "" || !refusal.isAnswer(2)
 }
 
 func decode[T any](response *http.Response, err error) (answer T, _ error) {

@@ -4,17 +4,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -213,12 +213,73 @@ func TestCreationThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
 		t.Run(repo, func(t *testing.T) {
 			k.HTTP = repeatingHeld(c.Fault("hold,ops=put+swap,key=" + repo))
 			err := create(t.Context(), repo)
-			status, _ := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo, c.Token, nil)
-			var wrong error
-			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "over_limit" && status == http.StatusOK {
-				wrong = fmt.Errorf("the repository was made, but the client says: %w", err)
+			if status, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo, c.Token, nil); status != http.StatusOK {
+				t.Fatalf("the first copy made no repository: %d %s", status, answer)
 			}
-			knownbug.Shows(t, "limit-refuses-a-copy", wrong)
+			checkCodes(t, err, "unknown_outcome", "over_limit")
 		})
 	}
+}
+
+func checkCodes(t *testing.T, err error, code, refused string) {
+	t.Helper()
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != code || e.Refusal().Code != refused {
+		t.Errorf("got %#v, want %s, and that the server said %s", err, code, refused)
+	}
+}
+
+// A proxy sends each change twice, and passes on the refusal of the second.
+func TestNoChangeThatWasMadeIsCalledRefused(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	ctx, direct := t.Context(), &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	twice := func(token string, between func()) *client.Client {
+		return &client.Client{Server: direct.Server, Token: token, HTTP: &http.Client{Transport: repeating{between}}}
+	}
+	call := func(k *client.Client, method, path string, body map[string]any) error {
+		_, err := client.Call[struct{}](ctx, k, method, path, nil, body)
+		return err
+	}
+	setPublic := func(public bool) {
+		if err := call(direct, http.MethodPatch, "repos/acme/web/settings", map[string]any{"public_read": public}); err != nil {
+			t.Error(err)
+		}
+	}
+	k := twice(c.Token, func() {})
+	checkCodes(t, k.Create(ctx, "acme/web"), "unknown_outcome", "exists")
+	done, err := k.Commit(ctx, "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkCodes(t, k.Fork(ctx, "acme/web", "acme/fork"), "unknown_outcome", "exists")
+	checkCodes(t, k.Delete(ctx, "acme/fork"), "unknown_outcome", "not_found")
+	branch := map[string]any{"updates": []map[string]string{{"ref": "topic", "new": done.ID}}}
+	checkCodes(t, call(k, http.MethodPost, "repos/acme/web/refs", branch), "unknown_outcome", "moved")
+	brief := twice(c.Mint(auth.Grant{ID: "brief"}), func() {})
+	checkCodes(t, brief.Revoke(ctx, brief.Token), "unknown_outcome", "unauthenticated")
+	setPublic(true)
+	stranger := twice(c.Mint(auth.Grant{Repos: []string{"bob/*"}}), func() { setPublic(false) })
+	checkCodes(t, stranger.Fork(ctx, "acme/web", "bob/fork"), "unknown_outcome", "forbidden")
+
+	// These hold for every copy.
+	checkCodes(t, k.Create(ctx, "acme/web"), "exists", "exists")
+	checkCodes(t, k.Create(ctx, "acme/a b"), "invalid", "invalid")
+	checkCodes(t, k.Delete(ctx, "acme/fork"), "not_found", "not_found")
+	checkCodes(t, brief.Create(ctx, "acme/new"), "unauthenticated", "unauthenticated")
+	checkCodes(t, stranger.Create(ctx, "acme/new"), "forbidden", "forbidden")
+	branch["idempotency_key"] = "k"
+	checkCodes(t, call(k, http.MethodPost, "repos/acme/web/refs", branch), "moved", "moved")
+}
+
+// The position is read from a server that has heard of a revocation. The change would go to one that has not, and then again.
+func TestNothingIsSentWithATokenThatWasRefused(t *testing.T) {
+	k := &client.Client{Server: "http://127.0.0.1", Token: "revoked", HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+		if r.Method != http.MethodGet {
+			t.Errorf("%s %s was sent", r.Method, r.URL)
+		}
+		body := strings.NewReader(`{"error": {"status": 401, "code": "unauthenticated", "message": "revoked"}}`)
+		return &http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(body)}, nil
+	})}}
+	checkCodes(t, k.Create(t.Context(), "acme/web"), "unauthenticated", "unauthenticated")
+	_, err := k.Commit(t.Context(), "acme/web", client.Commit{})
+	checkCodes(t, err, "unauthenticated", "unauthenticated")
 }

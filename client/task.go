@@ -21,31 +21,45 @@ const (
 )
 
 // Position returns the end of a name's log, whether or not the name has a repository. A request that gives it
-// cannot apply late. If the server refuses to tell, it is zero, and the request will be refused with a better reason.
+// cannot apply late. If the token does not cover the name, it is zero, and the request will be refused with a better reason.
 func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
+	now, _, err := c.position(ctx, repo)
+	return now, err
+}
+
+func (c *Client) position(ctx context.Context, repo string) (_ uint64, isFree bool, _ error) {
 	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(1) {
-		return refusal.Position, nil
+	// A token that one server refuses may still be good on another, so nothing more is sent with it.
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(1) && refusal.Code != "unauthenticated" {
+		return refusal.Position, refusal.Status == http.StatusNotFound, nil
 	}
-	return now.Position, err
+	return now.Position, false, err
 }
 
 // Create makes an empty repository, named OWNER/NAME. However late the request arrives, it brings back none that was deleted meanwhile.
 func (c *Client) Create(ctx context.Context, repo string) error {
-	return c.create(ctx, repo, http.MethodPut, "repos/"+repo, nil)
+	_, err := CallToCreate[struct{}](ctx, c, repo, http.MethodPut, "repos/"+repo, nil)
+	return err
 }
 
-func (c *Client) create(ctx context.Context, repo, method, path string, body any) error {
-	now, err := c.Position(ctx, repo)
-	if err == nil {
-		_, err = Call[struct{}](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, body)
+// CallToCreate is [Call] for a route that gives a name a repository. The request does nothing once the name has had another.
+func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path string, body any) (answer T, _ error) {
+	now, isFree, err := c.position(ctx, repo)
+	if err != nil {
+		return answer, err
 	}
-	return err
+	answer, err = Call[T](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, body)
+	// If the name was taken, or the token does not cover it, then that holds for every copy.
+	if doubt, ok := errors.AsType[*Error](err); ok && !isFree {
+		err = doubt.Refusal()
+	}
+	return answer, err
 }
 
 // Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
 func (c *Client) Fork(ctx context.Context, parent, child string) error {
-	return c.create(ctx, child, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
+	_, err := CallToCreate[struct{}](ctx, c, child, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
+	return err
 }
 
 // Delete deletes a repository. An administrator can undo that within the retention window.
@@ -154,12 +168,12 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 		}
 		refusal, _ := errors.AsType[*Error](err)
 		// A token that was good a moment ago may also have been good for a copy of the request, which a proxy sent.
-		justEnded := refusal != nil && refusal.Code == "unauthenticated" && now > 0
+		justEnded := refusal != nil && refusal.Code == "unauthenticated" && sent > 0
 		if err == nil || (refusal != nil && refusal.isAnswer(sent) && !justEnded) {
 			return done, err
 		}
 		if sent > 0 {
-			err = &Error{Status: http.StatusGatewayTimeout, Code: "unknown_outcome", Message: "the change may or may not have been made: " + err.Error()}
+			err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: "the change may or may not have been made: " + err.Error(), Cause: refusal}
 		}
 		if attempt == maxAttempts || justEnded {
 			return done, err
@@ -180,7 +194,7 @@ func (e *Error) isAnswer(attempts int) bool {
 	case e.Code == "over_limit":
 		return e.Position > 0 // A copy that is still on its way may be what has taken the room.
 	case e.Code == "unauthenticated" || e.Code == "forbidden":
-		return attempts == 1 || e.Position > 0
+		return attempts <= 1 || e.Position > 0
 	}
 	return true
 }

@@ -1,14 +1,17 @@
 # The Go client said `over_limit` of a commit that was made
 
-2027-01-05. **Partly fixed.** Class: wrong answer.
+2027-01-05. **Fixed.** Class: wrong answer.
 
 - **Showed:** A proxy sent a commit twice. The first was still being stored, and had taken the owner's last room. The client got the second's `over_limit`, and then the first applied.
-- **Cause:** A limit's refusal is not logged as the key's answer, so it stops no other copy. The client took it for the outcome if it had sent only one itself.
-- **Fix:** `Commit` and `Land` send `Idempotency-Final: true`. The server then logs that refusal as the key's answer, or gives the answer that the key has by then. So it does
+  So it was with `Create` and `Fork`. In the same way the client and the commands said `exists`, `not_found`, `moved`, `unauthenticated` or `forbidden` of a change that a copy had made.
+- **Cause:** A refusal that is not logged as a key's answer stops no other copy. The client took it for the outcome if it had sent only one itself.
+- **Fix:** `Commit` and `Land` send `Idempotency-Final: true`. The server then logs a limit's refusal as the key's answer, or gives the answer that the key has by then. So it does
   if a landing's source can no longer be read. The client believes `over_limit` only if it has a position. An earlier server ignores the header, and the client then ends with `unknown_outcome`.
 
-  **Still open:** `Create` and `Fork` have no key, so there a refusal speaks only of the copy that got it. They send one request, and cannot know that a proxy made two.
-  To look at the name afterwards does not help, since the first copy may apply later still. Only an entry in that name's log could stop it, and an owner with no room could then make logs without end.
-  To call every such refusal `unknown_outcome` would be true, but no caller would then learn that a limit refused it. The repository that is made is the one that was asked for, and is counted.
-- **Test:** `TestCommitThatALimitRefusesDoesNotApplyThroughACopy` in `client`. `TestCreationThatALimitRefusesDoesNotApplyThroughACopy` is expected to fail.
-- **Cost:** One entry for each such refusal. A caller of the Go client that gives its own key needs a new one after it, as after any other refusal. Requests without the header are as before.
+  Any other change goes through `client.Call`, which turns its refusal into `unknown_outcome`. The refusal is that error's `Cause`, and begins its message. It stays a refusal if every copy
+  must get it: the request is malformed, the token does not cover it, or the name was taken when its position was read. No change is sent with a token that was refused for that read.
+  To make a creation's refusal final would take an entry in that name's log, and an owner with no room could then make logs without end.
+- **Test:** `TestCommitThatALimitRefusesDoesNotApplyThroughACopy`, `TestCreationThatALimitRefusesDoesNotApplyThroughACopy`, `TestNoChangeThatWasMadeIsCalledRefused` and
+  `TestNothingIsSentWithATokenThatWasRefused` in `client`; `TestNoCommandDeniesAChangeThatWasMade` in `admin`.
+- **Cost:** One entry for each refusal of a commit by a limit. A caller of the Go client that gives its own key needs a new one after it, as after any other refusal. Requests without the header are as before.
+  A caller that looks for a code after a change with no key must ask `Error.Refusal`, even if there is no proxy. That includes a fork of a parent that does not exist.

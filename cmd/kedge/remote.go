@@ -168,6 +168,9 @@ func withLocalServer(ctx context.Context, store bucket.Bucket, dir string, comma
 // advise adds what to do next to the errors that any command can meet.
 func advise(err error) error {
 	refusal, refused := errors.AsType[*api.Error](err)
+	if refused {
+		refusal = refusal.Refusal()
+	}
 	_, unanswered := errors.AsType[*url.Error](err)
 	var next string
 	switch {
@@ -181,6 +184,8 @@ func advise(err error) error {
 		return err
 	case refusal.Status == http.StatusUnauthorized:
 		next = "give --token; to make one, see kedge token --help"
+	case refusal.Code == api.CodeOverLimit:
+		next = "see kedge limits"
 	case refusal.Status == http.StatusForbidden && refusal.Code != "protected":
 		next = "use a token that allows it, such as one from kedge token --access admin"
 	case refusal.Status == http.StatusNotFound && refusal.Message == "repository not found":

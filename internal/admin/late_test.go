@@ -268,3 +268,32 @@ func TestRepeatedSettingsAreNotDenied(t *testing.T) {
 		return send()
 	}).fails("perhaps by a copy of it", "repo", "set", "acme/web", "list_all_on_push=true")
 }
+
+// A proxy sends each change twice, and passes on the refusal of the second.
+func TestNoCommandDeniesAChangeThatWasMade(t *testing.T) {
+	s := newRestoreScene(t)
+	s.push()
+	s.work.Git("push", "--force", s.remote, "main~:main")
+	target, _ := url.Parse(s.c.Servers[0].URL)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		for _, answer := range []http.ResponseWriter{httptest.NewRecorder(), w} {
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(answer, r)
+		}
+	}))
+	defer proxy.Close()
+	direct, twice := viaServer(t, s.c), way{t, s.c, []string{"--server", proxy.URL, "--token", s.c.Token}}
+	for _, command := range [][]string{
+		{"repo", "create", "acme/new"}, {"repo", "fork", "acme/web", "acme/fork"}, {"repo", "delete", "acme/fork"},
+		{"repo", "undelete", "acme/fork"}, {"repo", "restore", "acme/web", "main"},
+	} {
+		twice.fails("the other copy may have made the change", command...)
+	}
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+	direct.run("repo", "show", "acme/fork")
+
+	direct.run("limits", "owner:ann", "repositories=1")
+	direct.run("repo", "create", "ann/first")
+	direct.fails("(see kedge limits)", "repo", "create", "ann/second")
+}

@@ -57,7 +57,7 @@ func (r *Remote) call(ctx context.Context, method, path string, body io.Reader) 
 
 func isNotFound(err error) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Status == http.StatusNotFound
+	return ok && refusal.Refusal().Status == http.StatusNotFound
 }
 
 // setDefaultBranch changes the setting only if it differs, since that needs admin access.

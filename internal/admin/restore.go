@@ -38,7 +38,11 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
-	return done, r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack())
+	// A refusal speaks only of the copy that got it.
+	if err := r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack()); err != nil {
+		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; see: kedge log %s --ref %s", err, repo, done.Ref)
+	}
+	return done, nil
 }
 
 // valueAt returns the zero ID if the repository has no such ref.

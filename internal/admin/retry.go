@@ -27,6 +27,7 @@ var errInterrupted = errors.New("interrupted")
 // isTransient reports whether an error is a failure of the network, a server or storage.
 func isTransient(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		refusal = refusal.Refusal()
 		return refusal.Status >= http.StatusInternalServerError && refusal.Code != api.CodeDamaged
 	}
 	_, unanswered := errors.AsType[*url.Error](err)

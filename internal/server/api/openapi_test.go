@@ -148,7 +148,7 @@ func (c schemaCheck) compare(where string, s schema, t reflect.Type) {
 	case kind == "object":
 		left := maps.Clone(s.Properties)
 		for _, field := range reflect.VisibleFields(t) {
-			if name, optional, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous {
+			if name, optional, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous && name != "-" {
 				if optional != "" && slices.Contains(s.Required, name) {
 					c.Errorf("%s.%s is said to be required, and may be left out", where, name)
 				}

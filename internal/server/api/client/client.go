@@ -40,13 +40,8 @@ func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
 	return (*client.Client)(c).Position(ctx, repo)
 }
 
-// create sends a request that gives a name a repository, and that does nothing once the name has had another.
-func create[T any](ctx context.Context, c *Client, name, path string, body any) (answer T, _ error) {
-	now, err := c.Position(ctx, name)
-	if err != nil {
-		return answer, err
-	}
-	return Call[T](ctx, c, http.MethodPost, path, url.Values{"free_since": {fmt.Sprint(now)}}, body)
+func create[T any](ctx context.Context, c *Client, name, path string, body any) (T, error) {
+	return client.CallToCreate[T](ctx, (*client.Client)(c), name, http.MethodPost, path, body)
 }
 
 // Describe returns a repository.
