@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 192, 22 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 193, 22 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -311,6 +311,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - [The history of a branch with many landings could not be listed](bug-history-of-many-landings.md)
 - [Any writer could make a repository's backups fail to import](bug-import-ref-clashes.md)
+- [A slow store could never delete a thousand keys](bug-large-deletion-on-a-slow-store.md)
 - [Git LFS did not work through `URL/active`](bug-lfs-through-the-active-view.md)
 - [Large requests were cut off in a line for memory that was moving](bug-moving-line-for-memory-refused.md)
 - [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)

@@ -3,11 +3,13 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -212,6 +214,58 @@ func TestStoreThatIsDownGetsOnlyPings(t *testing.T) {
 			t.Errorf("an idle monitor sent %d requests", requests.Load())
 		}
 	})
+}
+
+// The store says nothing until it has been through a batch, and drops one whose client has gone.
+func TestDeletionOfManyKeysEndsOnASlowStore(t *testing.T) {
+	for _, c := range []struct {
+		perKey            time.Duration
+		keys, maxRequests int
+	}{{0, 2010, 3}, {15 * time.Millisecond, 2010, 30}, {2 * time.Second, 20, 21}} {
+		keys := make([]string, c.keys)
+		for i := range keys {
+			keys[i] = fmt.Sprint("k", i)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				requests atomic.Int64
+				gone     sync.Map
+			)
+			m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet {
+					http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound) // That answers a ping.
+					return
+				}
+				requests.Add(1)
+				var batch struct {
+					Keys []string `xml:"Object>Key"`
+				}
+				if body, _ := io.ReadAll(r.Body); xml.Unmarshal(body, &batch) != nil {
+					batch.Keys = []string{path.Base(r.URL.Path)}
+				}
+				time.Sleep(time.Duration(len(batch.Keys)) * c.perKey)
+				if r.Context().Err() != nil {
+					return
+				}
+				for _, key := range batch.Keys {
+					gone.Store(key, true)
+				}
+				if r.Method == http.MethodDelete {
+					w.WriteHeader(http.StatusNoContent)
+				} else {
+					io.WriteString(w, "<DeleteResult></DeleteResult>")
+				}
+			}))
+			if err := m.Delete(t.Context(), keys...); err != nil || int(requests.Load()) > c.maxRequests {
+				t.Fatalf("at %v a key, after %d requests: %v", c.perKey, requests.Load(), err)
+			}
+			for _, key := range keys {
+				if _, ok := gone.Load(key); !ok {
+					t.Fatalf("at %v a key, %s is left", c.perKey, key)
+				}
+			}
+		})
+	}
 }
 
 // The transfer fills the link, so that not even a ping is answered.

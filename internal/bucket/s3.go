@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -120,12 +119,26 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info,
 	return found, nil
 }
 
-// Delete implements Bucket.
+// Delete implements Bucket. A store is silent while it goes through a batch, so after
+// a stall the batches begin again at one key, and grow while they are quick.
 func (b *S3) Delete(ctx context.Context, keys ...string) error {
-	for batch := range slices.Chunk(keys, maxPageKeys) {
-		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error { return b.deleteBatch(ctx, batch) })
+	for size := maxPageKeys; len(keys) > 0; {
+		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
+			batch, begun := keys[:min(size, len(keys))], time.Now()
+			if err := b.deleteBatch(ctx, batch); err != nil {
+				if errors.Is(err, errStalled) {
+					size = 1
+				}
+				return err
+			}
+			noteProgress(ctx)
+			if keys = keys[len(batch):]; time.Since(begun) < briefStallTimeout {
+				size = min(2*size, maxPageKeys)
+			}
+			return nil
+		})
 		if err != nil {
-			return describe("delete", batch[0], err)
+			return describe("delete", keys[0], err)
 		}
 	}
 	return nil
