@@ -130,7 +130,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	defer j.close()
 	var links []bucket.Link
 	// One file of the log leads to the next, so their losses come to light in turn.
-	for tried := map[string]bool{}; ; {
+	for tried := []bucket.Link(nil); ; {
 		err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 			state = snap.State
 			links, err = j.storedLinks(ctx, snap)
@@ -140,10 +140,10 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			break
 		}
 		lost, ok := errors.AsType[*loss.Error](err)
-		if !ok || tried[lost.Link.Key] {
+		if !ok || slices.ContainsFunc(tried, func(l bucket.Link) bool { return l.Key == lost.Link.Key && l.Offset == lost.Link.Offset }) {
 			return nil, err
 		}
-		tried[lost.Link.Key] = true
+		tried = append(tried, lost.Link)
 		if found, err := r.linkedFile(ctx, j, []bucket.Link{lost.Link}); !found || err != nil {
 			return nil, err
 		}
@@ -175,7 +175,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	_ = group.Wait() // Each has a verdict of its own.
 	for i, key := range keys {
 		err := verdicts[i]
-		whole := wal.KindOf(key) != wal.KindRecord || slices.ContainsFunc(byKey[key], func(l bucket.Link) bool { return l.Offset == 0 })
+		whole := areWhole(byKey[key])
 		r.checked[key] = whole
 		switch {
 		case whole && loss.Is(err):
@@ -190,6 +190,11 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 		}
 	}
 	return state, nil
+}
+
+// areWhole reports whether some links into one file are to all of it, and not just to packs in a record.
+func areWhole(links []bucket.Link) bool {
+	return wal.KindOf(links[0].Key) != wal.KindRecord || slices.ContainsFunc(links, func(l bucket.Link) bool { return l.Offset == 0 })
 }
 
 // recordsInIndex puts back the records that the index carries or keeps, which need no source. Their absence is no loss to
@@ -221,7 +226,11 @@ func (r *repair) recordInIndex(ctx context.Context, j *job, record wal.RecordRef
 // linkedFile puts back the file that some links are into.
 func (r *repair) linkedFile(ctx context.Context, j *job, links []bucket.Link) (found bool, err error) {
 	key := links[0].Key
-	found, err = r.putBack(ctx, key, func(content *scratch.Spool) bool {
+	var parts []bucket.Link
+	if !areWhole(links) {
+		parts = links
+	}
+	found, err = r.putBack(ctx, key, parts, func(content *scratch.Spool) bool {
 		return !slices.ContainsFunc(links, func(link bucket.Link) bool {
 			actual, err := bucket.LinkOf(key, io.NewSectionReader(content, link.Offset, link.Size), link.Size, link.ChunkBytes())
 			return err != nil || !slices.Equal(actual.Sums, link.Sums)
@@ -241,8 +250,8 @@ func (r *repair) keepIfWanted(ctx context.Context, j *job, link bucket.Link) err
 	return r.deleteIfSwept(ctx, link.Key)
 }
 
-// putBack stores the source's first good copy of a key.
-func (r *repair) putBack(ctx context.Context, key string, good func(*scratch.Spool) bool) (found bool, err error) {
+// putBack stores the source's first good copy of a key. If good checks only some parts, only those replace stored bytes.
+func (r *repair) putBack(ctx context.Context, key string, parts []bucket.Link, good func(*scratch.Spool) bool) (found bool, err error) {
 	space := scratch.NewSpace(r.tempDir, math.MaxInt64)
 	defer space.Close()
 	for candidate, err := range r.from.Copies(ctx, key) {
@@ -255,7 +264,12 @@ func (r *repair) putBack(ctx context.Context, key string, good func(*scratch.Spo
 			return false, fmt.Errorf("read the copy of %s: %w", key, err)
 		}
 		if good(content) {
-			err := r.put(ctx, key, content)
+			if len(parts) > 0 {
+				content, err = r.patched(ctx, parts, content)
+			}
+			if err == nil {
+				err = r.put(ctx, key, content)
+			}
 			return err == nil, err
 		}
 	}
@@ -263,6 +277,26 @@ func (r *repair) putBack(ctx context.Context, key string, good func(*scratch.Spo
 		r.done.Lost = append(r.done.Lost, key)
 	}
 	return false, nil
+}
+
+// patched returns a stored record with some parts taken from a copy, and whatever the bucket lacks of it.
+// The rest of the copy has not been checked, and a repository that this repair has not read may use those bytes.
+func (r *repair) patched(ctx context.Context, parts []bucket.Link, content *scratch.Spool) (*scratch.Spool, error) {
+	listed, err := r.list(ctx, parts[0].Key)
+	object, there := listed[parts[0].Key]
+	if err != nil || !there {
+		return content, err
+	}
+	stored, err := io.ReadAll(bucket.Stream(ctx, r.config.Bucket, object))
+	copied, errCopied := io.ReadAll(content.Reader())
+	if err := cmp.Or(err, errCopied); err != nil {
+		return nil, fmt.Errorf("read %s: %w", object.Key, err)
+	}
+	stored = append(stored, copied[min(len(stored), len(copied)):]...)
+	for _, part := range parts {
+		copy(stored[part.Offset:], copied[part.Offset:][:part.Size])
+	}
+	return scratch.SpoolOf(stored), nil
 }
 
 func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
@@ -278,7 +312,9 @@ func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) er
 	if err := r.config.Bucket.Put(ctx, key, content, content.Len()); err != nil {
 		return err
 	}
-	r.done.PutBack = append(r.done.PutBack, key)
+	if !slices.Contains(r.done.PutBack, key) {
+		r.done.PutBack = append(r.done.PutBack, key)
+	}
 	return nil
 }
 
@@ -370,7 +406,7 @@ func keptLineage(s *wal.State) []wal.Ancestor {
 }
 
 func (r *repair) putBackLFS(ctx context.Context, j *job, key wal.LFSKey) error {
-	found, err := r.putBack(ctx, key.String(), func(content *scratch.Spool) bool {
+	found, err := r.putBack(ctx, key.String(), nil, func(content *scratch.Spool) bool {
 		hash := sha256.New()
 		_, err := io.Copy(hash, content.Reader())
 		return err == nil && hex.EncodeToString(hash.Sum(nil)) == key.OID

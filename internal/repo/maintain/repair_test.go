@@ -374,37 +374,43 @@ func TestRepairOfAParentReadsWhatOnlyItsForksHold(t *testing.T) {
 	})
 }
 
-// Each fork has merged away the pack that the other still uses.
+// forksOfOneRecord leaves two forks of a purged parent. The child uses the pack before the second, and the grandchild the second.
+// Those are in one record, and each fork has merged the other away.
+func (w *world) forksOfOneRecord() ([]*wal.Pack, int) {
+	s := w.start()
+	s.push("main", git.ID{}, adding(blob(0, 100)))
+	// While the first writes are under way, the other pushes gather in one record.
+	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return apply()
+	})
+	var pushes sync.WaitGroup
+	for i := 1; i <= 12; i++ {
+		pushes.Go(func() { s.push(fmt.Sprint("branch", i), git.ID{}, adding(blob(i, 100))) })
+	}
+	pushes.Wait()
+	s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) }) // So the forks come before a fold.
+	packs, second := s.state().Packs, 1
+	for packs[second].Link.Key != packs[second-1].Link.Key {
+		second++
+	}
+	for name, run := range map[wal.Repo][2]int{child: {second, len(packs)}, grandchild: {0, second}} {
+		fork := s.fork(name)
+		j := fork.newJob(name, 1, nil)
+		must(0, j.step(w.Context(), taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+			return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[run[0]:run[1]]})
+		}))
+		j.close()
+	}
+	s.destroy()
+	return packs, second
+}
+
 func TestRepairReadsEachForksPackInOneRecord(t *testing.T) {
 	inWorld(t, func(w *world) {
-		s := w.start()
-		s.push("main", git.ID{}, adding(blob(0, 100)))
-		// While the first writes are under way, the other pushes gather in one record.
-		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Op == buckettest.Put || call.Op == buckettest.Swap {
-				time.Sleep(20 * time.Millisecond)
-			}
-			return apply()
-		})
-		var pushes sync.WaitGroup
-		for i := 1; i <= 12; i++ {
-			pushes.Go(func() { s.push(fmt.Sprint("branch", i), git.ID{}, adding(blob(i, 100))) })
-		}
-		pushes.Wait()
-		s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) }) // So the forks come before a fold.
-		packs, second := s.state().Packs, 1
-		for packs[second].Link.Key != packs[second-1].Link.Key {
-			second++
-		}
-		for name, run := range map[wal.Repo][2]int{child: {second, len(packs)}, grandchild: {0, second}} {
-			fork := s.fork(name)
-			j := fork.newJob(name, 1, nil)
-			must(0, j.step(w.Context(), taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
-				return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[run[0]:run[1]]})
-			}))
-			j.close()
-		}
-		s.destroy()
+		packs, second := w.forksOfOneRecord()
 		good, key := w.backUp(), packs[second].Link.Key
 		damagedAt := func(p *wal.Pack) []byte {
 			data := slices.Clone(good[key])
@@ -421,6 +427,36 @@ func TestRepairReadsEachForksPackInOneRecord(t *testing.T) {
 			}
 			if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{key}) || len(done.Lost) > 0 {
 				t.Errorf("with pack %d damaged, a repair gives %+v", i, done)
+			}
+		}
+	})
+}
+
+// A copy is checked only for the packs that the repair knows of. Others use the rest of the record.
+func TestRepairOfAForkKeepsTheRestOfABorrowedRecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		packs, second := w.forksOfOneRecord()
+		own, other := packs[second-1].Link, packs[second].Link
+		good := w.backUp()[own.Key]
+		damagedAt := func(link bucket.Link) []byte {
+			data := slices.Clone(good)
+			data[link.Offset+link.Size/2]++
+			return data
+		}
+		for name, c := range map[string]struct{ stored, copied []byte }{
+			"the copy is damaged elsewhere":  {damagedAt(own), damagedAt(other)},
+			"the copy is cut short":          {damagedAt(own), good[:own.Offset+own.Size]},
+			"the stored record is cut short": {good[:own.Offset+1], good},
+		} {
+			must(bucket.Write(w.Context(), w.bucket, own.Key, c.stored))
+			done, err := w.start().Repair(w.Context(), child, backup{own.Key: c.copied}, w.TempDir(), func(string) {})
+			if err != nil || !slices.Equal(done.PutBack, []string{own.Key}) || len(done.Lost) > 0 {
+				t.Errorf("%s: a repair gives %+v, %v", name, done, err)
+			}
+			for _, fork := range []wal.Repo{child, grandchild} {
+				if _, err := w.start().Verify(w.Context(), fork, nil); err != nil {
+					t.Errorf("%s: %s: %v", name, fork, err)
+				}
 			}
 		}
 	})
