@@ -4,6 +4,6 @@
 
 - **Showed:** A restore's receiver was frozen, and its client went on [consenting](bug-late-restore.md) through another server. In the fourth pause a push to `refs/for/main` ended with "may or may not have landed".
 - **Cause:** That pause lasts 16 s, and a landing's receiver waits 12 s for its answer.
-- **Fix:** A stack ends the pause once the oldest landing that waits for it is 8 s old.
+- **Fix:** A stack ends the pause once a landing has waited 8 s for its answer. [Its upload does not count](bug-slow-landing-voids-a-restore.md).
 - **Test:** `TestLandingIsAnsweredDuringEveryPauseOfARestore` in `internal/repo/land`.
 - **Cost:** Amid landings, a restore has at most 8 s of quiet. If the store is too slow for that, the restore is refused, and changes nothing.

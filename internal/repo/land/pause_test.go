@@ -14,8 +14,8 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A restore's receiver has stopped, and its command goes on consenting.
-func TestLandingIsAnsweredDuringEveryPauseOfARestore(t *testing.T) {
+// onOneServer runs a test under a fake clock, with an empty repository.
+func onOneServer(t *testing.T, test func(*testing.T, *Lander, *replica.Replica)) {
 	synctest.Test(t, func(t *testing.T) {
 		const repo wal.Repo = "acme/app"
 		disk := must(cache.Open(t.TempDir(), 0))
@@ -30,22 +30,35 @@ func TestLandingIsAnsweredDuringEveryPauseOfARestore(t *testing.T) {
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { return ctx, func() {} },
 		})
 		defer l.Close()
-		now := func() *wal.State {
-			s := must(r.Confirm(t.Context()))
-			defer s.Release()
-			return s.State
-		}
-		log := func(e wal.Entry) { must(r.Propose(t.Context(), now(), e)) }
-		log(wal.Entry{Create: new(wal.Create)})
+		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Create: new(wal.Create)}))
+		test(t, l, r)
+	})
+}
+
+func stateOf(t *testing.T, r *replica.Replica) *wal.State {
+	s := must(r.Confirm(t.Context()))
+	defer s.Release()
+	return s.State
+}
+
+// A restore's receiver has stopped, and its command goes on consenting.
+func TestLandingIsAnsweredDuringEveryPauseOfARestore(t *testing.T) { landInEveryPause(t, 0) }
+
+// Otherwise any writer could keep a restore from ever being logged, by sending its requests slowly.
+func TestLandingThatArrivedSlowlyWaitsForARestore(t *testing.T) { landInEveryPause(t, time.Minute) }
+
+func landInEveryPause(t *testing.T, upload time.Duration) {
+	onOneServer(t, func(t *testing.T, l *Lander, r *replica.Replica) {
+		log := func(e wal.Entry) { must(r.Propose(t.Context(), stateOf(t, r), e)) }
 		log(wal.Entry{Ask: &wal.Ask{Ticket: "ticket"}})
 		for pause := 1; pause <= 4; pause++ {
 			log(wal.Entry{Consent: &wal.Consent{Ticket: "ticket", Seen: 1}})
-			o := l.newOrder(repo, Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now()})
-			o.Landing.Since, o.Landing.ID[0] = now().Position, byte(pause)
+			o := l.newOrder(r.Repo(), Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now().Add(-upload)})
+			o.Landing.Since, o.Landing.ID[0] = stateOf(t, r).Position, byte(pause)
 			if _, err := l.send(t.Context(), o); err != nil {
 				t.Fatalf("in pause %d: %v", pause, err)
 			}
-			if waited := time.Since(o.began); waited < 2*time.Second {
+			if waited := time.Since(o.began) - upload; waited < 2*time.Second {
 				t.Errorf("pause %d held the landing for only %v", pause, waited)
 			}
 		}

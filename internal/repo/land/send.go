@@ -50,8 +50,11 @@ type order struct {
 	Overtaken bool
 	Named     wal.Position
 	// Age is the time since began when the order is sent, since servers' clocks differ.
-	Age       time.Duration
-	began     time.Time
+	Age   time.Duration
+	began time.Time
+	// Waited is the same for sent, since when its receiver has waited for an answer. A first call leaves it out.
+	Waited    time.Duration `cbor:",omitempty"`
+	sent      time.Time
 	lateAfter time.Duration
 }
 
@@ -62,7 +65,7 @@ func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
 }
 
 func (o *order) encode() ([]byte, error) {
-	o.Age = time.Since(o.began)
+	o.Age, o.Waited = time.Since(o.began), time.Since(o.sent).Truncate(pollGap)
 	return cbor.Marshal(o)
 }
 
@@ -90,6 +93,7 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, ExtraReturnError
 
 // send has a landing answered, by whichever server can.
 func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
+	o.sent = time.Now()
 	body, err := o.encode()
 	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body))), hangup.Check(ctx)); err != nil {
 		return nil, err
@@ -195,7 +199,7 @@ func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]by
 	if err != nil {
 		return nil, fmt.Errorf("malformed landing: %w", err)
 	}
-	o.began, o.lateAfter = time.Now().Add(-o.Age), l.LateAfter
+	o.began, o.sent, o.lateAfter = time.Now().Add(-o.Age), time.Now().Add(-o.Waited), l.LateAfter
 	call := ctx
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()

@@ -28,7 +28,8 @@ const (
 	// yieldTime is how long a stacker leaves the branch to a rival that has lost a race for it. A rival with
 	// no peers may first try three of them again, then announce, and then wait to be adopted.
 	yieldTime = 3 * time.Second
-	// maxHeld is how long after its arrival a landing waits for a restore. That leaves time to log it within answerTimeout.
+	// maxHeld is how long after it was sent a landing waits for a restore. That leaves time to log it within answerTimeout.
+	// The time of its upload must not count, since its client chooses that.
 	maxHeld = 8 * time.Second
 )
 
@@ -151,8 +152,8 @@ func (k *stacker) round(s *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.began.Compare(b.began) })
-	ctx = replica.HoldUntil(ctx, oldest.began.Add(maxHeld))
+	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
+	ctx = replica.HoldUntil(ctx, oldest.sent.Add(maxHeld))
 	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried}, push.Request{
 		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings, MindsNamesakes: true},
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits,
