@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -52,5 +53,34 @@ func TestNobodyWaitsForEverForACheckpointThatCannotBeRead(t *testing.T) {
 		if err := readEvents(); err != nil {
 			t.Errorf("once the file is back: %v", err)
 		}
+	})
+}
+
+func TestWaitForACheckpointOutlastsItsReplacement(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.push(newBlob(1, 100))
+		writer.gc()
+		reader.confirm().Release()
+		letGo := reader.holdBack(tableReads)
+		writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Swap }, func(_ context.Context, apply func() error) error {
+			err := apply()
+			reader.confirm().Release()
+			return err
+		})
+		for seed := range byte(2) { // The second sweeps the table that the reader has asked for.
+			writer.push(newBlob(2+seed, 100))
+			writer.gc()
+		}
+		writer.store.Intercept(nil)
+		checkpoint := must(reader.ConfirmHead(t.Context())).Index.Checkpoint.Position
+		go func() {
+			synctest.Wait()
+			letGo()
+		}()
+		s, err := reader.AwaitBase(t.Context(), checkpoint)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Release()
 	})
 }
