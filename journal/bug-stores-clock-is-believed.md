@@ -1,9 +1,18 @@
-# A store whose clock is wrong can end the retention window early
+# A store whose clock was wrong ended the retention window early
 
-2027-01-05. **Open.** Class: lost data.
+2027-01-05. **Partly fixed.** Class: lost data.
 
-- **Showed:** The store dated an index 25 hours too early, in every answer. The change that it had just been written for was at once outside the window.
-- **Cause:** Retention is counted by the bucket's clock alone.
-- **Fix:** [One wrong answer](bug-one-wrong-date.md) is outvoted. For a wrong clock none is possible: the store then answers just as it would if
-  a day had passed. Only the servers' clocks could say otherwise, and no answer may depend on those.
-- **Test:** `TestStoreWhoseClockWasWrongEndsNoRetention` in `replica` is expected to fail.
+- **Showed:** The store dated an index 25 hours too early, in every answer. The change that it had just been written for was at once outside the window, and a collection destroyed a branch
+  that had just been deleted. A clock that jumped ahead did the same, purged a repository that had just been deleted, expired young branches, and could drop the revocation of a token that still worked.
+- **Cause:** Time was counted by the bucket's clock alone. [One wrong answer](bug-one-wrong-date.md) was outvoted, but a wrong clock answers just as it would if a day had passed.
+- **Fix:** The servers' clocks are a second witness, which can only keep things for longer. Each change already has the time of the server that took it. It leaves the window only
+  once the collecting server's clock agrees, to within a minute. So it is with a deleted repository and an expiring branch. A revocation stays until its token has expired by the server's clock too.
+  A date that lies a whole window in the future is no witness, so a server's wrong clock keeps nothing for ever.
+
+  **No fix is possible** if a server's clock is wrong too, as when the bucket is a folder on its machine. If both clocks jump by a day, a server that starts then reads just what it would a day later.
+
+  **Still open:** idempotency keys, which are forgotten as the log is applied, by its dates alone. After a jump of an hour a repeat can apply again.
+  The same witness would do, but each key's answer would have to store its time, and every server would have to apply the new rule from one position on. That is a new format, and has not been tried.
+- **Test:** Those in `maintain/witness_test.go`, and `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`. `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` is expected to fail.
+- **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches can stay for that much longer, up to three times their time in all.
+  `kedge repo gc` then exits with status 3, and says why. A dry run does not ask the second witness.

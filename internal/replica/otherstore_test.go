@@ -153,10 +153,11 @@ func TestOneDateInThePastEndsNoRetention(t *testing.T) {
 	}
 }
 
-func TestStoreWhoseClockWasWrongEndsNoRetention(t *testing.T) {
+// Idempotency keys are forgotten by the log's dates alone. Collection asks the servers' clocks too.
+func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {
 	var wrong error
 	if agedByWrongDates(t, 100) {
-		wrong = errors.New("a change that has just been made is out of the window")
+		wrong = errors.New("a change that has just been made is dated a day ago")
 	}
 	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }

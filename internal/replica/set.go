@@ -193,6 +193,9 @@ func (s *Set) Shrink() {
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
+// Now returns the time by the clock that dates this server's entries.
+func (s *Set) Now() time.Time { return s.config.Now() }
+
 // Open returns the replica of a repository, which may be empty and of a repository
 // that does not exist. It does no I/O. The caller must Close it.
 func (s *Set) Open(repo wal.Repo) *Replica {

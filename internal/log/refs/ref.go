@@ -23,7 +23,7 @@ type Ref struct {
 	// Version rises with every change in the repository and those it was forked from.
 	Version uint64
 	// Written is in Unix seconds, by the clock of the server that took the push. It
-	// is only for showing to people.
+	// is for showing to people, and can only put off the ref's expiry.
 	Written int64
 }
 

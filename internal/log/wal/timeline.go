@@ -23,7 +23,7 @@ type TimeMark struct {
 }
 
 // A Timeline dates a log by the bucket's clock, which is the only one that
-// retention may trust. Entries bring the time marks, so the date of a change
+// may end retention. Entries bring the time marks, so the date of a change
 // survives the next swap, however long the repository lay idle in between.
 type Timeline struct {
 	// Older then Latest rise in both position and time. Older is shared between
@@ -43,6 +43,14 @@ func (t Timeline) Reached(by time.Time) Position {
 		return 0
 	}
 	return t.Older[n-1].Position
+}
+
+// DateOf returns the last time by which [Timeline.Reached] falls short of a position, which must have been dated.
+func (t Timeline) DateOf(p Position) time.Time {
+	if n := sort.Search(len(t.Older), func(i int) bool { return t.Older[i].Position >= p }); n < len(t.Older) {
+		return time.Unix(t.Older[n].Unix, 0)
+	}
+	return time.Unix(t.Latest.Unix, 0)
 }
 
 // Ago returns a position that the log had reached that long before its latest time mark.

@@ -36,6 +36,10 @@ type collector struct {
 	now time.Time
 	// answering, unless zero, is when the oldest answer began that is still being sent.
 	answering time.Time
+	// disputed, unless zero, is the last position that is out of the window by the bucket's clock alone. Then now has been put back.
+	disputed wal.Position
+	// began, unless zero, is where the log was before now was read.
+	began wal.Position
 }
 
 func collecting(s *wal.State) bool {
@@ -46,7 +50,7 @@ func collecting(s *wal.State) bool {
 // horizon returns the position up to which events are older than the retention
 // window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) horizon(s *wal.State) wal.Position {
-	horizon := s.Timeline.Reached(c.windowEnd().Add(-c.retain))
+	horizon := c.sparingLater(s.Timeline.Reached(c.windowEnd().Add(-c.retain)))
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
 			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.retain-hookGrace))))

@@ -24,7 +24,7 @@ func (c collector) expire(ctx context.Context, holders int) error {
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.
 func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
-	through := s.Timeline.Reached(c.windowEnd().Add(-c.retain))
+	through := c.sparingLater(s.Timeline.Reached(c.windowEnd().Add(-c.retain)))
 	if len(s.Recoverable) == 0 || s.Recoverable[0].Position > through {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
 }
 
 // expireBranches deletes the branches that have gone too long without a push, by the
-// bucket's clock. The deletions are ordinary pushes: one that races with a user's push
+// bucket's clock and the servers'. The deletions are ordinary pushes: one that races with a user's push
 // is refused, and any can be undone within the retention window.
 func (c collector) expireBranches(ctx context.Context) error {
 	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -79,8 +79,9 @@ func (c collector) expireBranches(ctx context.Context) error {
 				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
 					continue
 				}
+				isYoung := c.isYoung(time.Unix(ref.Written, 0), time.Duration(rule.Seconds)*time.Second)
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
-				if isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+				if isYoung || isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue
 				}
 				batch = append(batch, deletion)

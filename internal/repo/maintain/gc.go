@@ -158,7 +158,14 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 		if err != nil {
 			return err
 		}
-		c.now = head.Modified
+		c = collector{job: j, now: head.Modified, began: snap.Position}
+		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			c, err = c.heedingClocks(ctx, snap.State)
+			return err
+		})
+		if err != nil {
+			return err
+		}
 		if err := j.confirmed(ctx, c.awaitMarks); err != nil {
 			return err
 		}
@@ -332,6 +339,9 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 // noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.
 func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	c.report.HeldBack = nil
+	if c.thorough && c.disputed > 0 && c.lastDiscard(ctx, s, s.Timeline.Reached(c.now.Add(-c.retain)), c.disputed) > 0 {
+		c.report.HeldBack = append(c.report.HeldBack, heldByClocks)
+	}
 	due := s.Timeline.Reached(c.now.Add(-c.retain))
 	holds := func(horizon wal.Position) bool {
 		return c.thorough && max(horizon, history.Oldest(s)) < due && c.lastDiscard(ctx, s, horizon, due) > 0

@@ -169,7 +169,10 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 		if err := c.readRetention(ctx); err != nil {
 			return err
 		}
-		heeding, err := c.heedingAnswers(ctx)
+		heeding, err := c.heedingClocks(ctx, snap.State)
+		if err == nil {
+			heeding, err = heeding.heedingAnswers(ctx)
+		}
 		if err != nil {
 			return err
 		}

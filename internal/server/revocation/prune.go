@@ -88,7 +88,8 @@ func copiesOf(s *wal.State, updates []wal.Update) (keys []string, _ error) {
 // dropExpired returns the updates that drop the first expired entries from a name on,
 // and the name at which to go on after those.
 func dropExpired(s *wal.State, from string) (updates []wal.Update, next string, _ error) {
-	end := byExpiry + droppedBefore(s)
+	// The store's clock may be wrong, so this server's must agree.
+	end := byExpiry + min(droppedBefore(s), sortable(time.Now().Unix()))
 	for ref, err := range s.Refs.From(byExpiry, from) {
 		if err != nil {
 			return nil, "", err

@@ -1,0 +1,175 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A wrongClock is a store that misdates what is read from it, in every answer.
+type wrongClock struct {
+	bucket.Bucket
+	by atomic.Int64
+}
+
+func (c *wrongClock) set(by time.Duration) { c.by.Store(int64(by)) }
+
+func (c *wrongClock) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+	data, info, err := c.Bucket.Get(ctx, key, known)
+	if err == nil {
+		info.Modified = info.Modified.Add(time.Duration(c.by.Load()))
+	}
+	return data, info, err
+}
+
+// startMisdated returns a server whose own clock is off by skew, and the clock of its store.
+func (w *world) startMisdated(skew time.Duration) (*server, *wrongClock) {
+	store := new(wrongClock)
+	s := w.startWith(func(_ *server, c *replica.Config) {
+		store.Bucket, c.Bucket = c.Bucket, store
+		c.Now = func() time.Time { return time.Now().Add(skew) }
+	})
+	s.config.Bucket = store
+	return s, store
+}
+
+// date has the store's clock date all changes so far.
+func (s *server) date() {
+	for range 2 {
+		time.Sleep(2 * replica.RecentAge)
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+	}
+	if state := s.state(); state.Timeline.Latest.Position < state.Changed {
+		s.Fatal("the last change has no date")
+	}
+}
+
+func TestStoreWhoseClockIsWrongEndsNoRetention(t *testing.T) {
+	const day = 25 * time.Hour
+	routinely := func(s *server) {
+		s.date()
+		j := s.newJob(s.repo, backgroundAttempts, nil)
+		defer j.close()
+		must(routine{job: j}.collectIfDue(s.Context()))
+	}
+	for name, c := range map[string]struct {
+		before, after time.Duration
+		unasked       bool
+	}{
+		"was slow":            {before: -day},
+		"jumps":               {after: day},
+		"was slow, in upkeep": {before: -day, unasked: true},
+		"jumps, in upkeep":    {after: day, unasked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s, clock := w.startMisdated(0)
+				clock.set(c.before)
+				s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+				main := s.push("main", git.ID{}, adding(blob(1, 10)))
+				s.push("young", git.ID{}, change{id: main})
+				gone := s.push("gone", git.ID{}, adding(blob(2, litterBytes), main))
+				s.delete("gone", gone)
+				for range 10 { // Upkeep waits until half of the log has expired.
+					s.date()
+				}
+				clock.set(c.after)
+				time.Sleep(w.retain - 5*clockSlack)
+				if c.unasked {
+					routinely(s)
+				} else if report := s.gc(); !slices.Equal(report.HeldBack, []string{heldByClocks}) {
+					w.Errorf("held back: %q", report.HeldBack)
+				}
+				if expired := s.state().Expired; expired > 0 || !s.stores(gone) {
+					w.Errorf("%d positions have expired within the window, or a deleted branch has", expired)
+				}
+				s.checkBranches("main", "young")
+
+				time.Sleep(3 * time.Hour)
+				if report := s.gc(); s.stores(gone) || len(report.HeldBack) > 0 {
+					w.Errorf("a deleted branch has outlived the window; held back: %q", report.HeldBack)
+				}
+				s.checkBranches("main")
+			})
+		})
+	}
+}
+
+func TestStoreWhoseClockIsWrongPurgesNoRepository(t *testing.T) {
+	for _, nameIsUsed := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s, clock := w.startMisdated(0)
+			s.push("main", git.ID{}, adding(blob(1, 10)))
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			if nameIsUsed {
+				s.log(wal.Entry{Create: &wal.Create{}})
+			}
+			s.date()
+			clock.set(25 * time.Hour)
+			if report := s.gc(); report.Purged || len(s.state().Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByClocks) {
+				w.Errorf("a repository that has just been deleted is gone, or gc does not say why not: %+v", report)
+			}
+			w.outliveRetention()
+			s.gc()
+			if len(s.state().Recoverable) > 0 {
+				w.Error("a deleted repository has outlived the window")
+			}
+		})
+	}
+}
+
+func TestStoreWhoseClockIsWrongExpiresNoBranch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, clock := w.startMisdated(0)
+		s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+		s.push("young", git.ID{}, change{id: s.push("main", git.ID{}, adding(blob(1, 10)))})
+		s.date()
+		w.outliveRetention() // The branch lasts twice as long.
+		clock.set(25 * time.Hour)
+		s.gc()
+		s.checkBranches("main", "young")
+	})
+}
+
+func TestChangeDuringACollectionIsKeptWhateverItsDate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, clock := w.startMisdated(0)
+		clock.set(-25 * time.Hour)
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		gone := s.push("gone", git.ID{}, adding(blob(2, 10), main))
+		w.outliveRetention()
+		j := s.newJob(s.repo, requestedAttempts, nil)
+		defer j.close()
+		c := must(newCollector(w.Context(), j))
+		c.now = time.Now() // One gateway has the right time.
+		s.delete("gone", gone)
+		s.date()
+		if state := s.state(); c.horizon(state) >= state.Changed {
+			w.Error("a deletion that has just been made is out of the window")
+		}
+	})
+}
+
+func TestServersClockKeepsNothingForOverThreeWindows(t *testing.T) {
+	for _, skew := range []time.Duration{testRetain / 2, 3 * testRetain / 2, 1000 * testRetain} {
+		inWorld(t, func(w *world) {
+			ahead, _ := w.startMisdated(skew)
+			l, s := ahead.litter(), w.start()
+			if report := s.gc(); s.stores(l.garbage) != slices.Contains(report.HeldBack, heldByClocks) {
+				w.Errorf("with a skew of %v, gc does not say what it has done: %+v", skew, report)
+			}
+			time.Sleep(2 * w.retain)
+			s.gc()
+			if s.stores(l.garbage) {
+				w.Errorf("with a skew of %v, garbage stays", skew)
+			}
+		})
+	}
+}
