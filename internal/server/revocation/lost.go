@@ -2,10 +2,13 @@ package revocation
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -13,8 +16,53 @@ import (
 // If the whole bucket is put back, the copies are lost too, and only the running servers know the latest
 // revocations. So no server gives up its snapshot for one that lacks an entry: it first logs that entry again.
 
-// maxCopying bounds the copies that are written at once.
-const maxCopying = 16
+const (
+	// maxCopying bounds the copies that are written at once.
+	maxCopying = 16
+	// lastLookTimeout bounds what a store that does not answer adds to a stop.
+	lastLookTimeout = 2 * time.Second
+)
+
+// watch reads the list though no request needs it, for as long as this server may be the last to know of an entry.
+func (l *List) watch() {
+	for clock.Sleep(l.ctx, refreshAge) {
+		if time.Since(l.cached.confirmedAt()) > refreshAge && l.knowsLiveEntry() {
+			l.refreshSoon()
+		}
+	}
+}
+
+// lookLast does that once more, before the server stops and forgets.
+func (l *List) lookLast() {
+	if l.knowsLiveEntry() {
+		ctx, cancel := context.WithTimeout(l.ctx, lastLookTimeout)
+		defer cancel()
+		_ = l.refresh(ctx, time.Now()) // Nothing else can be done.
+	}
+}
+
+// knowsLiveEntry reports whether this server knows of a revoked token that may not have expired.
+func (l *List) knowsLiveEntry() bool {
+	now := sortable(time.Now().Add(-clockSlack).Unix())
+	if slices.ContainsFunc(l.recent.unseen(), func(e entry) bool { return e.until >= now }) {
+		return true
+	}
+	if until := l.liveUntil.Load(); until != nil && *until >= now {
+		return true
+	}
+	known := l.cached.borrow()
+	if known == nil {
+		return false
+	}
+	defer known.Release()
+	for ref, err := range known.Refs.From(byExpiry, byExpiry+now) {
+		if err == nil {
+			l.liveUntil.Store(new(entryOf(ref.Name).until))
+		}
+		return true
+	}
+	return false
+}
 
 // lostIn returns the entries that a state lacks and may not have dropped, of those given and those of the cached snapshot.
 func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {

@@ -12,6 +12,8 @@ import (
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // putBack leaves a bucket with exactly the keys and bytes of a backup.
@@ -72,7 +74,6 @@ func TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt(t *testing.T) 
 							revoke(t, fresh, fmt.Sprint("later ", i), "")
 						}
 					}
-					time.Sleep(2 * MaxAge)
 					var admitted atomic.Bool
 					b.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
 						if revoked, _ := running.cached.revokes(token); !revoked && !stage.onlyAnswered {
@@ -80,6 +81,7 @@ func TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt(t *testing.T) 
 						}
 						return apply()
 					})
+					time.Sleep(2 * MaxAge)
 					if err := running.Check(t.Context(), token); !errors.Is(err, errRevoked) || admitted.Load() {
 						t.Fatalf("the server that knew says %v; it forgot for a moment: %v", err, admitted.Load())
 					}
@@ -99,6 +101,51 @@ func TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt(t *testing.T) 
 				}
 			})
 		})
+	}
+}
+
+func TestServerThatIsNotInUseBringsARevocationBack(t *testing.T) {
+	for name, then := range map[string]func(*List){
+		"it runs on":       func(*List) { time.Sleep(MaxAge + time.Second) },
+		"it stops at once": func(l *List) { time.Sleep(time.Millisecond); l.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := buckettest.NewMemory()
+				idle, backup := start(t, b), b.Copy()
+				revoke(t, idle, token.ID, "")
+				time.Sleep(10 * time.Minute)
+				putBack(t, b, backup)
+				then(idle)
+				if err := start(t, b).Check(t.Context(), token); !errors.Is(err, errRevoked) {
+					t.Errorf("a new server says %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestServerThatIsNotInUseFallsSilentOnceTheTokensHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := buckettest.NewMemory()
+		revoke(t, start(t, b), token.ID, "")
+		time.Sleep(2*time.Hour + clockSlack)
+		b.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			t.Errorf("it calls %+v", call)
+			return apply()
+		})
+		time.Sleep(time.Hour)
+	})
+}
+
+func TestStoreWhoseClockIsAheadDropsNoRevocation(t *testing.T) {
+	s := wal.NewState(logRepo)
+	s.Timeline.Latest.Unix = time.Now().Add(10 * clockSlack).Unix()
+	var ref refs.Ref
+	ref.Name = entry{keyOf("", token.ID).String(), sortable(time.Now().Add(time.Hour).Unix())}.expiryName()
+	s.Refs.Set(ref, 1)
+	if updates, _, err := dropExpired(s, ""); len(updates) > 0 || err != nil {
+		t.Errorf("the entry of a token that still works is dropped: %v", err)
 	}
 }
 

@@ -4,7 +4,8 @@
 // checkpointed and collected as any other is. Each server keeps a snapshot of it, and
 // looks tokens up in that. The server that revokes notifies all the others at once. In
 // case that fails, a server that is in use reads the index again in the background, and
-// admits nobody on a snapshot older than [MaxAge]. A server that is not in use reads nothing.
+// admits nobody on a snapshot older than [MaxAge]. A server that is not in use reads only while it knows
+// of a revoked token that has not expired, in case the bucket is put back.
 //
 // Start with [List.Check] and [List.Revoke].
 package revocation
@@ -68,9 +69,11 @@ type List struct {
 	head     commit.Head
 	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
-	recent     recent
-	notifying  notifying
-	pruning    pruning
+	// liveUntil is the expiry of some entry. Until then nobody need look for one that is live.
+	liveUntil atomic.Pointer[string]
+	recent    recent
+	notifying notifying
+	pruning   pruning
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -88,11 +91,17 @@ func New(config Config) *List {
 		})
 	}
 	l.refreshSoon()
+	if !config.Passive {
+		l.work.Go(l.watch)
+	}
 	return l
 }
 
 // Close stops the background work. No other method may be running.
 func (l *List) Close() {
+	if !l.config.Passive {
+		l.lookLast()
+	}
 	l.stop()
 	// A peer's call may still be reading, and be about to start pruning.
 	_ = l.readLock.Acquire(context.Background(), 1)
