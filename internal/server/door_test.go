@@ -263,16 +263,21 @@ type held struct {
 
 // send writes the headers, and some bytes of the body.
 func (h *held) send(sent func(length int) int) (rest string) {
+	head := h.head()
+	h.conn = must(net.Dial("tcp", h.tested.address))
+	h.Cleanup(func() { h.conn.Close() })
+	n := sent(len(h.body))
+	go io.WriteString(h.conn, head+h.body[:n]) // The server may answer without reading it all.
+	return h.body[n:]
+}
+
+// head makes the request's body, and returns all that comes before that.
+func (h *held) head() string {
 	if h.row.body != nil {
 		h.body = h.row.body(h.scene)
 	}
-	h.conn = must(net.Dial("tcp", h.tested.address))
-	h.Cleanup(func() { h.conn.Close() })
 	headers := slices.Concat(h.row.headers, []string{"Host: kedge", "Connection: close", "Authorization: Bearer " + h.token})
-	n := sent(len(h.body))
-	head := fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, h.expand(h.row.target), strings.Join(headers, "\r\n"), len(h.body))
-	go io.WriteString(h.conn, head+h.body[:n]) // The server may answer without reading it all.
-	return h.body[n:]
+	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, h.expand(h.row.target), strings.Join(headers, "\r\n"), len(h.body))
 }
 
 func whole(length int) int     { return length }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -260,7 +261,64 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 	}
 }
 
-// No server can tell this request from a new one.
+// behindAnother sends the request behind one that the server is held in, so that it lies unread. It returns the answers to come.
+func (h *held) behindAnother(meanwhile func()) *bufio.Reader {
+	head, trap := h.head(), newTrap()
+	defer trap.release()
+	h.tested.wrapNext(func(r *http.Request) *http.Request {
+		trap.spring()
+		return r
+	})
+	h.conn = must(net.Dial("tcp", h.tested.address))
+	h.Cleanup(func() { h.conn.Close() })
+	must(io.WriteString(h.conn, "GET /api/v1/openapi.json HTTP/1.1\r\nHost: kedge\r\n\r\n"+head+h.body))
+	<-trap.sprung
+	meanwhile()
+	time.Sleep(2 * h.tested.gate.MaxUnread)
+	trap.release()
+	answers := bufio.NewReader(h.conn)
+	must(io.Copy(io.Discard, must(http.ReadResponse(answers, nil)).Body))
+	return answers
+}
+
+func TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	all := lateCases()
+	all["deletion"] = lateCase{method: "DELETE", row: doorRow{effect: pushes, target: apiRepo}, moveOn: func(s *scene) {
+		s.remove(s.other)
+		s.fill(s.other)
+	}}
+	for _, name := range []string{"push", "push lands", "refs", "commit", "merge", "settings", "hook", "deletion"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, w := all[name], newWorld(t)
+			c.slow = false
+			w.tested.gate.MaxUnread = 100 * time.Millisecond
+			h := c.hold(w)
+			_, body := h.answer(h.behindAnother(func() { h.happen(w.other) }))
+			if h.facts() != h.before || !strings.Contains(body, "lay unread") {
+				t.Errorf("it is not refused for its age: %.600s", body)
+			}
+
+			h = c.hold(w)
+			h.from()
+			if succeeded, body := h.answer(h.behindAnother(func() {})); !succeeded {
+				t.Errorf("with a position, it fails: %.600s", body)
+			}
+			if name == "commit" {
+				h = c.hold(w)
+				h.row.headers = []string{"Idempotency-Key: k"}
+				if succeeded, body := h.answer(h.behindAnother(func() {})); !succeeded {
+					t.Errorf("with a key, it fails: %.600s", body)
+				}
+			}
+		})
+	}
+}
+
+// This request was held on its way, so no server can tell it from a new one.
 func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
 	for name, bug := range map[string]string{"refs": "unread-request", "commit": "late-landings"} {
 		t.Run(name, func(t *testing.T) {

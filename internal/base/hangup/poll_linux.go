@@ -2,6 +2,7 @@ package hangup
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,4 +15,12 @@ func isClosed(socket int) bool {
 			return asked[0].Revents != 0
 		}
 	}
+}
+
+func silenceOf(socket int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

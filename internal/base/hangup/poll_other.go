@@ -5,6 +5,7 @@ package hangup
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // isClosed sees a close only once all before it has been read. The socket does not block.
@@ -16,3 +17,5 @@ func isClosed(socket int) bool {
 		}
 	}
 }
+
+func silenceOf(int) time.Duration { return 0 }

@@ -10,12 +10,15 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
@@ -47,6 +50,19 @@ type Gate struct {
 	// Limits may be nil.
 	Limits *limit.Keeper
 	Lander *land.Lander
+	// MaxUnread, unless zero, takes the place of maxUnread.
+	MaxUnread time.Duration
+}
+
+// maxUnread is how long a change with no key and no position may lie unread. It is as long as a verdict is waited for.
+const maxUnread = 12 * time.Second
+
+// CheckUnread is for a change with no key and no position. One that has lain unread for long may have been given up, and nothing else would show it.
+func (g *Gate) CheckUnread(ctx context.Context) error {
+	if hangup.Unread(ctx) < cmp.Or(g.MaxUnread, maxUnread) {
+		return nil
+	}
+	return &Denial{Status: http.StatusServiceUnavailable, Reason: "the request lay unread for so long that you may have given it up; nothing was changed, so try again"}
 }
 
 // Identify returns the grant of the request's token.

@@ -104,6 +104,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 	if err == nil {
 		err = x.bind()
 	}
+	if err == nil && x.isUndated(route) {
+		err = x.Gate.CheckUnread(x.ctx)
+	}
 	if err == nil {
 		err = route.serve(x)
 	}
@@ -119,6 +122,13 @@ func (x *exchange) bind() error {
 		x.caller.Bind(since)
 	}
 	return err
+}
+
+// isUndated reports whether a request could say when it was made, and does not.
+func (x *exchange) isUndated(route route) bool {
+	since, _ := x.position("since") // bind has checked it.
+	return strings.Contains(route.parameters, "since") && since == 0 &&
+		x.query.Get("free_since") == "" && x.query.Get("ticket") == "" && x.r.Header.Get(keyHeader) == ""
 }
 
 // bindNew is bind for the name that a request gives a repository. Zero is a position too: that of a name that was never used.

@@ -87,6 +87,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if conn.stopped.Load() {
 		panic(http.ErrAbortHandler) // This is what was left of the last request's body.
 	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		r = r.WithContext(hangup.Begin(r.Context()))
+	}
 	headers, headerBytes := sizeOfHeaders(r)
 	if headers > maxHeaders {
 		turnAway(w, conn, http.StatusRequestHeaderFieldsTooLarge, tooManyHeaders)

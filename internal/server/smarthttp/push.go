@@ -60,6 +60,11 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, err
 	}
 	report.keepAlive()
+	if x.listed == nil {
+		if err := x.Gate.CheckUnread(x.ctx); err != nil {
+			return c, err
+		}
+	}
 	if c.lands() {
 		return c, x.land(c, body, report)
 	}
