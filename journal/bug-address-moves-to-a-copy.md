@@ -5,9 +5,14 @@
 - **Showed:** It acknowledges pushes that are only in the copy, and serves the copy's refs. A healthy server acknowledges nothing on its
   word. But one that is so busy that it has this peer read the index for it can serve old refs for up to 2 s.
 - **Cause:** The copy has the cluster's id, and the passwords of all servers that ran when it was made.
-- **Fix:** None is possible for the server that has moved. A copy that is up to date gives the very answers that the original would, and
-  a server must work when it reaches no peer. For the busy server, the time had no bound; it now reads for itself every 2 s, and the
-  first contradiction drops the peer. A peer could prove its read only by finding something that the asker wrote after the request arrived,
-  which is a write for each read. With a very large `--direct-reads` no server asks a peer, but the reads of an index then grow with the fleet.
+- **Fix:** **None is possible** for a server that has moved and reaches no peer, or if all have moved. A copy of the store's disks gives the very answers
+  that the original would, dates included. A server must work on those answers even when it reaches no peer, so it works on the copy.
+
+  Peers that it does reach can show only that there are two stores, and not which is the true one: each side finds the other's writes missing.
+  A majority could decide, where few have moved. But it would have to witness each commit before its acknowledgement, and a majority that has moved would stop the sound servers. That has not been tried.
+
+  For the busy server, the time had no bound; it now reads for itself every 2 s, and the first contradiction drops the peer. **The rest has a fix, which is not the default:**
+  with a very large `--direct-reads` no server asks a peer. The reads of an index then grow with the fleet, beyond what a store serves. Held to 2,000 a second, each would wait up to 200 ms among 400 servers.
+  Either way the server that has moved gives the same old refs to its own clients. A peer could prove its read only by finding something that the asker wrote after the request arrived, which is a write for each read.
 - **Test:** `TestServerThatMovesToACopyAcknowledgesNothing` in `replica` and `TestPeerOnACopyConfirmsNothing` in `confirm` are expected to
   fail. `TestPeerOnACopyIsSoonFoundOut` in `confirm` holds the bound.

@@ -5,7 +5,12 @@
 - **Showed:** One request went to an empty store, and the check of `cluster/id` that followed it to the right one. An object that exists was
   said not to. In the same way a pack, or the first index of a repository, can be written to the wrong store.
 - **Cause:** The check is another request.
-- **Fix:** None is possible. An answer of S3's does not say which store gave it, and no request can depend on a second key. More checks
-  only shorten the odds, since a balancer may send any one request elsewhere. The first check that reaches the wrong store stops the
-  server's work and is logged, until one reaches the right one.
+- **Fix:** The first check that reaches the wrong store stops the server's work and is logged, until one reaches the right one. More checks
+  only shorten the odds, since a balancer may send any one request elsewhere, and no read or write says which store answered it.
+
+  **None is possible** if the other store is [a copy](bug-address-moves-to-a-copy.md), which passes any check.
+
+  For any other store **one is left, and has not been tried.** Have the store copy `cluster/id`, on condition of its version, to a new key beside the one in question. One listing that shows that key then
+  shows whether our store has the other. That is a write, a listing and a deletion for each key that is not found, and for each commit with a file. Reads would fail on a store that is full,
+  and anyone could cause writes by asking for a name. A listing alone is not enough: one stray write makes the other store look used.
 - **Test:** `TestStoreThatChangesAndChangesBackIsNoticed` in `bucket` is expected to fail.

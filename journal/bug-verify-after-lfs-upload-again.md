@@ -10,6 +10,8 @@
   Each upload leaves an empty note under another prefix, which names any number. For objects with no note, the state has a tally of the uploads' hashes, of a fixed size, which names up to 32.
   Beyond that, `verify` looks for a run of stored objects that leaves 32 when it is taken out of the tally. One `git lfs push --all` makes such a run, and so does a fork that copies what it borrowed.
   **Still open:** more than 32 objects are lost, they have no notes or those are lost too, and they come back amid other uploads. `verify` then errs towards the alarm. The bucket no longer has their names, and no state of a fixed size can.
+  For an earlier build's uploads no fix is possible, since the two histories under *Cause* leave the same bucket. For new ones the log could name every upload, in a table that grows with them.
+  That is a new format, and has not been tried. It would help only where the notes are lost and that table is not.
   To log the loss when it is found does not help: by then it cannot be told from a pointer that never had an object, and so neither can a second upload from a first. `kedge repair` from a copy that has the first keys ends it.
 - **Test:** `TestObjectThatIsUploadedTwiceIsNotTakenForALostOne` and `TestVerifyPassesOnceManyLostObjectsAreUploadedAgain` in `internal/server/lfs`. Those in `verifylfs_test.go` in
   `internal/repo/maintain`, of which `TestVerifyPassesAfterManyLFSObjectsWithNoNotesAreMendedAmidOtherUploads` is expected to fail.

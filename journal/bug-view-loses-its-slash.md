@@ -10,5 +10,6 @@
 - **What is left** is the listing. `/only/feat` is promised to list `feature`, and `/only/feat/` should not. The requests are the same to the byte, so no server can give both.
   To end every view at a slash would trade refs that are shown unasked for refs that are missing without a word, from clones and backups that rely on the promise.
   To choose by whether the folder exists would let any writer hide others' refs, and would still be wrong for an agent with no branch yet.
+  To refuse the listing whenever the two readings differ would refuse `/only/feat` whenever there is a `feature`, which is all that it is for.
 - **Test:** `TestPushThroughAViewHarmsNoNeighbour` and `TestViewOfAFolderHasNoOtherAgentsBranch` in `lab/e2e`. The latter's case with a plain slash is expected to fail.
 - **Cost:** To delete or force `feature` through `/only/feat`, the URL now needs a star. The refusal says so.

@@ -6,7 +6,7 @@
 [another cluster's answers](bug-one-server-on-another-store.md) were believed for 2 s, and by commands always; checks of the id were not shared
 on a slow store; [one date in the past](bug-one-wrong-date.md), or a proxy's wrong `Date`, shortened retention.
 
-**Open, since no fix is possible:** [an address that moves to a copy](bug-address-moves-to-a-copy.md), [one that changes
+**Left open** (their files say what has been done since): [an address that moves to a copy](bug-address-moves-to-a-copy.md), [one that changes
 back](bug-store-changes-and-changes-back.md), and [a store's wrong clock](bug-stores-clock-is-believed.md).
 
 **Held:** the stricter replies, on Ceph (`.ci/ceph`). 48 servers that start at once, and all take new passwords while each calls each. 1,500 callers
