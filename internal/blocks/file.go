@@ -190,6 +190,9 @@ func (f *File) Map(ctx context.Context) ([]byte, error) {
 	return f.local.View(0, f.link.Size), nil
 }
 
+// Checker is [cache.File.Checker], for a file that has been mapped.
+func (f *File) Checker() cache.Check { return f.local.Checker() }
+
 // Repair finds the damaged blocks. It reads the pinned ones again, and forgets the others.
 func (f *File) Repair(ctx context.Context) error {
 	ctx, done := f.store.config.Bucket.Wait(ctx)

@@ -192,7 +192,11 @@ func (b builder) loadTables(ctx context.Context, links []bucket.Link) ([]*localT
 				return err
 			}
 			tables[i] = &localTable{wholeFile: file, name: link.Name()}
-			tables[i].table, err = refs.OpenTable(file.data)
+			var check func([]byte, int) bool
+			if file.checker != nil {
+				check = file.checker()
+			}
+			tables[i].table, err = refs.OpenCheckedTable(file.data, check)
 			if err != nil {
 				tables[i].forget()
 				return err

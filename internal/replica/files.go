@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
@@ -162,6 +163,7 @@ type wholeFile struct {
 	// These are nil unless the bytes are mapped. Repair reports whether it has made them right again.
 	repair  func() bool
 	discard func()
+	checker func() cache.Check
 }
 
 // load brings the bytes of a link here. The caller must release them.
@@ -173,7 +175,7 @@ func (f *Files) load(ctx context.Context, link bucket.Link) (wholeFile, error) {
 	if err != nil {
 		return wholeFile{}, err
 	}
-	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard}
+	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard, checker: file.Checker}
 	whole.repair = func() bool { return f.repair(f.set.ctx, file) }
 	if whole.data, err = file.Map(ctx); err != nil {
 		file.Release()

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -135,6 +136,44 @@ func TestCorruptRefTableIsFetchedAgain(t *testing.T) {
 		writer.log(wal.Entry{Push: bulk})
 		if n := must(reader.list(func() {})); n != 1 {
 			t.Fatalf("%d refs are listed", n)
+		}
+	})
+}
+
+// The refs have all moved, so the two tables differ only in their values, and each block of one is sound where it lies in the other.
+func TestBlockOfAnotherRefTableIsNotServed(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		bulk := writer.pushManyRefs()
+		stored := func() []byte {
+			snap := writer.confirm()
+			defer snap.Release()
+			return must(bucket.Read(t.Context(), writer.store, snap.Tables[0]))
+		}
+		earlier, moved := stored(), writer.push(newBlob(2, 100)).id()
+		for i := range bulk.Updates {
+			u := &bulk.Updates[i]
+			u.Old, u.New = u.New, moved
+		}
+		writer.log(wal.Entry{Push: bulk})
+		writer.gc()
+		present := stored()
+
+		snap := reader.confirm()
+		defer snap.Release()
+		for _, path := range reader.files() {
+			if bytes.Equal(must(os.ReadFile(path)), present) {
+				f := must(os.OpenFile(path, os.O_WRONLY, 0))
+				must(f.WriteAt(earlier[:8192], 0))
+				f.Close()
+			}
+		}
+		for _, u := range bulk.Updates {
+			if ref, _, err := snap.Refs.Get(u.Name); err != nil || ref.ID != moved {
+				t.Fatalf("%s is at %v, want %v: %v", u.Name, ref.ID, moved, err)
+			}
+		}
+		if repairs := reader.metric("kedge_replica_repairs_total"); repairs != 1 {
+			t.Errorf("there were %d repairs, want 1", repairs)
 		}
 	})
 }

@@ -60,6 +60,7 @@ type Table struct {
 	Repair func() bool
 
 	data    []byte
+	check   func(block []byte, offset int) bool
 	root    extent
 	height  int // blocks from the root to a leaf, both included
 	entries int
@@ -79,8 +80,12 @@ var ErrVersion = errors.New("unknown ref table version")
 
 // OpenTable returns the table that data holds. Data must stay mapped for as
 // long as the table is read.
-func OpenTable(data []byte) (*Table, error) {
-	t := &Table{data: data, serial: serials.Add(1)}
+func OpenTable(data []byte) (*Table, error) { return OpenCheckedTable(data, nil) }
+
+// OpenCheckedTable is for data on a disk, which may give a block of another table from the same offset. That has a
+// good crc. So check, unless nil, is also asked whether each copy of a block is of this table.
+func OpenCheckedTable(data []byte, check func(block []byte, offset int) bool) (*Table, error) {
+	t := &Table{data: data, check: check, serial: serials.Add(1)}
 	at := len(data) - footerBytes
 	corrupt := &CorruptError{Offset: max(at, 0)}
 	if at < 0 {
@@ -116,7 +121,7 @@ func (t *Table) read(buf []byte, at extent) (body []byte, ok bool) {
 	defer func() { _ = recover() }()
 	buf = append(slices.Grow(buf[:0], max(at.size, 2*targetBlockBytes)), t.data[at.offset:at.end()]...)
 	body, crc := buf[:at.size-crcBytes], buf[at.size-crcBytes:]
-	return body, checksum(body, at.offset) == binary.LittleEndian.Uint32(crc)
+	return body, checksum(body, at.offset) == binary.LittleEndian.Uint32(crc) && (t.check == nil || t.check(buf, at.offset))
 }
 
 func checksum(body []byte, offset int) uint32 {
