@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"testing"
@@ -37,6 +38,44 @@ func TestLFSOfAForkOfAForkOutlivesARestore(t *testing.T) {
 					t.Errorf("%s is gone, but a fork sees %+v", large, second.state().Ancestors)
 				}
 			})
+		})
+	}
+}
+
+// An uploading bucket has unfinished uploads.
+type uploading struct {
+	bucket.Bucket
+	list    func() string
+	aborted []string
+}
+
+func (b *uploading) Uploads(context.Context, string) ([]bucket.Upload, error) {
+	return []bucket.Upload{{Key: b.list()}}, nil
+}
+
+func (b *uploading) Abort(_ context.Context, u bucket.Upload) error {
+	b.aborted = append(b.aborted, u.Key)
+	return nil
+}
+
+// The restored log writes to a generation that the sweep takes for closed. On Ceph, an abort can destroy an upload that has ended.
+func TestSweepAbortsNoUploadOfARestoredLog(t *testing.T) {
+	for _, restore := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.litter()
+			backup, key := w.bucket.Copy(), testRepo.NewKey(s.state().Generation, wal.KindPack)
+			b := &uploading{Bucket: s.client, list: func() string {
+				if restore {
+					w.bucket.Become(backup)
+				}
+				return key
+			}}
+			s.config.Bucket = b
+			_, err := s.GC(w.Context(), testRepo, Options{}, func(string) {})
+			if (len(b.aborted) == 0) != restore || (err != nil) != restore {
+				t.Errorf("with a restore: %t; gc aborts %q and says %v", restore, b.aborted, err)
+			}
 		})
 	}
 }

@@ -1,12 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"math"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -159,8 +161,15 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		p.progressf("%d replaced files stay in the bucket for clones that are reading them; see kedge repo gc --break-clones", spared)
 		p.noteSpared()
 	}
-	isDead := func(u bucket.Upload) bool { return p.mayDelete(u.Key) }
-	return sweepUnlisted(ctx, p.env, p.repo.MarkerPrefix(), p.repo.DataPrefix(), p.now, isDead, &p.report)
+	// The plan is checked after the listing, as it is for each page of keys.
+	var invalid error
+	check := sync.OnceFunc(func() { invalid = p.checkStillValid(ctx) })
+	isDead := func(u bucket.Upload) bool {
+		check()
+		return invalid == nil && p.mayDelete(u.Key)
+	}
+	err := sweepUnlisted(ctx, p.env, p.repo.MarkerPrefix(), p.repo.DataPrefix(), p.now, isDead, &p.report)
+	return cmp.Or(err, invalid)
 }
 
 // sweepUnlisted removes what no listing of data shows: old announcements, and unfinished uploads.
