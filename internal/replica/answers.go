@@ -189,10 +189,12 @@ func (r *Replica) keepFileMarks() {
 		}
 	}()
 	var due time.Time
+	var round int64
 	for more := true; more && r.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
 		if time.Now().Before(due) {
 			continue
 		}
+		round++
 		due = time.Now().Add(max(tickInterval, r.set.unmarkedTime())) // So an answer is listed by the time that it is long.
 		inUse := r.answers.filesInUse()
 		for owner := range inUse {
@@ -204,7 +206,7 @@ func (r *Replica) keepFileMarks() {
 			list := strings.Join(inUse[owner], "\n")
 			switch {
 			case list == m.list && time.Since(m.written) < r.set.markGap():
-			case r.set.mark(m.key, list):
+			case r.set.mark(m.key, numbered(round, list)):
 				m.list, m.written = list, time.Now()
 			default:
 				m.written, due = time.Time{}, time.Now().Add(tickInterval)

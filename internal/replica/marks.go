@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -51,7 +52,30 @@ func (s *Set) serveMark(ctx context.Context, _ cluster.Member, body []byte) ([]b
 	if err := checkMark(key); err != nil {
 		return nil, err
 	}
+	if wal.OwnerOf(key).IsFileMark(key) {
+		return nil, s.replaceList(ctx, key, content)
+	}
 	return nil, s.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))
+}
+
+// numbered returns the content of a mark of files. That of a later write sorts later.
+func numbered(write int64, list string) string { return fmt.Sprintf("%019d\n%s", write, list) }
+
+// replaceList writes a mark of files unless a later one is there. It swaps, since a write that was given up can land at any time.
+// Nothing else repeats a swap that has stalled.
+func (s *Set) replaceList(ctx context.Context, key, content string) error {
+	for patience := markPatience; ; patience *= 2 {
+		present, info, err := s.config.Bucket.Get(ctx, key, bucket.Absent)
+		if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(present) >= content {
+			return err
+		}
+		try, cancel := context.WithTimeout(ctx, patience)
+		_, err = s.config.Bucket.Swap(try, key, info.Version, []byte(content))
+		cancel()
+		if err == nil || 2*patience > markTimeout {
+			return err
+		}
+	}
 }
 
 func (s *Set) serveUnmark(ctx context.Context, _ cluster.Member, key []byte) ([]byte, error) {

@@ -29,8 +29,8 @@ func (r Repo) ParseAnswerMark(key string) (age time.Duration, ok bool) {
 	return time.Duration(seconds) * time.Second, true
 }
 
-// NewFileMark returns a new key for a list of the repository's files that a server's answers read, one key to a line.
-// The answers may be a fork's.
+// NewFileMark returns a new key for a list of the repository's files that a server's answers read, one key to a line
+// after a line that numbers the write. The answers may be a fork's.
 func (r Repo) NewFileMark() string { return fmt.Sprintf("%sfiles-%v", r.AnswerPrefix(), NewNonce()) }
 
 // IsFileMark reports false for any key but those of [Repo.NewFileMark].

@@ -343,3 +343,81 @@ func TestNextSweepFinishesARepositoryThatWasWaitingForMarks(t *testing.T) {
 		w.check(l.main)
 	})
 }
+
+// The first answer's list lands again, as an attempt that was given up can, once the second answer's is there.
+func TestLateListOfFilesReplacesNoNewerOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		primary, reader := w.start(), w.start()
+		late := make(chan func() error, 1)
+		reader.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) && testRepo.IsFileMark(call.Key) && len(late) == 0 {
+				late <- apply
+			}
+			return apply()
+		})
+		primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		reader.answer()
+		time.Sleep(10 * time.Second)
+		primary.push("topic", git.ID{}, adding(blob(2, litterBytes)))
+		key, _ := reader.answer()
+		time.Sleep(10 * time.Second)
+		reader.client.Intercept(nil)
+		_ = (<-late)()
+		primary.gc()
+		if replaced := !slices.Contains(sharedKeys(primary.state().Packs, nil, nil), key); !replaced || !w.hasKey(key) {
+			t.Errorf("the second answer's pack is replaced: %t, and kept: %t; want both", replaced, w.hasKey(key))
+		}
+	})
+}
+
+// The peer is asked for the first list, and gets to it only after the server has written the second.
+func TestSlowPeerReplacesNoNewerListOfFiles(t *testing.T) {
+	inWorld(t, func(w *world) {
+		primary, helper, late := w.start(), &onePeer{name: "helper"}, make(chan []byte, 100)
+		w.startWith(func(_ *server, c *replica.Config) { c.Peers = helper })
+		slow := &onePeer{name: "slow"}
+		slow.Handle("mark", func(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+			late <- body
+			return nil, cluster.ErrUnreachable
+		})
+		reader := w.startWith(func(_ *server, c *replica.Config) { c.Peers = &onePeer{name: "reader", other: slow} })
+		reader.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) && testRepo.IsFileMark(call.Key) && len(late) == 0 {
+				return errors.New("denied")
+			}
+			return apply()
+		})
+		primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		reader.answer()
+		time.Sleep(10 * time.Second)
+		primary.push("topic", git.ID{}, adding(blob(2, litterBytes)))
+		key, _ := reader.answer()
+		time.Sleep(10 * time.Second)
+		must((&onePeer{other: helper}).Call(w.Context(), helper.Self(), "mark", <-late))
+		primary.gc()
+		if !w.hasKey(key) {
+			t.Error("the second answer's pack has been swept")
+		}
+	})
+}
+
+func TestListOfFilesOutlastsAWriteThatStalls(t *testing.T) {
+	inWorld(t, func(w *world) {
+		primary, reader := w.start(), w.start()
+		var stalled atomic.Bool
+		reader.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) && testRepo.IsFileMark(call.Key) && !stalled.Swap(true) {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return apply()
+		})
+		primary.push("main", git.ID{}, adding(blob(1, 100)))
+		primary.push("topic", git.ID{}, adding(blob(2, litterBytes)))
+		key, _ := reader.answer()
+		primary.gc()
+		if !w.hasKey(key) || !stalled.Load() {
+			t.Error("the answer's pack has been swept")
+		}
+	})
+}
