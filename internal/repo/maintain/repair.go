@@ -67,7 +67,7 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 	if state == nil || err != nil {
 		return nil, err
 	}
-	if _, err := r.lfsObjects(ctx, state); err != nil {
+	if err := r.lfsObjects(ctx, state); err != nil {
 		return nil, err
 	}
 	return r.heldFiles(ctx, state)
@@ -117,6 +117,8 @@ type repair struct {
 	damagedFor map[string]wal.Repo
 	// checkedLFS has, for each prefix, the latest stamp that has been looked for.
 	checkedLFS map[string]wal.Position
+	// lacksLFS says that one of those prefixes lacks an object that was uploaded.
+	lacksLFS bool
 }
 
 // skips reports whether a key that a repository uses is no concern of the repair's. Of a fork, only what it borrows is.
@@ -336,7 +338,7 @@ func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
 }
 
 // heldFiles repairs what only forks use. A hold has only keys, and the hashes are in the fork's log.
-// It returns the forks that have LFS objects here which the repository itself has not.
+// If an LFS object is still lost it returns every fork, since any may be the only one that points to it.
 func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
 	unchecked := func(key string) bool {
 		own := slices.ContainsFunc(keptLineage(state), func(a wal.Ancestor) bool { return a.LFSPrefix() == key })
@@ -348,36 +350,39 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 				break
 			}
 			fork, err := r.files(ctx, holder.Repo)
-			var more bool
 			if fork != nil && err == nil {
-				more, err = r.lfsObjects(ctx, fork)
+				err = r.lfsObjects(ctx, fork)
 			}
 			if err != nil && !errors.Is(err, ErrNoRepository) {
 				return nil, err
 			}
-			if more {
-				forks = append(forks, holder.Repo)
-			}
 		}
 	}
-	return forks, nil
+	if !r.lacksLFS {
+		return nil, nil
+	}
+	for _, share := range state.Holds {
+		for _, holder := range share.Holders {
+			forks = append(forks, holder.Repo)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(forks))), nil
 }
 
 // lfsObjects repairs the LFS objects that the repository would serve. The log names only
 // their prefixes, so one that is missing is known only if the source has its key.
-// It reports whether it had any to look for that no earlier call had.
-func (r *repair) lfsObjects(ctx context.Context, state *wal.State) (more bool, _ error) {
+func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
 	j := r.newJob(state.Repo, requestedAttempts, r.progress)
 	defer j.close()
 	for _, a := range keptLineage(state) {
 		if through, seen := r.checkedLFS[a.LFSPrefix()]; r.skips(state.Repo, a.LFSPrefix()) || (seen && through >= a.Through) {
 			continue
 		}
-		r.checkedLFS[a.LFSPrefix()], more = a.Through, true
+		r.checkedLFS[a.LFSPrefix()] = a.Through
 		stored, err := r.list(ctx, a.LFSPrefix())
 		copied, errCopied := r.from.Keys(ctx, a.LFSPrefix())
 		if err := cmp.Or(err, errCopied); err != nil {
-			return more, err
+			return err
 		}
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(copied, maps.Keys(stored))))) {
 			key, ok := a.Has(name)
@@ -393,11 +398,17 @@ func (r *repair) lfsObjects(ctx context.Context, state *wal.State) (more bool, _
 				err = r.putBackLFS(ctx, j, key)
 			}
 			if err != nil {
-				return more, err
+				return err
 			}
 		}
+		losses := lfsLosses{named: map[string]bool{}}
+		unnoted, err := losses.add(ctx, r.config.Bucket, a)
+		if err != nil {
+			return err
+		}
+		r.lacksLFS = r.lacksLFS || losses.noted > 0 || unnoted.Uploads > 0
 	}
-	return more, nil
+	return nil
 }
 
 // keptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.

@@ -461,3 +461,28 @@ func TestRepairOfAForkKeepsTheRestOfABorrowedRecord(t *testing.T) {
 		}
 	})
 }
+
+// Both forks see the same objects, and only the second points to one.
+func TestRepairOfAParentFailsWhileAForksLFSObjectIsLost(t *testing.T) {
+	for _, purged := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			key := s.uploadLFS("model")
+			s.fork(child)
+			s.fork(grandchild).pointToLFS("model")
+			if purged {
+				s.destroy()
+			}
+			good := w.backUp()
+			must(0, w.bucket.Delete(w.Context(), key))
+			_, err := w.start().Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
+			if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
+				t.Errorf("purged: %t; a repair from a copy that lacks the object gives %v", purged, err)
+			}
+			if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{key}) {
+				t.Errorf("purged: %t; a repair from a good copy gives %+v", purged, done)
+			}
+		})
+	}
+}
