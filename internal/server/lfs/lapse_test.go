@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -31,6 +32,34 @@ func TestStopBindsOneTokenAndLapses(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if err := with("stopped").checkStop(t.Context()); err != nil {
 			t.Errorf("later, the stopped token gets %v", err)
+		}
+	})
+}
+
+// A sweep lists the keys, and later deletes the stops that had lapsed.
+func TestStopOutlastsTheSweepOfAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, r := buckettest.NewMemory(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+		r.SetBasicAuth("", "token")
+		x := &exchange{Handler: &Handler{Bucket: b}, r: r, repo: "acme/web"}
+		x.stop()
+		time.Sleep(2 * wal.StopLife)
+		lapsed, err := bucket.ListAll(t.Context(), b, "")
+		if err != nil || len(lapsed) != 1 || !x.repo.IsStopKey(lapsed[0].Key) {
+			t.Fatalf("the bucket has %v, want one stop: %v", lapsed, err)
+		}
+		x.stop()
+		if err := errors.Join(b.Delete(t.Context(), lapsed[0].Key), x.checkStop(t.Context())); !errors.Is(err, errStopped) {
+			t.Errorf("after the sweep, the token gets %v", err)
+		}
+		x.stop()
+		x.Resume(r, x.repo)
+		if err := x.checkStop(t.Context()); err != nil {
+			t.Errorf("in a new push, the token gets %v", err)
+		}
+		// An earlier build's stop counts too.
+		if err := errors.Join(x.touch(t.Context(), x.repo.StopKey("token")), x.checkStop(t.Context())); !errors.Is(err, errStopped) {
+			t.Errorf("with a stop of the older form, the token gets %v", err)
 		}
 	})
 }

@@ -2,9 +2,9 @@ package lfs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,7 +52,11 @@ func uploadStatus(status int, deleted bool) int {
 	return status
 }
 
-func (x *exchange) stopKey() string { return x.repo.StopKey(auth.FromRequest(x.r)) }
+// stopsOf returns the stops of a request's token.
+func (h *Handler) stopsOf(ctx context.Context, r *http.Request, repo wal.Repo) ([]bucket.Info, error) {
+	stops, err := bucket.ListAll(ctx, h.Bucket, repo.StopKey(auth.FromRequest(r)))
+	return slices.DeleteFunc(stops, func(o bucket.Info) bool { return !repo.IsStopKey(o.Key) }), err
+}
 
 func (x *exchange) touch(ctx context.Context, key string) error {
 	return x.Bucket.Put(ctx, key, strings.NewReader(""), 0)
@@ -60,18 +64,18 @@ func (x *exchange) touch(ctx context.Context, key string) error {
 
 // stop is for an upload, or a batch of them, whose repository has been deleted.
 func (x *exchange) stop() {
-	if err := x.touch(x.r.Context(), x.stopKey()); err != nil {
+	if err := x.touch(x.r.Context(), x.repo.NewStopKey(auth.FromRequest(x.r))); err != nil {
 		x.warn(fmt.Errorf("store a stop: %w", err))
 	}
 }
 
 // checkStop refuses a batch of uploads that may belong to a push which has been stopped.
 func (x *exchange) checkStop(ctx context.Context) error {
-	_, stop, err := x.Bucket.Get(ctx, x.stopKey(), bucket.Absent)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	stops, err := x.stopsOf(ctx, x.r, x.repo)
+	if err != nil {
 		return fmt.Errorf("read a stop: %w", err)
+	} else if len(stops) == 0 {
+		return nil
 	}
 	clockKey := x.repo.StopKey("") // No upload is without a token, so this only tells the bucket's time.
 	if err := x.touch(ctx, clockKey); err != nil {
@@ -81,16 +85,18 @@ func (x *exchange) checkStop(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("date a stop: %w", err)
-	case clock.Modified.Sub(stop.Modified) <= wal.StopLife:
+	case slices.ContainsFunc(stops, func(stop bucket.Info) bool { return clock.Modified.Sub(stop.Modified) <= wal.StopLife }):
 		return errStopped
 	}
 	return nil
 }
 
-// Resume removes the stop of a request's token, which is beginning a new push. If that fails, the push is told to try again.
+// Resume removes the stops of a request's token, which is beginning a new push. If that fails, the push is told to try again.
 func (h *Handler) Resume(r *http.Request, repo wal.Repo) {
-	key := repo.StopKey(auth.FromRequest(r))
-	if _, _, err := h.Bucket.Get(r.Context(), key, bucket.Absent); err == nil {
-		_ = h.Bucket.Delete(r.Context(), key)
+	stops, _ := h.stopsOf(r.Context(), r, repo)
+	var keys []string
+	for _, stop := range stops {
+		keys = append(keys, stop.Key)
 	}
+	_ = h.Bucket.Delete(r.Context(), keys...)
 }
