@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -87,15 +89,36 @@ func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {
 	if s.Continues(known.State) {
 		return lost, nil
 	}
-	for ref, unreadable := range known.Refs.From(byExpiry, byExpiry+oldest) {
-		if unreadable != nil {
-			break // The disk has damaged the rest, so this server no longer knows them.
-		}
-		if err := look(entryOf(ref.Name)); err != nil {
+	for e := range readableIn(known.Refs, oldest) {
+		if err := look(e); err != nil {
 			return nil, err
 		}
 	}
 	return lost, nil
+}
+
+// readableIn yields at least the entries that expire from oldest on, as far as the disk has left them. A table that it has damaged may
+// be gone from the bucket. So each is read by itself, and if need be by the entries' other names too. Only those that expire are ever deleted.
+func readableIn(list *refs.Map, oldest string) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for _, layer := range list.Layers() {
+			damaged := false
+			for ref, err := range layer.From(byExpiry, byExpiry+oldest) {
+				if damaged = err != nil; !damaged && !yield(entryOf(ref.Name)) {
+					return
+				}
+			}
+			if !damaged {
+				continue
+			}
+			for ref, err := range layer.Scan(byKey, "") {
+				key, until, _ := strings.Cut(strings.TrimPrefix(ref.Name, byKey), "-")
+				if err == nil && !yield(entry{key, until}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // restoreLocked logs lost entries. In the background it then tells the other servers, and stores the copies.

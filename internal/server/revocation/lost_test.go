@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -163,4 +165,43 @@ func TestRevocationOutlastsARestoreThatNoServerOutlasts(t *testing.T) {
 		}
 	})
 	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
+}
+
+// The restore takes the table too, so it cannot be repaired.
+func TestRevocationOutlastsARestoreThoughATableIsDamaged(t *testing.T) {
+	const inTable = 5000
+	for name, c := range map[string]struct {
+		harm func(*os.File) error
+		want int
+	}{
+		"a few bytes": {func(f *os.File) error { _, err := f.WriteAt(make([]byte, 64), 10_000); return err }, inTable + 1},
+		"all of it":   {func(f *os.File) error { return f.Truncate(0) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, dir := buckettest.NewMemory(), t.TempDir()
+				backup, other := b.Copy(), start(t, b)
+				fill(t, other, 0, inTable)
+				revoke(t, other, token.ID, "")
+				running := startIn(t, b, dir)
+				countRefs(t, running)
+				time.Sleep(time.Hour / 2)
+				putBack(t, b, backup)
+				tables, _ := filepath.Glob(filepath.Join(dir, "*", "*.refs,*"))
+				if len(tables) != 1 {
+					t.Fatalf("the disk has %q, want one table", tables)
+				}
+				f, err := os.OpenFile(tables[0], os.O_WRONLY, 0)
+				if err != nil || errors.Join(c.harm(f), f.Close()) != nil {
+					t.Fatal("cannot damage the table", err)
+				}
+				if err := running.Check(t.Context(), token); !errors.Is(err, errRevoked) {
+					t.Fatalf("the server that knew says %v", err)
+				}
+				if entries := countRefs(t, running) / 2; entries != c.want {
+					t.Errorf("%d entries are back, want %d", entries, c.want)
+				}
+			})
+		})
+	}
 }
