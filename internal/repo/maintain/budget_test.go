@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
@@ -243,6 +245,39 @@ func TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 		defer cancel()
 		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); ctx.Err() != nil || !errors.Is(err, ErrQueued) {
 			w.Errorf("after 90 s it had neither run nor been refused: %v", err)
+		}
+	})
+}
+
+func TestForkEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		end := s.occupy(s.lanes.light, func(i int) string { return fmt.Sprint(testRepo, i) })
+		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
+		defer cancel()
+		if err := s.tryFork(ctx, child, s.state().Born); ctx.Err() != nil || !errors.Is(err, cost.ErrBusy) {
+			w.Errorf("after 90 s it had neither been made nor been refused: %v", err)
+		}
+		end()
+		time.Sleep(time.Second)
+		if s.state().Base == 0 {
+			w.Error("its checkpoint has lost its place")
+		}
+		s.fork(child)
+		w.checkFork(child, main)
+	})
+}
+
+func TestForkWaitsForALongCheckpointThatHasBegun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		reached := s.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Put && wal.KindOf(c.Key) == wal.KindTable },
+			func() { time.Sleep(3 * maxQueueWait) })
+		s.fork(child)
+		if !reached() {
+			w.Error("no table was written")
 		}
 	})
 }

@@ -185,7 +185,8 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 }
 
 // roundForForks returns once the checkpoint at a position has been replaced. The
-// forks on one server share the work.
+// forks on one server share the work. A caller gives up if it is still waiting for a place after maxQueueWait.
+// The work keeps its place, so a later try gains from it.
 func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
 	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
 		j := s.newJob(repo, backgroundAttempts, nil)
@@ -193,14 +194,23 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 		if replaced, err := yieldToPrimary(s.ctx, j, after); replaced || err != nil {
 			return nil, err
 		}
-		return nil, routine{j}.round(s.ctx)
+		s.queuedRounds.Store(repo, true)
+		begin := func() { s.queuedRounds.Delete(repo) }
+		defer begin()
+		return nil, routine{j}.roundOnceBegun(s.ctx, begin)
 	})
 	cost.Of(ctx).Pause()
-	select {
-	case result := <-done:
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		select {
+		case result := <-done:
+			return result.Err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(maxQueueWait):
+		}
+		if _, queued := s.queuedRounds.Load(repo); queued {
+			return fmt.Errorf("other folds and sweeps are ahead of its checkpoint: %w", cost.ErrBusy)
+		}
 	}
 }
 

@@ -28,12 +28,18 @@ const (
 type routine struct{ *job }
 
 // round is the light work. The checkpoint is worth having even with no fold.
-func (r routine) round(ctx context.Context) error {
+func (r routine) round(ctx context.Context) error { return r.roundOnceBegun(ctx, func() {}) }
+
+// roundOnceBegun calls begin when it has its place in the lane.
+func (r routine) roundOnceBegun(ctx context.Context, begin func()) error {
 	// A replica that waits for room for a restore must not take the lane from the checkpoint that makes room.
 	if snap, err := r.replica.Recent(ctx); err == nil {
 		snap.Release()
 	}
-	return r.lanes.light.run(ctx, r.repo, func() error { return errors.Join(r.step(ctx, taskFold, merger(r).fold), checkpoint(ctx, r.job)) })
+	return r.lanes.light.run(ctx, r.repo, func() error {
+		begin()
+		return errors.Join(r.step(ctx, taskFold, merger(r).fold), checkpoint(ctx, r.job))
+	})
 }
 
 func (r routine) roundGap() time.Duration {

@@ -51,7 +51,9 @@ type env struct {
 type Service struct {
 	*env
 	forkRounds singleflight.Group
-	requests   requests
+	// queuedRounds has the repositories of those that have not begun.
+	queuedRounds sync.Map
+	requests     requests
 
 	ctx  context.Context
 	stop context.CancelFunc
