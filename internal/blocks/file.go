@@ -99,6 +99,44 @@ func (f *File) blocksOf(start, end int64) (first, stop int) {
 // Has reports whether the block that holds an offset is here, or was left by an earlier run.
 func (f *File) Has(offset int64) bool { return f.local.MayHave(int(offset / f.blockBytes)) }
 
+// MissingBytes returns about how much of the file is not here.
+func (f *File) MissingBytes() (bytes int64) {
+	for i := range f.link.Sums {
+		if start, end := f.link.Chunk(i); !f.local.MayHave(i) {
+			bytes += end - start
+		}
+	}
+	return bytes
+}
+
+// NextMissing returns the start of the first block that is not here, from the one that holds an offset on.
+func (f *File) NextMissing(offset int64) (start int64, found bool) {
+	for i := int(offset / f.blockBytes); i < len(f.link.Sums); i++ {
+		if !f.local.MayHave(i) {
+			return int64(i) * f.blockBytes, true
+		}
+	}
+	return 0, false
+}
+
+// Warm brings a range that no request has asked for to the disk, if that evicts nothing. A server
+// reads one such range at a time, so however many there are, they keep no scan from reading ahead.
+func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
+	if err := s.warming.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.warming.Release(1)
+	end = min(end, f.link.Size)
+	if end-start > s.config.Cache.Spare() {
+		return ErrNoDisk
+	}
+	first, stop := f.blocksOf(start, end)
+	if err := f.load(ctx, first, stop, forLater, toCopy, nil); err != nil || f.local.AllOnDisk(first, stop) {
+		return err
+	}
+	return ErrNoDisk
+}
+
 // ReadAt fills dst from an offset.
 func (f *File) ReadAt(ctx context.Context, dst []byte, offset int64) error {
 	first, stop := f.blocksOf(offset, offset+int64(len(dst)))

@@ -1,7 +1,7 @@
 // Package blocks is the one way in which stored bytes reach a server. Start reading at [Store.fetch].
 //
 // Bytes come from the local cache, else from a peer, else from the bucket, and are checked against their
-// link wherever they came from. Nothing is read until something wants it.
+// link wherever they came from. Nothing is read until something wants it, or its repository is in demand.
 //
 //   - [Store.Read] returns a small file whole, such as a record. The last few stay in memory.
 //   - A [File] is a large one, which is read in blocks, and ahead of a scan. Those stay on the disk.
@@ -76,6 +76,7 @@ type Store struct {
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
+	warming   *semaphore.Weighted
 	// No holder, or no owner, is asked until these times in Unix nanoseconds, since one was too slow.
 	holdersResume, ownersResume atomic.Int64
 	// slowOwners has the time at which each last was too slow, by name.
@@ -90,7 +91,7 @@ type Store struct {
 
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
-	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}}
+	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
 		s.limits[i] = semaphore.NewWeighted(s.laneBytes)

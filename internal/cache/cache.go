@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -100,6 +101,16 @@ func (c *Cache) PinnedUsage() int64 { return c.disk.pinned() }
 
 // Room returns the most that blocks may take on the disk just now.
 func (c *Cache) Room() int64 { return c.disk.roomBytes() }
+
+// Spare returns the room for blocks that nobody needs yet. They may evict nothing, and with
+// them the cache may have only half of what the disk would have free without it, since uploads need the rest.
+func (c *Cache) Spare() int64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(c.TempDir(), &disk) != nil {
+		return 0
+	}
+	return min(c.Room()-c.Usage(), (int64(disk.Bavail*uint64(disk.Bsize))-c.Usage())/2)
+}
 
 // TempDir returns a folder for scratch files, which Open empties. Call it for each
 // use: it restores a folder that was wiped.

@@ -40,7 +40,7 @@ func (f *Files) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 			return p
 		}
 	}
-	p.stored = &storedPack{files: f, Pack: listed}
+	p.stored = &storedPack{files: f, Pack: listed, since: time.Now()}
 	p.holding = newHolding(p.stored.free)
 	tail := inline[listed.Tail.Name()]
 	if tail != nil {

@@ -29,6 +29,7 @@ type Replica struct {
 	served  upload.Cache
 	derived derivedFiles
 	answers answers
+	demand  demand
 	// updatesInFlight counts the refs of the large pushes that this server has submitted.
 	updatesInFlight *semaphore.Weighted
 
@@ -191,6 +192,7 @@ func (r *Replica) tick() {
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.gone })
 	r.updateFeedLocked()
 	r.dropFoldedIfQuietLocked()
+	r.warmIfDueLocked()
 }
 
 // drop frees all that the replica holds. Snapshots keep their own files.

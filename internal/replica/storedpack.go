@@ -39,6 +39,8 @@ var ended = func() context.Context {
 type storedPack struct {
 	files *Files
 	*wal.Pack
+	// since is when the replica learnt of it.
+	since time.Time
 	// unlisted says that the replica's state no longer names the pack, and swept that the bucket then lacked it.
 	unlisted, swept atomic.Bool
 	prefetched      atomic.Bool

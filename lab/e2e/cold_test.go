@@ -164,3 +164,18 @@ func TestPushThatAColdServersDiskDamagesIsNotApplied(t *testing.T) {
 	check()
 	checkSays(t, postPush(cold, c.Token, "acme/web", body), "ok refs/heads/main")
 }
+
+func TestColdServerInDemandBuildsItsOwnCopy(t *testing.T) {
+	c := start(t, config{})
+	warm := c.Servers[0]
+	// A smaller pack is read whole by whoever needs one of its objects.
+	const size = 33 << 20
+	seed(t, c, warm.Remote("acme/web"), files{"a": noise(size)})
+	for _, path := range []string{"/acme/web.git/info/refs?service=git-upload-pack", "/api/v1/repos/acme/web/commits"} {
+		cold := startCold(t, c, warm)
+		testcluster.Eventually(t, "a server has a copy for "+path, func() bool {
+			cold.Do(http.MethodGet, path, c.Token, nil)
+			return cold.Metric("kedge_cache_bytes") >= size
+		})
+	}
+}

@@ -186,6 +186,7 @@ func (n *node) read(has git.ID, wants ...git.ID) error {
 			return err
 		}
 		defer snap.Release()
+		snap.NoteDemand()
 		if snap.Position < floor {
 			n.t.Errorf("%s serves position %d after %d was acknowledged", n.Name, snap.Position, floor)
 		}

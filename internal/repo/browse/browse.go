@@ -109,6 +109,7 @@ func (r *Repository) Oldest() wal.Position { return history.OldestReadable(r.Now
 // Objects returns the stored objects. A replica downloads none until this is called.
 func (r *Repository) Objects() *pack.Set {
 	if r.objects == nil {
+		r.Now.NoteDemand()
 		r.objects = r.Now.Objects(r.ctx)
 	}
 	return r.objects

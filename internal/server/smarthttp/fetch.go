@@ -46,6 +46,7 @@ func (x *exchange) listForFetch() error {
 	x.w.nameService()
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
+		s.NoteDemand()
 		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
 		repo := x.viewOf(s)
 		return x.list(repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
@@ -86,6 +87,7 @@ func (x *exchange) fetch() error {
 	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
+		s.NoteDemand()
 		// This seldom has anything to log, but then it waits for a commit.
 		if err := x.logFetchedRefs(s, request); err != nil {
 			return err

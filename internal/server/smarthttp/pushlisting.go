@@ -54,6 +54,7 @@ func (x *exchange) listForPush() error {
 			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(&replica.Snapshot{State: wal.NewState(s.Repo)}), s.UploadCache(), pushCapabilities, nil)
 		}
 		x.caller.Warmup().Preload()
+		s.NoteDemand()
 		var repo upload.Repository = x.viewOf(s)
 		if x.trims(s.State) {
 			repo = x.trimmed(x.viewOf(s))

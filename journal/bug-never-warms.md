@@ -1,0 +1,12 @@
+# A cold server that was in demand built no copy
+
+2027-01-05. **Fixed.** Class: broken promise.
+
+- **Showed:** After 100 listings a cold server held nothing of a repository of 70 MB. The build of 2026 had all of it by then. The promise had been reworded to match.
+- **Cause:** Since [relays went](no-relays.md), a server read only the blocks that its requests touched.
+- **Fix:** After 32 requests for refs or objects, with no gap of a minute, each further one has 2 MiB of the packs read in the background. So 30 GB take 15,000 requests to each server,
+  and the work ends when they do. A server takes one such step at a time. It begins no copy that does not fit in the cache's free room, evicts nothing for one, and leaves half of the disk to uploads.
+  A busy repository's packs of up to 32 MiB are left for 30 s, since most are replaced by then.
+- **Test:** `TestColdServerInDemandBuildsItsOwnCopy` in `lab/e2e`. `TestReplicaInDemandBuildsItsCopyAsRequestsPayForIt`, `TestCopyThatDoesNotFitIsNotBegun` and
+  `TestCopyOfABusyRepositoryTakesOnlyPacksThatLast` in `replica`. `TestFleet`'s reads count as demand, and its limits are unchanged.
+- **Cost:** Disk and traffic. Each server that is in demand and has room comes to hold the whole repository, and reads each large or lasting pack that a repack makes. That was not measured on a large repository.
