@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/child"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -52,6 +53,22 @@ func TestPushThatGitPostedTwiceAppliesOnce(t *testing.T) {
 	r.Git("push", remote, "main:release")
 	checkSays(t, (<-again)(), "ng refs/heads/release")
 	checkRef(t, r, remote, "refs/heads/release", "main")
+}
+
+// A proxy sends a push twice, and passes on the second answer.
+func TestGitIsNotToldThatAPushWhichWasMadeIsRefused(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Commit(files{"f": "2"})
+	_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) {
+		c.Servers[0].Do(http.MethodPost, path, c.Token, bytes.NewReader(body), "Content-Type", pushType)
+	}), "main")
+	checkRef(t, r, remote, "refs/heads/main", "main")
+	if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
+		err = nil // An unknown outcome is true.
+	}
+	knownbug.Shows(t, "git-push-refused-as-a-copy", err)
 }
 
 // Between the two, Git uploads its LFS objects, which the next repository of the name would lack.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -252,4 +253,18 @@ func TestCollectionSaysThatAnEarlierRepositoryHasGarbage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNothingExpiredIsServedOnceCollectionReturns(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.log(wal.Entry{Create: &wal.Create{}})
+		s.log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: "hook"}}})
+		l := s.litter()
+		if report := s.gc(); s.stores(l.garbageFile.id()) {
+			wrong = fmt.Errorf("the garbage is left: %q", report.HeldBack)
+		}
+	})
+	knownbug.Shows(t, "gc-returns-with-garbage", wrong)
 }
