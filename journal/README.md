@@ -288,7 +288,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
-- **Partly fixed:** [Pushes time out if only some reads of the store have an object's metadata](bug-metadata-on-some-reads.md)
+- [Pushes timed out if only some reads of the store had an object's metadata](bug-metadata-on-some-reads.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)

@@ -185,5 +185,5 @@ func checkMetadata(t *trial) {
 			return err
 		})
 	})
-	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so pushes would time out")
+	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so the others cannot guard against late writes")
 }

@@ -2,9 +2,9 @@ package commit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -96,7 +96,9 @@ type request struct {
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
 	// files is the checkpoint's.
-	files  *sighting
+	files *sighting
+	// tags is what looks have found of the proposal's files, if its record is being written again.
+	tags   map[string]bucket.Tag
 	origin origin
 	// marker is the key under which the proposal is announced, if it is.
 	marker *marker
@@ -365,7 +367,11 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 // readyLocked takes a durable record, once the tags of its proposals' files have come. No other record waits for them.
 func (c *committer) readyLocked(b *batch, tags <-chan map[string]bucket.Tag) {
 	ready := func(found map[string]bucket.Tag) {
-		maps.Copy(b.files.tags, found)
+		for _, r := range b.requests {
+			for _, key := range r.proposal.Files {
+				b.files.tags[key] = cmp.Or(found[key], r.tags[key])
+			}
+		}
 		c.ready = append(c.ready, b)
 	}
 	switch {

@@ -369,29 +369,87 @@ func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 	knownbug.Shows(t, "write-that-lands-twice", wrong)
 }
 
-// forgetful is a store with two gateways, of which one passes no metadata on. Reads take them in turn.
+// forgetful is a store with two gateways, of which one passes no metadata on.
 type forgetful struct {
 	bucket.Bucket
-	reads *atomic.Int64
+	// forgets chooses the gateway for a read.
+	forgets func(key string) bool
 }
 
 func (f forgetful) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	if wal.KindOf(key) != wal.KindPack || f.reads.Add(1)%2 == 0 {
+	if !f.forgets(key) {
 		return f.Bucket.ReadAt(ctx, key, dst, offset)
 	}
 	_, err := bucket.Tagged(ctx, func(ctx context.Context) error { return f.Bucket.ReadAt(ctx, key, dst, offset) })
 	return err
 }
 
+// forgetEveryOther has the first read of each file lack its metadata, and every other one after that.
+func (s *server) forgetEveryOther() {
+	var (
+		mu    sync.Mutex
+		reads = map[string]int{}
+	)
+	s.w.bucket.KeepTags(true)
+	s.config.Bucket = forgetful{s.config.Bucket, func(key string) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		reads[key]++
+		return reads[key]%2 == 1
+	}}
+}
+
+// pushPackInTime gives a push with a pack as long as its receiver would.
+func (s *server) pushPackInTime() error {
+	ctx, cancel := context.WithTimeout(s.w.Context(), 12*time.Second)
+	defer cancel()
+	_, _, err := s.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: s.write(wal.KindPack)}}}), Head{})
+	return err
+}
+
 func TestPushLandsThoughSomeReadsLackMetadata(t *testing.T) {
-	var failure error
 	inWorld(t, 1, func(w *world) {
-		w.bucket.KeepTags(true)
-		a := w.servers[0]
-		a.config.Bucket = forgetful{a.config.Bucket, new(atomic.Int64)}
-		ctx, cancel := context.WithTimeout(w.Context(), 12*time.Second)
-		defer cancel()
-		_, _, failure = a.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}}), Head{})
+		w.servers[0].forgetEveryOther()
+		if err := w.servers[0].pushPackInTime(); err != nil {
+			w.Error(err)
+		}
 	})
-	knownbug.Shows(t, "metadata-on-some-reads", failure)
+}
+
+func TestCheckpointIsInstalledThoughSomeReadsLackMetadata(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.forgetEveryOther()
+		a.submit(newProposal())
+		head, manifest := w.head(), a.write(wal.KindManifest)
+		must(a.Install(w.Context(), testRepo, wal.Checkpoint{Position: head.Index.Position, Link: manifest}, head, manifest.Key))
+		if at := w.head().Index.Checkpoint.Position; at != head.Index.Position {
+			w.Errorf("the checkpoint is at %d, want %d", at, head.Index.Position)
+		}
+	})
+}
+
+// Pushes share records, and one file with a new tag has its whole record written again.
+func TestManyPushesLandThoughHalfOfAllReadsLackMetadata(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		var (
+			a      = w.servers[0]
+			failed atomic.Int64
+			pushes sync.WaitGroup
+		)
+		w.bucket.KeepTags(true)
+		a.config.Bucket = forgetful{a.config.Bucket, func(string) bool { return rand.IntN(2) == 0 }}
+		for range 300 {
+			pushes.Go(func() {
+				if a.pushPackInTime() != nil {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(writeTime / 10)
+		}
+		pushes.Wait()
+		if err := w.checkReadable(); err != nil || failed.Load() > 0 {
+			w.Errorf("%d pushes failed; the log: %v", failed.Load(), err)
+		}
+	})
 }

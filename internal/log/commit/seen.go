@@ -82,11 +82,6 @@ func (s *sighting) precedes(h Head) bool { return s.dated && h.Index.Swaps > s.s
 // seen reports whether the files may be linked on top of a head.
 func (s *sighting) seen(h Head) bool { return len(s.keys) == 0 || (s.precedes(h) && s.on == h.Version) }
 
-// overtaken reports whether a look has found another attempt at a file's write. That may have landed after the version.
-func (s *sighting) overtaken(key string, found sight) bool {
-	return found.tag != "" && found.tag != s.tags[key]
-}
-
 func (s *sighting) due(h Head) bool { return s.precedes(h) && !s.seen(h) && !s.sought }
 
 // date takes a head that was current at some time after the files were written.
@@ -282,7 +277,7 @@ func (c *committer) lookLocked() bool {
 			}
 			c.searches = slices.DeleteFunc(c.searches, func(s *search) bool { return s == this })
 			this.end(due, failures)
-			c.dropUnseenLocked(failures)
+			c.dropUnseenLocked(failures, sights)
 			if errKept != nil {
 				c.failAllLocked(fmt.Errorf("write a kept record: %w", errKept))
 				return
@@ -405,15 +400,6 @@ func (l *earlyLook) found(ctx context.Context, after bucket.Version) map[string]
 	return map[string]sight{}
 }
 
-// tagsOf looks for files that others have written, so that the look after a version can tell whether it sees the same writes.
-func (s *Service) tagsOf(ctx context.Context, keys []string) map[string]bucket.Tag {
-	tags := map[string]bucket.Tag{}
-	for key, found := range s.look(ctx, targetsOf("", []*sighting{{keys: keys}}, nil)) {
-		tags[key] = found.tag
-	}
-	return tags
-}
-
 func (s *Service) look(ctx context.Context, targets []target) map[string]sight {
 	var (
 		mu     sync.Mutex
@@ -449,7 +435,8 @@ func (s *Service) lookAt(ctx context.Context, t target) sight {
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry
 // whose own files are gone is logged as stale, so that its proposer writes them again.
-func (c *committer) dropUnseenLocked(failures map[string]error) {
+// A checkpoint whose files are there, with other tags, must be seen again after a later version.
+func (c *committer) dropUnseenLocked(failures map[string]error, sights map[string]sight) {
 	if len(failures) == 0 {
 		return
 	}
@@ -469,7 +456,9 @@ func (c *committer) dropUnseenLocked(failures map[string]error) {
 		if unseen, _ := judge(&b.files); !unseen {
 			return false
 		}
+		tags := b.files.tagsAfter(sights)
 		for _, r := range b.requests { // One file that cannot be read fails none of its entry's neighbours.
+			r.tags = tags
 			if _, err := judge(&sighting{keys: filesOf(c.repo, b.record, []wal.Proposal{r.proposal})}); err != nil {
 				c.answerLocked([]*request{r}, result{err: err})
 			} else {
@@ -488,6 +477,10 @@ func (c *committer) dropUnseenLocked(failures map[string]error) {
 	c.queue = slices.Concat(again, c.queue)
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(r *request) bool {
 		unseen, err := judge(r.files)
+		if unseen && !slices.ContainsFunc(r.files.keys, func(key string) bool { return sights[key].err != nil }) {
+			r.files = &sighting{keys: r.files.keys, tags: r.files.tagsAfter(sights)} // A swap in flight may date the old one.
+			return false
+		}
 		if unseen {
 			c.answerLocked([]*request{r}, result{head: c.answerHeadLocked(), err: err})
 		}
