@@ -291,7 +291,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Pushes timed out if only some reads of the store had an object's metadata](bug-metadata-on-some-reads.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
-- **Open:** [The objects of a refused landing are served, if they are over 1 MiB](bug-refused-landing-served.md)
+- [The objects of a refused landing were served, if they were over 1 MiB](bug-refused-landing-served.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Open:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)

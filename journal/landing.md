@@ -29,7 +29,7 @@ all come with that. The price is that the objects of a landing are checked twice
 heap and 49 MiB in the bucket, and 2.5 s to load on a busy machine, which a cold start waits for. Sorted tables on disk, as for refs, would remove both. They are not built.
 
 **How the objects reach the stacker.** Storing each landing's pack first is simplest, but it adds a commit to every landing's wait, 200 entries a second
-to the log, and garbage for each rebase. So a pack of up to 1 MiB travels with its landing, and only a larger one is stored first.
+to the log, and garbage for each rebase. So a pack of up to 1 MiB travels with its landing, and only a larger one is [uploaded first](bug-refused-landing-served.md).
 
 **Which server stacks.** The repository's committer, and not one chosen for each branch: it is warm, and is the first to know a stack's verdict.
 One stack is in flight at a time. Merging the next meanwhile would save the 20 to 30 ms that a stack of 20 takes, at the cost of unwinding two when one loses.

@@ -252,6 +252,23 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 	return files, openAll(ctx, local)
 }
 
+// Unlisted opens a pack that is in the bucket, and that the log does not link yet. It lasts as long as s.
+// Tail is nil unless the caller has it. Reading fails with [pack.ErrGone] if the bucket lacks the pack.
+func (s *Snapshot) Unlisted(ctx context.Context, link *wal.Pack, tail []byte) (*pack.Set, error) {
+	p := s.replica.newPack(link, map[string][]byte{link.Tail.Name(): tail})
+	p.stored.unlisted.Store(true)
+	s.mu.Lock()
+	s.pins = append(s.pins, p.holding)
+	s.mu.Unlock()
+	if err := p.file.Open(ctx); err != nil {
+		return nil, err
+	}
+	if p.stored.head != nil {
+		p.stored.head.Linger() // It may be listed soon.
+	}
+	return pack.NewSet(s.replica.set.objects, p.file).For(ctx, nil), nil
+}
+
 // ObjectsAtDeletion counts the objects with which a deleted repository would be undeleted. It must still be recoverable.
 func (s *Snapshot) ObjectsAtDeletion(ctx context.Context) (count int, _ error) {
 	kept := s.goOnIn(s.Clone())

@@ -410,9 +410,7 @@ func TestLargeLandingThatIsRefusedIsNotServed(t *testing.T) {
 
 	read := &held{scene: h.scene, method: "GET", row: doorRow{target: apiRepo + "/commits/" + source.String()}}
 	read.send(whole)
-	var wrong error
 	if served, _ := read.answer(bufio.NewReader(read.conn)); served {
-		wrong = errors.New("its commit is served")
+		t.Error("its commit is served")
 	}
-	knownbug.Shows(t, "refused-landing-served", wrong)
 }

@@ -133,10 +133,21 @@ func (e *Entry) outlastsDeletion() bool {
 	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil
 }
 
+// packs returns those that a push links. It may be nil.
+func (p *Push) packs() (packs []*Pack) {
+	if p != nil && p.Stack != nil {
+		packs = slices.Clip(p.Stack.Uploads)
+	}
+	if p != nil && p.Pack != nil {
+		packs = append(packs, p.Pack)
+	}
+	return packs
+}
+
 // packBytes returns the size of the packs that a client's entry links.
 func (e *Entry) packBytes() (total int64) {
-	if e.Push != nil && e.Push.Pack != nil {
-		total = e.Push.Pack.Link.Size
+	for _, p := range e.Push.packs() {
+		total += p.Link.Size
 	}
 	if e.Restore != nil {
 		for _, p := range e.Restore.Packs {
@@ -151,8 +162,8 @@ func (e *Entry) files() []string {
 	keys := slices.Clone(e.Needs)
 	var packs []*Pack
 	switch {
-	case e.Push != nil && e.Push.Pack != nil:
-		packs = []*Pack{e.Push.Pack}
+	case e.Push != nil:
+		packs = e.Push.packs()
 	case e.Repack != nil:
 		packs = e.Repack.Outputs
 	case e.Restore != nil:

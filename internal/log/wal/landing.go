@@ -19,11 +19,13 @@ const LandingLifetime = 30 * time.Second
 const maxLandingRefusalBytes = refusalWeight * (32 << 20)
 
 // A Stack is the landings that one [Push] answers, in the order in which they were merged. The push
-// has one update, which may leave the branch as it is. With no update, it only stores its pack, for a later stack.
+// has one update, which may leave the branch as it is. With no update, as earlier builds logged it, it only stores its pack.
 type Stack struct {
 	Landings []Landing `cbor:"1,keyasint,omitempty"`
 	// MindsNamesakes is unset in the stacks of earlier builds, which did not ask [Namesakes]. Those keep their verdicts.
 	MindsNamesakes bool `cbor:"2,keyasint,omitempty"`
+	// Uploads are the packs of its large landings, and are listed before the push's own. Each was checked in the entry's generation.
+	Uploads []*Pack `cbor:"3,keyasint,omitempty"`
 }
 
 // A Landing is one request to merge something into a branch, with its outcome.
@@ -114,10 +116,10 @@ func (l *Landing) receipt(key Digest, at Position) *Receipt {
 
 func (p *Push) validStack() bool {
 	if len(p.Updates) == 0 {
-		return len(p.Stack.Landings) == 0
+		return len(p.Stack.Landings)+len(p.Stack.Uploads) == 0
 	}
-	u := p.Updates[0]
-	return len(p.Updates) == 1 && p.Once == nil && !u.Forced && u.Old.IsZero() == u.New.IsZero()
+	u, malformed := p.Updates[0], slices.ContainsFunc(p.Stack.Uploads, func(p *Pack) bool { return !p.valid() })
+	return len(p.Updates) == 1 && p.Once == nil && !u.Forced && u.Old.IsZero() == u.New.IsZero() && !malformed
 }
 
 // applyStack gives all the answers of a stack, or none.
@@ -125,7 +127,7 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 	switch {
 	case s.Life != Alive:
 		return verdict(NoRepository)
-	case p.checkObjects(s, e) == Stale:
+	case p.checkObjects(s, e) == Stale || slices.ContainsFunc(p.Stack.Uploads, func(p *Pack) bool { return !s.MayLink(p) }):
 		return verdict(Stale)
 	case len(p.Updates) == 0:
 		s.appendPack(p.Pack)
@@ -158,6 +160,9 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		}
 	}
 	if u.Old != u.New {
+		for _, upload := range p.Stack.Uploads {
+			s.appendPack(upload)
+		}
 		s.appendPack(p.Pack)
 		s.update(u, e)
 		s.Recent.noteUpdates(s, e.Actor, p.Updates)

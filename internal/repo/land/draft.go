@@ -57,6 +57,8 @@ type draft struct {
 	ctx context.Context
 	// stored is the repository's objects, and all is those with the ones that the landing brought.
 	stored, all *pack.Set
+	// uploaded, unless nil, is the landing's upload. It counts as stored.
+	uploaded *pack.Set
 	// stacked is what earlier landings have added, and made is what this one has.
 	stacked, made map[git.ID]object
 	usedBytes     int64

@@ -47,7 +47,7 @@ const (
 	RefPrefix = "refs/for/"
 	// LiteralOption is the push option with which such a ref is a ref like any other.
 	LiteralOption = "no-landing"
-	// Objects of up to maxSentBytes in all travel with their landing. More are stored first.
+	// Objects of up to maxSentBytes in all travel with their landing. More are uploaded first, and linked by the stack that accepts it.
 	maxSentBytes = 1 << 20
 	// maxRefusalBytes bounds the reason and the paths of a refusal, since it may be logged.
 	maxRefusalBytes = 8 << 10
@@ -276,20 +276,18 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return result, err
 	}
 	endTrial(ctx)
-	if offer.Exceeds(maxSentBytes) {
-		err = offer.Store(ctx)
-		adds = 0 // The pack has been charged for.
-	} else if o.file != nil {
-		o.Pack = o.file.Bytes()
-	}
-	if err != nil {
-		return Result{}, err
-	}
 	var receipt *wal.Receipt
-	err = t.Charge(ctx, adds, func() (err error) {
-		receipt, err = l.untilTried(ctx, t, o)
-		return err
-	})
+	if offer.Exceeds(maxSentBytes) {
+		receipt, err = l.uploadAndSend(ctx, t, o, offer) // The upload is charged for.
+	} else {
+		if o.file != nil {
+			o.Pack = o.file.Bytes()
+		}
+		err = t.Charge(ctx, adds, func() (err error) {
+			receipt, err = l.untilTried(ctx, t, o)
+			return err
+		})
+	}
 	switch {
 	case err != nil:
 		return Result{}, err

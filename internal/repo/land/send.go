@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
@@ -45,6 +46,9 @@ type order struct {
 	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
 	Pack []byte
 	file *pack.File
+	// Upload, unless nil, has those objects instead. Lost says that the bucket was found to lack it.
+	Upload *push.Upload `cbor:",omitempty"`
+	lost   bool
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
@@ -67,6 +71,18 @@ func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
 func (o *order) encode() ([]byte, error) {
 	o.Age, o.Waited = time.Since(o.began), time.Since(o.sent).Truncate(pollGap)
 	return cbor.Marshal(o)
+}
+
+// uploadAndSend is untilTried for a landing whose objects are too large to travel with it.
+func (l *Lander) uploadAndSend(ctx context.Context, t Target, o *order, offer *push.Offer) (receipt *wal.Receipt, err error) {
+	o.file = nil
+	errUpload := offer.Upload(ctx, func(u *push.Upload) bool {
+		o.Upload = u
+		endTrial(ctx)
+		receipt, err = l.untilTried(ctx, t, o)
+		return err == nil && receipt.Verdict.Code == wal.Withdrawn
+	})
+	return receipt, cmp.Or(err, errUpload)
 }
 
 // untilTried sends a landing, and sends it again under a new id if the log says that it was withdrawn.
@@ -235,7 +251,9 @@ func (l *Lander) prepare(ctx context.Context, o *order) error {
 	defer s.Release()
 	_ = o.catchUp(ctx, s) // As below.
 	if k, err := l.newStack(ctx, s, o.Branch); err == nil && o.Strategy != Edit && !k.tip.id.IsZero() {
-		_, _ = k.part(k.newDraft(o), o.Source) // The stack will meet any failure again, and log it.
+		if d, err := k.newDraft(o); err == nil {
+			_, _ = k.part(d, o.Source) // The stack will meet any failure again, and log it.
+		}
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
@@ -31,14 +32,16 @@ var errNotNow = errors.New("the landing must wait for the next stack")
 
 // A stack is landings that have been merged in memory, each onto the one before.
 type stack struct {
-	ctx    context.Context
+	ctx      context.Context
+	snapshot *replica.Snapshot
+	// stored is the snapshot's objects, and uploaded.
 	stored *pack.Set
 	branch string
 	// line returns the history of the branch as it was before the stack, when it was at start.
 	line  func() (*line, error)
 	start ranked
 	// check, unless nil, is given all the stack's objects each time that a landing adds some.
-	check func(objects []object, tip git.ID) error
+	check func(uploaded *pack.Set, objects []object, tip git.ID) error
 
 	// tip is zero if the branch does not exist.
 	tip commitAt
@@ -50,6 +53,11 @@ type stack struct {
 	bytes   int64
 	// heldBytes is their memory, since each keeps its whole body.
 	heldBytes int64
+	// uploads are those of the landings that have changed the branch, and uploaded is their objects, or nil.
+	uploads  []*push.Upload
+	uploaded *pack.Set
+	// opened is all the orders whose uploads have been read.
+	opened []*order
 }
 
 // A commitAt is a commit with its id.
@@ -61,7 +69,7 @@ type commitAt struct {
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
-	k := &stack{ctx: ctx, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -85,12 +93,25 @@ func once[T any](f func() (*T, error)) func() (*T, error) {
 	}
 }
 
-func (k *stack) newDraft(o *order) *draft {
+func (k *stack) newDraft(o *order) (*draft, error) {
+	if u := o.Upload; u != nil {
+		if o.lost || !u.Suits(k.snapshot.State) {
+			return nil, refusal(wal.Withdrawn) // Its receiver checks it again.
+		}
+		k.opened = append(k.opened, o)
+		uploaded, err := k.snapshot.Unlisted(k.ctx, u.Pack, u.Tail)
+		if err != nil {
+			return nil, err
+		}
+		d := newDraft(k.ctx, k.stored.Or(uploaded), nil, k.added)
+		d.uploaded = uploaded
+		return d, nil
+	}
 	var brought *pack.Set
 	if o.file != nil {
 		brought = pack.NewSet(k.stored.Cache(), o.file).Metered(cost.Of(k.ctx))
 	}
-	return newDraft(k.ctx, k.stored, brought, k.added)
+	return newDraft(k.ctx, k.stored, brought, k.added), nil
 }
 
 // add lands a change on the stack. If it fails, the stack is as it was.
@@ -101,7 +122,10 @@ func (k *stack) add(o *order) error {
 	case k.tip.id.IsZero():
 		return unlandable("the branch %s does not exist; push it first", k.branch)
 	}
-	d := k.newDraft(o)
+	d, err := k.newDraft(o)
+	if err != nil {
+		return err
+	}
 	tip, merged, err := k.make(d, o.Change)
 	if err == nil && o.Overtaken && tip.id != k.tip.id {
 		return o.tooLate()
@@ -109,8 +133,14 @@ func (k *stack) add(o *order) error {
 	if err == nil {
 		err = d.collect(tip.id)
 	}
+	uploaded, links := k.uploaded, d.uploaded != nil && tip.id != k.tip.id
+	if links && uploaded == nil {
+		uploaded = d.uploaded
+	} else if links {
+		uploaded = uploaded.Or(d.uploaded)
+	}
 	if err == nil && k.check != nil {
-		err = k.check(slices.Concat(k.objects, d.objects), tip.id)
+		err = k.check(uploaded, slices.Concat(k.objects, d.objects), tip.id)
 		if err != nil && len(k.objects) > 0 {
 			return errNotNow
 		}
@@ -124,6 +154,12 @@ func (k *stack) add(o *order) error {
 	}
 	k.tip = tip
 	k.heldBytes = heldBytes
+	if links {
+		k.stored = d.stored
+		k.uploaded = uploaded
+		k.uploads = append(k.uploads, o.Upload)
+		k.bytes += int64(len(o.Upload.Tail))
+	}
 	for _, c := range merged {
 		k.merged[c.id] = true
 	}

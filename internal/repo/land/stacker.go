@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -115,7 +116,7 @@ func (k *stacker) retire() bool {
 }
 
 // round lets go of the landings that a snapshot has answered, and proposes a stack of the others.
-func (k *stacker) round(s *replica.Snapshot) error {
+func (k *stacker) round(s *replica.Snapshot) (err error) {
 	// The stack applies only to the branch as this snapshot has it, so not after what a client does once it has gone.
 	k.dismiss(hangup.ErrGone, func(w *waiter) bool { return w.gone() })
 	waiters := k.dismiss(nil, func(w *waiter) bool {
@@ -138,6 +139,11 @@ func (k *stacker) round(s *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		for _, o := range stack.opened {
+			o.lost = err != nil && k.replica.Lacks(ctx, o.Upload.Pack.Link.Key) // It would fail every stack.
+		}
+	}()
 	target := &at{Target: k.replica, snapshot: s}
 	if k.thorough {
 		stack.check = k.checker(ctx, target)
@@ -154,10 +160,17 @@ func (k *stacker) round(s *replica.Snapshot) error {
 	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
 	ctx = replica.HoldUntil(ctx, oldest.sent.Add(maxHeld))
-	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried}, push.Request{
+	r := push.Request{
 		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings, MindsNamesakes: true},
-		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits,
-	})
+		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits, Uploaded: stack.uploaded, Tails: map[string][]byte{},
+	}
+	for _, u := range stack.uploads {
+		r.Stack.Uploads = append(r.Stack.Uploads, u.Pack)
+		if len(u.Tail) > 0 {
+			r.Tails[u.Pack.Tail.Name()] = u.Tail
+		}
+	}
+	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried}, r)
 	return k.judge(err, len(landings))
 }
 
@@ -342,13 +355,13 @@ func (g *guarded) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry
 }
 
 // checker returns a function that checks objects as a push's are.
-func (l *Lander) checker(ctx context.Context, t push.Target) func([]object, git.ID) error {
-	return func(objects []object, tip git.ID) error {
+func (l *Lander) checker(ctx context.Context, t push.Target) func(*pack.Set, []object, git.ID) error {
+	return func(uploaded *pack.Set, objects []object, tip git.ID) error {
 		data, err := packOf(objects)
 		if err != nil {
 			return err
 		}
-		offer, err := push.Receive(ctx, t, push.Request{Pack: bytes.NewReader(data), Limits: l.Limits}, tip)
+		offer, err := push.Receive(ctx, t, push.Request{Pack: bytes.NewReader(data), Limits: l.Limits, Uploaded: uploaded}, tip)
 		offer.Close()
 		if refused, ok := errors.AsType[*push.Refusal](err); ok {
 			return unlandable("%s", refused.Reason)

@@ -26,14 +26,14 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.snapshot.Live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
+		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir(), Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
 			if !again {
 				return nil, nil, false
 			}
-			return p.snapshot.Live(ctx), p.snapshot.Copyable(ctx), true
+			return p.live(ctx), p.snapshot.Copyable(ctx), true
 		},
 	})
 	if err != nil {
@@ -53,6 +53,9 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		}
 	}
 }
+
+// live returns the objects on which the push may depend.
+func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ctx).Or(p.Uploaded) }
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
 // checks to waive. Like any option it is logged, with the actor.
@@ -113,6 +116,9 @@ func effectiveLimits(limits ingest.Limits, settings wal.Settings) ingest.Limits 
 
 // recheck checks the push against the present generation.
 func (p *pusher) recheck(ctx context.Context) error {
+	if p.Uploaded != nil {
+		return refusalOf(wal.Verdict{Code: wal.Stale})
+	}
 	if err := p.bind(ctx); err != nil {
 		return err
 	}

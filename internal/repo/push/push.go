@@ -22,12 +22,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -76,6 +78,10 @@ type Request struct {
 	Revision wal.Position
 	// Stack, unless nil, is the landings that the push answers.
 	Stack *wal.Stack
+	// Uploaded, unless nil, is the objects of the stack's uploads, and Tails is as in a [wal.Entry]. The uploads
+	// must suit the target's first snapshot. Only their senders can check them again, so a stale verdict is a refusal.
+	Uploaded *pack.Set
+	Tails    map[string][]byte
 	// Since, unless zero, is the confirmed position from which the caller worked the
 	// push out. Otherwise it is the position at which the call begins. The push is
 	// refused if the repository has been deleted since, or one of its refs has changed, even back to the old value.
@@ -177,6 +183,8 @@ type pusher struct {
 	repairs  int
 	// overtaken says that the push has had a stale verdict.
 	overtaken bool
+	// neverInline says that even a small pack is uploaded.
+	neverInline bool
 }
 
 func (p *pusher) close() {
@@ -192,12 +200,12 @@ func (p *pusher) close() {
 }
 
 func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
-	e := wal.Entry{Actor: p.Actor, Push: &wal.Push{
+	e := wal.Entry{Actor: p.Actor, Tails: maps.Clone(p.Tails), Push: &wal.Push{
 		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
 	data := p.result.Bytes()
 	switch {
-	case len(data) <= wal.MaxInlinePackBytes:
+	case len(data) <= wal.MaxInlinePackBytes && !p.neverInline:
 		e.Inline = data
 		return p.logEntry(ctx, e, nil)
 	case p.uploaded != nil:
