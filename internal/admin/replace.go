@@ -34,6 +34,9 @@ const (
 	consentTimeout  = 15 * time.Second
 )
 
+// maxHistoryPages bounds the search of the default branch for commits that the source has too.
+const maxHistoryPages = 1000
+
 // ErrDoNotRepeat marks the failure of a restore that has been made, or may have been.
 var ErrDoNotRepeat = errors.New("a second would undo the pushes since")
 
@@ -63,7 +66,7 @@ func (m *importer) replace(ctx context.Context) error {
 	}
 	defer bundle.Close()
 	_ = os.Remove(bundle.Name()) // Once unlinked, it cannot outlive the process.
-	if err := m.writeBundle(ctx, bundle); err != nil {
+	if err := m.writeBundle(ctx, bundle, before.DefaultBranch); err != nil {
 		return err
 	}
 	if m.done.SentBytes, err = bundle.Seek(0, io.SeekEnd); err != nil {
@@ -130,8 +133,37 @@ func (m *importer) keepConsenting(ctx context.Context, ticket string) (sent bool
 	}
 }
 
-// writeBundle writes every ref of the source, and the objects that the repository's refs do not reach.
-func (m *importer) writeBundle(ctx context.Context, w io.Writer) error {
+// sharedHistory returns the newest commits of a branch of the repository that the source has too.
+// It is for a branch that has moved on since the backup, whose tip tells the source nothing.
+func (m *importer) sharedHistory(ctx context.Context, tip git.ID) (map[git.ID]bool, error) {
+	shared, query := map[git.ID]bool{}, url.Values{"ref": {tip.String()}, "limit": {"1000"}}
+	for range maxHistoryPages {
+		page, err := client.Call[api.Commits](ctx, &m.remote.Client, http.MethodGet, "repos/"+string(m.Repo)+"/commits", query, nil)
+		if err != nil {
+			// What is wrong with the branch may be the reason for the restore.
+			m.Progress(fmt.Sprintf("The default branch's history cannot be listed, so more may be sent: %v", err))
+			break
+		}
+		var ids []git.ID
+		for _, c := range page.Commits {
+			ids = append(ids, c.ID)
+		}
+		found, err := m.source.existing(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(shared, found)
+		if page.Next == "" || (len(ids) > 0 && found[ids[len(ids)-1]]) {
+			break
+		}
+		query.Set("after", page.Next)
+	}
+	return shared, nil
+}
+
+// writeBundle writes every ref of the source, and its objects. It leaves out the history that the source shares
+// with the default branch, and that of each ref whose tip the source has.
+func (m *importer) writeBundle(ctx context.Context, w io.Writer, defaultBranch string) error {
 	target, err := m.remote.listAll(ctx, m.Repo)
 	if err != nil {
 		return err
@@ -139,6 +171,13 @@ func (m *importer) writeBundle(ctx context.Context, w io.Writer) error {
 	known, err := m.source.existing(ctx, slices.Collect(maps.Values(target)))
 	if err != nil {
 		return err
+	}
+	if tip, exists := target[defaultBranch]; exists && !known[tip] {
+		shared, err := m.sharedHistory(ctx, tip)
+		if err != nil {
+			return err
+		}
+		maps.Copy(known, shared)
 	}
 	slices.SortFunc(m.wanted, func(a, b git.Ref) int { return strings.Compare(a.Name, b.Name) })
 	var tips []git.ID

@@ -63,6 +63,25 @@ func TestReplaceRestoresAnExportAndCanBeUndone(t *testing.T) {
 	})
 }
 
+// The backup does not have the branch's present tip, which is over a page of commits ahead.
+func TestReplaceOfARepositoryThatIsLargerThanOnePush(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--max-push-bytes=400KiB"}})
+	w, work, remote, backup := viaServer(t, c), c.Init(t), c.Servers[0].Remote("acme/web"), t.TempDir()
+	for i := range 4 {
+		work.Commit(map[string]string{fmt.Sprint(i): noise(byte(i), 300<<10)})
+		work.Git("push", remote, "main")
+	}
+	w.run("export", "acme/web", backup)
+	later := "reset refs/heads/later\nfrom refs/heads/main\n" + strings.Repeat("commit refs/heads/later\ncommitter a <a@b> 1 +0000\ndata 0\n", 1100)
+	work.Pipe([]byte(later), "fast-import", "--quiet")
+	work.Git("push", remote, "later:main")
+
+	w.run("import", "--replace", "acme/web", backup)
+	checkListed(t, work.Listed(remote), work.Listed(backup))
+	w.run("verify", "acme/web")
+}
+
 func checkListed(t *testing.T, got, want map[string]string) {
 	t.Helper()
 	if !maps.Equal(got, want) {

@@ -1,0 +1,10 @@
+# A repository that was larger than one push could not be restored
+
+2027-01-05. **Fixed.** Class: broken promise.
+
+- **Showed:** In an independent check, a repository of 57 MiB with one branch was exported, and gained one commit. `kedge import --replace` sent all 57 MiB.
+  With a lower `--max-push-bytes` it is refused, though the server lacks nothing. The guide said that it sends only what the repository's refs do not reach.
+- **Cause:** The command left out only the history of tips that the backup has. It never has the tip of a branch that has moved on.
+- **Fix:** It reads the default branch's history from the server, back to commits that the backup has, and leaves out theirs too. The guide says what is still sent, and what to do if that is too much.
+- **Test:** `TestReplaceOfARepositoryThatIsLargerThanOnePush` in `admin`.
+- **Cost:** One request for each 1,000 commits that the default branch has gained since the backup, and at most 1,000 requests.
