@@ -161,7 +161,7 @@ func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 // records whether they have expired objects, so it is silent only if nothing can have expired.
 func (p *sweepPlan) noteSpared() {
 	s := p.state
-	isNew := s.Life == wal.Alive && s.Born == 1 && len(s.Ancestors) == 0 && s.Timeline.Reached(p.now.Add(-p.retain)) == 0
+	isNew := s.Life == wal.Alive && s.Deleted == 0 && s.Purged == 0 && len(s.Ancestors) == 0 && s.Timeline.Reached(p.now.Add(-p.retain)) == 0
 	if p.thorough && !p.report.DryRun && !isNew && !slices.Contains(p.report.HeldBack, heldByClone) {
 		p.report.HeldBack = append(p.report.HeldBack, heldByClone)
 	}

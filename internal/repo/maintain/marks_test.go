@@ -169,6 +169,27 @@ func TestCollectionSaysThatAnExpiredObjectStaysInAReplacedPack(t *testing.T) {
 	}
 }
 
+// A large first push logs an intent before the entry that makes the repository.
+func TestCollectionOfANewRepositoryIsNotHeldBackByAClone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		primary, reader := w.start(), w.start()
+		primary.log(wal.Entry{Intend: &wal.Intend{Key: testRepo.NewKey(0, wal.KindPack)}})
+		primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		if born := primary.state().Born; born == 1 {
+			t.Fatal("the first entry has made the repository")
+		}
+		primary.push("topic", git.ID{}, adding(blob(2, litterBytes)))
+		key, _ := reader.answer()
+		held := primary.gc().HeldBack
+		if slices.Contains(sharedKeys(primary.state().Packs, nil, nil), key) || !w.hasKey(key) {
+			t.Fatal("no replaced pack has been spared")
+		}
+		if len(held) > 0 {
+			t.Errorf("nothing can have expired, but gc says %q", held)
+		}
+	})
+}
+
 // Each is waiting for marks when the next is collected, and no lane has that many places.
 func TestSweepAllGoesOnWhileARepositoryWaitsForMarks(t *testing.T) {
 	inWorld(t, func(w *world) {
