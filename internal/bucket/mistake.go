@@ -17,7 +17,7 @@ func (b *S3) CheckCredentials(ctx context.Context) error {
 // Mistake says what to do about an error that comes from a setting, and so will not pass. For any other it returns "".
 func Mistake(err error) string {
 	switch status, code := statusOf(err), codeOf(err); {
-	case code == "NoSuchBucket":
+	case code == "NoSuchBucket" || code == "InvalidBucketName":
 		return "check the name in --bucket, or make that bucket"
 	case status == http.StatusMovedPermanently || code == "AuthorizationHeaderMalformed":
 		return "set AWS_REGION to the bucket's region"

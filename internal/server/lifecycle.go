@@ -80,8 +80,13 @@ func (s *startup) await(ctx context.Context) error {
 
 // untilStorageAnswers repeats a step of starting up while the bucket is unreachable. A mistake in a setting ends it at once.
 func (s *server) untilStorageAnswers(ctx context.Context, step func() error) error {
+	var cause error
 	for deadline := time.Now().Add(maxStartWait); ; {
 		err := step()
+		// Once storage counts as down, calls are not sent, and their error no longer says why.
+		if err != nil && (cause == nil || err.Error() != bucket.ErrUnavailable.Error()) {
+			cause = err
+		}
 		switch {
 		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, errWrongSecret):
 			return err
@@ -90,7 +95,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 		case bucket.Mistake(err) != "":
 			return fmt.Errorf("cannot use the bucket: %s (%w)", bucket.Mistake(err), err)
 		case time.Now().After(deadline):
-			return fmt.Errorf("cannot start: %w", err)
+			return fmt.Errorf("cannot start: %w", cause)
 		}
 		s.Log.Warn("cannot start yet", "error", err)
 		select {

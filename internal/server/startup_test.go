@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/commit"
 )
 
 // The store answers the monitor's reads, so there is no outage. It is the start that does not end.
@@ -34,5 +37,19 @@ func TestStartingServerHoldsNoRequestForLong(t *testing.T) {
 		if w := ask(); w.Code != http.StatusOK {
 			t.Errorf("got %d %q, want a request to wait for a start that is nearly done", w.Code, w.Body)
 		}
+	})
+}
+
+func TestStartThatFailsSaysWhy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cause := errors.New("x509: certificate signed by unknown authority")
+		store := buckettest.NewMemory()
+		store.Intercept(func(context.Context, buckettest.Call, func() error) error { return cause })
+		s := &server{Config: Config{Log: slog.New(slog.DiscardHandler)}, bucket: bucket.Monitored(store)}
+		err := s.untilStorageAnswers(t.Context(), func() error { return commit.CheckFormat(t.Context(), s.bucket) })
+		if !errors.Is(err, cause) {
+			t.Errorf("got %q, want it to say %q", err, cause)
+		}
+		time.Sleep(time.Minute) // The monitor's timer ends.
 	})
 }

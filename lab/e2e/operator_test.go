@@ -73,6 +73,7 @@ func TestAMistakeStopsTheServerAndSaysWhatToDo(t *testing.T) {
 		"--secret=not the cluster's secret":                 "Give the same as its other servers have",
 		"--gossip-listen=" + busy.Addr().String():           "give another --gossip-listen",
 		refusing(404, "NoSuchBucket"):                       "check the name in --bucket",
+		refusing(400, "InvalidBucketName"):                  "check the name in --bucket",
 		refusing(403, "SignatureDoesNotMatch"):              "check AWS_ACCESS_KEY_ID",
 		refusing(400, "AuthorizationHeaderMalformed"):       "set AWS_REGION",
 		"--bucket=s3://example":                             "set AWS_ACCESS_KEY_ID",
