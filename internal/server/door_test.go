@@ -395,6 +395,9 @@ func (h *held) inTrap(trap *trap, sprung func() string) (reached bool) {
 	}
 	where := sprung()
 	h.happen(h.other)
+	if _, left := h.submitted.Load(h.written()); left && trap.call.Key != "" {
+		trap.committing = true
+	}
 	_, body := release()
 	if h.row.effect == maintains {
 		return false // The rest of its calls are the server's own work.

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -19,7 +20,7 @@ type trap struct {
 	spring  func()
 	release func()
 	call    buckettest.Call
-	// committing says that by then the request had begun its last write: of a record, or of an LFS object.
+	// committing says that by then the request had begun on an LFS object, or by the end of the event its entry had left.
 	committing bool
 }
 
@@ -33,6 +34,8 @@ func newTrap() *trap {
 	return t
 }
 
+func (s *scene) written() wal.Repo { return cmp.Or(s.writes, s.repo) }
+
 func (s *scene) trap(n int) *trap {
 	t := newTrap()
 	turns := make(chan int, 1)
@@ -44,9 +47,7 @@ func (s *scene) trap(n int) *trap {
 		}
 		turn := <-turns
 		if turn <= n {
-			written := cmp.Or(s.writes, s.repo)
-			last := strings.HasSuffix(call.Key, string(wal.KindRecord)) || strings.Contains(call.Key, "/lfs/")
-			t.committing = t.committing || (last && strings.HasPrefix(call.Key, written.DataPrefix()))
+			t.committing = t.committing || (strings.Contains(call.Key, "/lfs/") && strings.HasPrefix(call.Key, s.written().DataPrefix()))
 		}
 		turns <- turn + 1
 		if turn != n {
@@ -65,6 +66,25 @@ func (s *scene) trap(n int) *trap {
 		return apply()
 	})
 	return t
+}
+
+// watchedPeers notes each repository for which an entry has left, since a committer is then chosen. The calls to the
+// bucket cannot tell: a committer looks for the files that an entry needs beside its write, and may do so first.
+type watchedPeers struct {
+	noPeers
+	submitted *sync.Map
+}
+
+func (p watchedPeers) Rank(repo string) []cluster.Member {
+	callers := make([]uintptr, 8)
+	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers)])
+	for more := true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); strings.HasSuffix(frame.Function, "/commit.(*Service).Submit") {
+			p.submitted.Store(wal.Repo(repo), true)
+		}
+	}
+	return p.noPeers.Rank(repo)
 }
 
 // A slowMeter makes a request wait when it has come to n other places in the code.

@@ -52,6 +52,8 @@ type world struct {
 	// clock is how far the clock of tokens is ahead.
 	clock  atomic.Int64
 	scenes int
+	// submitted has the repositories for which the tested server has let an entry leave.
+	submitted sync.Map
 }
 
 type testServer struct {
@@ -68,7 +70,7 @@ func newWorld(t *testing.T) *world {
 	w.admin = must(w.keys.Mint(auth.Grant{Subject: owner, Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().AddDate(1, 0, 0)}))
 	store := buckettest.NewMemory()
 	w.other = w.start(store.Client(), nil)
-	w.tested = w.start(store.Client(), noPeers{})
+	w.tested = w.start(store.Client(), watchedPeers{submitted: &w.submitted})
 	return w
 }
 
