@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 193, 22 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 210, 20 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -157,8 +157,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
 - **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
-- **Open:** [A store whose clock is wrong can end the retention window early](bug-stores-clock-is-believed.md)
-- **Open:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
+- **Partly fixed:** [A store whose clock was wrong ended the retention window early](bug-stores-clock-is-believed.md)
+- **Partly fixed:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
 - **Partly fixed:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
 - [A landing or a repeated key was acknowledged without the checks that a push waits for](bug-acknowledged-by-a-bystander.md)
 - [Any status of 200 was taken for the store's success](bug-any-answer-taken-for-success.md)
@@ -182,12 +182,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
 - [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
 - [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
+- [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bug-repair-spoils-a-shared-record.md)
 - [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bug-replay-changes-verdicts.md)
 - [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
 - [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
 - [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
 - [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
 - [Kedge deleted files on a disk that it had not made](bug-store-deletes-users-files.md)
+- [A sweep aborted a live upload after a restore of the bucket](bug-sweep-aborts-a-live-upload.md)
 - [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bug-sweep-across-a-restore.md)
 - [The sweep deleted keys that Kedge had not written](bug-sweep-deletes-foreign-keys.md)
 - [The documented way from an older bucket lost settings and LFS objects](bug-way-across-formats.md)
@@ -195,10 +197,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Wrong answers
 
 - **Open:** [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bug-deepen-cuts-other-refs.md)
-- **Partly fixed:** [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
+- **Open:** [Git says "rejected" of a push that a proxy's other copy has made](bug-git-push-refused-as-a-copy.md)
 - **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
 - **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
+- [A block of another ref table, at the same offset, was served as good](bug-block-of-another-table.md)
 - [`git fetch --deepen` shortened the branches that it fetched](bug-deepen-shortens-branches.md)
 - [A command could deny a change that had been made](bug-denied-though-made.md)
 - [The feed, newest first, left out expired events without a word](bug-expired-events-newest-first.md)
@@ -208,11 +211,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
 - [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
 - [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
+- [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
+- [`gc` of a new repository failed while it was being cloned](bug-new-repository-held-back.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
 - [Pages skipped the files of a tree that was out of order](bug-pages-of-unsorted-trees.md)
 - [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
 - [The limit on refs was judged by a count that was out of date](bug-refs-counted-too-early.md)
+- [`kedge repair` of a parent succeeded while an LFS object that only a fork points to was lost](bug-repair-misses-a-forks-lfs.md)
 - [`kedge repair` of a parent succeeded while a second fork's pack in one record was damaged](bug-repair-skips-a-second-pack.md)
 - [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bug-repair-skips-what-forks-hold.md)
 - [`kedge repair` succeeded while an LFS object was still lost](bug-repair-succeeds-without-lfs.md)
@@ -231,6 +237,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [A revoked token worked again after the whole bucket was put back](bug-revocation-lost-with-bucket.md)
 - [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
 - [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
+- [A server with a damaged disk forgot revocations in a restore of the bucket](bug-damaged-list-forgets-revocations.md)
 - [A writer could take the default branch from a protected main](bug-default-branch-late.md)
 - [A ref that had a protected ref's short name before the protection was still taken for it](bug-earlier-namesake.md)
 - [An empty list allowed everything](bug-empty-list.md)
@@ -250,6 +257,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [One repository decided the bytes of another's answers](bug-other-tenants-bytes.md)
 - [Any writer could move a protected tag to a descendant](bug-protected-tag-moved.md)
 - [A slow reader could keep a secret from being purged](bug-reader-delays-purge.md)
+- [A sweep deleted a stop of LFS uploads that had just been renewed](bug-renewed-stop-swept.md)
 - [Calls between servers could be recorded and replayed](bug-replayed-call.md)
 - [A revocation was confirmed and did nothing, and an early token could not be revoked](bug-revocation-that-did-nothing.md)
 - [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
@@ -258,11 +266,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Crashes and hangs
 
-- **Open:** [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
 - [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
 - [A mapped file that was cut short ended the process](bug-cache-cut.md)
 - [A checkpoint that could not be read was awaited for ever](bug-checkpoint-awaited-for-ever.md)
+- [A fork could wait for its parent's checkpoint without a bound](bug-fork-waits-without-bound.md)
 - [A primary with a full disk filled the memory of every other server](bug-full-disk-fills-peers.md)
 - [The `gc` of a deleted parent of 32,768 forks seemed to hang](bug-gc-of-many-forks.md)
 - [A requested `gc` could wait for its turn without a bound](bug-gc-waits-without-bound.md)
@@ -288,10 +296,9 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
-- [Pushes timed out if only some reads of the store had an object's metadata](bug-metadata-on-some-reads.md)
+- **Open:** [`gc` can return while expired objects are still served](bug-gc-returns-with-garbage.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
-- [The objects of a refused landing were served, if they were over 1 MiB](bug-refused-landing-served.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Open:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
@@ -312,8 +319,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The history of a branch with many landings could not be listed](bug-history-of-many-landings.md)
 - [Any writer could make a repository's backups fail to import](bug-import-ref-clashes.md)
 - [A slow store could never delete a thousand keys](bug-large-deletion-on-a-slow-store.md)
+- [A late write replaced a newer list of the files that clones were reading](bug-late-list-of-files.md)
 - [Git LFS did not work through `URL/active`](bug-lfs-through-the-active-view.md)
+- [Pushes timed out if only some reads of the store had an object's metadata](bug-metadata-on-some-reads.md)
 - [Large requests were cut off in a line for memory that was moving](bug-moving-line-for-memory-refused.md)
+- [A cold server that was in demand built no copy](bug-never-warms.md)
 - [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)
 - [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bug-no-thin-advice.md)
 - [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
@@ -325,15 +335,19 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A purge broke off an LFS download that had begun](bug-purge-breaks-lfs-download.md)
 - [A push from a clone with over 100,000 shallow commits was called malformed](bug-push-limits.md)
 - [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
+- [The objects of a refused landing were served, if they were over 1 MiB](bug-refused-landing-served.md)
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
 - [A `gc` failed when another server died](bug-relayed-gc.md)
 - [Repeated uploads of one LFS object held up other clients' pushes](bug-repeated-lfs-uploads-hold-up-pushes.md)
+- [A repository that was larger than one push could not be restored](bug-restore-sends-all-history.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
 - [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
+- [Any writer could keep a restore from being made, by sending landings slowly](bug-slow-landing-voids-a-restore.md)
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
 - [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
 - [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
+- [A server that could not start did not say why](bug-start-hides-its-cause.md)
 - [In a long outage, an overloaded server took 20 s to refuse a request](bug-start-waits-out-a-long-outage.md)
 - [Stops of LFS uploads could stay in the bucket for ever](bug-stops-never-swept.md)
 - [A request failed with its check of `cluster/id`, though later checks had passed](bug-stuck-check-of-the-store.md)
@@ -345,16 +359,19 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 - [Tests of the benchmark offered more than a starved server can do](bug-bench-tests-overloaded-servers.md)
 - [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
+- [`TestDoor` could not tell when an entry had left](bug-door-test-misses-an-entry-that-left.md)
 - [A test of draining failed when the machine stalled for a second](bug-drain-test-met-a-stall.md)
 - [A drill's faults killed the only collection that it had time for](bug-drill-lost-its-only-collection.md)
 - [A test expected an export to fail that could still succeed](bug-export-test-expected-a-loss.md)
 - [The fault check no longer noticed a panic](bug-fault-check-misses-panics.md)
 - [An import gave up when a push was refused with "try again shortly"](bug-import-gave-up-in-an-outage.md)
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
+- [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [Two planted bugs were caught only by luck](bug-rare-planted-bugs.md)
 - [A test said that a server did not follow again, though it did](bug-rest-test-miscounts.md)
 - [A test of revocations restored the bucket while a server was reading it](bug-revocation-test-raced-its-restore.md)
 - [The fault check gave a drain ten minutes, and killed it after 45 s](bug-rig-outwaits-no-drain.md)
+- [A new route had no attack, so a test failed](bug-route-without-an-attack.md)
 - [The README's command for the tests could fail for its total time alone](bug-test-command-runs-out-of-time.md)
 - [A test damaged a file in a way that the race detector took for a race](bug-test-damages-a-layer-unlocked.md)
 - [A test's proxy cut off a push's answer now and then](bug-test-proxy-cuts-answers.md)
@@ -368,6 +385,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
+- [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md)
 - [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
