@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -70,6 +72,118 @@ func TestBacklogOfABriefOutageIsNotTurnedAway(t *testing.T) {
 			})
 		}
 	}
+}
+
+// offer begins an operation after each gap, for a time, and has storage go out for 5 s. One in pushEvery is a push.
+// It returns how many were refused, and the longest that any of the last tenth took to begin or be refused.
+func (r *rig) offer(gap, length time.Duration, pushEvery int) (refused int64, lateWait time.Duration) {
+	storage, outage := r.withStorage()
+	var (
+		had        atomic.Int64
+		mu         sync.Mutex
+		operations sync.WaitGroup
+	)
+	until := now() + length
+	ask := func(stage Stage) error {
+		ticket := r.request("a")
+		defer end(ticket)
+		err := ticket.begin(stage, 0)
+		mu.Lock()
+		if err != nil {
+			refused++
+		}
+		if until-ticket.arrived < length/10 {
+			lateWait = max(lateWait, now()-ticket.arrived)
+		}
+		mu.Unlock()
+		if err != nil {
+			return err
+		}
+		ticket.Pause()
+		storage.Get(r.ctx, "index", bucket.Absent)
+		return compute(ticket, operationTime/2, &had)
+	}
+	operations.Go(func() {
+		for n := 1; now() < until; n++ {
+			stage := Starts
+			if n%pushEvery == 0 {
+				stage = StartsPush
+			}
+			operations.Go(func() {
+				if ask(stage) == nil {
+					ask(Continues)
+				}
+			})
+			time.Sleep(gap)
+		}
+	})
+	r.pass(time.Second)
+	outage(5 * time.Second)
+	operations.Wait()
+	return refused, lateWait
+}
+
+const operationTime = 6 * slice
+
+func TestNearlyFullServerClearsTheBacklogOfABriefOutage(t *testing.T) {
+	for _, c := range []struct {
+		percent, length, lateWait time.Duration
+		pushEvery                 int
+	}{{90, 100 * time.Second, backlogWait, 2}, {99, 150 * time.Second, 5 * time.Second, 10}} {
+		onRig(t, func(r *rig) {
+			if refused, wait := r.offer(operationTime*100/c.percent, c.length, c.pushEvery); refused > 0 || wait > c.lateWait {
+				t.Errorf("%d%% busy: %d operations were refused, and at the end one waited %v", c.percent, refused, wait)
+			}
+		})
+	}
+}
+
+func TestOverloadThatFollowsAnOutageIsSoonTurnedAwayAgain(t *testing.T) {
+	onRig(t, func(r *rig) {
+		if refused, wait := r.offer(operationTime*2/3, 100*time.Second, 2); refused == 0 || wait > maxStartWait {
+			t.Errorf("%d operations were refused, and at the end one waited %v", refused, wait)
+		}
+	})
+}
+
+func TestBacklogOfABriefOutageWaitsForMemory(t *testing.T) {
+	if err := backlogWithBodies(t, 1000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBacklogOfMoreRequestsThanMemoryHoldsIsNotTurnedAway(t *testing.T) {
+	knownbug.Shows(t, "backlog-after-an-outage", backlogWithBodies(t, 4000))
+}
+
+// backlogWithBodies sends requests during an outage of 5 s. Each takes half a MiB, and waits for storage with that. They keep the processor a tenth busy.
+func backlogWithBodies(t *testing.T, requests int) error {
+	gap := 5 * time.Second / time.Duration(requests)
+	var refused atomic.Int64
+	onRig(t, func(r *rig) {
+		storage, outage := r.withStorage()
+		var all sync.WaitGroup
+		all.Go(func() { outage(5 * time.Second) })
+		for range requests {
+			time.Sleep(gap)
+			all.Go(func() {
+				var had atomic.Int64
+				ticket := r.request("a")
+				defer end(ticket)
+				err := cmp.Or(ticket.begin(Starts, 0), ticket.Reserve("body", smallBytes))
+				ticket.Pause()
+				storage.Get(r.ctx, "index", bucket.Absent)
+				if err != nil || compute(ticket, gap/10, &had) != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		all.Wait()
+	})
+	if refused.Load() > 0 {
+		return fmt.Errorf("%d of %d requests were refused", refused.Load(), requests)
+	}
+	return nil
 }
 
 func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {

@@ -109,7 +109,11 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		}
 	}
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
+	catchingUp := kind == smallMemory && c.wasLatelyOut()
 	victim := t.account.mostWasteful(kind, func(other *Ticket) bool {
+		if catchingUp && other.onClient == 0 && other.waited() <= catchUpPatience {
+			return false
+		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.
 		newcomer := kind == sockets && tenant.name == newcomers
 		stalled := other.waited() > patience && (kind.isNeededByAll() || other.onClient > 0)

@@ -273,7 +273,11 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 	}
 	t.pauseLocked()
 	p, w := t.c.pools[kind], &claim{ticket: t, bytes: bytes, granted: make(chan struct{})}
-	w.timeout = time.NewTimer(p.maxWait)
+	maxWait := p.maxWait
+	if kind == smallMemory && t.c.wasLatelyOut() {
+		maxWait = catchUpWait
+	}
+	w.timeout = time.NewTimer(maxWait)
 	p.waiters = append(p.waiters, w)
 	t.c.wakeLocked()
 	ctx, done := t.c.config.Wait(t.ctx)
