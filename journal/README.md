@@ -300,10 +300,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
-- **Open:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
+- **Partly fixed:** [A requested gc can take over 90 s amid faults](bug-slow-gc.md)
+- **Partly fixed:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
+- **Partly fixed:** [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
-- [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)

@@ -137,7 +137,7 @@ func (s *Set) charge(o Object) error {
 	if s.meter == nil {
 		return nil
 	}
-	size, err := s.sizeOf(o)
+	size, err := s.SizeOf(o)
 	if err != nil {
 		return err
 	}
@@ -149,8 +149,8 @@ func (s *Set) charge(o Object) error {
 	return s.meter.Work(size)
 }
 
-// sizeOf returns the length of a body. That of a commit is not in its row, but in its entry.
-func (s *Set) sizeOf(o Object) (int64, error) {
+// SizeOf returns the length of a body. That of a commit is not in its row, but in its entry.
+func (s *Set) SizeOf(o Object) (int64, error) {
 	if o.Type != git.TypeCommit {
 		return o.Size, nil
 	}

@@ -55,10 +55,17 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 }
 
 // awaitMarks returns once any answer has been marked that began within the window of something that may now be collected.
-func (c collector) awaitMarks(ctx context.Context, snap *replica.Snapshot) error {
-	start := c.now.Add(-c.retain)
-	marked := start.Add(-replica.MarkedWithin(c.retain))
-	last := c.lastDiscard(ctx, snap.State, snap.Timeline.Reached(marked), snap.Timeline.Reached(start))
+// The collection was asked for at least late before c.now. Rather than wait, it counts the window back from then.
+func (c *collector) awaitMarks(ctx context.Context, snap *replica.Snapshot, late time.Duration) error {
+	marked := c.now.Add(-c.retain - replica.MarkedWithin(c.retain))
+	lastDiscard := func() wal.Position {
+		return c.lastDiscard(ctx, snap.State, snap.Timeline.Reached(marked), snap.Timeline.Reached(c.now.Add(-c.retain)))
+	}
+	last := lastDiscard()
+	if late > 0 && last > snap.Timeline.Reached(marked) {
+		c.now = c.now.Add(-min(late, replica.MarkedWithin(c.retain)))
+		last = lastDiscard()
+	}
 	var wait time.Duration
 	for snap.Timeline.Reached(marked.Add(wait)) < last {
 		wait += time.Second
@@ -120,9 +127,6 @@ func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 	}
 	if wait := p.markedWithin(p.retain) - time.Since(p.made); wait > 0 && !p.report.DryRun {
 		p.progressf("Waiting %v to hear of clones that have just begun", wait.Round(time.Second))
-		if p.onWait != nil {
-			p.onWait()
-		}
 		cost.Of(ctx).Pause()
 		if !clock.Sleep(ctx, wait) {
 			return ctx.Err()

@@ -79,12 +79,17 @@ func (r *Report) addGarbage(v *survey, start, end int) {
 //
 // Requests with the same options share the next run that begins. One whose run does not begin soon gets [ErrQueued].
 func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress func(string)) (Report, error) {
+	return s.GCAskedAt(ctx, repo, o, time.Now(), progress)
+}
+
+// GCAskedAt is [Service.GC] for a request that arrived earlier. It may leave what has expired since.
+func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at time.Time, progress func(string)) (Report, error) {
 	r := s.config.Replicas.Open(repo)
 	defer r.Close()
 	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return Report{}, cmp.Or(err, ErrNoRepository)
 	}
-	return s.shareRun(ctx, runKey{repo, o}, progress)
+	return s.shareRun(ctx, runKey{repo, o}, at, progress)
 }
 
 // planRequested is the part of a requested collection that needs the lane. A dry run has no plan.
@@ -151,6 +156,10 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 		return c, err
 	}
 	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		var late time.Duration
+		if !j.askedAt.IsZero() {
+			late = time.Since(j.askedAt).Truncate(time.Second)
+		}
 		if err := j.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
 			return err
 		}
@@ -166,7 +175,8 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 		if err != nil {
 			return err
 		}
-		if err := j.confirmed(ctx, c.awaitMarks); err != nil {
+		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { return c.awaitMarks(ctx, snap, late) })
+		if err != nil {
 			return err
 		}
 		c, err = c.heedingAnswers(ctx)

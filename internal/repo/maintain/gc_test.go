@@ -289,7 +289,7 @@ func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 
 		ctx, interrupt := context.WithCancel(w.Context())
 		defer interrupt()
-		first, err := s.SweepAll(ctx, 10, func(string) { interrupt() })
+		first, err := s.SweepAll(ctx, 0.1, func(string) { interrupt() }) // The first collection ends before the next visit.
 		if err == nil || first.Visited != 1 || first.Collected != 1 {
 			w.Fatalf("the first part did %+v: %v", first, err)
 		}

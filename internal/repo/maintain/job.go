@@ -52,8 +52,10 @@ type job struct {
 	// retain is the server's retention, or after readRetention the bucket's if that is longer.
 	retain   time.Duration
 	progress func(string)
-	// onWait, unless nil, is called before the job idles for seconds.
-	onWait func()
+	// admit, unless nil, can refuse each snapshot.
+	admit func(context.Context, *replica.Snapshot) error
+	// askedAt, unless zero, is when the collection was last asked for. What has expired since then may be left.
+	askedAt time.Time
 	// task is the step under way.
 	task   task
 	report Report
@@ -117,7 +119,14 @@ func (j *job) confirmed(ctx context.Context, fn func(context.Context, *replica.S
 	defer snap.Release()
 	j.forked = len(snap.Holds) > 0
 	j.large = snap.Bytes() > largeTreeBytes
-	return scratch.Guard(func() error { return fn(ctx, snap) })
+	return scratch.Guard(func() error {
+		if j.admit != nil {
+			if err := j.admit(ctx, snap); err != nil {
+				return err
+			}
+		}
+		return fn(ctx, snap)
+	})
 }
 
 // retryable reports whether a step that failed with err may succeed on a newer snapshot.

@@ -33,15 +33,17 @@ const (
 type lanes struct {
 	light, heavy sharedLane
 	heavyByRepo  *lane
+	// small stands in for heavy when a sweep collects a small repository.
+	small *lane
 	// Snapshot packs have lanes of their own, since every depth-1 clone pays for a stale one.
 	snapshots      sharedLane
 	snapshotByRepo *lane
 }
 
-func newLanes() lanes {
+func newLanes(memoryBytes int64) lanes {
 	return lanes{
 		light: newSharedLane(lightSlots), heavy: newSharedLane(heavySlots), heavyByRepo: newLane(1),
-		snapshots: newSharedLane(1), snapshotByRepo: newLane(1),
+		snapshots: newSharedLane(1), snapshotByRepo: newLane(1), small: newLane(smallSlots(memoryBytes)),
 	}
 }
 

@@ -52,21 +52,24 @@ type sharedRun struct {
 	members   []*member
 	begun     bool
 	keptUntil time.Time
+	// askedAt is that of the latest member. It does not change once the run has begun.
+	askedAt time.Time
 }
 
 // A member is one request.
 type member struct {
+	askedAt  time.Time
 	progress func(string)
 	lines    chan string
 	begun    chan struct{}
 }
 
 // shareRun returns the outcome of the next collection that begins.
-func (s *Service) shareRun(ctx context.Context, key runKey, progress func(string)) (Report, error) {
+func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, progress func(string)) (Report, error) {
 	if progress == nil {
 		progress = func(string) {}
 	}
-	m := &member{progress: progress, lines: make(chan string, maxUnsentLines), begun: make(chan struct{})}
+	m := &member{askedAt: askedAt, progress: progress, lines: make(chan string, maxUnsentLines), begun: make(chan struct{})}
 	r, err := s.join(key, m)
 	if err == nil {
 		err = s.requests.awaitBeginning(ctx, r, m)
@@ -115,6 +118,9 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 		})
 	}
 	r.members = append(r.members, m)
+	if m.askedAt.After(r.askedAt) {
+		r.askedAt = m.askedAt
+	}
 	select {
 	case r.joined <- struct{}{}:
 	default:
@@ -147,6 +153,7 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, at place) (err error)
 		err = s.lanes.runHeavy(ctx, r.repo, at, func() (err error) {
 			if progress, begun := s.requests.begin(r); begun {
 				j = s.newJob(r.repo, requestedAttempts, progress)
+				j.askedAt = r.askedAt
 				plan, err = planRequested(ctx, j, r.Options)
 			}
 			return err

@@ -73,7 +73,7 @@ func New(config Config) *Service {
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget
 	}
-	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes()}, workers: make(map[wal.Repo]*worker)}
+	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())

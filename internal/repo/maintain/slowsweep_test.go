@@ -3,6 +3,9 @@ package maintain
 import (
 	"context"
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,31 +15,187 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// The wait is by the world's fake clock. The sweep collects one repository after another.
-func TestSweepOfManyIdleRepositoriesEndsInTime(t *testing.T) {
-	const repos, call, limit = 40, 30 * time.Millisecond, 15 * time.Second
-	var err error
+// All waits in this file are by the world's fake clock.
+const storeCall = 30 * time.Millisecond
+
+// idleRepos makes repositories that each have a live file of some size, and garbage whose window has just ended.
+func (w *world) idleRepos(owner string, count, size int) {
+	s := w.start()
+	for i := range count {
+		r := s.on(wal.Repo(fmt.Sprint(owner, "/", i)))
+		first := r.push("main", git.ID{}, adding(blob(i, 10)))
+		r.push("main", first, adding(blob(count+i, size)))
+	}
+	w.outliveRetention()
+}
+
+func (w *world) startOnSlowStore() *server {
+	s := w.start()
+	s.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+		time.Sleep(storeCall)
+		return apply()
+	})
+	return s
+}
+
+func sweepsInTime(t *testing.T, repos, size int) (err error) {
+	const limit = 15 * time.Second
 	inWorld(t, func(w *world) {
-		s := w.start()
-		for i := range repos {
-			r := s.on(wal.Repo(fmt.Sprint("small/", i)))
-			first := r.push("main", git.ID{}, adding(blob(i, 10)))
-			r.push("main", first, adding(blob(repos+i, 10)))
-		}
-		w.outliveRetention()
-		sweeper := w.start()
-		sweeper.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			time.Sleep(call)
-			return apply()
-		})
+		w.idleRepos("idle", repos, size)
 		begun := time.Now()
-		report := must(sweeper.SweepAll(w.Context(), 1000, func(string) {}))
-		if report.Visited != repos || report.Failed > 0 {
+		report := must(w.startOnSlowStore().SweepAll(w.Context(), 1000, func(string) {}))
+		if report.Visited != repos || report.Collected != repos {
 			w.Fatalf("the sweep did %+v", report)
 		}
 		if took := time.Since(begun); took > limit {
-			err = fmt.Errorf("the sweep took %v for %+v, at %v a call", took, report, call)
+			err = fmt.Errorf("the sweep took %v for %+v, at %v a call", took, report, storeCall)
 		}
 	})
-	knownbug.Shows(t, "slow-sweep", err)
+	return err
+}
+
+func TestSweepOfManyIdleRepositoriesEndsInTime(t *testing.T) {
+	if err := sweepsInTime(t, 40, 10); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSweepOfManyLargerRepositoriesEndsInTime(t *testing.T) {
+	knownbug.Shows(t, "slow-sweep", sweepsInTime(t, 16, smallStoredBytes))
+}
+
+// expanding returns a commit, sent with deltas, that stores little and weighs more than a small repository may.
+func expanding() change {
+	file := blob(1, 60<<10)
+	c := adding(file)
+	for i := range 2*smallWeight/len(file.body) + 1 {
+		next := adding(file.edited(fmt.Sprint(i)), c.id)
+		c = change{next.id, append(c.objects, next.objects...)}
+	}
+	return c
+}
+
+func TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*server)
+		small   bool
+	}{
+		"small":     {func(*server) {}, true},
+		"large":     {func(s *server) { s.push("big", git.ID{}, adding(blob(9, smallStoredBytes))) }, false},
+		"expanding": {func(s *server) { s.push("big", git.ID{}, expanding()) }, false},
+		"borrowing": {func(s *server) {
+			parent := s.on("other/parent")
+			parent.push("big", git.ID{}, adding(blob(9, smallStoredBytes)))
+			parent.fork(testRepo)
+		}, false},
+		"growing meanwhile": {func(s *server) {
+			other := s.start()
+			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == retentionKey }, func() { other.push("big", git.ID{}, expanding()) })
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s := w.start()
+				c.prepare(s)
+				garbage := s.push("main", git.ID{}, adding(blob(2, 10)))
+				main := s.push("main", garbage, adding(blob(3, 10)))
+				w.outliveRetention()
+				end := s.holdHeavy("acme/first")
+				s.holdHeavy("acme/second")
+				var sweeping sync.WaitGroup
+				sweeping.Go(func() {
+					if report, err := s.sweepRepos(w.Context(), 100, false, func(string) {}); err != nil || report.Failed > 0 {
+						t.Errorf("the sweep did %+v: %v", report, err)
+					}
+				})
+				time.Sleep(time.Minute)
+				if s.stores(garbage) == c.small {
+					t.Errorf("while the heavy lane was full, it was collected: %t", !c.small)
+				}
+				end()
+				sweeping.Wait()
+				if s.stores(garbage) {
+					t.Error("it was never collected")
+				}
+				w.check(main)
+			})
+		})
+	}
+}
+
+func TestSweepCollectsAsManyAtOnceAsMemoryAllows(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const memory, slots = 1 << 30, 4
+		w.idleRepos("idle", 3*slots, 10)
+		s := w.start()
+		s.lanes = newLanes(memory)
+		var begun atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == retentionKey {
+				begun.Add(1)
+				time.Sleep(2 * time.Second)
+			}
+			return apply()
+		})
+		var sweeping sync.WaitGroup
+		defer sweeping.Wait()
+		sweeping.Go(func() { s.sweepAll() })
+		time.Sleep(time.Second)
+		if begun.Load() != slots {
+			t.Errorf("%d collections have begun, want %d", begun.Load(), slots)
+		}
+	})
+}
+
+func TestInterruptedSweepResumesBeforeWhatItWasCollecting(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const repos = 8
+		w.idleRepos("idle", repos, 10)
+		time.Sleep(time.Minute)
+		s := w.start()
+		s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) && strings.Contains(call.Key, "idle/2") {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return apply()
+		})
+		ctx, interrupt := context.WithCancel(w.Context())
+		defer interrupt()
+		first, err := s.SweepAll(ctx, 1, func(line string) {
+			if strings.HasSuffix(line, "idle/5") {
+				interrupt()
+			}
+		})
+		rest := w.start().sweepAll()
+		if err == nil || first.Collected != 5 || rest.Visited != repos-2 || rest.Collected != 3 {
+			t.Errorf("the first part did %+v: %v; the rest did %+v", first, err, rest)
+		}
+	})
+}
+
+func TestRequestDoesNotWaitBehindAllOfASweep(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const repos = 4 * heavySlots
+		w.start().push("main", git.ID{}, adding(blob(1, 10)))
+		w.idleRepos("acme", repos, smallStoredBytes)
+		time.Sleep(time.Minute)
+		s := w.start()
+		var begun atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == retentionKey {
+				begun.Add(1)
+				time.Sleep(2 * time.Second)
+			}
+			return apply()
+		})
+		var sweeping sync.WaitGroup
+		defer sweeping.Wait()
+		sweeping.Go(func() { s.sweepAll() })
+		time.Sleep(time.Second)
+		s.gc()
+		if begun.Load() > repos {
+			t.Error("the request was the last to begin")
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -23,8 +24,9 @@ const (
 	cursorKey = "maintain/cursor"
 	// pastGenerations sorts after all that follows a repository's prefix.
 	pastGenerations = "z"
-	// The cursor is saved after every cursorRepos repositories, at least.
+	// The cursor is saved after every cursorRepos repositories, at least. While it finds some to collect, it is saved every cursorGap.
 	cursorRepos = 256
+	cursorGap   = time.Second
 )
 
 // A SweepReport says what [Service.SweepAll] did.
@@ -38,17 +40,22 @@ type SweepReport struct {
 // An inventory is what one repository has in the bucket, by a listing.
 type inventory struct {
 	repo wal.Repo
-	// keys does not count LFS objects. Of those, lfsBorn is the earliest
+	// keys and bytes do not count LFS objects. Of those, lfsBorn is the earliest
 	// incarnation that has any, or zero.
 	keys    int
+	bytes   int64
 	lfsBorn wal.Position
 	// checkpointed is when the last checkpoint was written, or zero.
 	oldest, newest, checkpointed time.Time
 }
 
+// mayBeSmall cannot tell what a fork borrows, or what the objects expand to.
+func (inv *inventory) mayBeSmall() bool { return inv.bytes <= smallStoredBytes }
+
 func (inv *inventory) add(o bucket.Info) {
 	if k, isLFS := inv.repo.ParseLFSKey(o.Key); !isLFS {
 		inv.keys++
+		inv.bytes += o.Size
 	} else if inv.lfsBorn == 0 || k.Born < inv.lfsBorn {
 		inv.lfsBorn = k.Born
 	}
@@ -66,6 +73,8 @@ func (inv *inventory) add(o bucket.Info) {
 // SweepAll does for idle repositories what activity does for the others. It
 // visits at most perSecond of them a second, in order, and keeps its place in
 // the bucket, so the next call carries on where an interrupted one stopped.
+//
+// Small repositories are collected many at once, and the others two at a time.
 //
 // A repository with nothing to collect costs one read, and its records if it is too small for a
 // checkpoint. A tombstone costs none.
@@ -87,24 +96,29 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	}
 	limiter := rate.NewLimiter(rate.Limit(perSecond), 1)
 	limiter.Allow() // The first visit does not wait, but takes its token.
-	v := newVisits(ctx, &report, asked, progress)
+	v := newVisits(ctx, &report, asked, string(after), progress)
 	defer v.abandon()
+	var savedAt time.Time
 	for inv, err := range s.inventories(ctx, string(after), now) {
 		if err != nil {
 			return report, err
 		}
 		began := now
-		clean := v.run(inv.repo, func(ctx context.Context, onWait func()) (*Report, error) {
-			return s.visit(ctx, inv, began, v.waits, onWait)
+		v.run(inv, func(ctx context.Context, collects func()) (*Report, error) {
+			return s.visit(ctx, inv, began, v, collects)
 		})
 		report.Visited++
-		if !clean || report.Visited%cursorRepos == 0 {
-			if now, err = s.saveCursor(ctx, inv.repo.DataPrefix()+pastGenerations); err != nil {
+		if err := limiter.Wait(ctx); err != nil {
+			return report, err
+		}
+		if report.Visited%cursorRepos == 0 || (time.Since(savedAt) >= cursorGap && v.collects.Swap(false)) {
+			if now, err = s.saveCursor(ctx, v.cursor()); err != nil {
 				return report, err
 			}
+			savedAt = time.Now()
 			progress(fmt.Sprintf("Visited %d repositories, up to %s", report.Visited, inv.repo))
 		}
-		if err := limiter.Wait(ctx); err != nil {
+		if err := ctx.Err(); err != nil {
 			return report, err
 		}
 	}
@@ -179,7 +193,11 @@ func (s *Service) deleteLapsedStops(ctx context.Context, page []bucket.Info, now
 }
 
 // visit returns nil if it did not collect.
-func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, waits *queueWaits, onWait func()) (*Report, error) {
+func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, v *visits, collects func()) (*Report, error) {
+	if s.config.TakeTurns != nil { // Many run at once, and a meter has one turn.
+		ctx = s.config.TakeTurns(ctx, false)
+		defer cost.Of(ctx).Pause()
+	}
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.repo, commit.Head{})
 	if err != nil {
 		return nil, err
@@ -193,17 +211,26 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, waits
 	if clean, err := s.nothingToCollect(ctx, head.Index, inv); clean || err != nil {
 		return nil, err
 	}
+	collects()
 	j := s.newJob(inv.repo, requestedAttempts, nil)
 	defer j.close()
-	j.onWait = onWait
+	j.askedAt = v.askedAt
 	var plan *sweepPlan
-	err = waits.run(ctx, func(ctx context.Context, begin func()) error {
-		return j.runOnBudget(ctx, inv.keys, func(ctx context.Context) (err error) {
-			begin()
-			plan, err = planGC(ctx, j)
-			return err
+	planIn := func(lane func(context.Context, int, func(context.Context) error) error) error {
+		return v.waits.run(ctx, func(ctx context.Context, begin func()) error {
+			return lane(ctx, inv.keys, func(ctx context.Context) (err error) {
+				begin()
+				plan, err = planGC(ctx, j)
+				return err
+			})
 		})
-	})
+	}
+	if inv.mayBeSmall() {
+		err = planIn(j.runSmall)
+	}
+	if !inv.mayBeSmall() || errors.Is(err, errNotSmall) {
+		err = v.inTurn(ctx, func() error { return planIn(j.runOnBudget) })
+	}
 	if err == nil {
 		err = j.onBudget(ctx, inv.keys, plan.sweep)
 	}

@@ -4,29 +4,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
-	// The sweep of all repositories goes on to the next after visitPatience, and leaves up to maxVisits running.
+	// The sweep of all repositories waits up to visitPatience to learn whether a large one needs collecting. It waits for no
+	// small one and no collection, and leaves up to maxVisits running.
 	visitPatience = 10 * time.Second
-	maxVisits     = 64
+	maxVisits     = 128
+	// The cursor waits for a visit for maxCursorLag, so that interrupted sweeps get past one that never ends.
+	maxCursorLag = 10 * time.Minute
 )
 
-// visits is those of one sweep. Only the sweep's goroutine uses it.
+// visits is those of one sweep. Only the sweep's goroutine changes it, but for what has its own lock.
 type visits struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	report   *SweepReport
 	progress func(string)
-	running  int
-	ended    chan visited
+	// running is in order. Last is the cursor after the last visit that began.
+	running []runningVisit
+	last    string
+	ended   chan visited
+	// collects is set whenever a visit finds that it has to collect.
+	collects atomic.Bool
 	// asked says that a client is waiting for the sweep.
-	asked bool
-	waits *queueWaits
+	asked   bool
+	askedAt time.Time
+	waits   *queueWaits
+	// heavyTurns has a value for each of the sweep's collections that lately went to the heavy lane, and is still there.
+	heavyTurns chan struct{}
+}
+
+type runningVisit struct {
+	repo  wal.Repo
+	began time.Time
+	// before is the cursor from which it would be made again.
+	before string
 }
 
 type visited struct {
@@ -35,40 +55,70 @@ type visited struct {
 	err       error
 }
 
-func newVisits(ctx context.Context, report *SweepReport, asked bool, progress func(string)) *visits {
-	v := &visits{report: report, progress: progress, ended: make(chan visited, maxVisits), asked: asked, waits: newQueueWaits()}
+func newVisits(ctx context.Context, report *SweepReport, asked bool, cursor string, progress func(string)) *visits {
+	v := &visits{
+		report: report, progress: progress, ended: make(chan visited, maxVisits), asked: asked, askedAt: time.Now(),
+		waits: newQueueWaits(), heavyTurns: make(chan struct{}, heavySlots), last: cursor,
+	}
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	return v
 }
 
-// run begins a visit, and reports whether it soon ended with nothing collected.
-func (v *visits) run(repo wal.Repo, visit func(ctx context.Context, onWait func()) (*Report, error)) (clean bool) {
-	if v.running == maxVisits {
+// run begins a visit, which calls collects before it does.
+func (v *visits) run(inv inventory, visit func(ctx context.Context, collects func()) (*Report, error)) {
+	if len(v.running) == maxVisits {
 		v.awaitOne()
 	}
-	v.running++
-	waits := make(chan struct{})
+	v.running = append(v.running, runningVisit{inv.repo, time.Now(), v.last})
+	v.last = inv.repo.DataPrefix() + pastGenerations
+	known := make(chan struct{})
+	decided := sync.OnceFunc(func() { close(known) })
 	go func() {
-		collected, err := visit(v.ctx, sync.OnceFunc(func() { close(waits) }))
-		v.ended <- visited{repo, collected, err}
+		defer decided()
+		collected, err := visit(v.ctx, func() {
+			v.collects.Store(true)
+			decided()
+		})
+		v.ended <- visited{inv.repo, collected, err}
 	}()
-	for patience := time.After(visitPatience); ; {
+	if !inv.mayBeSmall() {
 		select {
-		case ended := <-v.ended:
-			v.count(ended)
-			if ended.repo == repo {
-				return ended.collected == nil
-			}
-		case <-waits:
-			return false
-		case <-patience:
-			return false
+		case <-known:
+		case <-time.After(visitPatience):
 		}
 	}
 }
 
+// cursor returns where the next sweep would resume.
+func (v *visits) cursor() string {
+	for len(v.ended) > 0 {
+		v.awaitOne()
+	}
+	for _, r := range v.running {
+		if time.Since(r.began) < maxCursorLag {
+			return r.before
+		}
+	}
+	return v.last
+}
+
+// inTurn keeps the sweep from filling the heavy lane's queue, in which requests and upkeep wait too. A turn ends with fn, or after visitPatience.
+func (v *visits) inTurn(ctx context.Context, fn func() error) error {
+	cost.Of(ctx).Pause()
+	select {
+	case v.heavyTurns <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	end := sync.OnceFunc(func() { <-v.heavyTurns })
+	defer end()
+	defer time.AfterFunc(visitPatience, end).Stop()
+	return fn()
+}
+
 func (v *visits) count(ended visited) {
-	v.running--
+	i := slices.IndexFunc(v.running, func(r runningVisit) bool { return r.repo == ended.repo })
+	v.running = slices.Delete(v.running, i, i+1)
 	switch {
 	case ended.collected != nil:
 		v.report.Collected++
@@ -95,7 +145,7 @@ func (v *visits) awaitOne() {
 }
 
 func (v *visits) awaitAll() {
-	for v.running > 0 {
+	for len(v.running) > 0 {
 		v.awaitOne()
 	}
 }

@@ -66,9 +66,11 @@ type collection struct {
 	BreakClones bool
 }
 
+// collector is called when the request arrives, even if the job is to run only should the primary fail.
 func (h *Handler) collector(c collection) job[maintain.Report] {
+	askedAt := time.Now()
 	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
-		return h.Maintain.GC(ctx, c.Repo, maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)
+		return h.Maintain.GCAskedAt(ctx, c.Repo, maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, askedAt, progress)
 	}
 }
 
@@ -112,6 +114,7 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 	if primary == x.Peers.Self() {
 		return false, nil
 	}
+	here := x.collector(c)
 	ctx, cancel := x.untilStopped()
 	defer cancel()
 	watchdog := time.AfterFunc(primaryTimeout, cancel)
@@ -140,7 +143,7 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 		return true, x.w.Send(append(last, '\n'))
 	}
 	if x.ctx.Err() == nil {
-		streamJob(x, x.collector(c), func(line []byte) { _ = x.w.Send(line) }) // If the client has gone, the context ends.
+		streamJob(x, here, func(line []byte) { _ = x.w.Send(line) }) // If the client has gone, the context ends.
 	}
 	return true, nil
 }

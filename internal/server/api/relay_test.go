@@ -43,6 +43,29 @@ func (p failingPrimary) Stream(ctx context.Context, _ cluster.Member, _ string, 
 	return io.NopCloser(io.MultiReader(strings.NewReader("{}\n"+p.says), rest)), nil
 }
 
+// newUpkeep returns a server's upkeep, and a caller of its one repository.
+func newUpkeep(t *testing.T, retain time.Duration) (*maintain.Service, *access.Caller) {
+	disk, err := cache.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := buckettest.NewMemory()
+	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	upkeep := maintain.New(maintain.Config{Bucket: b, Replicas: replicas, Retain: retain})
+	caller := access.Own(replicas, "acme/web", "ann")
+	t.Cleanup(func() {
+		caller.Close()
+		upkeep.Close()
+		replicas.Close()
+		_ = disk.Close()
+		time.Sleep(time.Minute) // Lets the last timers fire.
+	})
+	if _, err := caller.Change(t.Context(), func(*replica.Snapshot) (wal.Entry, error) { return wal.Entry{Create: &wal.Create{}}, nil }); err != nil {
+		t.Fatal(err)
+	}
+	return upkeep, caller
+}
+
 func TestRelayedCollectionOutlastsThePrimary(t *testing.T) {
 	failure := func(e *Error) string {
 		line, _ := json.Marshal(JobLine[struct{}]{Error: e})
@@ -62,22 +85,7 @@ func TestRelayedCollectionOutlastsThePrimary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				defer time.Sleep(time.Minute) // Lets the last timers fire.
-				disk, err := cache.Open(t.TempDir(), 0)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer disk.Close()
-				b := buckettest.NewMemory()
-				replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
-				defer replicas.Close()
-				upkeep := maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
-				defer upkeep.Close()
-				caller := access.Own(replicas, "acme/web", "ann")
-				defer caller.Close()
-				if _, err := caller.Change(t.Context(), func(*replica.Snapshot) (wal.Entry, error) { return wal.Entry{Create: &wal.Create{}}, nil }); err != nil {
-					t.Fatal(err)
-				}
+				upkeep, caller := newUpkeep(t, 0)
 				h := &Handler{Config: Config{Maintain: upkeep, Peers: c.primary, Log: slog.Default()}, working: t.Context()}
 				answer := httptest.NewRecorder()
 				x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
@@ -94,4 +102,27 @@ func TestRelayedCollectionOutlastsThePrimary(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A window ends after the request, and just before the primary is given up. The wait is by a fake clock.
+func TestCollectionThatOutlastsThePrimaryDoesNotWaitForMarksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retain = time.Minute
+		upkeep, caller := newUpkeep(t, retain)
+		err := caller.WithSnapshot(t.Context(), caller.Read, nil, func(s *replica.Snapshot) error {
+			_, err := caller.Propose(t.Context(), s.State, wal.Entry{Delete: &wal.Delete{}})
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(retain - 3*keepAliveGap + 3*time.Second)
+		h := &Handler{Config: Config{Maintain: upkeep, Peers: failingPrimary{paused: true}, Log: slog.Default()}, working: t.Context()}
+		answer, begun := httptest.NewRecorder(), time.Now()
+		x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
+		_, err = x.relayToPrimary(collection{Repo: caller.Repo()})
+		if took := time.Since(begun); err != nil || !strings.Contains(answer.Body.String(), `{"report":`) || took > 3*keepAliveGap+time.Second {
+			t.Errorf("after %v: %v, %s", took, err, answer.Body)
+		}
+	})
 }

@@ -1,0 +1,87 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// The collection of a small repository is some sixty calls to the bucket, one after another, and little else.
+// So the sweep of idle repositories runs many at once, in a lane of their own.
+const (
+	// A small repository stores at most smallStoredBytes. Its weight, which is its objects' bodies and objectWeight
+	// for each, is at most smallWeight. Its collection may double both, since it stages a copy.
+	smallStoredBytes = 512 << 10
+	smallWeight      = 2 << 20
+	objectWeight     = 256
+
+	// Such collections share a sixteenth of the server's memory, at smallJobBytes each.
+	smallJobBytes = 16 << 20
+	maxSmallSlots = 64
+)
+
+// errNotSmall means that a repository needs a place in the heavy lane.
+var errNotSmall = errors.New("the repository is not small")
+
+func smallSlots(memoryBytes int64) int64 {
+	return min(max(1, cmp.Or(memoryBytes/16, maxSmallSlots*smallJobBytes)/smallJobBytes), maxSmallSlots)
+}
+
+// runSmall is runOnBudget in the small lane. It gives up with errNotSmall before any step that finds too much, as after a push.
+func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) error) error {
+	weights, factor := map[string]int64{}, int64(1)
+	j.admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
+	defer func() { j.admit = nil }()
+	return j.lanes.heavyByRepo.run(ctx, string(j.repo), func() error {
+		return j.lanes.small.run(ctx, "", func() error {
+			return j.onBudget(ctx, files, func(ctx context.Context) error {
+				factor = 2
+				return fn(ctx)
+			})
+		})
+	})
+}
+
+// checkSmall remembers the weights of packs, by name. It leaves what it cannot read to the heavy lane's steps, which know what to do.
+func checkSmall(ctx context.Context, snap *replica.Snapshot, weights map[string]int64, factor int64) error {
+	if snap.Bytes() > factor*smallStoredBytes {
+		return errNotSmall
+	}
+	var total int64
+	for i, name := range names(snap.Packs) {
+		if _, known := weights[name]; !known {
+			files, err := snap.Files(ctx, snap.Packs[i:])
+			if err != nil {
+				return errNotSmall
+			}
+			if weights[name], err = weigh(ctx, files[0]); err != nil {
+				return errNotSmall
+			}
+		}
+		total += weights[name]
+		if total > factor*smallWeight {
+			return errNotSmall
+		}
+	}
+	return nil
+}
+
+// weigh fails for a history that gets changed-path filters, whose memory does not follow from the bodies.
+func weigh(ctx context.Context, f *pack.File) (weight int64, err error) {
+	set := pack.NewSet(nil, f).For(ctx, nil)
+	for o, err := range f.All() {
+		if err != nil || (o.Type == git.TypeCommit && o.Level >= minFilteredCommits) {
+			return 0, cmp.Or(err, errNotSmall)
+		}
+		size, err := set.SizeOf(o)
+		if err != nil {
+			return 0, err
+		}
+		weight += objectWeight + size
+	}
+	return weight, nil
+}
