@@ -134,12 +134,18 @@ func TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe(t *testing.T) {
 		main = unaware.push("main", main, adding(blob(2, 10), main))
 		time.Sleep(time.Second)
 		restore := fork.backUp()
-		var paused atomic.Bool
+		var paused, purging atomic.Bool
 		woken := make(chan struct{})
 		unaware.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if isWrite(call) {
+			// A server that saw the purge would rightly say that the push's outcome is unknown.
+			if isWrite(call) || purging.Load() {
 				if !paused.Swap(true) {
-					fork.destroy()
+					fork.log(wal.Entry{Delete: &wal.Delete{}})
+					w.outliveRetention()
+					purging.Store(true)
+					if !fork.gc().Purged {
+						t.Error("the fork was not purged")
+					}
 					parent.gc()
 					restore()
 					close(woken)
