@@ -12,4 +12,4 @@
   Their disks may have the list, but those are caches, and may be gone. A server that starts after the restore also admits the token until one that remembers has read the list. To ask its peers first would not end that, since it must work when it reaches none.
 - **Test:** `TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt` and `TestServerThatIsNotInUseBringsARevocationBack` in `revocation`. `TestRevocationOutlastsARestoreThatNoServerOutlasts` is expected to fail.
 - **Cost:** A server that has missed thousands of changes to the list may compare all of it once, at a few microseconds an entry.
-  Until a day after the last revoked token has expired, an idle server makes a read every 30 s, and its stop can take 2 s more.
+  Until a day after the last revoked token has expired, an idle server makes a read every 30 s, and its stop can take 2 s more. An entry that is kept for ever makes that last for ever.

@@ -13,6 +13,6 @@
 
   **Still open:** idempotency keys, which are forgotten as the log is applied, by its dates alone. After a jump of an hour a repeat can apply again.
   The same witness would do, but each key's answer would have to store its time, and every server would have to apply the new rule from one position on. That is a new format, and has not been tried.
-- **Test:** Those in `maintain/witness_test.go`, and `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`. `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` is expected to fail.
-- **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches can stay for that much longer, up to three times their time in all.
-  `kedge repo gc` then exits with status 3, and says why. A dry run does not ask the second witness.
+  So it is with the branches that a fork inherits. They age from the fork, whose server's time is not kept once its event has expired. Their deletion can be undone for the window.
+- **Test:** Those in `maintain/witness_test.go`, and `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`. `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` is expected to fail, and so is `TestStoreWhoseClockIsWrongExpiresNoInheritedBranch` in `maintain`.
+- **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches [stay for that much longer](bug-servers-clock-puts-off-collection.md). A dry run does not ask the second witness.

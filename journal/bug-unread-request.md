@@ -14,4 +14,5 @@
   To apply neither is to refuse every plain `curl` call, and every push by a client that follows no redirect. Only the client can tell the two apart: with a key, with `?since=`, or with the position in a push's URL.
   Git and our own commands do. [All other cases are fixed](bug-late-requests.md).
 - **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadRequestWithNoKeyAndNoPosition` holds the request on its way, and is expected to fail.
-- **Cost:** A client that has waited out such a pause must send its request again. So must one whose key is in the body and not in the header.
+- **Cost:** A client that has waited out such a pause must send its request again. So must one whose key is in the body and not in the header,
+  and one that pipelines a change behind a request that takes 12 s.

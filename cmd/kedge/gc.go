@@ -10,14 +10,15 @@ import (
 )
 
 type gcCommand struct {
-	Repo        repoName `arg:"" help:"OWNER/NAME."`
-	DryRun      bool     `help:"Show what there is to collect, and change nothing."`
-	BreakClones bool     `help:"Keep nothing for clones that are being sent. They may then fail."`
+	Repo            repoName `arg:"" help:"OWNER/NAME."`
+	DryRun          bool     `help:"Show what there is to collect, and change nothing."`
+	BreakClones     bool     `help:"Keep nothing for clones that are being sent. They may then fail."`
+	TrustStoreClock bool     `help:"Count the window by the store's clock alone, though the servers' clocks disagree. If the store's is wrong, younger history is lost."`
 	remoteFlags
 }
 
 func (*gcCommand) Help() string {
-	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. If a running clone or a webhook that is behind keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
+	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. If a running clone, a webhook that is behind or a wrong clock keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
 
     kedge repo gc acme/web --dry-run`
 }
@@ -25,7 +26,7 @@ func (*gcCommand) Help() string {
 func (c *gcCommand) Run(ctx context.Context) error {
 	c.onlyReads = c.DryRun
 	return c.with(ctx, func(r *admin.Remote) error {
-		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)
+		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones, TrustStoreClock: c.TrustStoreClock}, progress)
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,8 @@ type Options struct {
 	DryRun bool
 	// BreakClones collects as if no answer were being sent. Otherwise any reader can put that off, by reading slowly.
 	BreakClones bool
+	// TrustStoreClock counts time by the bucket's clock alone. Otherwise a server whose clock is wrong can put a collection off.
+	TrustStoreClock bool
 }
 
 // A Report says what [Service.GC] did, or would do.
@@ -94,9 +96,12 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 
 // planRequested is the part of a requested collection that needs the lane. A dry run has no plan.
 func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
-	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
+	j.report.DryRun, j.thorough, j.breaksClones, j.trustsStoreClock = o.DryRun, true, o.BreakClones, o.TrustStoreClock
 	if o.DryRun {
 		return nil, collector{job: j, now: time.Now()}.dryRun(ctx)
+	}
+	if o.TrustStoreClock {
+		j.progressf("Counting time by the store's clock alone")
 	}
 	return planGC(ctx, j)
 }

@@ -16,12 +16,12 @@ import (
 const clockSlack = time.Minute
 
 // heldByClocks is one of [Report.HeldBack].
-const heldByClocks = "by the servers' clocks their window has not passed; check those and the store's, and collect again later"
+const heldByClocks = "by the servers' clocks their window has not passed; if the store's clock is right and has been, add --trust-store-clock"
 
 // isYoung reports whether something that a server has dated is short of an age, by this server's clock. A date
 // that lies as far ahead shows only that one of the two is wrong. So nothing is kept for more than twice that age longer.
 func (c collector) isYoung(date time.Time, age time.Duration) bool {
-	return c.config.Replicas.Now().Sub(date).Abs() < age-clockSlack
+	return !c.trustsStoreClock && c.config.Replicas.Now().Sub(date).Abs() < age-clockSlack
 }
 
 // heedingClocks returns a collector whose time is so early that no change leaves the window while the servers' clocks call it young.

@@ -2,11 +2,13 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -172,4 +174,74 @@ func TestServersClockKeepsNothingForOverThreeWindows(t *testing.T) {
 			}
 		})
 	}
+}
+
+// dueDespiteClocks returns a server on which a deleted branch and an expiring one have had their time. Other clocks date the changes and the collection.
+func (w *world) dueDespiteClocks(pusherSkew, collectorSkew time.Duration) (s *server, gone git.ID) {
+	pusher, _ := w.startMisdated(pusherSkew)
+	pusher.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+	main := pusher.push("main", git.ID{}, adding(blob(1, 10)))
+	pusher.push("old", git.ID{}, change{id: main})
+	gone = pusher.push("gone", git.ID{}, adding(blob(2, 10), main))
+	pusher.date()
+	time.Sleep(w.retain)
+	pusher.delete("gone", gone)
+	pusher.date()
+	time.Sleep(w.retain + 2*clockSlack)
+	s, _ = w.startMisdated(collectorSkew)
+	return s, gone
+}
+
+func TestAdministratorOverrulesTheServersClocks(t *testing.T) {
+	for _, skews := range [][2]time.Duration{{10 * time.Minute, 0}, {0, -10 * time.Minute}, {testRetain, -testRetain / 2}} {
+		inWorld(t, func(w *world) {
+			s, gone := w.dueDespiteClocks(skews[0], skews[1])
+			if held := s.gc().HeldBack; !s.stores(gone) || !slices.Equal(held, []string{heldByClocks}) {
+				w.Fatalf("with skews of %v, the clocks hold back nothing: %q", skews, held)
+			}
+			young := s.push("young", git.ID{}, adding(blob(3, 10)))
+			s.delete("young", young)
+			held := must(s.GC(w.Context(), testRepo, Options{TrustStoreClock: true}, nil)).HeldBack
+			if s.stores(gone) || !s.stores(young) || len(held) > 0 {
+				w.Errorf("with skews of %v, the window is not counted by the store's clock; held back: %q", skews, held)
+			}
+			s.checkBranches("main")
+		})
+	}
+}
+
+// The collector sees just what it would if the store's clock had been ten minutes slow.
+func TestServersClockPutsNothingOff(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		s, gone := w.dueDespiteClocks(10*time.Minute, 0)
+		s.gc()
+		if _, kept, _ := s.state().Refs.Get("refs/heads/old"); kept || s.stores(gone) {
+			wrong = errors.New("a branch or its garbage outlasts its time, because a server's clock is ahead")
+		}
+	})
+	knownbug.Shows(t, "servers-clock-puts-off-collection", wrong)
+}
+
+// An inherited branch has the date of its push to the parent, and the fork's own has expired with its event.
+func TestStoreWhoseClockIsWrongExpiresNoInheritedBranch(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		parent, clock := w.startMisdated(0)
+		parent.push("old", git.ID{}, change{id: parent.push("main", git.ID{}, adding(blob(1, 10)))})
+		time.Sleep(24 * time.Hour)
+		s, settings := parent.fork(child), expiring
+		settings.Revision = s.state().Settings.Revision
+		s.log(wal.Entry{Configure: &wal.Configure{Settings: settings}})
+		s.date()
+		w.outliveRetention() // The branch lasts twice as long.
+		s.gc()
+		s.checkBranches("main", "old")
+		clock.set(25 * time.Hour)
+		s.gc()
+		if _, kept, _ := s.state().Refs.Get("refs/heads/old"); !kept {
+			wrong = errors.New("a fork's branch has expired after half of its time")
+		}
+	})
+	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }

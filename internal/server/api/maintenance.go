@@ -39,8 +39,9 @@ type Peers interface {
 }
 
 type gcOptions struct {
-	DryRun      bool `json:"dry_run"`
-	BreakClones bool `json:"break_clones"`
+	DryRun          bool `json:"dry_run"`
+	BreakClones     bool `json:"break_clones"`
+	TrustStoreClock bool `json:"trust_store_clock"`
 }
 
 func (x *exchange) collect() error {
@@ -51,7 +52,10 @@ func (x *exchange) collect() error {
 	if err := x.requireLog(); err != nil {
 		return err
 	}
-	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones")}
+	c := collection{
+		x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones"),
+		request.TrustStoreClock || x.flag("trust_store_clock"),
+	}
 	if relayed, err := x.relayToPrimary(c); relayed {
 		return err
 	}
@@ -61,16 +65,18 @@ func (x *exchange) collect() error {
 
 // A collection is the body of a collectCall.
 type collection struct {
-	Repo        wal.Repo
-	DryRun      bool
-	BreakClones bool
+	Repo            wal.Repo
+	DryRun          bool
+	BreakClones     bool
+	TrustStoreClock bool
 }
 
 // collector is called when the request arrives, even if the job is to run only should the primary fail.
 func (h *Handler) collector(c collection) job[maintain.Report] {
 	askedAt := time.Now()
 	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
-		return h.Maintain.GCAskedAt(ctx, c.Repo, maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, askedAt, progress)
+		o := maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones, TrustStoreClock: c.TrustStoreClock}
+		return h.Maintain.GCAskedAt(ctx, c.Repo, o, askedAt, progress)
 	}
 }
 

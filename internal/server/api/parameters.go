@@ -17,16 +17,17 @@ const finalHeader = "Idempotency-Final"
 // valueChecks covers the parameters for which a bad value would otherwise be read as
 // the default. An empty value always passes.
 var valueChecks = map[string]func(string) bool{
-	"dry_run":        isBool,
-	"break_clones":   isBool,
-	"keep_namesakes": isBool,
-	"merge_base":     isBool,
-	"stream":         isBool,
-	"renames":        isBool,
-	"recursive":      isBool,
-	"fixed":          isBool,
-	"ignore_case":    isBool,
-	"order":          func(value string) bool { return value == "asc" || value == "desc" },
+	"dry_run":           isBool,
+	"break_clones":      isBool,
+	"trust_store_clock": isBool,
+	"keep_namesakes":    isBool,
+	"merge_base":        isBool,
+	"stream":            isBool,
+	"renames":           isBool,
+	"recursive":         isBool,
+	"fixed":             isBool,
+	"ignore_case":       isBool,
+	"order":             func(value string) bool { return value == "asc" || value == "desc" },
 	"limit": func(value string) bool {
 		n, err := strconv.Atoi(value)
 		return err == nil && n >= 0
