@@ -104,7 +104,7 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 // Call is [Client.Open] for an answer in JSON. A refusal that may not hold for every copy of the request is an unknown outcome.
 func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (T, error) {
 	answer, err := decode[T](c.Open(ctx, method, path, query, body))
-	if refusal, ok := errors.AsType[*Error](err); ok && c.mayHaveChanged(method, path, body, refusal) {
+	if refusal, ok := errors.AsType[*Error](err); ok && mayHaveChanged(method, path, body, refusal) {
 		message := refusal.Message + "; but if a proxy sent the request twice, the other copy may have made the change, or may yet"
 		err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: message, Cause: refusal}
 	}
@@ -112,10 +112,10 @@ func Call[T any](ctx context.Context, c *Client, method, path string, query url.
 }
 
 // mayHaveChanged reports whether another copy of a request may apply, though this one was refused.
-func (c *Client) mayHaveChanged(method, path string, body any, refusal *Error) bool {
+func mayHaveChanged(method, path string, body any, refusal *Error) bool {
 	storesNothing := method == http.MethodGet || method == http.MethodHead || path == "tokens"
 	switch {
-	case storesNothing, c.Token == "", refusal.Code == "invalid", refusal.Code == codeUnknown:
+	case storesNothing, refusal.Code == "invalid", refusal.Code == codeUnknown:
 		return false
 	case refusal.Code == "forbidden":
 		// A token's scope never changes. But these routes may read a repository that was public a moment ago.

@@ -260,6 +260,14 @@ func TestNoChangeThatWasMadeIsCalledRefused(t *testing.T) {
 	stranger := twice(c.Mint(auth.Grant{Repos: []string{"bob/*"}}), func() { setPublic(false) })
 	checkCodes(t, stranger.Fork(ctx, "acme/web", "bob/fork"), "unknown_outcome", "forbidden")
 
+	// Its transport, or a proxy, has the token.
+	tokenless := &client.Client{Server: direct.Server, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+		r = r.Clone(r.Context())
+		r.Header.Set("Authorization", "Bearer "+c.Token)
+		return k.HTTP.Transport.RoundTrip(r)
+	})}}
+	checkCodes(t, tokenless.Create(ctx, "acme/tokenless"), "unknown_outcome", "exists")
+
 	// These hold for every copy.
 	checkCodes(t, k.Create(ctx, "acme/web"), "exists", "exists")
 	checkCodes(t, k.Create(ctx, "acme/a b"), "invalid", "invalid")

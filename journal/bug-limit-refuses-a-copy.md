@@ -10,6 +10,7 @@
 
   Any other change goes through `client.Call`, which turns its refusal into `unknown_outcome`. The refusal is that error's `Cause`, and begins its message. It stays a refusal if every copy
   must get it: the request is malformed, the token does not cover it, or the name was taken when its position was read. No change is sent with a token that was refused for that read.
+  A client with no `Token` was at first believed to change nothing. But its transport or a proxy may add one, and it then said `exists` of a repository that it had made.
   To make a creation's refusal final would take an entry in that name's log, and an owner with no room could then make logs without end.
 - **Test:** `TestCommitThatALimitRefusesDoesNotApplyThroughACopy`, `TestCreationThatALimitRefusesDoesNotApplyThroughACopy`, `TestNoChangeThatWasMadeIsCalledRefused` and
   `TestNothingIsSentWithATokenThatWasRefused` in `client`; `TestNoCommandDeniesAChangeThatWasMade` in `admin`.
