@@ -245,3 +245,20 @@ func TestStoreWhoseClockIsWrongExpiresNoInheritedBranch(t *testing.T) {
 	})
 	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }
+
+// The later change says nothing, since its server's clock is wrong too. The deletion has its own date.
+func TestDeletedRepositoryIsItsOwnWitness(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, clock := w.startMisdated(0)
+		s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		slow, _ := w.startMisdated(-25 * time.Hour)
+		slow.log(wal.Entry{Create: &wal.Create{}})
+		s.date()
+		clock.set(25 * time.Hour)
+		s.gc()
+		if len(s.state().Recoverable) != 1 {
+			w.Error("a repository that has just been deleted is gone")
+		}
+	})
+}
