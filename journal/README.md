@@ -279,6 +279,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Idle repositories kept all their small pushes in memory](bug-idle-repos-fill-memory.md)
 - [An import of 2 million distinct tips slowed down without end](bug-import-of-many-tips.md)
 - [Idempotency keys of repositories that were held open could exhaust a server](bug-keys-fill-memory.md)
+- [A large landing panicked if nothing was left to upload when it was checked again](bug-landing-with-nothing-to-upload.md)
 - [One large folder was read again for each of thousands of small ones](bug-large-folder-reread.md)
 - [One late look stopped a repository's swaps, and a fleet without peers fell apart](bug-late-look-stops-swaps.md)
 - [One client's large deletions starved another's new branches](bug-mass-deletions.md)
@@ -402,4 +403,5 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of changed and removed tests](checked-tests.md)
 - [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
 - [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
+- [An independent check of large landings, remembered tags and a landing's wait](checked-uploads-and-tags.md)
 - [Faults that had been described, but never staged](faults-without-a-script.md)

@@ -11,4 +11,4 @@
 - **Test:** `TestLargeLandingThatIsRefusedIsNotServed` in `server`. `TestLargeLandingThatMeetsAConflictAtAnyStepLeavesNothing` and the others in `land/upload_test.go`.
 - **Cost:** A stack has a new field, which earlier builds refuse to read. Their entries are read as before, and the format is still 4.
   A collection that begins while a large landing waits makes it go round again, and upload once more unless it has 32 MiB. That is slowest through a server that reaches no peer:
-  in a simulation in which every pack was uploaded, one of 749 such landings took 8.6 s, where the simulation allows 6.
+  in a simulation in which every pack was uploaded, one of 749 such landings took 8.6 s, where the simulation allows 6. [An independent check](checked-uploads-and-tags.md) has more figures.

@@ -7,7 +7,7 @@
 - **Cause:** [The rule](bug-kept-record-and-two-restores.md) needs each write to land once, or to differ from all others. A retry or a twin of a write had the same key and bytes.
   By reading, so had two uploads of one LFS object that get one position on either side of a restore.
 - **Fix:** Each attempt has a random *tag*, in the object's metadata. The committer knows the tags of its own writes, and reads those of others' files before the version that dates them.
-  The look after that version must find the same tags. If not, the record, page or checkpoint is made again. No entry becomes stale, so nobody uploads again.
+  The look after that version must find the same tags. If not, the record or page is made again, and a checkpoint's files must be seen again after a later version. No entry becomes stale, so nobody uploads again.
   A key for each attempt was not built: a key is in the log before a large upload begins, so every retry would begin the push again.
 
   Tags do nothing for an object that shows none. That is so on a store that keeps no metadata, and for the writes of an earlier build.

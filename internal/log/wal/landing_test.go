@@ -162,3 +162,26 @@ func TestLandingsMindNamesakesButEarlierStacksKeepTheirVerdicts(t *testing.T) {
 	s.log(stackOf(valueC, valueC, s.landing("bob", Conflict, valueC)), Accepted)
 	s.log(stackOf(valueC, valueA, s.landing("bob", Accepted, valueA)), Accepted)
 }
+
+// A receiver that gives up withdraws its intent, and a sweep may then delete its upload while the stack is on its way.
+func TestStackLinksNoUploadThatMayBeSwept(t *testing.T) {
+	s := newLandingStory(t)
+	bare, protected, revoked := s.newPack(), s.newPack(), s.newPack()
+	s.log(Entry{Intend: &Intend{Key: protected.Link.Key}}, Accepted)
+	s.log(Entry{Intend: &Intend{Key: revoked.Link.Key}}, Accepted)
+	s.log(condemnOf(), Accepted)
+	s.log(Entry{Revoke: &Revoke{Keys: []string{revoked.Link.Key}}}, Accepted)
+
+	stack := func(uploads ...*Pack) Entry {
+		e := stackOf(valueA, valueB, s.landing("ann", Accepted, valueB))
+		e.Push.Stack.Uploads = uploads
+		return e
+	}
+	s.log(stack(protected, bare), Stale)
+	s.log(stack(protected, revoked), Stale)
+	s.log(stack(protected), Accepted)
+	s.wantPacks(protected)
+	if len(s.Intents) > 0 {
+		t.Errorf("intents are left: %v", s.Intents)
+	}
+}

@@ -64,3 +64,17 @@ func landInEveryPause(t *testing.T, upload time.Duration) {
 		}
 	})
 }
+
+// Its first stacker has died. If the next held it for as long again, its receiver would have given up.
+func TestNextStackerCountsHowLongALandingHasWaitedForARestore(t *testing.T) {
+	onOneServer(t, func(t *testing.T, l *Lander, r *replica.Replica) {
+		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Ask: &wal.Ask{Ticket: "ticket"}}))
+		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Consent: &wal.Consent{Ticket: "ticket", Seen: 1}}))
+		o := l.newOrder(r.Repo(), Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now().Add(-maxHeld)})
+		o.Landing.Since, o.Landing.ID[0], o.sent = stateOf(t, r).Position, 1, o.began
+		limit, called := stateOf(t, r).Waiting.PauseLimit(), time.Now()
+		if err := l.call(t.Context(), l.peers.Self(), must(o.encode())); err != nil || time.Since(called) >= limit {
+			t.Errorf("it was held for %v more, in a pause of %v: %v", time.Since(called), limit, err)
+		}
+	})
+}

@@ -318,3 +318,22 @@ func TestStacksLinkOnlyTheUploadsThatTheyAccept(t *testing.T) {
 		}
 	})
 }
+
+// The source is pushed to a branch meanwhile, and a file that it needs is condemned. So when it is checked again, nothing is left to upload.
+func TestLargeLandingWhoseObjectsArePushedAtAnyStepLands(t *testing.T) {
+	atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
+		garbage := w.push("refs/heads/garbage", "garbage")
+		r, same := w.large(garbage, "large", seed, strategy), w.large(garbage, "large", seed, strategy)
+		w.happen = func() {
+			must(push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: "refs/heads/same", New: same.Source}}, Pack: same.Pack}))
+			w.log(wal.Entry{Condemn: &wal.Condemn{Packs: []string{w.state().Packs[1].Link.Name()}}})
+			w.sweep()
+		}
+		if err := w.land(r); err != nil {
+			w.Fatal(err)
+		}
+		if files, _ := w.check(); files != 3 {
+			w.Errorf("the branch has %d files", files)
+		}
+	})
+}

@@ -67,6 +67,7 @@ func (u *Upload) Suits(s *wal.State) bool {
 
 // Upload puts the objects in the bucket, and calls use, which reports whether it was refused and may be repeated. If so, and the
 // upload is gone or no longer suits the repository, the objects are checked again as a stale push's are, and use is called again.
+// It is then given nil if the repository has come to have them all.
 func (o *Offer) Upload(ctx context.Context, use func(*Upload) (withdrawn bool)) error {
 	o.pusher.replica = handingOver{o.pusher.replica, use}
 	o.pusher.neverInline = true
@@ -83,6 +84,10 @@ type handingOver struct {
 func (h handingOver) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	if e.Push == nil {
 		return h.Target.ProposeAfter(ctx, base, e, upload)
+	}
+	if e.Push.Pack == nil {
+		h.use(nil)
+		return wal.Verdict{Code: wal.Accepted}, nil
 	}
 	if upload != nil {
 		if err := upload(); err != nil {

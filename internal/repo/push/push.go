@@ -205,7 +205,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	}}
 	data := p.result.Bytes()
 	switch {
-	case len(data) <= wal.MaxInlinePackBytes && !p.neverInline:
+	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.neverInline):
 		e.Inline = data
 		return p.logEntry(ctx, e, nil)
 	case p.uploaded != nil:
