@@ -155,3 +155,35 @@ func TestSendsWhatGitSends(t *testing.T) {
 	same(cloned("--filter=blob:none"), "cat-file -s "+blobs[0].String(),
 		ask(nil, client.Request{Wants: blobs, Shallows: tip, Filter: "blob:none", NoTags: true}))
 }
+
+// A repository can be made private between a command's first request and its second.
+func TestAnswersALateChallengeAsGitDoes(t *testing.T) {
+	ctx, root := t.Context(), t.TempDir()
+	model := gen.New(gen.Spec{Seed: 1, Files: 2, Commits: 2})
+	must(t, model.WriteBare(ctx, filepath.Join(root, "r.git")))
+	stock := target.NewStock(root, "secret")
+	tap := &tap{next: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			r.SetBasicAuth("", "secret")
+		}
+		stock.ServeHTTP(w, r)
+	})}
+	server := httptest.NewServer(tap)
+	defer server.Close()
+
+	for token, granted := range map[string]bool{"secret": true, "wrong": false} {
+		remote := client.Remote{URL: server.URL + "/r.git", Token: token}
+		_, gitErr := client.Git{Dir: t.TempDir()}.Run(ctx, "ls-remote", remote.WithPassword())
+		want := tap.take()
+
+		s, listed := remote.Open(ctx), 0
+		err := cmp.Or(s.Handshake(), s.ListRefs(nil, func(_, _ []byte) { listed++ }))
+		s.Close()
+		if (gitErr == nil) != granted || (err == nil) != granted || (listed > 0) != granted {
+			t.Errorf("with the token %q, git got %v, and the lab %d refs and %v", token, gitErr, listed, err)
+		}
+		if got := tap.take(); got != want || !strings.Contains(got, "POST /r.git/git-upload-pack authorized=false") {
+			t.Errorf("with the token %q, git sent:\n%s\nthe lab sent:\n%s", token, want, got)
+		}
+	}
+}

@@ -151,8 +151,7 @@ func (s *Session) discover(service string, header http.Header) error {
 	header.Set("Cache-Control", "no-cache")
 	header.Set("Pragma", "no-cache")
 	err := s.request(http.MethodGet, "/info/refs?service="+service, header, nil)
-	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusUnauthorized && !s.challenged {
-		s.challenged = true
+	if s.takeChallenge(err) {
 		return s.discover(service, header)
 	}
 	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusFound && s.redirects < maxRedirects {
@@ -168,10 +167,28 @@ func (s *Session) discover(service string, header http.Header) error {
 	return err
 }
 
+// takeChallenge reports whether err is the command's first challenge. All later requests have credentials.
+func (s *Session) takeChallenge(err error) bool {
+	status, ok := errors.AsType[*StatusError](err)
+	if !ok || status.Code != http.StatusUnauthorized || s.challenged {
+		return false
+	}
+	s.challenged = true
+	return true
+}
+
+// post sends a body, again if it is challenged, unless that is a stream.
 func (s *Session) post(service string, header http.Header, body io.Reader) error {
 	header.Set("Content-Type", "application/x-"+service+"-request")
 	header.Set("Accept", "application/x-"+service+"-result")
-	return s.request(http.MethodPost, "/"+service, header, body)
+	err := s.request(http.MethodPost, "/"+service, header, body)
+	if whole, ok := body.(io.Seeker); ok && s.takeChallenge(err) {
+		if _, err := whole.Seek(0, io.SeekStart); err != nil {
+			return err
+		}
+		return s.request(http.MethodPost, "/"+service, header, body)
+	}
+	return err
 }
 
 // request sends a request, and leaves the answer's body in s.packets.
