@@ -132,6 +132,7 @@ func (r *Replica) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Pro
 	e.UnixMillis = r.set.config.Now().UnixMilli()
 	r.mu.Lock()
 	e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
+	e.Label.Put(e.ID.Nonce[:])
 	// A state remembers only recent fingerprints, so the entry names the newest state that
 	// is known to continue base.
 	if r.current != nil && r.current.state.Continues(base) {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -38,37 +39,121 @@ func beforePost(t *testing.T, c *cluster, name string, do func(path string, body
 	return testcluster.WithToken(proxy.URL+"/"+name+".git", c.Token)
 }
 
+// postAgain sends a push, and returns as much of the answer as comes.
+func postAgain(c *cluster, server int, path string, body []byte) string {
+	request, _ := http.NewRequest(http.MethodPost, c.Servers[server].URL+path, bytes.NewReader(body))
+	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Content-Type": {pushType}}
+	response, err := c.Client().Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	return string(answer)
+}
+
+// label matches the label in a push's URL, and what follows it.
+var label = regexp.MustCompile(`-[0-9a-f]{12}(/(info/refs|git-receive-pack))`)
+
+const saysCopy = "may have been sent twice"
+
 func TestPushThatGitPostedTwiceAppliesOnce(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	remote := c.Servers[0].Remote("acme/web")
 	r := seed(t, c, remote, files{"f": "1"})
 	r.Git("push", remote, "main:release")
-	again := make(chan func() string, 1)
+	again := make(chan func(), 1)
 	r.Git("push", beforePost(t, c, "acme/web", func(path string, body []byte) {
-		again <- func() string {
-			_, answer := c.Servers[1].Do(http.MethodPost, path, c.Token, bytes.NewReader(body), "Content-Type", pushType)
-			return answer
+		again <- func() {
+			checkSays(t, postAgain(c, 1, path, body), saysCopy)
+			checkSays(t, postAgain(c, 1, label.ReplaceAllString(path, "$1"), body), "ng refs/heads/release")
 		}
 	}), ":release")
 	r.Git("push", remote, "main:release")
-	checkSays(t, (<-again)(), "ng refs/heads/release")
+	(<-again)()
 	checkRef(t, r, remote, "refs/heads/release", "main")
 }
 
-// A proxy sends a push twice, and passes on the second answer.
+// A proxy sends a push twice, and passes on the second answer. A rival sends the same body, under a label of its own.
 func TestGitIsNotToldThatAPushWhichWasMadeIsRefused(t *testing.T) {
-	c := start(t, config{Servers: 1})
+	c := start(t, config{Servers: 2})
+	for name, args := range map[string][]string{
+		"move": {"main"}, "create": {"main:new"}, "delete": {":old"}, "land": {"-o", "old=OLD", forMain},
+	} {
+		for _, first := range []string{"copy", "rival"} {
+			t.Run(name+"/"+first, func(t *testing.T) {
+				repository := "acme/" + name + "-" + first
+				remote := c.Servers[0].Remote(repository)
+				r := seed(t, c, remote, files{"f": "1"})
+				r.Git("push", remote, "main:old")
+				command := strings.Replace(strings.Join(args, " "), "OLD", r.Git("rev-parse", "main"), 1)
+				r.Commit(files{"f": "2"})
+				proxy := beforePost(t, c, repository, func(path string, body []byte) {
+					if first == "rival" {
+						path = label.ReplaceAllString(path, "-0123456789ab$1")
+					}
+					checkSays(t, postAgain(c, 1, path, body), "ok refs/")
+				})
+				said := r.Fails(map[string]string{"copy": saysCopy, "rival": "expected value"}[first], strings.Fields("push "+proxy+" "+command)...)
+				if strings.Contains(said, "[remote rejected]") != (first == "rival") {
+					t.Errorf("after a %s, Git says %s", first, said)
+				}
+			})
+		}
+	}
+}
+
+// refusedPost returns the POST of a push to acme/web, which Git must call rejected.
+func refusedPost(t *testing.T, c *cluster, r *repo, refspec string) (path string, body []byte) {
+	posted := make(chan func() (string, []byte), 1)
+	r.Fails("[remote rejected]", "push", beforePost(t, c, "acme/web", func(path string, body []byte) {
+		posted <- func() (string, []byte) { return path, body }
+	}), refspec)
+	return (<-posted)()
+}
+
+// A proxy passes on the first answer, which is a refusal. The other copy arrives once the cause of that has passed.
+func TestCopyOfARefusedPushDoesNotApply(t *testing.T) {
+	c := start(t, config{Servers: 2})
 	remote := c.Servers[0].Remote("acme/web")
 	r := seed(t, c, remote, files{"f": "1"})
-	r.Commit(files{"f": "2"})
-	_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) {
-		c.Servers[0].Do(http.MethodPost, path, c.Token, bytes.NewReader(body), "Content-Type", pushType)
-	}), "main")
-	checkRef(t, r, remote, "refs/heads/main", "main")
-	if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
-		err = nil // An unknown outcome is true.
-	}
-	knownbug.Shows(t, "git-push-refused-as-a-copy", err)
+	r.Git("push", remote, "main:topic")
+	path, body := refusedPost(t, c, r, "main:topic/one")
+	r.Git("push", remote, ":topic")
+	checkSays(t, postAgain(c, 1, path, body), "ng refs/heads/topic/one")
+	checkRef(t, r, remote, "refs/heads/topic/one", "")
+
+	// A new push is no copy, even at the URL from Git's warning.
+	r.Git("push", testcluster.WithToken(c.Servers[0].URL+strings.TrimSuffix(path, "/git-receive-pack"), c.Token), "main:topic/one")
+}
+
+func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
+	t.Run("refusal that cannot be logged", func(t *testing.T) {
+		c := start(t, config{Servers: 2})
+		remote := c.Servers[1].Remote("acme/web")
+		r := seed(t, c, remote, files{"f": "1"})
+		tip := r.Commit(files{"f": noise(512 << 10)})
+		c.Fault("quota,ops=put,key=.pack,client=" + c.Servers[0].Name)
+		path, body := refusedPost(t, c, r, "main")
+		var wrong error
+		postAgain(c, 1, path, body)
+		if r.Listed(remote)["refs/heads/main"] == tip.String() {
+			wrong = errors.New("the later copy has applied")
+		}
+		knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+	})
+	t.Run("no label", func(t *testing.T) {
+		c := start(t, config{Servers: 1})
+		remote := c.Servers[0].Remote("acme/web")
+		r := seed(t, c, remote, files{"f": "1"})
+		r.Commit(files{"f": "2"})
+		_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+"/~", "main")
+		checkRef(t, r, remote, "refs/heads/main", "main")
+		if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
+			err = nil // An unknown outcome is true.
+		}
+		knownbug.Shows(t, "git-push-refused-as-a-copy", err)
+	})
 }
 
 // Between the two, Git uploads its LFS objects, which the next repository of the name would lack.
@@ -114,7 +199,7 @@ func TestRedirectOfAPush(t *testing.T) {
 func TestWhoIsRedirected(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
-	const path, end = "/acme/web.git/only/agent", "/~0/info/refs?service=git-receive-pack"
+	const path, end = "/acme/web.git/only/agent", "/~0-LABEL/info/refs?service=git-receive-pack"
 	for _, test := range []struct{ agent, host, header, want string }{
 		{"git/2.39.5", "git.example.com", "", ".." + end},
 		{"git/2.55.GIT", s.Address, "", ".." + end},
@@ -139,7 +224,7 @@ func TestWhoIsRedirected(t *testing.T) {
 			t.Fatal(err)
 		}
 		response.Body.Close()
-		if got := response.Header.Get("Location"); got != test.want {
+		if got := label.ReplaceAllString(response.Header.Get("Location"), "-LABEL$1"); got != test.want {
 			t.Errorf("%v is sent to %q", test, got)
 		}
 	}

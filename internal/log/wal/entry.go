@@ -88,6 +88,8 @@ type Entry struct {
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
+	// Label is for whoever gives the entry its id.
+	Label Label `cbor:"-"`
 }
 
 // An operation is what an entry does. It changes the repository only if it accepts.

@@ -162,7 +162,8 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	if r.Since == 0 {
 		r.Arrived = func() wal.Position { return c.door.since }
 	}
-	return push.Do(ctx, &c.door, r)
+	position, err := push.Do(ctx, &c.door, r)
+	return position, c.unlessCopied(ctx, c.sendingOfPush(r), err)
 }
 
 func (c *Caller) administers() bool { return c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil }

@@ -27,7 +27,8 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
-	return c.door.gate.Lander.Do(ctx, &c.door, r)
+	result, err := c.door.gate.Lander.Do(ctx, &c.door, r)
+	return result, c.unlessCopied(ctx, c.sendingOfLanding(r), err)
 }
 
 // CheckLate is [land.Lander.CheckLate] for the caller's request, which the snapshot must have come from.

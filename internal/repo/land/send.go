@@ -60,10 +60,11 @@ type order struct {
 	Waited    time.Duration `cbor:",omitempty"`
 	sent      time.Time
 	lateAfter time.Duration
+	label     wal.Label
 }
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, label: r.Label, Landing: wal.Landing{
 		Accounts: r.Accounts, Administers: r.Administers, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
@@ -95,6 +96,7 @@ func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Recei
 		o.Landing.Since = s.Position
 		s.Release()
 		rand.Read(o.Landing.ID[:])
+		o.label.Put(o.Landing.ID[:])
 		sent := time.Now()
 		receipt, err := l.send(ctx, o)
 		// One that is withdrawn at once was not waiting for its turn, and would be again.

@@ -36,7 +36,14 @@ func (p *pusher) bind(ctx context.Context) error {
 		}
 		// The client may have been shown a later position than Listed. So a ref may have
 		// come to its old value since, as long as it has not also left it.
-		return p.findChange(ctx, s, *p.Listed)
+		if err := p.findChange(ctx, s, *p.Listed); err != nil {
+			return err
+		}
+		// Its client may have been given that refusal, though what caused it has passed.
+		if answer, found := s.Labelled(p.Label, *p.Listed); found {
+			return refuse(AllUpdates, "another copy of this push has been answered: %v", answer.Code)
+		}
+		return nil
 	})
 }
 

@@ -92,6 +92,8 @@ type Request struct {
 	// Listed, unless nil, is a position that the log had reached before the client was shown
 	// its old values. A false one can only get the push refused.
 	Listed *wal.Position
+	// Label, unless zero, is that of the listing. Once the log has answered a push with it, no later one is taken.
+	Label  wal.Label
 	Rights wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
@@ -253,6 +255,6 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
-	e.Since = p.Since
+	e.Since, e.Label = p.Since, p.Label
 	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, upload)
 }

@@ -26,7 +26,7 @@ func (x *exchange) land(c *commands, pack io.Reader, report *report) error {
 		return &push.Refusal{Update: push.AllUpdates, Reason: err.Error()}
 	}
 	if x.listed != nil {
-		request.Since = max(*x.listed, 1)
+		request.Since, request.Label = max(*x.listed, 1), x.label
 	}
 	request.Pack = pack
 	request.Progress = report.progress(c)

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -36,6 +37,10 @@ func (x *exchange) receivePush() error {
 	switch {
 	case err == nil:
 		return report.accept(c)
+	case errors.Is(err, access.ErrCopy):
+		report.say("This push may have been sent twice, as by a proxy, and its other copy applied.\n" +
+			"Fetch, and see.\n")
+		return err
 	case errors.Is(err, replica.ErrUnknown) && c.lands():
 		report.say("Storage did not confirm the landing in time. It may or may not have landed, and may yet.\n" +
 			"Push again: what the branch already has is not landed twice.\n")
@@ -72,7 +77,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, err
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		Updates: c.updates, Options: c.options, Listed: x.listed,
+		Updates: c.updates, Options: c.options, Listed: x.listed, Label: x.label,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),

@@ -17,7 +17,8 @@ import (
 
 // A push's POST can lie unread in a paused server or a proxy while Git posts it again, or its user moves
 // on. It then looks like a new push, unless it says when it was listed. Git repeats nothing of a listing in its
-// POST but the URL at which it found it. So the listing is redirected to a URL that ends in "/~POSITION".
+// POST but the URL at which it found it. So the listing is redirected to a URL that ends in "/~POSITION-LABEL".
+// The label is random, and tells a copy of that POST from a rival's with the same body.
 // No ref has a tilde in it, so that is never part of a view. A URL that ends in "/~" is not redirected.
 
 // These match the User-Agents of the clients that are known to follow the redirect. Any other gets none.
@@ -34,11 +35,14 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		// Someone may have kept the URL from Git's warning.
 		kept := *x.listed > s.Position || *x.listed < max(s.Deleted, history.Oldest(s.State), s.Position-min(s.Position, maxListedLag))
 		if !kept {
+			_, kept = s.Labelled(x.label, *x.listed)
+		}
+		if !kept {
 			return false
 		}
 		up = "../../"
 	}
-	to := &url.URL{Path: fmt.Sprintf("%s~%d/info/refs", up, s.Position), RawQuery: "service=" + receivePack}
+	to := &url.URL{Path: fmt.Sprintf("%s~%d-%v/info/refs", up, s.Position, wal.NewLabel()), RawQuery: "service=" + receivePack}
 	switch agent := x.r.UserAgent(); {
 	case x.direct:
 		return false

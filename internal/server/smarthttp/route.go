@@ -16,10 +16,12 @@ type Route struct {
 	// listed, unless nil, is the position in the URL, and direct says that the URL is not to get one. See pushposition.go.
 	listed *wal.Position
 	direct bool
+	// label is the one that follows the position, if any.
+	label wal.Label
 }
 
 // Match reports whether a request is for Git: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then perhaps /~ or /~POSITION, then one of Git's endpoints.
+// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then perhaps /~, /~POSITION or /~POSITION-LABEL, then one of Git's endpoints.
 //
 // Any other path with such an ending may be that of a file, on some other route. It
 // matches only if the rest of the request shows that it is from Git, whose user may
@@ -36,8 +38,10 @@ func Match(r *http.Request) (route Route, ok bool) {
 		return route, false
 	}
 	if rest, last, marked := strings.Cut(path, "/~"); marked {
-		if n, err := strconv.ParseUint(last, 10, 64); err == nil {
-			path, route.listed = rest, new(wal.Position(n))
+		position, text, labelled := strings.Cut(last, "-")
+		label, valid := wal.ParseLabel(text)
+		if n, err := strconv.ParseUint(position, 10, 64); err == nil && valid == labelled {
+			path, route.listed, route.label = rest, new(wal.Position(n)), label
 		} else if last == "" {
 			path, route.direct = rest, true
 		}

@@ -1,0 +1,120 @@
+package access
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+func openReplica(t *testing.T) *replica.Replica {
+	disk, err := cache.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replicas := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+	r := replicas.Open("team/app")
+	t.Cleanup(func() {
+		r.Close()
+		replicas.Close()
+		disk.Close()
+	})
+	return r
+}
+
+func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openReplica(t)
+
+		// send pushes a tag, from a listing of the empty log.
+		send := func(actor, content string, label wal.Label) error {
+			var objects compose.Pack
+			id, err := objects.Add(git.TypeBlob, []byte(content))
+			if err != nil {
+				t.Fatal(err)
+			}
+			request := push.Request{
+				Actor: actor, Updates: []wal.Update{{Name: "refs/tags/v1", New: id}}, Pack: bytes.NewReader(objects.Bytes()),
+				Listed: new(wal.Position), Label: label,
+			}
+			_, err = push.Do(t.Context(), r, request)
+			c := &Caller{Grant: &auth.Grant{Subject: actor}, door: door{replica: r}}
+			return c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
+		}
+		check := func(who string, err error, unknown bool) {
+			t.Helper()
+			if _, refused := errors.AsType[*push.Refusal](err); refused == unknown || errors.Is(err, replica.ErrUnknown) != unknown {
+				t.Errorf("%s got %v; want an unknown outcome: %v", who, err, unknown)
+			}
+		}
+		label := wal.NewLabel()
+		if err := send("ann", "1", label); err != nil {
+			t.Fatal(err)
+		}
+		check("the copy", send("ann", "1", label), true)
+		check("a rival with the same change", send("ann", "1", wal.NewLabel()), false)
+
+		for range 2 * 8 {
+			var entries sync.WaitGroup
+			for range wal.Window / 8 {
+				entries.Go(func() {
+					if _, err := r.Propose(t.Context(), wal.NewState(r.Repo()), wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			entries.Wait()
+		}
+		check("the late copy", send("ann", "1", label), true)
+		check("a late rival with another change", send("ann", "2", wal.NewLabel()), false)
+		check("a late rival with another name", send("bob", "1", wal.NewLabel()), false)
+	})
+}
+
+func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branch = "refs/heads/main"
+		r, label, source := openReplica(t), wal.NewLabel(), git.ID{2}
+		log := func(e wal.Entry) wal.Position {
+			s, err := r.Confirm(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Release()
+			verdict, err := r.Propose(t.Context(), s.State, e)
+			if err != nil || verdict.Code != wal.Accepted {
+				t.Fatal(verdict.Code, err)
+			}
+			return verdict.Position
+		}
+		listed := log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: branch, New: git.ID{1}}}}})
+		landing := wal.Landing{Since: listed, Landed: wal.Landed{Actor: "ann", Source: source, New: source}}
+		label.Put(landing.ID[:])
+		log(wal.Entry{Push: &wal.Push{
+			Updates: []wal.Update{{Name: branch, Old: git.ID{1}, New: source}}, Stack: &wal.Stack{Landings: []wal.Landing{landing}},
+		}})
+		for range 4 {
+			time.Sleep(wal.LandingLifetime)
+			log(wal.Entry{Revoke: &wal.Revoke{}})
+		}
+		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{replica: r}}
+		for id, copied := range map[git.ID]bool{source: true, {3}: false} {
+			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Since: listed, Label: label}
+			if err := c.unlessCopied(t.Context(), c.sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {
+				t.Errorf("the landing of %v got %v", id, err)
+			}
+		}
+	})
+}
