@@ -71,6 +71,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		return nil, fmt.Errorf("load AWS settings: %w", err)
 	}
 	b := &S3{location: at, transport: newTransport(settings)}
+	b.transport.checked = b.newChecked()
 	b.client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = b.transport
 		o.Region = cmp.Or(o.Region, defaultRegion)

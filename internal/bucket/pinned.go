@@ -18,7 +18,7 @@ var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another st
 
 // A Pinned is a Bucket that notices when its address comes to lead to another store, as after a change of
 // a name or a gateway. It tells by one object that never changes. It reads that after each answer that an
-// empty store or another cluster's could give too, and before each deletion.
+// empty store or another cluster's could give too, before each deletion, and on each new connection.
 // Once the object is missing or different, every call fails until it is back.
 type Pinned struct {
 	inner Bucket
@@ -90,7 +90,7 @@ func (p *Pinned) check(ctx context.Context) error {
 		return err
 	}
 	if err != nil || string(content) != pin.content {
-		this.err = fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, pin.key)
+		this.err = pin.broken()
 	}
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
 		last = p.last.Load()
@@ -102,6 +102,14 @@ func (p *Pinned) check(ctx context.Context) error {
 		}
 	}
 	return this.err
+}
+
+// onChecked keeps a call to connections on which the object has been read. A check needs no such connection.
+func (p *Pinned) onChecked(ctx context.Context) context.Context {
+	if pin := p.pin.Load(); pin != nil {
+		return context.WithValue(ctx, pinKey{}, pin)
+	}
+	return ctx
 }
 
 type recognizeKey struct{}
@@ -122,13 +130,13 @@ const (
 )
 
 // call makes a call that returns how good its answer is, should it get one.
-func (p *Pinned) call(ctx context.Context, send func() (evidence, error)) error {
+func (p *Pinned) call(ctx context.Context, send func(context.Context) (evidence, error)) error {
 	if p.Astray() {
 		if err := p.check(ctx); err != nil {
 			return err
 		}
 	}
-	shown, err := send()
+	shown, err := send(p.onChecked(ctx))
 	switch {
 	case !isAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
 		return err
@@ -151,7 +159,7 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version) (data []byt
 		}
 		return nil, Info{}, ErrNotFound
 	}
-	err = p.call(ctx, func() (_ evidence, err error) {
+	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
 		data, info, err = p.inner.Get(ctx, key, known)
 		if isOurs, ok := ctx.Value(recognizeKey{}).(func([]byte) bool); ok && err == nil && isOurs(data) {
 			return fromOurs, nil
@@ -166,18 +174,18 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version) (data []byt
 
 // ReadAt implements Bucket. A key that is read in parts is never used twice.
 func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	return p.call(ctx, func() (evidence, error) { return fromOurs, p.inner.ReadAt(ctx, key, dst, offset) })
+	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.ReadAt(ctx, key, dst, offset) })
 }
 
 // Put implements Bucket.
 func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
 	// What is put counts only once a swap has linked it.
-	return p.call(ctx, func() (evidence, error) { return fromOurs, p.inner.Put(ctx, key, body, size) })
+	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.Put(ctx, key, body, size) })
 }
 
 // Swap implements Bucket.
 func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
-	err = p.call(ctx, func() (_ evidence, err error) {
+	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
 		if version, err = p.inner.Swap(ctx, key, old, body); old == Absent {
 			return fromAny, err
 		}
@@ -191,7 +199,7 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte)
 
 // List implements Bucket.
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
-	err = p.call(ctx, func() (_ evidence, err error) {
+	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
 		found, err = p.inner.List(ctx, prefix, after, limit)
 		return fromAny, err
 	})
@@ -206,12 +214,12 @@ func (p *Pinned) Delete(ctx context.Context, keys ...string) error {
 	if err := p.check(ctx); err != nil {
 		return err
 	}
-	return p.inner.Delete(ctx, keys...)
+	return p.inner.Delete(p.onChecked(ctx), keys...)
 }
 
 // Uploads implements Bucket.
 func (p *Pinned) Uploads(ctx context.Context, prefix string) (found []Upload, err error) {
-	err = p.call(ctx, func() (_ evidence, err error) {
+	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
 		found, err = p.inner.Uploads(ctx, prefix)
 		return fromAny, err
 	})
@@ -223,5 +231,5 @@ func (p *Pinned) Uploads(ctx context.Context, prefix string) (found []Upload, er
 
 // Abort implements Bucket.
 func (p *Pinned) Abort(ctx context.Context, upload Upload) error {
-	return p.call(ctx, func() (evidence, error) { return fromOurs, p.inner.Abort(ctx, upload) })
+	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.Abort(ctx, upload) })
 }

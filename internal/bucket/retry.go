@@ -28,6 +28,8 @@ const (
 // A finalError is an answer that asking again would not change.
 type finalError struct{ error }
 
+func (f finalError) Unwrap() error { return f.error }
+
 type mayRetryKey struct{}
 
 // patiently is for a caller that repeats a request at a pace of its own. An attempt may be

@@ -23,7 +23,7 @@ type S3 struct {
 	location
 	client    *s3.Client
 	reader    *reader
-	transport transport
+	transport *transport
 	// These say which form of If-Match the store has been seen to need. See [S3.Swap].
 	quotedTags, bareTags atomic.Bool
 }
@@ -31,7 +31,10 @@ type S3 struct {
 var _ Bucket = (*S3)(nil)
 
 // Close drops idle connections.
-func (b *S3) Close() { b.transport.CloseIdleConnections() }
+func (b *S3) Close() {
+	b.transport.CloseIdleConnections()
+	b.transport.checked.CloseIdleConnections()
+}
 
 func (b *S3) fullKey(key string) *string { return new(b.prefix + key) }
 

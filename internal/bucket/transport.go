@@ -36,9 +36,13 @@ var errStalled = errors.New("storage went silent")
 //
 // It follows no redirects and speaks only HTTP/1.1, where net/http repeats a
 // PUT only if none of it was written. Its HTTP/2 client repeats more freely.
-type transport struct{ *http.Transport }
+type transport struct {
+	*http.Transport
+	// checked has the connections that are known to lead to our store (connection.go).
+	checked *http.Transport
+}
 
-func newTransport(settings aws.Config) transport {
+func newTransport(settings aws.Config) *transport {
 	// The SDK's own client, if there is one, knows of AWS_CA_BUNDLE.
 	base, ok := settings.HTTPClient.(*awshttp.BuildableClient)
 	if !ok {
@@ -55,7 +59,7 @@ func newTransport(settings aws.Config) transport {
 	t.IdleConnTimeout = idleTimeout
 	t.WriteBufferSize = writeBufferBytes
 	t.DisableCompression = true
-	return transport{t}
+	return &transport{Transport: t}
 }
 
 // limitUnsent keeps little of an upload in the socket, so that the pace at which a
@@ -145,7 +149,7 @@ func (a *attempt) count(n int) bool {
 }
 
 // Do implements the SDK's HTTP client.
-func (t transport) Do(req *http.Request) (*http.Response, error) {
+func (t *transport) Do(req *http.Request) (*http.Response, error) {
 	resp, err := t.send(req)
 	if err != nil {
 		return nil, err
@@ -157,10 +161,10 @@ func (t transport) Do(req *http.Request) (*http.Response, error) {
 	return resp, nil
 }
 
-func (t transport) send(req *http.Request) (*http.Response, error) {
+func (t *transport) send(req *http.Request) (*http.Response, error) {
 	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
-		return t.RoundTrip(req)
+		return t.roundTrip(req)
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
 	// The timer is started once it can be named, since it may restart itself.
@@ -190,14 +194,17 @@ func (t transport) send(req *http.Request) (*http.Response, error) {
 		timer.Stop()
 		cancel(nil)
 	}
-	req = req.WithContext(ctx)
-	if req.Body != nil && req.Body != http.NoBody {
-		req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			GotConn: func(got httptrace.GotConnInfo) { socket.watch(got.Conn) },
-		}))
+	hasBody := req.Body != nil && req.Body != http.NoBody
+	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		a.allow(timer, a.stallTimeout) // The check of a new one may have taken as long as a request.
+		if hasBody {
+			socket.watch(got.Conn)
+		}
+	}}))
+	if hasBody {
 		req.Body = &watchedBody{req.Body, moved, func() {}}
 	}
-	resp, err := t.RoundTrip(req)
+	resp, err := t.roundTrip(req)
 	socket.watch(nil)
 	if err != nil {
 		finish()

@@ -1,0 +1,122 @@
+package bucket
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+// A name with two addresses, or a balancer of connections, may send a call to one store and the check that follows
+// it to another. So the calls of a [Pinned] bucket have connections of their own, on each of which the pinned object
+// has first been read. That says nothing if a gateway or a proxy chooses a store for each request.
+
+// pinKey is where a context has the pin that its connections must have shown.
+type pinKey struct{}
+
+// newChecked returns a transport like the plain one, all of whose requests must have a pin.
+func (b *S3) newChecked() *http.Transport {
+	t := b.transport.Clone()
+	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return b.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) { return b.transport.DialContext(ctx, network, address) })
+	}
+	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return b.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) {
+			conn, err := b.transport.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			config := t.TLSClientConfig.Clone()
+			config.ServerName = (&url.URL{Host: address}).Hostname()
+			return tls.Client(conn, config), nil
+		})
+	}
+	return t
+}
+
+// roundTrip sends a request on a checked connection, if it is a pinned bucket's.
+func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
+	if req.Context().Value(pinKey{}) == nil {
+		return t.RoundTrip(req)
+	}
+	if proxy, err := t.Proxy(req); proxy != nil || err != nil {
+		return t.RoundTrip(req)
+	}
+	return t.checked.RoundTrip(req)
+}
+
+func (b *S3) dialChecked(request context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	// The connection may serve another request, and this one must not be told the pinned object's tag.
+	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+	defer cancel()
+	defer context.AfterFunc(request, cancel)()
+	conn, err := dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	reusable, err := b.checkConnection(ctx, conn, request.Value(pinKey{}).(*pin))
+	if !keep() {
+		return nil, errStalled
+	}
+	if err == nil && reusable {
+		return conn, nil
+	}
+	_ = conn.Close()
+	switch {
+	case err == nil:
+		return dial(ctx) // A store that takes one request on each connection can only be checked as a gateway is.
+	case errors.Is(err, ErrOtherStore):
+		return nil, finalError{err}
+	}
+	// Its status must not pass for the answer to the request.
+	return nil, errors.New("check a new connection: " + err.Error())
+}
+
+func (b *S3) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reusable bool, _ error) {
+	reader := *b.reader
+	reader.http = oneConnection{conn}
+	resp, err := reader.get(ctx, b.prefix+pin.key, "", "")
+	if final, ok := errors.AsType[finalError](err); ok && errors.Is(final.error, ErrNotFound) {
+		return false, pin.broken()
+	} else if err != nil {
+		return false, err
+	}
+	defer resp.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(resp.Body, int64(len(pin.content))+1))
+	switch {
+	case err != nil:
+		return false, err
+	case resp.Header.Get("Etag") == "":
+		return false, unproven("ETag")
+	case string(content) != pin.content:
+		return false, pin.broken()
+	}
+	return !resp.Close, nil
+}
+
+func (p *pin) broken() error {
+	return fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, p.key)
+}
+
+// A oneConnection is an HTTP client for a connection that no transport has yet.
+type oneConnection struct{ net.Conn }
+
+func (c oneConnection) Do(req *http.Request) (*http.Response, error) {
+	if err := req.Write(c); err != nil {
+		return nil, err
+	}
+	resp, err := http.ReadResponse(bufio.NewReader(c), req)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReply(req, resp); err != nil {
+		return nil, err
+	}
+	return resp, nil
+}

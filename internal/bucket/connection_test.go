@@ -1,0 +1,142 @@
+package bucket_test
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// A balancer ties each connection to one of two stores.
+type balancer struct {
+	*httptest.Server
+	ours, theirs bucket.Bucket
+	// astray is how many of the next connections lead to theirs. Each is closed after its first answer.
+	astray      atomic.Int64
+	checks      atomic.Int64
+	closesEvery atomic.Bool
+}
+
+func startBalancer(t *testing.T, secure bool) (*balancer, *bucket.Pinned) {
+	start := func() (bucket.Bucket, http.Handler) {
+		at, _ := buckettest.StartStandin(t)
+		target, err := url.Parse(strings.TrimSuffix(at, "/"+buckettest.Name))
+		must(t, err)
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		proxy.ErrorLog = log.New(io.Discard, "", 0)
+		return buckettest.Open(t, at, "direct"), proxy
+	}
+	type astrayKey struct{}
+	var (
+		b            balancer
+		ours, theirs http.Handler
+	)
+	b.ours, ours = start()
+	b.theirs, theirs = start()
+	b.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		astray := r.Context().Value(astrayKey{}).(bool)
+		if astray || b.closesEvery.Load() {
+			w.Header().Set("Connection", "close")
+		}
+		if strings.HasSuffix(r.URL.Path, "/id") {
+			b.checks.Add(1)
+		}
+		if astray {
+			theirs.ServeHTTP(w, r)
+		} else {
+			ours.ServeHTTP(w, r)
+		}
+	}))
+	b.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, astrayKey{}, b.astray.Add(-1) >= 0)
+	}
+	t.Cleanup(b.Close)
+	if secure {
+		b.StartTLS()
+		bundle := filepath.Join(t.TempDir(), "bundle")
+		must(t, os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: b.Certificate().Raw}), 0o600))
+		t.Setenv("AWS_CA_BUNDLE", bundle)
+		t.Setenv("AWS_ACCESS_KEY_ID", "kedge")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", bucket.PlaceholderSecret)
+	} else {
+		b.Start()
+	}
+	put(t, b.ours, "id", []byte("ours"))
+	put(t, b.ours, "k", []byte("ours"))
+	pinned := bucket.NewPinned(buckettest.Open(t, b.URL+"/"+buckettest.Name, "balanced"))
+	pinned.Pin("id", "ours")
+	return &b, pinned
+}
+
+func TestConnectionThatLeadsToAnotherStoreIsNotUsed(t *testing.T) {
+	for name, call := range map[string]func(context.Context, bucket.Bucket) error{
+		"get": func(ctx context.Context, b bucket.Bucket) error {
+			_, _, err := b.Get(ctx, "k", bucket.Absent)
+			return err
+		},
+		"read": func(ctx context.Context, b bucket.Bucket) error { return bucket.Look(ctx, b, "k") },
+		"put":  func(ctx context.Context, b bucket.Bucket) error { return b.Put(ctx, "new", strings.NewReader("x"), 1) },
+		"create": func(ctx context.Context, b bucket.Bucket) error {
+			_, err := b.Swap(ctx, "new", bucket.Absent, []byte("x"))
+			return err
+		},
+		"list": func(ctx context.Context, b bucket.Bucket) error {
+			found, err := b.List(ctx, "k", "", 1)
+			if err == nil && len(found) == 0 {
+				return bucket.ErrNotFound
+			}
+			return err
+		},
+	} {
+		for kind, secure := range map[string]bool{"empty, over HTTP": false, "another cluster's, over TLS": true} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				balancer, b := startBalancer(t, secure)
+				if secure {
+					put(t, balancer.theirs, "id", []byte("theirs"))
+				}
+				balancer.astray.Store(1)
+				// If the machine stalls, the call is sent again, and reaches our store.
+				err := call(t.Context(), b)
+				if err != nil && !errors.Is(err, bucket.ErrOtherStore) {
+					t.Errorf("the other store's answer is believed: %v", err)
+				}
+				wantError(t, bucket.Look(t.Context(), balancer.theirs, "new"), bucket.ErrNotFound)
+				if err != nil {
+					must(t, call(t.Context(), b))
+				}
+			})
+		}
+	}
+}
+
+func TestConnectionIsCheckedOnce(t *testing.T) {
+	balancer, b := startBalancer(t, false)
+	for range 20 {
+		must(t, bucket.Look(t.Context(), b, "k"))
+	}
+	if checks, connections := balancer.checks.Load(), -balancer.astray.Load(); checks == 0 || checks > connections || checks > 10 {
+		t.Errorf("%d checks, on %d connections", checks, connections)
+	}
+}
+
+func TestStoreThatClosesEveryConnectionIsUsed(t *testing.T) {
+	balancer, b := startBalancer(t, false)
+	balancer.closesEvery.Store(true)
+	_, err := b.Swap(t.Context(), "new", bucket.Absent, []byte("x"))
+	must(t, err)
+	must(t, bucket.Look(t.Context(), b, "new"))
+}
