@@ -153,7 +153,7 @@ func TestOneDateInThePastEndsNoRetention(t *testing.T) {
 	}
 }
 
-// Idempotency keys are forgotten by the log's dates alone. Collection asks the servers' clocks too.
+// The log has the store's dates. Collection and idempotency keys ask the servers' clocks too, which is no help if those are wrong as well.
 func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {
 	var wrong error
 	if agedByWrongDates(t, 100) {

@@ -47,6 +47,8 @@ type Manifest struct {
 	Receipts []Segment `cbor:"6,keyasint,omitempty"`
 	// DeletedTables has the refs of each of Facts.Recoverable.
 	DeletedTables [][]bucket.Link `cbor:"7,keyasint,omitempty"`
+	// DatedReceipts says that there are receipts with a [Receipt.Unix]. An earlier build then knows that they are newer, and not damaged.
+	DatedReceipts bool `cbor:"8,keyasint,omitempty"`
 	// Sum is the checkpoint's.
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
@@ -98,7 +100,7 @@ func (s *State) EncodeMemory() []byte {
 // NewCheckpoint returns the checkpoint for a manifest that was made from s. If
 // the manifest is too large to be inline, it is first stored through write.
 func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
-	m.Sum = s.Fingerprint().Sum
+	m.Sum, m.DatedReceipts = s.Fingerprint().Sum, len(m.Receipts) > 0 || s.landings.bytes > 0
 	c = Checkpoint{Position: m.Position, Sum: m.Sum, Nonce: NewNonce(), Follows: s.Base, Generation: s.Generation}
 	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
 		c.Inline = data

@@ -41,7 +41,7 @@ type Entry struct {
 	ID EntryID `cbor:"1,keyasint"`
 	// Generation is that of the state against which the entry was prepared.
 	Generation Generation `cbor:"2,keyasint,omitempty"`
-	// UnixMillis is by the proposer's clock. It can only put collection off.
+	// UnixMillis is by the proposer's clock. It can only put off collection, and the end of an idempotency key.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen is a time mark for a position of the log that After identifies.

@@ -198,7 +198,9 @@ func (k *Stack) stands(s *State, branch string) (bool, error) {
 
 func (s *State) answer(l *Landing) {
 	if l.Once != nil && l.Code.answersKey() {
-		s.receipts.add(l.receipt(l.Once.Key, s.Position))
+		first := l.receipt(l.Once.Key, s.Position)
+		first.Unix = l.Once.Unix
+		s.receipts.add(first)
 	}
 	// A landing is always answered, so only the details of a refusal are charged for.
 	receipt := l.receipt(l.ID, s.Position)

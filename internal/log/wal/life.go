@@ -59,7 +59,7 @@ type Purge struct {
 	ExpiredKeys Position `cbor:"2,keyasint,omitempty"`
 }
 
-func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
+func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
@@ -69,7 +69,7 @@ func (p *Purge) apply(s *State, _ *Entry) (Verdict, error) {
 	s.Purged = s.Position
 	s.landings = receipts{}
 	s.verdicts.Clear() // A stamp may lie ahead of the purge.
-	s.receipts.forgetThrough(p.ExpiredKeys)
+	s.receipts.forgetThrough(p.ExpiredKeys, e)
 	if s.receipts.byKey == nil {
 		s.Timeline = Timeline{} // Nothing is left whose age it could tell.
 	}

@@ -68,7 +68,7 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	}
 	receipt := p.Once.receipt()
-	if code := s.admitKey(receipt, s.Timeline); code != Accepted {
+	if code := s.admitKey(receipt, s.Timeline, e); code != Accepted {
 		return verdict(code)
 	}
 	v, err := p.attempt(s, e)

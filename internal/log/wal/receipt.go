@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// KeyLifetime is the least time, by the bucket's clock, for which an
-	// idempotency key is remembered.
+	// KeyLifetime is the least time for which an idempotency key is remembered. It is counted by the
+	// bucket's clock, which may be wrong. So the servers' clocks are a second witness, which can only keep a key for longer.
 	KeyLifetime = time.Hour
 	// maxReceiptBytes bounds a log's receipts. Each counts for receiptBytes. One token may have a quarter: 290 keys a second.
 	maxReceiptBytes = 512 << 20
@@ -42,6 +42,8 @@ type Once struct {
 	AnyOld bool `cbor:"3,keyasint,omitempty"`
 	// Accounts are charged for the receipt. Each is a part of the one before it.
 	Accounts []Account `cbor:"4,keyasint,omitempty"`
+	// Unix is when the request was taken, by its server's clock. An earlier build gave none.
+	Unix int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // A Receipt is the first answer to a key. Refusals have receipts too: else a
@@ -55,6 +57,24 @@ type Receipt struct {
 	// Refusal is the answer of a [Refuse], whose receipt has the code [Refused], or a [Landing]'s.
 	Refusal  []byte
 	Accounts []Account
+	// Unix is that of the key's [Once].
+	Unix int64
+}
+
+// UnmarshalCBOR also reads the receipts of earlier builds, which end before Unix.
+func (r *Receipt) UnmarshalCBOR(data []byte) error {
+	type plain Receipt
+	const arrayOfSix, arrayOfSeven = 0x86, 0x87
+	if data[0] == arrayOfSix {
+		data = slices.Concat([]byte{arrayOfSeven}, data[1:], []byte{0})
+	}
+	return decoding.Unmarshal(data, (*plain)(r))
+}
+
+// isYoung reports whether the key's lifetime has yet to pass, by a server's clock. An entry with no time ages no key. A key that
+// is dated a whole lifetime ahead shows only that one of the two clocks is wrong, so none is kept for more than two lifetimes longer.
+func (r *Receipt) isYoung(unixMillis int64) bool {
+	return r.Unix != 0 && (unixMillis == 0 || time.UnixMilli(unixMillis).Sub(time.Unix(r.Unix, 0)).Abs() < KeyLifetime)
 }
 
 func (r *Receipt) size() int64 { return receiptBytes + refusalWeight*int64(len(r.Refusal)) }
@@ -80,13 +100,13 @@ func (a *answers) ReceiptBytes() int64 {
 	return a.receipts.bytes + treeBytes*int64(a.receipts.byKey.Len())
 }
 
-// HasReceiptBefore reports whether a receipt is remembered that is definitely older than a time of the bucket's.
+// HasReceiptBefore reports whether a receipt is remembered that is definitely older than a time, by both witnesses.
 func (s *State) HasReceiptBefore(t time.Time) bool {
 	if s.receipts.byAge == nil {
 		return false
 	}
 	oldest, ok := s.receipts.byAge.Min()
-	return ok && oldest.Verdict.Position <= s.Timeline.Reached(t)
+	return ok && oldest.Verdict.Position <= s.Timeline.Reached(t) && !oldest.isYoung(t.Add(KeyLifetime).UnixMilli())
 }
 
 func (r receipts) get(key Digest) (*Receipt, bool) {
@@ -104,13 +124,13 @@ type Refuse struct {
 	Answer []byte `cbor:"2,keyasint"`
 }
 
-func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
+func (r *Refuse) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Unborn {
 		s.Changed = s.Position // A log that is in use is not purged.
 	}
 	receipt := r.Once.receipt()
 	receipt.Verdict, receipt.Refusal = Verdict{Code: Refused, Position: s.Position}, r.Answer
-	code := s.admitKey(receipt, s.Timeline)
+	code := s.admitKey(receipt, s.Timeline, e)
 	if code == Accepted {
 		s.receipts.add(receipt)
 	}
@@ -118,12 +138,12 @@ func (r *Refuse) apply(s *State, _ *Entry) (Verdict, error) {
 }
 
 func (o *Once) receipt() *Receipt {
-	return &Receipt{Key: o.Key, Request: o.Request, Accounts: o.Accounts}
+	return &Receipt{Key: o.Key, Request: o.Request, Accounts: o.Accounts, Unix: o.Unix}
 }
 
 // admitKey says whether a receipt may be added.
-func (a *answers) admitKey(receipt *Receipt, timeline Timeline) Code {
-	a.forgetOldReceipts(timeline)
+func (a *answers) admitKey(receipt *Receipt, timeline Timeline, e *Entry) Code {
+	a.forgetOldReceipts(timeline, e)
 	return a.roomForKey(receipt)
 }
 
@@ -137,12 +157,12 @@ func (a *answers) roomForKey(receipt *Receipt) Code {
 	return Accepted
 }
 
-func (a *answers) forgetOldReceipts(timeline Timeline) {
+func (a *answers) forgetOldReceipts(timeline Timeline, e *Entry) {
 	if a.receipts.byKey != nil {
-		a.receipts.forgetThrough(timeline.Ago(KeyLifetime))
+		a.receipts.forgetThrough(timeline.Ago(KeyLifetime), e)
 	}
 	if a.landings.byKey != nil {
-		a.landings.forgetThrough(timeline.Ago(2 * LandingLifetime))
+		a.landings.forgetThrough(timeline.Ago(2*LandingLifetime), e)
 	}
 }
 
@@ -210,14 +230,15 @@ func (r *receipts) add(receipt *Receipt) {
 	r.charge(receipt.Accounts, receipt.size())
 }
 
-func (r *receipts) forgetThrough(position Position) {
+// forgetThrough stops early at a key that is young by the entry's time.
+func (r *receipts) forgetThrough(position Position, e *Entry) {
 	for r.byAge != nil {
 		oldest, ok := r.byAge.Min()
 		if !ok {
 			*r = receipts{}
 			return
 		}
-		if oldest.Verdict.Position > position {
+		if oldest.Verdict.Position > position || oldest.isYoung(e.UnixMillis) {
 			return
 		}
 		r.byAge.PopMin()

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 )
@@ -126,4 +127,47 @@ func TestRefusalAndPushExcludeEachOther(t *testing.T) {
 	s.log(keyedPush(onceFor(1), create), Repeated)
 	s.log(keyedPush(onceFor(2), create), Accepted)
 	s.log(Entry{Refuse: &Refuse{Once: onceFor(2)}}, Repeated)
+}
+
+func TestServersClocksCanOnlyKeepAKeyForLonger(t *testing.T) {
+	const start = 1_000_000
+	hour := int64(KeyLifetime.Seconds())
+	for name, c := range map[string]struct {
+		// storeAge and serverAge are the key's by each clock.
+		storeAge, serverAge int64
+		kept                bool
+	}{
+		"the store's has jumped":  {25 * hour, hour - 1, true},
+		"the server's has jumped": {hour, 25 * hour, true},
+		"both have moved on":      {hour + 1, hour, false},
+		"the server's is behind":  {hour + 1, 1 - hour, true},
+		"the server's is far off": {hour + 1, -hour, false},
+		"the entry has no time":   {25 * hour, -start, true},
+	} {
+		for _, purged := range []bool{false, true} {
+			s, b, once := newStory(t), fakeBucket{}, onceFor(1)
+			once.Unix = start
+			s.log(Entry{Refuse: &Refuse{Once: once}}, Accepted)
+			s.log(Entry{Revoke: &Revoke{}, Seen: TimeMark{Position: s.Position, Unix: start}}, Accepted)
+			s.State = b.restore(b.checkpoint(s.State))
+			e := Entry{Revoke: &Revoke{}, Seen: TimeMark{Position: s.Position, Unix: start + c.storeAge}}
+			if purged {
+				e = Entry{Purge: &Purge{Deleted: s.Changed, ExpiredKeys: s.Timeline.Reached(time.Unix(start+c.storeAge-hour, 0))}}
+			}
+			e.UnixMillis = 1000 * (start + c.serverAge)
+			s.log(e, Accepted)
+			if _, kept := s.Receipt(once.Key); kept != c.kept {
+				t.Errorf("%s, purged: %v: the key is kept: %v", name, purged, kept)
+			}
+		}
+	}
+}
+
+func TestReceiptOfAnEarlierBuildIsRead(t *testing.T) {
+	want := Receipt{Key: Digest{1}, Request: Digest{2}, Verdict: Verdict{Code: Refused, Position: 3}, New: valueA, Refusal: []byte("no"), Accounts: []Account{4}}
+	stored := seal(magicReceipts, [][]any{{want.Key, want.Request, want.Verdict, want.New, want.Refusal, want.Accounts}})
+	var got []*Receipt
+	if err := unseal(magicReceipts, stored, &got); err != nil || !reflect.DeepEqual(got, []*Receipt{&want}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

@@ -159,7 +159,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		s.Generation++
 	}
 	s.verdicts.forgetBefore(s.memoryFloor())
-	s.forgetOldReceipts(s.Timeline)
+	s.forgetOldReceipts(s.Timeline, e)
 	s.ForgottenDeletion = max(s.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
 	return verdict, nil
 }

@@ -33,7 +33,7 @@ func (x *exchange) once(c change) (*wal.Once, error) {
 	request, err := json.Marshal(c.request)
 	return &wal.Once{
 		Key: digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key)), Request: digest(request),
-		AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant),
+		AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant), Unix: x.Now().Unix(),
 	}, err
 }
 
