@@ -9,7 +9,19 @@
   that the original would, dates included. A server must work on those answers even when it reaches no peer, so it works on the copy.
 
   Peers that it does reach can show only that there are two stores, and not which is the true one: each side finds the other's writes missing.
-  A majority could decide, where few have moved. But it would have to witness each commit before its acknowledgement, and a majority that has moved would stop the sound servers. That has not been tried.
+
+  **A vote was tried, and not kept.** Before an acknowledgement, a server wrote a new key and asked each peer to read it. If it lost the vote, it acknowledged nothing and was not ready.
+  Three servers, on buckets in memory, each took 50 commits after some of them had moved to a copy. The table has the commits that were acknowledged and lost, and those that sound servers failed.
+
+  | | one has moved | two have moved | all have moved |
+  |---|---|---|---|
+  | no vote | 49 lost, 0 of 100 failed | 98 lost, 1 of 50 failed | 150 lost |
+  | a majority, asked once a second | 6 lost, 0 of 100 failed | 98 lost, 44 of 50 failed | 150 lost |
+  | a majority, asked for each commit | 0 lost, 0 of 100 failed | 98 lost, 50 of 50 failed | 150 lost |
+  | any one peer can forbid it | 0 lost, 100 of 100 failed | 0 lost, 50 of 50 failed | 150 lost |
+
+  A majority helps while few have moved. Once most have, it stops just the sound servers, so a balancer would send every push to the copy. The last rule lets one server stop all the others, against `bystander`.
+  Each vote is also a write, a deletion and a read by every peer. With a vote for each commit, both tests below still failed: one has no peer, and the other acknowledges nothing.
 
   For the busy server, the time had no bound; it now reads for itself every 2 s, and the first contradiction drops the peer. **The rest has a fix, which is not the default:**
   with a very large `--direct-reads` no server asks a peer. The reads of an index then grow with the fleet, beyond what a store serves. Held to 2,000 a second, each would wait up to 200 ms among 400 servers.

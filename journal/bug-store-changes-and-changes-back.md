@@ -1,16 +1,22 @@
 # An address that leads now to one store and now to another is not always noticed
 
-2027-01-05. **Open.** Class: lost data.
+2027-01-05. **Partly fixed.** Class: lost data.
 
 - **Showed:** One request went to an empty store, and the check of `cluster/id` that followed it to the right one. An object that exists was
   said not to. In the same way a pack, or the first index of a repository, can be written to the wrong store.
 - **Cause:** The check is another request.
-- **Fix:** The first check that reaches the wrong store stops the server's work and is logged, until one reaches the right one. More checks
-  only shorten the odds, since a balancer may send any one request elsewhere, and no read or write says which store answered it.
+- **Fix:** `cluster/id` is read on each new connection, before any other request is sent on it. A connection to another store is closed, and its call fails.
+  That closes the bug wherever a connection stays with one store: a name with several addresses, a name that changes, or a balancer of connections.
+
+  **Still open:** a gateway or a proxy that chooses a store for each request, and a store that closes the connection after every answer. There the first check that reaches the wrong store
+  stops the server's work and is logged, until one reaches the right one. More checks only shorten the odds, since no read or write says which store answered it.
 
   **None is possible** if the other store is [a copy](bug-address-moves-to-a-copy.md), which passes any check.
 
-  For any other store **one is left, and has not been tried.** Have the store copy `cluster/id`, on condition of its version, to a new key beside the one in question. One listing that shows that key then
-  shows whether our store has the other. That is a write, a listing and a deletion for each key that is not found, and for each commit with a file. Reads would fail on a store that is full,
-  and anyone could cause writes by asking for a name. A listing alone is not enough: one stray write makes the other store look used.
-- **Test:** `TestStoreThatChangesAndChangesBackIsNoticed` in `bucket` is expected to fail.
+  **Tried for such a gateway, and not kept.** When a key was not found, the store copied `cluster/id`, on condition of its version, to a new key beside it. One listing then had to show that key and not the other.
+  This was built for `Get`, on the bucket in memory. The test below passed. But a read then needs a write. With a real server on it, 100 requests with no token for made-up names caused 100 writes, where they had caused none.
+  On a store that took no writes, a missing repository was answered with 503 in place of 404. So every cluster would let strangers write to its store, and refuse sound reads when that is full, to guard against one wrong gateway.
+  The same proof for each file of a commit was not built. A listing alone is not enough: one stray write makes the other store look used.
+- **Test:** `TestConnectionThatLeadsToAnotherStoreIsNotUsed` in `bucket`. `TestStoreThatChangesAndChangesBackIsNoticed` there is expected to fail.
+- **Cost:** A request that needs a new connection waits for one more read, and fails if `cluster/id` cannot be read. Eight servers at 250 pushes a second, with four failovers, made 1,373 such reads for 18,000 pushes.
+  The other checks have connections of their own, so a server can keep twice as many idle ones.
