@@ -20,3 +20,5 @@
 - **Test:** `TestConnectionThatLeadsToAnotherStoreIsNotUsed` in `bucket`. `TestStoreThatChangesAndChangesBackIsNoticed` there is expected to fail.
 - **Cost:** A request that needs a new connection waits for one more read, and fails if `cluster/id` cannot be read. Eight servers at 250 pushes a second, with four failovers, made 1,373 such reads for 18,000 pushes.
   The other checks have connections of their own, so a server can keep twice as many idle ones.
+  `torture failover` was run only on a machine at a load of over 100, where it broke its limit of 1 s in 8 of 11 runs with this fix, and in 5 of 10 without. Eight pairs of those ran side by side.
+  There it broke the limit six times with the fix and five times without, and the slowest request was quicker with the fix in five pairs.
