@@ -52,7 +52,8 @@ func (s *Set) serveMark(ctx context.Context, _ cluster.Member, body []byte) ([]b
 	if err := checkMark(key); err != nil {
 		return nil, err
 	}
-	if wal.OwnerOf(key).IsFileMark(key) {
+	// An earlier build's list has no number, but begins with a key.
+	if wal.OwnerOf(key).IsFileMark(key) && strings.HasPrefix(content, "0") {
 		return nil, s.replaceList(ctx, key, content)
 	}
 	return nil, s.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))

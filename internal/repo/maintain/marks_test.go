@@ -442,3 +442,22 @@ func TestListOfFilesOutlastsAWriteThatStalls(t *testing.T) {
 		}
 	})
 }
+
+// An earlier build does not number its lists, so their order as text says nothing.
+func TestPeerWritesEveryListOfAnEarlierBuild(t *testing.T) {
+	inWorld(t, func(w *world) {
+		helper, key := &onePeer{name: "helper"}, testRepo.NewFileMark()
+		w.startWith(func(_ *server, c *replica.Config) { c.Peers = helper })
+		first, second := testRepo.NewKey(0, wal.KindPack), testRepo.NewKey(1, wal.KindPack)
+		var written time.Time
+		for _, list := range []string{second, first + "\n" + second, first + "\n" + second, ""} {
+			time.Sleep(time.Minute)
+			must((&onePeer{other: helper}).Call(w.Context(), helper.Self(), "mark", []byte(key+"\n"+list)))
+			stored, info, err := w.bucket.Get(w.Context(), key, bucket.Absent)
+			if err != nil || string(stored) != list || !info.Modified.After(written) {
+				t.Errorf("asked for %q, the peer left %q of %v: %v", list, stored, info.Modified, err)
+			}
+			written = info.Modified
+		}
+	})
+}
