@@ -6,4 +6,4 @@
 - **Cause:** Both stops had one key.
 - **Fix:** Each stop has a key of its own, which begins as before. One of the older form still counts, and is still swept.
 - **Test:** `TestStopOutlastsTheSweepOfAnEarlierOne` in `lfs`.
-- **Cost:** Under a name that has ever been deleted, a push and a batch of uploads each make a listing in place of a read. Each refused upload leaves an empty key. Earlier builds do not see these stops.
+- **Cost:** Under a name that has ever been deleted, a push and a batch of uploads each make a listing in place of a read. A new stop [replaces the earlier ones](bug-stops-pile-up.md). Earlier builds do not see these stops.

@@ -63,3 +63,20 @@ func TestStopOutlastsTheSweepOfAnEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+// Each batch lists all of its token's stops.
+func TestRefusedUploadsDoNotPileUpStops(t *testing.T) {
+	b, r := buckettest.NewMemory(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+	r.SetBasicAuth("", "token")
+	x := &exchange{Handler: &Handler{Bucket: b}, r: r, repo: "acme/web"}
+	older := x.repo.StopKey("token") // An earlier build looks for no other.
+	if err := x.touch(t.Context(), older); err != nil {
+		t.Fatal(err)
+	}
+	for range 100 {
+		x.stop()
+	}
+	if stops, err := bucket.ListAll(t.Context(), b, ""); err != nil || len(stops) != 2 || stops[0].Key != older {
+		t.Errorf("the bucket has %d stops, want the older build's and one more: %v", len(stops), err)
+	}
+}

@@ -62,11 +62,16 @@ func (x *exchange) touch(ctx context.Context, key string) error {
 	return x.Bucket.Put(ctx, key, strings.NewReader(""), 0)
 }
 
-// stop is for an upload, or a batch of them, whose repository has been deleted.
+// stop is for an upload, or a batch of them, whose repository has been deleted. The new stop replaces those that
+// were there before it, or a client could pile them up. An earlier build's stays, since that build sees no other.
 func (x *exchange) stop() {
-	if err := x.touch(x.r.Context(), x.repo.NewStopKey(auth.FromRequest(x.r))); err != nil {
+	ctx, token := x.r.Context(), auth.FromRequest(x.r)
+	earlier, _ := x.stopsOf(ctx, x.r, x.repo) // Then the next stop replaces them.
+	if err := x.touch(ctx, x.repo.NewStopKey(token)); err != nil {
 		x.warn(fmt.Errorf("store a stop: %w", err))
+		return
 	}
+	x.removeStops(ctx, slices.DeleteFunc(earlier, func(stop bucket.Info) bool { return stop.Key == x.repo.StopKey(token) }))
 }
 
 // checkStop refuses a batch of uploads that may belong to a push which has been stopped.
@@ -94,9 +99,13 @@ func (x *exchange) checkStop(ctx context.Context) error {
 // Resume removes the stops of a request's token, which is beginning a new push. If that fails, the push is told to try again.
 func (h *Handler) Resume(r *http.Request, repo wal.Repo) {
 	stops, _ := h.stopsOf(r.Context(), r, repo)
+	h.removeStops(r.Context(), stops)
+}
+
+func (h *Handler) removeStops(ctx context.Context, stops []bucket.Info) {
 	var keys []string
 	for _, stop := range stops {
 		keys = append(keys, stop.Key)
 	}
-	_ = h.Bucket.Delete(r.Context(), keys...)
+	_ = h.Bucket.Delete(ctx, keys...)
 }
