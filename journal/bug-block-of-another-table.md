@@ -6,6 +6,6 @@
 - **Cause:** A block's CRC lies in the block, and is seeded only with its offset. Bytes from a peer, the bucket or an earlier run are hashed, so only damage to a file in use could do this.
 - **Fix:** The cache keeps in memory a CRC for each KiB of a mapped table, which it checks against what it put there. Each block that is read must match those too. The format has not changed.
 
-  Not staged: a pack's index has such CRCs too. There the two packs would have to be of the same length, to the byte.
+  [A pack's index](bug-part-of-another-index.md) had the same fault.
 - **Test:** `TestBlockOfAnotherRefTableIsNotServed` in `internal/replica`.
-- **Cost:** A table of over 256 KiB is read once more when it is mapped, and takes 0.4% of its size in memory, once for all forks. Each read of a block takes the CRC of 1 or 2 KiB more.
+- **Cost:** A table of over 256 KiB is read once more when it is mapped, and takes 0.4% of its size in memory, once for all forks. No budget counts that: it is 4 MiB for each GiB of tables in use. Each read of a block takes the CRC of 1 or 2 KiB more.

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 
 // maxAheadBytes bounds one step of reading ahead. Up to two are on their way at once.
 const maxAheadBytes = maxStripes * stripeBytes
+
+// refusedPause is how long nothing is warmed once the disk has refused a block for which it claimed to have room.
+// Such a block takes the place of another, there or in memory.
+const refusedPause = 10 * time.Minute
 
 // ErrNoDisk means that a file cannot be mapped, since the disk does not take it.
 var ErrNoDisk = errors.New("no room on the disk")
@@ -127,14 +132,24 @@ func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
 	}
 	defer s.warming.Release(1)
 	end = min(end, f.link.Size)
-	if end-start > s.config.Cache.Spare() {
+	if time.Now().Before(s.warmingResumes) || end-start > s.config.Cache.Spare() {
 		return ErrNoDisk
 	}
 	first, stop := f.blocksOf(start, end)
-	if err := f.load(ctx, first, stop, forLater, toCopy, nil); err != nil || f.local.AllOnDisk(first, stop) {
+	var missing []int
+	for i := first; i < stop; i++ {
+		if !f.local.MayHave(i) {
+			missing = append(missing, i)
+		}
+	}
+	if err := f.load(ctx, first, stop, forLater, toCopy, nil); err != nil {
 		return err
 	}
-	return ErrNoDisk
+	if slices.ContainsFunc(missing, func(i int) bool { return !f.local.AllOnDisk(i, i+1) }) {
+		s.warmingResumes = time.Now().Add(refusedPause)
+		return ErrNoDisk
+	}
+	return nil
 }
 
 // ReadAt fills dst from an offset.
@@ -230,6 +245,9 @@ func (f *File) Map(ctx context.Context) ([]byte, error) {
 
 // Checker is [cache.File.Checker], for a file that has been mapped.
 func (f *File) Checker() cache.Check { return f.local.Checker() }
+
+// IsAsPut is [cache.File.IsAsPut], for a range that has been viewed.
+func (f *File) IsAsPut(start, end int64) bool { return f.local.IsAsPut(start, end) }
 
 // Repair finds the damaged blocks. It reads the pinned ones again, and forgets the others.
 func (f *File) Repair(ctx context.Context) error {

@@ -76,7 +76,9 @@ type Store struct {
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
-	warming   *semaphore.Weighted
+	// warmingResumes belongs to whoever has warming.
+	warming        *semaphore.Weighted
+	warmingResumes time.Time
 	// No holder, or no owner, is asked until these times in Unix nanoseconds, since one was too slow.
 	holdersResume, ownersResume atomic.Int64
 	// slowOwners has the time at which each last was too slow, by name.

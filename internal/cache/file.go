@@ -55,7 +55,7 @@ type block struct {
 	// memory is the bytes, if the disk refused them.
 	memory atomic.Pointer[[]byte]
 	crc    uint32
-	// pieces is nil unless the file has a [File.Checker].
+	// pieces is nil until [File.Checker] or [File.IsAsPut] needs it.
 	pieces atomic.Pointer[[]uint32]
 	slot   *slot
 	// holds counts the readers who need it to stay. If its turn to leave comes, it waits outside the queues.

@@ -17,10 +17,16 @@ func (f *File) Checker() Check {
 	return f.matches
 }
 
+// IsAsPut reports whether a range is pinned, and is what was put here. Only the first call for a block reads all of it.
+func (f *File) IsAsPut(start, end int64) bool {
+	part := f.View(start, end)
+	return part != nil && f.matches(part, int(start))
+}
+
 func (f *File) matches(part []byte, offset int) (ok bool) {
 	for ok = true; ok && len(part) > 0; {
 		i, from := offset/int(f.blockBytes), offset%int(f.blockBytes)
-		block, sums := f.mapped[f.start(i):][:f.length(i)], f.piecesOf(i)
+		block, sums := f.bytesOf(i), f.piecesOf(i)
 		to := min(from+len(part), len(block))
 		first, stop := from/pieceBytes, (to+pieceBytes-1)/pieceBytes
 		var crc uint32

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -176,4 +178,46 @@ func TestBlockOfAnotherRefTableIsNotServed(t *testing.T) {
 			t.Errorf("there were %d repairs, want 1", repairs)
 		}
 	})
+}
+
+// The packs are of one length, so each row and bucket of one index is sound where it lies in the other.
+func TestPartOfAnotherPacksIndexHidesNoObject(t *testing.T) {
+	const count, rowBytes = 2000, 42
+	packOf := func(seed byte) (blobs []blob, data []byte) {
+		var out bytes.Buffer
+		w := must(pack.NewWriter(&out, count, nil))
+		for body := range slices.Chunk(newBlob(seed, count*200).body, 200) {
+			blobs = append(blobs, blob{body: body})
+			must(0, w.Add(blob{body: body}.object(), body))
+		}
+		must(0, w.Close())
+		return blobs, out.Bytes()
+	}
+	blobs, present := packOf(1)
+	_, other := packOf(2)
+	rows := len(must(pack.Open(present)).GitPack())
+	for name, at := range map[string]int{"rows": rows, "buckets": rows + count*rowBytes + 128} {
+		inWorld(t, func(t *testing.T, writer, reader *server) {
+			link := must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, wal.KindPack), present))
+			e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: blobs[0].ref(), New: blobs[0].id()}}, Pack: &wal.Pack{Link: link}}}
+			must(0, e.AttachTail(e.Push.Pack, must(pack.Open(present)), bytes.NewReader(present)))
+			writer.log(e)
+			snap := reader.confirm()
+			defer snap.Release()
+			must(0, read(snap.Objects(t.Context()), blobs[0]))
+			synctest.Wait()
+
+			f := must(os.OpenFile(reader.files()[0], os.O_WRONLY, 0))
+			must(f.WriteAt(other[at:at+4096], int64(at)))
+			f.Close()
+			for _, b := range blobs {
+				if err := read(snap.Objects(t.Context()), b); err != nil {
+					t.Fatalf("with another pack's %s: %v", name, err)
+				}
+			}
+			if repairs := reader.metric("kedge_replica_repairs_total"); repairs != 1 {
+				t.Errorf("with another pack's %s there were %d repairs, want 1", name, repairs)
+			}
+		})
+	}
 }

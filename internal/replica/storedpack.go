@@ -41,6 +41,8 @@ type storedPack struct {
 	*wal.Pack
 	// since is when the replica learnt of it.
 	since time.Time
+	// warmingResumes belongs to [Replica.warm].
+	warmingResumes time.Time
 	// unlisted says that the replica's state no longer names the pack, and swept that the bucket then lacked it.
 	unlisted, swept atomic.Bool
 	prefetched      atomic.Bool
@@ -162,6 +164,9 @@ func (p *storedPack) Repair(ctx context.Context) bool {
 
 // IsGone implements [pack.Swept].
 func (p *storedPack) IsGone() bool { return p.swept.Load() }
+
+// IsAsPut implements [pack.Checking].
+func (p *storedPack) IsAsPut(start, end int64) bool { return p.head.IsAsPut(start, end) }
 
 // Found implements [pack.Source].
 func (p *storedPack) Found() { p.prefetch() }

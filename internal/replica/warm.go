@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // A replica that is in demand builds a whole copy of its packs, in the background. Requests pay for that step by step,
@@ -16,6 +20,10 @@ const (
 	maxWarmSteps  = 256
 	// Most of a busy repository's small packs are replaced within seconds, so they are left for settleTime.
 	settleTime = 30 * time.Second
+	// A pack that the bucket has damaged is left for damagedPause.
+	damagedPause = 10 * time.Minute
+	// Only the first fullCopies servers in a repository's ranking copy its large blobs, which are most of the bytes.
+	fullCopies = 3
 )
 
 // demand counts a replica's requests.
@@ -71,9 +79,14 @@ func (r *Replica) warm(steps int) {
 	r.startOpening(s.current.packs)
 	var packs []*storedPack
 	var missingBytes int64
+	ranked := r.set.config.Peers.Rank(string(r.repo))
+	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], r.set.config.Peers.Self())
 	for _, p := range s.current.packs.stored {
 		isYoung := r.busy.Load() && p.stored.Link.Size <= youngPackBytes && time.Since(p.stored.since) < settleTime
-		if !isYoung && p.file.IsOpen() && p.stored.head != nil {
+		if isYoung || !p.file.IsOpen() || p.stored.head == nil {
+			continue
+		}
+		if onlyLargeBlobs := p.stored.LargeBlobs || p.file.HasEntriesInTail(); isFull || !onlyLargeBlobs {
 			packs = append(packs, p.stored)
 			missingBytes += p.stored.head.MissingBytes()
 		}
@@ -82,10 +95,14 @@ func (r *Replica) warm(steps int) {
 		return
 	}
 	for _, p := range packs {
-		for offset, more := int64(0), true; more && steps > 0 && !p.unlisted.Load(); {
+		for offset, more := int64(0), time.Now().After(p.warmingResumes); more && steps > 0 && !p.unlisted.Load(); {
 			if offset, more = p.head.NextMissing(offset); more {
 				steps--
-				more = r.set.blocks.Warm(r.ctx, p.head, offset, offset+warmStepBytes) == nil // Whoever needs the blocks will meet the error.
+				err := r.set.blocks.Warm(r.ctx, p.head, offset, offset+warmStepBytes) // Whoever needs the blocks will meet the error.
+				if errors.Is(err, bucket.ErrMismatch) {
+					p.warmingResumes = time.Now().Add(damagedPause)
+				}
+				more = err == nil
 				offset += warmStepBytes
 			}
 		}

@@ -1,11 +1,18 @@
 package replica_test
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/replica"
 )
 
 const warmedBytes = 6 << 20
@@ -79,4 +86,86 @@ func TestCopyOfABusyRepositoryTakesOnlyPacksThatLast(t *testing.T) {
 			t.Errorf("only %d bytes were read of a pack that lasted", read)
 		}
 	})
+}
+
+// The disk says that it has room, as one does that is broken or over a quota. Requests then have only the memory for their blocks.
+func TestCopyThatTheDiskRefusesIsPutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		writer, reader := start(t, store), start(t, store)
+		reader.cache.Share(warmedBytes/2, func() int64 { return 0 })
+		folder := filepath.Join(reader.dir, "kedge-files")
+		must(0, os.Remove(folder))
+		must(0, os.WriteFile(folder, nil, 0o600))
+		writer.push(newBlob(1, warmedBytes))
+		wanted := writer.push(newBlob(2, largeBytes))
+		reader.serves(wanted)
+		before := reader.blockBytesRead()
+		reader.ask(100, time.Second)
+		reader.serves(wanted)
+		if read := reader.blockBytesRead() - before; read > 2<<20 {
+			t.Errorf("%d bytes were read, want no more than one step", read)
+		}
+		must(0, os.Remove(folder))
+		reader.ask(100, 10*time.Second)
+		if held := reader.cache.Usage(); held < warmedBytes/2 {
+			t.Errorf("the mended disk has only %d bytes", held)
+		}
+	})
+}
+
+func TestCopyOfAPackThatTheBucketHasDamagedIsPutOff(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		data := writer.push(newBlob(1, warmedBytes)).pack()
+		snap := writer.confirm()
+		defer snap.Release()
+		data[1000]++
+		must(bucket.Write(t.Context(), writer.store, snap.Packs[0].Link.Key, data))
+		reader.ask(100, time.Second)
+		if read := reader.blockBytesRead(); read > 2<<20 {
+			t.Errorf("%d bytes were read, want no more than one step", read)
+		}
+		data[1000]--
+		must(bucket.Write(t.Context(), writer.store, snap.Packs[0].Link.Key, data))
+		reader.ask(100, 10*time.Second)
+		if held := reader.cache.Usage(); held < warmedBytes {
+			t.Errorf("after a repair the disk has only %d bytes", held)
+		}
+	})
+}
+
+// A ranked server has some others ahead of it, which it does not reach.
+type ranked struct {
+	replica.Peers
+	ahead []cluster.Member
+}
+
+func (r ranked) Rank(repo string) []cluster.Member { return slices.Concat(r.ahead, r.Peers.Rank(repo)) }
+
+func TestOnlyTheFirstThreeServersCopyLargeBlobs(t *testing.T) {
+	for _, setApart := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			writer, others := start(t, store), []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+			const blobBytes = 17 << 20
+			large := writer.push(newBlob(1, blobBytes))
+			ordinary := writer.push(newBlob(2, pack.MinLargeBlobBytes-100))
+			if setApart {
+				writer.push(newBlob(3, pack.MinLargeBlobBytes-100))
+				writer.gc()
+			}
+			third, fourth := startAmong(t, store, 0, ranked{writer.peers, others[:2]}), startAmong(t, store, 0, ranked{writer.peers, others})
+			third.ask(100, time.Second)
+			fourth.ask(100, time.Second)
+			if third.blockBytesRead() < blobBytes || fourth.blockBytesRead() > 1<<20 {
+				t.Errorf("set apart: %t; the third read %d bytes, and the fourth %d", setApart, third.blockBytesRead(), fourth.blockBytesRead())
+			}
+			reads := fourth.count(packReads)
+			fourth.serves(ordinary)
+			if reads.Load() > 0 {
+				t.Errorf("set apart: %t; the fourth has not copied the rest", setApart)
+			}
+			fourth.serves(large)
+		})
+	}
 }

@@ -63,6 +63,7 @@ type server struct {
 	store   *buckettest.Memory
 	dir     string
 	cache   *cache.Cache
+	peers   replica.Peers
 	upkeep  *maintain.Service
 	metrics *prometheus.Registry
 }
@@ -70,10 +71,15 @@ type server struct {
 func start(t *testing.T, store *buckettest.Memory) *server { return startWithDisk(t, store, 0) }
 
 func startWithDisk(t *testing.T, store *buckettest.Memory, limitBytes int64) *server {
+	return startAmong(t, store, limitBytes, nil)
+}
+
+func startAmong(t *testing.T, store *buckettest.Memory, limitBytes int64, peers replica.Peers) *server {
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, limitBytes))
 	s.cache = disk
-	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, IdleAfter: idleAfter, Metrics: s.metrics})
+	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
+	s.peers, _ = set.Peers()
 	s.Replica, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {
 		set.Close()

@@ -119,6 +119,9 @@ func (f *File) tailStart() int64 { return f.size - int64(len(f.tail)) }
 
 func (f *File) hasIndexInTail() bool { return f.opened.Load() && f.tailStart() <= f.rowsStart }
 
+// HasEntriesInTail reports whether the tail of an open pack has more than its index. Only large blobs come before such a tail.
+func (f *File) HasEntriesInTail() bool { return f.tailStart() < f.rowsStart }
+
 func (f *File) inTail(start, end int64) []byte {
 	return f.tail[start-f.tailStart() : end-f.tailStart()]
 }
@@ -129,6 +132,13 @@ func (f *File) view(ctx context.Context, start, end int64) ([]byte, error) {
 		return f.inTail(start, end), nil
 	}
 	return f.source.View(ctx, start, end)
+}
+
+// isOwn reports whether a part of the index that has been viewed is of this pack. Its CRC does not tell it from what
+// another pack has at the same place. That could hide an object, so a lookup asks before it passes anything over.
+func (f *File) isOwn(start, bytes int64) bool {
+	source, ok := f.source.(Checking)
+	return !ok || start >= f.tailStart() || source.IsAsPut(start, start+bytes)
 }
 
 // readAt copies entries, unchecked.
@@ -308,7 +318,13 @@ func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool,
 				if err := f.loadOnce(ctx, int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
 					return err == nil, err
 				}
+				if !f.isOwn(f.rowsStart+int64(o.Row)*rowBytes, rowBytes) {
+					return false, f.corrupt("row", int(o.Row))
+				}
 			}
+		}
+		if !f.isOwn(at, bucketBytes) {
+			break
 		}
 		if le.Uint32(b[bucketCRC-4:]) == 0 {
 			return false, nil

@@ -36,6 +36,9 @@ type Source interface {
 // Swept is a [Source] that can tell when its pack has left the bucket, so that no damage can be repaired any more.
 type Swept interface{ IsGone() bool }
 
+// Checking is a [Source] that can tell whether a range that it has shown with View is still what it put there.
+type Checking interface{ IsAsPut(start, end int64) bool }
+
 // TailBytes returns how much of the end of the pack is its tail, from which it can be opened. That is at
 // least the filter, the block sums and the footer, and the whole index if that is small. If no more than wantBytes
 // follow the large blobs at its start, it is all of those. It is zero for a pack of one block, which is read whole.
