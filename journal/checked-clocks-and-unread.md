@@ -4,7 +4,7 @@
 
 **Found and fixed:** [a server's wrong clock kept a secret, and nothing could overrule it](bug-servers-clock-puts-off-collection.md). That it can put collection off is still open.
 The Go client still [called a change refused that was made](bug-limit-refuses-a-copy.md), if its transport added the token.
-**Found, and open:** a store whose clock jumps still [expires a fork's inherited branches early](bug-stores-clock-is-believed.md).
+**Found, and fixed since:** a store whose clock jumped still [expired a fork's inherited branches early](bug-stores-clock-is-believed.md).
 
 **Taken out:** 15 parts of the fixes, in turn. A test failed for 14. The other now has one, which was seen to fail: `TestDeletedRepositoryIsItsOwnWitness`.
 

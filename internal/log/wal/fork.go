@@ -56,7 +56,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.BranchesAndTags = f.BranchesAndTags
 	s.Forked, s.Ancestors = s.Position, f.Ancestors
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
-	s.Inherited = f.Version
+	s.Inherited, s.InheritedUnix = f.Version, e.UnixMillis/1000
 	s.Derived = f.Derived
 	s.changeTags(e)
 	s.configure(f.Settings)

@@ -79,7 +79,8 @@ func (c collector) expireBranches(ctx context.Context) error {
 				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
 					continue
 				}
-				isYoung := c.isYoung(time.Unix(ref.Written, 0), time.Duration(rule.Seconds)*time.Second)
+				life := time.Duration(rule.Seconds) * time.Second
+				isYoung := c.isYoung(time.Unix(ref.Written, 0), life) || c.isYoung(time.Unix(snap.InheritedUnix, 0), life)
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
 				if isYoung || isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue

@@ -225,7 +225,6 @@ func TestServersClockPutsNothingOff(t *testing.T) {
 
 // An inherited branch has the date of its push to the parent, and the fork's own has expired with its event.
 func TestStoreWhoseClockIsWrongExpiresNoInheritedBranch(t *testing.T) {
-	var wrong error
 	inWorld(t, func(w *world) {
 		parent, clock := w.startMisdated(0)
 		parent.push("old", git.ID{}, change{id: parent.push("main", git.ID{}, adding(blob(1, 10)))})
@@ -240,10 +239,9 @@ func TestStoreWhoseClockIsWrongExpiresNoInheritedBranch(t *testing.T) {
 		clock.set(25 * time.Hour)
 		s.gc()
 		if _, kept, _ := s.state().Refs.Get("refs/heads/old"); !kept {
-			wrong = errors.New("a fork's branch has expired after half of its time")
+			w.Error("a fork's branch has expired after half of its time")
 		}
 	})
-	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }
 
 // The later change says nothing, since its server's clock is wrong too. The deletion has its own date.
