@@ -6,5 +6,6 @@
   With a lower `--max-push-bytes` it is refused, though the server lacks nothing. The guide said that it sends only what the repository's refs do not reach.
 - **Cause:** The command left out only the history of tips that the backup has. It never has the tip of a branch that has moved on.
 - **Fix:** It reads the default branch's history from the server, back to commits that the backup has, and leaves out theirs too. The guide says what is still sent, and what to do if that is too much.
-- **Test:** `TestReplaceOfARepositoryThatIsLargerThanOnePush` in `admin`.
-- **Cost:** One request for each 1,000 commits that the default branch has gained since the backup, and at most 1,000 requests.
+  At first it stopped at any page that ended with such a commit, so an old branch that had been merged since was still sent. It now follows each line of a merge.
+- **Test:** `TestReplaceOfARepositoryThatIsLargerThanOnePush` and `TestReplaceLeavesOutAnOldBranchThatWasMergedSince` in `admin`.
+- **Cost:** One request for each 1,000 commits of the default branch, back to the oldest that the backup lacks, and at most 1,000 requests.

@@ -137,6 +137,8 @@ func (m *importer) keepConsenting(ctx context.Context, ticket string) (sent bool
 // It is for a branch that has moved on since the backup, whose tip tells the source nothing.
 func (m *importer) sharedHistory(ctx context.Context, tip git.ID) (map[git.ID]bool, error) {
 	shared, query := map[git.ID]bool{}, url.Values{"ref": {tip.String()}, "limit": {"1000"}}
+	// unmet has the commits that are still to be listed, and that the source lacks. A merge adds a line to follow.
+	unmet, listed := map[git.ID]bool{}, map[git.ID]bool{}
 	for range maxHistoryPages {
 		page, err := client.Call[api.Commits](ctx, &m.remote.Client, http.MethodGet, "repos/"+string(m.Repo)+"/commits", query, nil)
 		if err != nil {
@@ -146,14 +148,23 @@ func (m *importer) sharedHistory(ctx context.Context, tip git.ID) (map[git.ID]bo
 		}
 		var ids []git.ID
 		for _, c := range page.Commits {
-			ids = append(ids, c.ID)
+			ids = append(append(ids, c.ID), c.Parents...)
 		}
 		found, err := m.source.existing(ctx, ids)
 		if err != nil {
 			return nil, err
 		}
 		maps.Copy(shared, found)
-		if page.Next == "" || (len(ids) > 0 && found[ids[len(ids)-1]]) {
+		for _, c := range page.Commits {
+			listed[c.ID] = true
+			delete(unmet, c.ID)
+			for _, parent := range c.Parents {
+				if !found[parent] && !listed[parent] {
+					unmet[parent] = true
+				}
+			}
+		}
+		if page.Next == "" || len(unmet) == 0 {
 			break
 		}
 		query.Set("after", page.Next)

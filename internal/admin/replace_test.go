@@ -82,6 +82,30 @@ func TestReplaceOfARepositoryThatIsLargerThanOnePush(t *testing.T) {
 	w.run("verify", "acme/web")
 }
 
+// The branch lists a page of commits that the backup has before it comes to the old topic that it has merged since.
+func TestReplaceLeavesOutAnOldBranchThatWasMergedSince(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	w, work, remote, backup := viaServer(t, c), c.Init(t), c.Servers[0].Remote("acme/web"), t.TempDir()
+	commit := func(branch string, date int, rest string) string {
+		return fmt.Sprintf("commit refs/heads/%s\ncommitter a <a@b> %d +0000\ndata 0\n%s", branch, date, rest)
+	}
+	const size = 100 << 10
+	history := commit("main", 1, "") + commit("topic", 2, fmt.Sprintf("from refs/heads/main\nM 644 inline a\ndata %d\n%s\n", size, noise(1, size)))
+	work.Pipe([]byte(history+strings.Repeat(commit("main", 4, ""), 1100)), "fast-import", "--quiet")
+	work.Git("push", remote, "main", "topic")
+	w.run("export", "acme/web", backup)
+	later := commit("later", 3, "from refs/heads/topic\n") + commit("later", 3, "") + commit("later", 5, "merge refs/heads/main\n")
+	work.Pipe([]byte(later), "fast-import", "--quiet")
+	work.Git("push", remote, "later:main", "later~1:topic")
+
+	if sent := result[admin.Imported](w, "import", "--replace", "acme/web", backup).SentBytes; sent > size {
+		t.Errorf("%d bytes were sent, though the default branch has every object", sent)
+	}
+	checkListed(t, work.Listed(remote), work.Listed(backup))
+	w.run("verify", "acme/web")
+}
+
 func checkListed(t *testing.T, got, want map[string]string) {
 	t.Helper()
 	if !maps.Equal(got, want) {
