@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -209,5 +210,39 @@ func TestForkSharesNoRecordThatOnlyARestoredIndexHas(t *testing.T) {
 		if !restored {
 			w.Fatal("the bucket was not restored")
 		}
+	})
+}
+
+// On a slow store, the index of a quiet repository keeps its last record. The next push only looks that the file is there.
+func TestVerifyFindsDamageToARecordThatTheIndexKeeps(t *testing.T) {
+	inWorld(t, func(w *world) {
+		slow := w.start()
+		slow.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			time.Sleep(time.Second)
+			return apply()
+		})
+		first := slow.push("main", git.ID{}, adding(blob(1, 100)))
+		slow.log(wal.Entry{Touch: &wal.Touch{}})
+		second := slow.push("topic", git.ID{}, adding(blob(2, 100)))
+		slow.replicas.Close()
+		kept := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()
+		if len(kept) == 0 {
+			w.Fatal("the index keeps no record")
+		}
+		must(w.start().Verify(w.Context(), testRepo, func(string) {}))
+		link := kept[len(kept)-1].Link(testRepo)
+		data, _, err := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
+		must(0, err)
+		data = slices.Clone(data)
+		data[link.Size/2]++
+		must(bucket.Write(w.Context(), w.bucket, link.Key, data))
+
+		if _, err := w.start().Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+			w.Errorf("verify gave %v, want damage", err)
+		} else if done := w.start().repair(backup{}); !slices.Equal(done.PutBack, []string{link.Key}) {
+			w.Errorf("the repair gave %+v, want %s put back", done, link.Key)
+		}
+		s := w.start()
+		w.check(first, second, s.push("third", git.ID{}, adding(blob(3, 100))), s.push("fourth", git.ID{}, adding(blob(4, 100))))
 	})
 }

@@ -99,7 +99,28 @@ func (v *verifier) verifyFiles(ctx context.Context) error {
 	for _, link := range links {
 		v.found.Bytes += link.Size
 	}
-	return verifyLinks(ctx, v.job, links)
+	if err := verifyLinks(ctx, v.job, links); err != nil {
+		return err
+	}
+	return v.verifyRecordsInIndex(ctx)
+}
+
+// verifyRecordsInIndex checks the files of the records whose bytes the index has. One that is missing will be
+// written again. But a committer takes a damaged one for good, and drops the bytes from which it can be repaired.
+func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
+	for _, record := range v.snap.Head.Index.Tail {
+		if record.Carried == nil {
+			continue
+		}
+		link := record.Link(v.repo)
+		switch _, err := bucket.Read(ctx, v.config.Bucket, link); {
+		case errors.Is(err, bucket.ErrMismatch):
+			return &loss.Error{Repo: v.repo, Link: link, Damaged: true}
+		case err != nil && !errors.Is(err, bucket.ErrNotFound):
+			return err
+		}
+	}
+	return nil
 }
 
 func verifyLinks(ctx context.Context, j *job, links []bucket.Link) error {
