@@ -79,8 +79,7 @@ func (c collector) expireBranches(ctx context.Context) error {
 				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
 					continue
 				}
-				life := time.Duration(rule.Seconds) * time.Second
-				isYoung := c.isYoung(time.Unix(ref.Written, 0), life) || c.isYoung(time.Unix(snap.InheritedUnix, 0), life)
+				isYoung := c.anyIsYoung(time.Duration(rule.Seconds)*time.Second, ref.Written, snap.InheritedUnix)
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
 				if isYoung || isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue

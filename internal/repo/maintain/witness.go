@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/log/history"
@@ -22,6 +23,10 @@ const heldByClocks = "by the servers' clocks their window has not passed; if the
 // that lies as far ahead shows only that one of the two is wrong. So nothing is kept for more than twice that age longer.
 func (c collector) isYoung(date time.Time, age time.Duration) bool {
 	return !c.trustsStoreClock && c.config.Replicas.Now().Sub(date).Abs() < age-clockSlack
+}
+
+func (c collector) anyIsYoung(age time.Duration, unixDates ...int64) bool {
+	return slices.ContainsFunc(unixDates, func(unix int64) bool { return c.isYoung(time.Unix(unix, 0), age) })
 }
 
 // heedingClocks returns a collector whose time is so early that no change leaves the window while the servers' clocks call it young.
