@@ -149,14 +149,14 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 210, 20 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 221, 23 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
-- **Open:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
+- **Partly fixed:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
 - **Partly fixed:** [A store whose clock was wrong ended the retention window early](bug-stores-clock-is-believed.md)
 - **Partly fixed:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
 - **Partly fixed:** [A write that lands a second time, between two restores, can leave the log without its file](bug-write-that-lands-twice.md)
@@ -197,7 +197,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Wrong answers
 
 - **Open:** [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bug-deepen-cuts-other-refs.md)
-- **Open:** [Git says "rejected" of a push that a proxy's other copy has made](bug-git-push-refused-as-a-copy.md)
+- **Partly fixed:** [Git said "rejected" of a push that a proxy's other copy had made](bug-git-push-refused-as-a-copy.md)
 - **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
 - **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
@@ -215,6 +215,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`gc` of a new repository failed while it was being cloned](bug-new-repository-held-back.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
 - [Pages skipped the files of a tree that was out of order](bug-pages-of-unsorted-trees.md)
+- [Part of another pack's index, at the same offset, hid objects](bug-part-of-another-index.md)
 - [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
 - [The limit on refs was judged by a count that was out of date](bug-refs-counted-too-early.md)
@@ -229,6 +230,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
 - [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
 - [`verify` called a repository sound that had lost an LFS object](bug-verify-misses-lost-lfs.md)
+- [`verify` passed a damaged record whose bytes the index still had](bug-verify-skips-kept-record.md)
 - [`verify` called a fork sound whose inherited ref table was lost](bug-verify-young-fork.md)
 
 ### Security
@@ -263,6 +265,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
 - [A tag could take the place of a protected branch](bug-shadowed-branch.md)
 - [A token that an older build had narrowed to the view `refs*` listed more than its parent](bug-star-widens-an-older-token.md)
+- [One token could pile up stops of LFS uploads, which each of its batches then listed](bug-stops-pile-up.md)
 
 ### Crashes and hangs
 
@@ -296,23 +299,27 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Other broken promises
 
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
+- **Partly fixed:** [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
 - **Open:** [`gc` can return while expired objects are still served](bug-gc-returns-with-garbage.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
+- **Partly fixed:** [A server's wrong clock kept a secret, and nothing could overrule it](bug-servers-clock-puts-off-collection.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Partly fixed:** [A requested gc can take over 90 s amid faults](bug-slow-gc.md)
 - **Partly fixed:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
-- **Partly fixed:** [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
+- [A server whose disk refused its copy read the bucket for as long as it was in demand](bug-copy-on-a-refusing-disk.md)
 - [A server took its own store for another, and broke off a clone](bug-cut-off-check-finds-another-store.md)
 - [A clone failed if the disk damaged the index of a pack that had been swept](bug-damaged-index-of-swept-pack.md)
 - [SIGTERM failed a running `gc`, `verify` or `sweep`](bug-drain-ends-jobs.md)
+- [A peer said that it had written an earlier build's list of files in use, and had not](bug-earlier-builds-list-not-written.md)
+- [Every server that was in demand copied the large blobs](bug-every-server-copies-large-blobs.md)
 - [Branches did not expire in a repository that was pushed to seldom but steadily](bug-expiry-never-due.md)
 - [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
 - [Very small and very busy repositories kept their garbage for ever](bug-garbage-never-collected.md)
@@ -369,6 +376,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An import gave up when a push was refused with "try again shortly"](bug-import-gave-up-in-an-outage.md)
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
 - [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
+- [The lab's client did not answer a challenge to a POST](bug-lab-client-ignores-late-challenge.md)
 - [Two planted bugs were caught only by luck](bug-rare-planted-bugs.md)
 - [A test said that a server did not follow again, though it did](bug-rest-test-miscounts.md)
 - [A test of revocations restored the bucket while a server was reading it](bug-revocation-test-raced-its-restore.md)
@@ -381,11 +389,15 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Tests took a server with no processor for one that hangs](bug-tests-counted-starved-time.md)
 - [Tests failed because the machine was slow, or stood still](bug-tests-on-a-slow-machine.md)
 - [Two tests could pick one port, and take each other's process for their own](bug-tests-share-a-port.md)
+- [A test's unaware server sometimes saw the purge](bug-unaware-server-saw-the-purge.md)
 
 ### Attempts to break the fixes
 
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
+- [An independent check of seven fixes: clocks, revocations, unread requests and others](checked-clocks-and-unread.md)
+- [An independent check of the copy that demand builds, and of seven other fixes](checked-copies-and-marks.md)
+- [An independent check of the door's test, three late fixes, and the tests that promises name](checked-door-and-named-tests.md)
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
 - [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md)
 - [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
