@@ -285,6 +285,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A large landing panicked if nothing was left to upload when it was checked again](bug-landing-with-nothing-to-upload.md)
 - [One large folder was read again for each of thousands of small ones](bug-large-folder-reread.md)
 - [One late look stopped a repository's swaps, and a fleet without peers fell apart](bug-late-look-stops-swaps.md)
+- [A newcomer fought the committer of a crowd whenever one swap was late](bug-newcomer-fights-a-late-committer.md)
 - [One client's large deletions starved another's new branches](bug-mass-deletions.md)
 - [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bug-namesakes-costly-to-judge.md)
 - [One long entry of a tree was parsed again for each entry of another](bug-padded-mode-spins.md)

@@ -26,7 +26,7 @@ that a checkpoint which is only replaced ends no wait (`TestWaitForACheckpointOu
 
 **Suspected, and not staged:** an LFS upload that gets no memory to read the stored object writes it again, as before the fix.
 
-**Seen once, and not mended:** `TestFleetWithoutPeersCarriesTheLoad` did 102 loops a second of the 150 that it needs, in the 2 s in which reads stall. No request failed. About 70 more runs, with its own seed and others, passed.
+**Seen once, and [mended since](bug-newcomer-fights-a-late-committer.md):** `TestFleetWithoutPeersCarriesTheLoad` did 102 loops a second of the 150 that it needs, in the 2 s in which reads stall. No request failed. About 70 more runs, with its own seed and others, passed.
 With the committer also paused for 300 ms as the stall ends, 2 runs of 17 failed, and one of those in the same way. Another server then takes the lead, and adopts and logs the whole backlog again.
 So the backlog ends some tenths of a second later, in the next 2 s. That the first failure had this cause is likely, but it left no trace. A fix would change who yields in a race, and none was tried.
 

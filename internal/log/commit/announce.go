@@ -33,6 +33,8 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
+	// Of any crowdRecords of its records in a row, one has minCrowd entries. Those that follow a stall of reads may be small.
+	crowdRecords = 8
 	// While reads are late, a crowd's records are stalledRecordGap apart. Those that pile up are all read at once, by everyone.
 	stalledRecordGap = 750 * time.Millisecond
 	// A listing is given up after listTimeout, and a marker that has waited for that long is put in the reminder.
@@ -187,6 +189,14 @@ type adoption struct {
 // and swaps go on even with nothing to link: a pause would make the crowd race.
 func (c *committer) pacingLocked() bool {
 	return c.wins > 0 && c.announcers >= minCrowd && time.Since(c.lastFound) < maxYield
+}
+
+// findsCrowd reports whether this server has no peer, and a head shows that another has just been committing for many.
+// A clock that is wrong costs only a race, or a yield.
+func (s *Service) findsCrowd(h Head) bool {
+	last := h.Index.Tail[max(0, len(h.Index.Tail)-crowdRecords):]
+	many := func(r wal.RecordRef) bool { return r.Entries >= minCrowd }
+	return time.Since(h.Modified).Abs() < maxYield && slices.ContainsFunc(last, many) && s.config.Peers.Isolated()
 }
 
 // recordGapLocked returns the least time between a crowd's records.

@@ -76,6 +76,70 @@ func TestServersWithoutPeersDoNotTakeASlowCommitterForNone(t *testing.T) {
 	})
 }
 
+// A newcomer can win only while a swap of the crowd's committer is late. Each of the two then adopts every marker, and they fight.
+func TestNewcomerLeavesACrowdToACommitterThatIsLate(t *testing.T) {
+	inWorld(t, 3*minCrowd, func(w *world) {
+		log, newcomer := watchLog(w), w.servers[0]
+		ctx, cancel := context.WithCancel(w.Context())
+		var crowd sync.WaitGroup
+		for _, s := range w.servers[1:] {
+			crowd.Go(func() {
+				for ctx.Err() == nil {
+					log.wantCommitted(s)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		// The delay takes the next swap of the committer, and ends before the newcomer's record is written.
+		log.writeDelay.Store(int64(4 * writeTime))
+		time.Sleep(writeTime + time.Millisecond)
+		log.writeDelay.Store(0)
+		log.wantCommitted(newcomer)
+		if swaps := newcomer.swaps.Load(); swaps > 0 {
+			w.Errorf("the newcomer made %d swaps", swaps)
+		}
+		cancel()
+		crowd.Wait()
+	})
+}
+
+func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		after            time.Duration
+		peerless, yields bool
+	}{
+		"just now":             {0, true, true},
+		"a while ago":          {maxYield, true, false},
+		"and it reaches peers": {0, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				newcomer, gone := w.servers[0], w.servers[1]
+				var requests []*request
+				for range minCrowd {
+					requests = append(requests, &request{proposal: newProposal()})
+				}
+				must(gone.commit(w.Context(), testRepo, Head{}, requests...))
+				gone.Close()
+				time.Sleep(c.after)
+				newcomer.peerless.Store(c.peerless)
+				var announced atomic.Bool
+				newcomer.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.Put && wal.IsMarkerKey(call.Key) {
+						announced.Store(true)
+					}
+					return apply()
+				}
+				newcomer.submit(newProposal())
+				if announced.Load() != c.yields {
+					w.Errorf("announced: %v, want %v", announced.Load(), c.yields)
+				}
+				clear(gone.committers) // Closing leaves them.
+			})
+		})
+	}
+}
+
 // Such a committer moves the log enough to keep an announcer from racing, and is never busy.
 func TestCommitterOfShortBurstsAdopts(t *testing.T) {
 	const delay = 150 * time.Millisecond

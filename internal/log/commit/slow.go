@@ -54,9 +54,11 @@ func (c *committer) noteWriteLocked(took time.Duration, size int) {
 
 // giveWayLocked takes the head with which a record was begun. If another server has swapped since, a newcomer
 // counts that as a loss. It might win with a fresher head, but all that the other has adopted would start again.
+// So does one that finds a crowd. It could win only while one of the committer's swaps is late, and the two would then fight.
 func (c *committer) giveWayLocked(before Head) {
 	newcomer := c.wins+c.losses+c.unanswered == 0 && !c.swapping
-	if newcomer && c.slowLocked() && c.head.Index.Swaps > before.Index.Swaps {
+	overtaken := c.slowLocked() && c.head.Index.Swaps > before.Index.Swaps
+	if newcomer && (overtaken || c.findsCrowd(before)) {
 		c.lostLocked()
 	}
 }
