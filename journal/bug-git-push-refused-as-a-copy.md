@@ -16,7 +16,10 @@
   - *A logged refusal stops no copy that has already arrived, or that comes after it is forgotten.* That matters only if someone removes its cause, such as a protection, between the two entries. A wrong old value
     is final anyway, since the ref has left it. To close this, a verdict would have to depend on the label, which is a new format of the log.
   - *A client that is not redirected has no label and no position.* Its copy is the same bytes as a rival's push, or as its own repeat a day later. It must repeat a push of unknown outcome until it is answered, so "unknown" would never end.
+  - *A push to a URL with `/only/` has a position, but no label.* One was tried, and [lost data beside an older server](bug-label-taken-for-a-view.md). A view in the token has one.
 - **Test:** `TestGitIsNotToldThatAPushWhichWasMadeIsRefused` and `TestCopyOfARefusedPushDoesNotApply` in `lab/e2e`; `TestCopyIsNotRefusedAfterItsLabelIsForgotten` in `access`.
   `TestNoCopyOfAPushAppliesIfGitSaysRejected` is expected to fail.
-- **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. A redirected push looks through the verdicts since its listing, in memory.
+- **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. Older servers answer 400 to the new one, so [pushes fail while a balancer has both](../docs/operations.md#upgrades-and-keys).
+  A redirected push looks twice through the verdicts that are stamped after its listing, in memory. Above 700 pushes a second to one repository, stamps lie ahead, and that is up to 12 s of pushes.
+  One look through 52,000, as at 5,000 a second, took 0.9 ms. That would be about 9 more cores in all. No load was run.
   Once labels are forgotten, a refusal also reads those events, and a rival with the same subject and change gets an unknown outcome.

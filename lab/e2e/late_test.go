@@ -127,6 +127,32 @@ func TestCopyOfARefusedPushDoesNotApply(t *testing.T) {
 	r.Git("push", testcluster.WithToken(c.Servers[0].URL+strings.TrimSuffix(path, "/git-receive-pack"), c.Token), "main:topic/one")
 }
 
+// Two clients have kept the URL from Git's warning, and both list before either has pushed.
+func TestSecondPushAtALabelledURLIsNoCopy(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", beforePost(t, c, "acme/web", func(path string, body []byte) {
+		checkSays(t, postAgain(c, 0, path, bytes.Replace(body, []byte("heads/two"), []byte("heads/one"), 1)), "ok refs/heads/one")
+	}), "main:two")
+	checkRef(t, r, remote, "refs/heads/two", "main")
+}
+
+// An earlier build would take a label for the end of the view. It would then neither bind the push, nor spare the view's neighbours.
+func TestPushThroughAViewHasNoLabel(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	for i, test := range []struct{ view, want string }{
+		{"", `\.git/~\d+-[0-9a-f]{12}/`}, {"/active", `/active/~\d+-[0-9a-f]{12}/`}, {"/only/agent/4", `/only/agent/4/~\d+/`},
+	} {
+		r.Git("push", beforePost(t, c, "acme/web", func(path string, _ []byte) {
+			if !regexp.MustCompile(test.want + "git-receive-pack$").MatchString(path) {
+				t.Errorf("Git posts to %s; want %s", path, test.want)
+			}
+		})+test.view, fmt.Sprint("main:agent/4/", i))
+	}
+}
+
 func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 	t.Run("refusal that cannot be logged", func(t *testing.T) {
 		c := start(t, config{Servers: 2})
@@ -142,18 +168,20 @@ func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 		}
 		knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
 	})
-	t.Run("no label", func(t *testing.T) {
-		c := start(t, config{Servers: 1})
-		remote := c.Servers[0].Remote("acme/web")
-		r := seed(t, c, remote, files{"f": "1"})
-		r.Commit(files{"f": "2"})
-		_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+"/~", "main")
-		checkRef(t, r, remote, "refs/heads/main", "main")
-		if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
-			err = nil // An unknown outcome is true.
-		}
-		knownbug.Shows(t, "git-push-refused-as-a-copy", err)
-	})
+	for name, end := range map[string]string{"without a redirect": "/~", "in a view": "/only/agent"} {
+		t.Run("no label "+name, func(t *testing.T) {
+			c := start(t, config{Servers: 1})
+			remote := c.Servers[0].Remote("acme/web")
+			r := seed(t, c, remote, files{"f": "1"})
+			r.Commit(files{"f": "2"})
+			_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+end, "main")
+			checkRef(t, r, remote, "refs/heads/main", "main")
+			if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
+				err = nil // An unknown outcome is true.
+			}
+			knownbug.Shows(t, "git-push-refused-as-a-copy", err)
+		})
+	}
 }
 
 // Between the two, Git uploads its LFS objects, which the next repository of the name would lack.
@@ -199,7 +227,7 @@ func TestRedirectOfAPush(t *testing.T) {
 func TestWhoIsRedirected(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
-	const path, end = "/acme/web.git/only/agent", "/~0-LABEL/info/refs?service=git-receive-pack"
+	const path, end = "/acme/web.git/only/agent", "/~0/info/refs?service=git-receive-pack"
 	for _, test := range []struct{ agent, host, header, want string }{
 		{"git/2.39.5", "git.example.com", "", ".." + end},
 		{"git/2.55.GIT", s.Address, "", ".." + end},
@@ -224,7 +252,7 @@ func TestWhoIsRedirected(t *testing.T) {
 			t.Fatal(err)
 		}
 		response.Body.Close()
-		if got := label.ReplaceAllString(response.Header.Get("Location"), "-LABEL$1"); got != test.want {
+		if got := response.Header.Get("Location"); got != test.want {
 			t.Errorf("%v is sent to %q", test, got)
 		}
 	}

@@ -92,7 +92,7 @@ type Request struct {
 	// Listed, unless nil, is a position that the log had reached before the client was shown
 	// its old values. A false one can only get the push refused.
 	Listed *wal.Position
-	// Label, unless zero, is that of the listing. Once the log has answered a push with it, no later one is taken.
+	// Label, unless zero, is that of the listing. Once the log has refused a push with it, no later one is taken.
 	Label  wal.Label
 	Rights wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.

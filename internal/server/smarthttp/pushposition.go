@@ -42,7 +42,12 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		}
 		up = "../../"
 	}
-	to := &url.URL{Path: fmt.Sprintf("%s~%d-%v/info/refs", up, s.Position, wal.NewLabel()), RawQuery: "service=" + receivePack}
+	label := ""
+	// An earlier build would take a label for the end of a view, and apply the push without that view's checks or a position.
+	if x.Route.view == "" {
+		label = "-" + wal.NewLabel().String()
+	}
+	to := &url.URL{Path: fmt.Sprintf("%s~%d%s/info/refs", up, s.Position, label), RawQuery: "service=" + receivePack}
 	switch agent := x.r.UserAgent(); {
 	case x.direct:
 		return false
