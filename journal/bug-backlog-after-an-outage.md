@@ -12,8 +12,10 @@
 - **Second fix:** That was not enough. At 90% busy, in a longer staging, the queue never emptied, and a tenth of all operations were refused for as long as the load lasted.
   The pace at which a backlog is let in left the processors idle for a sixth of the time, and the minute ran out. Now that pace is much quicker after an outage,
   pushes keep their place in the order of arrival, and the longer wait lasts until the queue is empty or has turned one away. A server that is 99% busy refuses none.
-  Requests that were waiting for storage were also cut off after a second, if later ones of their token needed their memory. In that minute they now have 10 s, and the later ones wait for up to 20 s.
+  Requests that were waiting for storage were also cut off after a second, if later ones of their token needed their memory. In that minute they now have 10 s, and the later ones wait for up to 20 s,
+  unless [they are waiting for each other](bug-backlog-jams-memory.md).
 - **Left:** Every request that has begun takes 64 KiB, so a server holds about 3,000 for each GiB of `--memory`. With more, none has room to go on, and some are cut off.
+  So it is with about 600 that each take half a MiB in several steps.
   An account that holds most of the memory also still loses requests to another. Memory and sockets are finite, so some backlog is always too large.
 - **Test:** `TestBacklogOfABriefOutageIsNotTurnedAway`, `TestNearlyFullServerClearsTheBacklogOfABriefOutage`, `TestBacklogOfABriefOutageWaitsForMemory`,
   `TestOverloadThatFollowsAnOutageIsSoonTurnedAwayAgain`, `TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut` and `TestGitLFSIsTurnedAwayWithAStatusThatItRepeats`

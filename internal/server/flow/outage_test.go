@@ -186,6 +186,48 @@ func backlogWithBodies(t *testing.T, requests int) error {
 	return nil
 }
 
+// Requests take half a MiB in four steps, and read storage after each. Those that came in an outage of 5 s fill the memory before any has all it needs.
+func TestBacklogThatGrowsInStepsDoesNotJamTheMemory(t *testing.T) {
+	const steps, gap = 4, 5 * time.Millisecond
+	for _, tokens := range []int{1, 300} {
+		onRig(t, func(r *rig) {
+			storage, outage := r.withStorage()
+			ask := func(token int) error {
+				ticket := r.request(fmt.Sprint("owner/subject/", token))
+				defer end(ticket)
+				err := ticket.begin(Starts, 0)
+				for step := int64(1); err == nil && step <= steps; step++ {
+					err = ticket.Reserve("body", smallBytes*step/steps)
+					ticket.Pause()
+					storage.Get(ticket.ctx, "index", bucket.Absent)
+				}
+				return cmp.Or(err, context.Cause(ticket.ctx))
+			}
+			var (
+				all               sync.WaitGroup
+				slow, refusedLate atomic.Int64
+			)
+			all.Go(func() { outage(5 * time.Second) })
+			for n, begun := 0, now(); now()-begun < 20*time.Second; n++ {
+				all.Go(func() {
+					arrived := now()
+					if ask(n%tokens) != nil && arrived-begun > 10*time.Second {
+						refusedLate.Add(1)
+					}
+					if now()-arrived > 15*time.Second {
+						slow.Add(1)
+					}
+				})
+				time.Sleep(gap)
+			}
+			all.Wait()
+			if slow.Load() > 0 || refusedLate.Load() > 0 {
+				t.Errorf("%d tokens: %d requests took over 15 s, and %d were refused that came over 5 s after the outage", tokens, slow.Load(), refusedLate.Load())
+			}
+		})
+	}
+}
+
 func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {
 	onRig(t, func(r *rig) {
 		storage, outage := r.withStorage()

@@ -14,6 +14,8 @@ const (
 	// searchesPerTick is about how many accounts look for some in a tick, each until it finds none.
 	// A search goes through an account's siblings, and a client can mint thousands, each with a waiter.
 	searchesPerTick = 2
+	// Small memory is jammed if requests that wait for more of it hold over one part in jamShare.
+	jamShare = 4
 )
 
 type poolKind int
@@ -40,15 +42,18 @@ type pool struct {
 	// maxWait is how long a claim waits. For large memory it begins again whenever an earlier
 	// claim is granted, so a line that moves refuses nobody, however slow the server is.
 	maxWait time.Duration
-	// waiters is in order of arrival.
+	// waiters is in order of arrival. After an outage, that of small memory is by their requests' arrival.
 	waiters []*claim
 	ticks   int
+	// jammed says that at the last tick, much of the pool was held by requests that were waiting for more of it.
+	jammed bool
 }
 
 // A claim is a wait for a ticket to hold bytes in all.
 type claim struct {
 	ticket  *Ticket
 	bytes   int64
+	made    time.Duration
 	granted chan struct{}
 	timeout *time.Timer
 }
@@ -109,7 +114,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		}
 	}
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
-	catchingUp := kind == smallMemory && c.wasLatelyOut()
+	catchingUp := kind == smallMemory && !c.pools[kind].jammed && c.wasLatelyOut()
 	victim := t.account.mostWasteful(kind, func(other *Ticket) bool {
 		if catchingUp && other.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
@@ -191,6 +196,23 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		close(w.granted)
 		return true
 	})
+	if kind == smallMemory {
+		p.noteJam()
+	}
+}
+
+// noteJam takes back the longer waits that follow an outage, if requests would only be waiting for each other.
+func (p *pool) noteJam() {
+	var stuck int64
+	for _, w := range p.waiters {
+		stuck += w.ticket.held[smallMemory]
+	}
+	p.jammed = stuck > p.capacity/jamShare
+	for _, w := range p.waiters {
+		if p.jammed && now()-w.made >= p.maxWait {
+			w.timeout.Reset(0)
+		}
+	}
 }
 
 // mustQueueLocked reports whether a new claim would pass an earlier one of its account.

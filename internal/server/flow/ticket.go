@@ -272,13 +272,17 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 		return nil
 	}
 	t.pauseLocked()
-	p, w := t.c.pools[kind], &claim{ticket: t, bytes: bytes, granted: make(chan struct{})}
-	maxWait := p.maxWait
+	p, w := t.c.pools[kind], &claim{ticket: t, bytes: bytes, made: now(), granted: make(chan struct{})}
+	maxWait, place := p.maxWait, len(p.waiters)
 	if kind == smallMemory && t.c.wasLatelyOut() {
 		maxWait = catchUpWait
+		// The oldest request goes first, or all would get part of what they need, and none enough to end.
+		for place > 0 && p.waiters[place-1].ticket.arrived > t.arrived {
+			place--
+		}
 	}
 	w.timeout = time.NewTimer(maxWait)
-	p.waiters = append(p.waiters, w)
+	p.waiters = slices.Insert(p.waiters, place, w)
 	t.c.wakeLocked()
 	ctx, done := t.c.config.Wait(t.ctx)
 	defer done()
