@@ -89,7 +89,10 @@ func (r *Replica) ProposeIf(
 		}
 		defer r.updatesInFlight.Release(weight)
 	}
-	seen := r.index.SurelyDated(ctx, base.Timeline.Latest.Position)
+	seen, err := r.index.SurelyDated(ctx, base.Timeline.Latest.Position)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
 	// The id is taken after those waits, during which it could have become void.
 	proposal, err := r.stamp(base, e, seen)
 	if err == nil && e.ChangesRefs() {

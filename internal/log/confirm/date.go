@@ -14,18 +14,20 @@ import (
 type secondLook struct {
 	version bucket.Version
 	done    chan struct{}
-	// dated is not known if the read failed.
+	// dated is not known if the read failed, or gave no date.
 	dated commit.Head
+	err   error
 }
 
 // SurelyDated is Dated for an entry of a log that has time marks up to a position. A mark that lay too
 // far back would end the retention of what it dates. So an old date is read again, and the later one counts.
-func (r *Reader) SurelyDated(ctx context.Context, marked wal.Position) commit.Head {
+// If that fails, the entry must not leave: its swap would replace the date, and their retention would begin again.
+func (r *Reader) SurelyDated(ctx context.Context, marked wal.Position) (commit.Head, error) {
 	r.mu.Lock()
 	dated, look := r.dated, r.secondLook
 	if !dated.Known() || dated.Index.Position <= marked || time.Since(dated.Modified) < commit.DoubtedAge || r.ctx.Err() != nil {
 		r.mu.Unlock()
-		return dated
+		return dated, nil
 	}
 	if look == nil || look.version != dated.Version {
 		look = &secondLook{version: dated.Version, done: make(chan struct{})}
@@ -36,9 +38,9 @@ func (r *Reader) SurelyDated(ctx context.Context, marked wal.Position) commit.He
 	cost.Of(ctx).Pause()
 	select {
 	case <-look.done:
-		return look.dated
+		return look.dated, look.err
 	case <-ctx.Done():
-		return commit.Head{}
+		return commit.Head{}, context.Cause(ctx)
 	}
 }
 
@@ -50,7 +52,7 @@ func (r *Reader) lookAgain(look *secondLook, dated commit.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil || again.Modified.IsZero() {
-		r.secondLook = nil
+		r.secondLook, look.err = nil, err
 		return
 	}
 	if again.Modified.After(dated.Modified) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -64,6 +66,42 @@ func TestLateCollectionIsCompleteAndSparesAnswersThatHaveJustBegun(t *testing.T)
 			}
 			if expired := min(shown-4, shown+2-int(late.Seconds())); primary.stores(tips[expired]) {
 				t.Errorf("%v late, it kept a branch that had expired", late)
+			}
+		})
+	}
+}
+
+// An idle repository's last changes are dated by the next entry. One that had no date for them would begin their window again.
+func TestCollectionThatFailsAtAnyReadBeginsNoWindowAgain(t *testing.T) {
+	for name, interrupts := range map[string]bool{"its client leaves": true, "the read fails": false} {
+		t.Run(name, func(t *testing.T) {
+			const firstReads = 8
+			for n := range int64(firstReads) {
+				inWorld(t, func(w *world) {
+					s := w.start()
+					secret := s.push("main", git.ID{}, adding(blob(1, 10)))
+					s.push("main", secret, adding(blob(2, 10)))
+					time.Sleep(2 * w.retain)
+					ctx, leave := context.WithCancel(w.Context())
+					defer leave()
+					var reads atomic.Int64
+					first := w.start()
+					first.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+						if call.Key == testRepo.IndexKey() && !isWrite(call) && reads.Add(1) == n+1 {
+							if !interrupts {
+								return bucket.ErrUnavailable
+							}
+							leave()
+							time.Sleep(storeCall)
+						}
+						return apply()
+					})
+					_, err := first.GC(ctx, testRepo, Options{}, nil)
+					time.Sleep(time.Minute)
+					if report := s.gc(); s.stores(secret) {
+						t.Errorf("after a fault at read %d (%v), the next collection kept what had expired: %+v", n, err, report)
+					}
+				})
 			}
 		})
 	}
