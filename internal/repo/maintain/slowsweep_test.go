@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // All waits in this file are by the world's fake clock.
@@ -198,4 +201,45 @@ func TestRequestDoesNotWaitBehindAllOfASweep(t *testing.T) {
 			t.Error("the request was the last to begin")
 		}
 	})
+}
+
+func TestSweepEndsInALongOutageAndSkipsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		size      int
+		perSecond float64
+	}{"small": {10, 1}, "large": {smallStoredBytes, DefaultSweepRate}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const repos = 24
+				var storage *bucket.Monitor
+				s := w.startWith(func(s *server, c *replica.Config) {
+					storage = bucket.Monitored(s.client)
+					c.Bucket = storage
+				})
+				s.config.Bucket = storage
+				for i := range repos {
+					s.on(wal.Repo(fmt.Sprint("clean/", i))).push("main", git.ID{}, adding(blob(i, c.size)))
+				}
+				out := time.Now().Add(10 * storeCall)
+				s.client.Intercept(func(ctx context.Context, _ buckettest.Call, apply func() error) error {
+					time.Sleep(storeCall)
+					if time.Now().After(out) {
+						<-ctx.Done()
+						return ctx.Err()
+					}
+					return apply()
+				})
+				ctx, done := storage.Watch(w.Context())
+				defer done()
+				report, err := s.SweepAll(ctx, c.perSecond, func(string) {})
+				if took := time.Since(out); !errors.Is(err, bucket.ErrUnavailable) || took > 15*time.Second {
+					t.Errorf("%v into the outage, the sweep had done %+v: %v", took, report, err)
+				}
+				s.client.Intercept(nil)
+				if rest := w.start().sweepAll(); rest.Visited != repos {
+					t.Errorf("the next sweep did %+v", rest)
+				}
+			})
+		})
+	}
 }
