@@ -247,7 +247,7 @@ func (f *File) Map(ctx context.Context) ([]byte, error) {
 func (f *File) Checker() cache.Check { return f.local.Checker() }
 
 // IsAsPut is [cache.File.IsAsPut], for a range that has been viewed.
-func (f *File) IsAsPut(start, end int64) bool { return f.local.IsAsPut(start, end) }
+func (f *File) IsAsPut(part []byte, offset int64) bool { return f.local.IsAsPut(part, offset) }
 
 // Repair finds the damaged blocks. It reads the pinned ones again, and forgets the others.
 func (f *File) Repair(ctx context.Context) error {

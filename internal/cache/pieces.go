@@ -17,10 +17,9 @@ func (f *File) Checker() Check {
 	return f.matches
 }
 
-// IsAsPut reports whether a range is pinned, and is what was put here. Only the first call for a block reads all of it.
-func (f *File) IsAsPut(start, end int64) bool {
-	part := f.View(start, end)
-	return part != nil && f.matches(part, int(start))
+// IsAsPut is a [Check] for a file of which only some blocks are pinned. Only the first call for a block reads all of it.
+func (f *File) IsAsPut(part []byte, offset int64) bool {
+	return f.View(offset, offset+int64(len(part))) != nil && f.matches(part, int(offset))
 }
 
 func (f *File) matches(part []byte, offset int) (ok bool) {

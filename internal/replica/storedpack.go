@@ -166,7 +166,7 @@ func (p *storedPack) Repair(ctx context.Context) bool {
 func (p *storedPack) IsGone() bool { return p.swept.Load() }
 
 // IsAsPut implements [pack.Checking].
-func (p *storedPack) IsAsPut(start, end int64) bool { return p.head.IsAsPut(start, end) }
+func (p *storedPack) IsAsPut(part []byte, offset int64) bool { return p.head.IsAsPut(part, offset) }
 
 // Found implements [pack.Source].
 func (p *storedPack) Found() { p.prefetch() }

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -134,13 +135,6 @@ func (f *File) view(ctx context.Context, start, end int64) ([]byte, error) {
 	return f.source.View(ctx, start, end)
 }
 
-// isOwn reports whether a part of the index that has been viewed is of this pack. Its CRC does not tell it from what
-// another pack has at the same place. That could hide an object, so a lookup asks before it passes anything over.
-func (f *File) isOwn(start, bytes int64) bool {
-	source, ok := f.source.(Checking)
-	return !ok || start >= f.tailStart() || source.IsAsPut(start, start+bytes)
-}
-
 // readAt copies entries, unchecked.
 func (f *File) readAt(ctx context.Context, dst []byte, offset int64) (err error) {
 	if offset < f.tailStart() {
@@ -229,7 +223,12 @@ func (f *File) load(ctx context.Context, n int, o *Object) error {
 	return f.goneIfSwept(err)
 }
 
-func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
+func (f *File) loadOnce(ctx context.Context, n int, o *Object) error {
+	return f.loadFor(ctx, n, nil, o)
+}
+
+// loadFor is quicker if the row has the id that a lookup wants, which is proof enough.
+func (f *File) loadFor(ctx context.Context, n int, id *git.ID, o *Object) (err error) {
 	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
@@ -238,6 +237,11 @@ func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
 	row, err := f.view(ctx, at, at+rowBytes+offsetBytes)
 	if err != nil {
 		return err
+	}
+	if c := f.checker(at); c != nil && (id == nil || git.ID(row[rowID:]) != *id) {
+		if row = bytes.Clone(row); !c.IsAsPut(row, at) {
+			return f.corrupt("row", n)
+		}
 	}
 	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
 	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
@@ -310,20 +314,21 @@ func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool,
 		if err != nil {
 			return false, err
 		}
+		c := f.checker(at)
+		if c != nil {
+			b = bytes.Clone(b)
+		}
 		if !isSealed(n, (*[bucketBytes]byte)(b)) {
 			break
 		}
 		for i := 0; i < bucketCRC; i += 4 {
 			if slot := le.Uint32(b[i:]); slot&^t.rowMask == tag && slot != 0 {
-				if err := f.loadOnce(ctx, int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
+				if err := f.loadFor(ctx, int(slot&t.rowMask)-1, id, o); err != nil || o.ID == *id {
 					return err == nil, err
-				}
-				if !f.isOwn(f.rowsStart+int64(o.Row)*rowBytes, rowBytes) {
-					return false, f.corrupt("row", int(o.Row))
 				}
 			}
 		}
-		if !f.isOwn(at, bucketBytes) {
+		if c != nil && !c.IsAsPut(b, at) {
 			break
 		}
 		if le.Uint32(b[bucketCRC-4:]) == 0 {

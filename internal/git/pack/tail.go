@@ -36,8 +36,20 @@ type Source interface {
 // Swept is a [Source] that can tell when its pack has left the bucket, so that no damage can be repaired any more.
 type Swept interface{ IsGone() bool }
 
-// Checking is a [Source] that can tell whether a range that it has shown with View is still what it put there.
-type Checking interface{ IsAsPut(start, end int64) bool }
+// Checking is a [Source] that can tell whether a copy of what it has shown with View is what it put there.
+type Checking interface {
+	IsAsPut(part []byte, offset int64) bool
+}
+
+// checker returns what can tell a part of the index from what another pack has at the same place, as its own CRC cannot.
+// It is nil if there is no need. It must be given a copy, since another reader may repair the original meanwhile.
+func (f *File) checker(at int64) Checking {
+	if at >= f.tailStart() {
+		return nil
+	}
+	source, _ := f.source.(Checking)
+	return source
+}
 
 // TailBytes returns how much of the end of the pack is its tail, from which it can be opened. That is at
 // least the filter, the block sums and the footer, and the whole index if that is small. If no more than wantBytes

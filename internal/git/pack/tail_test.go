@@ -188,3 +188,31 @@ func TestBlockSumsCoverAllButThemselves(t *testing.T) {
 		}
 	}
 }
+
+// A mendedSource is repaired by another reader just before each check.
+type mendedSource struct {
+	*memorySource
+	sound []byte
+}
+
+func (s mendedSource) Repair(context.Context) bool { return copy(s.data, s.sound) > 0 }
+
+func (s mendedSource) IsAsPut(part []byte, offset int64) bool {
+	copy(s.data, s.sound)
+	return bytes.HasPrefix(s.sound[offset:], part)
+}
+
+// What a lookup checks must be what it has read, and not what lies there by then.
+func TestRepairDuringALookupHidesNoObject(t *testing.T) {
+	own, other := store(t, wholes(100, 200)...), store(t, wholes(200, 300)...)
+	for name, part := range map[string][2]int64{"rows": {own.rowsStart, own.bucketsStart}, "buckets": {own.bucketsStart, own.filterStart}} {
+		_, memory := onDemand(own, own.size-own.filterStart)
+		f := OnDemand(own.size, nil, mendedSource{memory, own.Bytes()})
+		for n := 100; n < 200; n++ {
+			copy(memory.data[part[0]:part[1]], other.Bytes()[part[0]:])
+			if _, found, err := f.Find(blobID(n)); !found || own.size != other.size {
+				t.Fatalf("with another pack's %s, blob %d is not found: %v", name, n, err)
+			}
+		}
+	}
+}
