@@ -19,6 +19,8 @@ import (
 // pinKey is where a context has the pin that its connections must have shown.
 type pinKey struct{}
 
+var errUsedUp = errors.New("the store has closed the connection that was checked")
+
 // newChecked returns a transport like the plain one, all of whose requests must have a pin.
 func (b *S3) newChecked() *http.Transport {
 	t := b.transport.Clone()
@@ -47,7 +49,16 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 	if proxy, err := t.Proxy(req); proxy != nil || err != nil {
 		return t.RoundTrip(req)
 	}
-	return t.checked.RoundTrip(req)
+	first := *req
+	if req.Body != nil && req.Body != http.NoBody {
+		first.Body = io.NopCloser(req.Body) // The SDK closes it.
+	}
+	resp, err := t.checked.RoundTrip(&first)
+	if errors.Is(err, errUsedUp) {
+		// Nothing was sent. A store that takes one request on each connection can only be checked as a gateway is.
+		return t.RoundTrip(req)
+	}
+	return resp, err
 }
 
 func (b *S3) dialChecked(request context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
@@ -70,7 +81,7 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 	_ = conn.Close()
 	switch {
 	case err == nil:
-		return dial(ctx) // A store that takes one request on each connection can only be checked as a gateway is.
+		return nil, errUsedUp
 	case errors.Is(err, ErrOtherStore):
 		return nil, finalError{err}
 	}

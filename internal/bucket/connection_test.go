@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -29,6 +31,8 @@ type balancer struct {
 	astray      atomic.Int64
 	checks      atomic.Int64
 	closesEvery atomic.Bool
+	// lastingStray makes the second connection lead to theirs, and stay open.
+	lastingStray atomic.Bool
 }
 
 func startBalancer(t *testing.T, secure bool) (*balancer, *bucket.Pinned) {
@@ -49,7 +53,7 @@ func startBalancer(t *testing.T, secure bool) (*balancer, *bucket.Pinned) {
 	b.theirs, theirs = start()
 	b.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		astray := r.Context().Value(astrayKey{}).(bool)
-		if astray || b.closesEvery.Load() {
+		if (astray && !b.lastingStray.Load()) || (!astray && b.closesEvery.Load()) {
 			w.Header().Set("Connection", "close")
 		}
 		if strings.HasSuffix(r.URL.Path, "/id") {
@@ -62,7 +66,8 @@ func startBalancer(t *testing.T, secure bool) (*balancer, *bucket.Pinned) {
 		}
 	}))
 	b.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, astrayKey{}, b.astray.Add(-1) >= 0)
+		left := b.astray.Add(-1)
+		return context.WithValue(ctx, astrayKey{}, left >= 0 || (left == -2 && b.lastingStray.Load()))
 	}
 	t.Cleanup(b.Close)
 	if secure {
@@ -139,4 +144,64 @@ func TestStoreThatClosesEveryConnectionIsUsed(t *testing.T) {
 	_, err := b.Swap(t.Context(), "new", bucket.Absent, []byte("x"))
 	must(t, err)
 	must(t, bucket.Look(t.Context(), b, "new"))
+}
+
+// A store that is draining closes the connection that was checked. The next one is not known to lead to it.
+func TestConnectionThatWasNotCheckedIsNotTrusted(t *testing.T) {
+	balancer, b := startBalancer(t, false)
+	balancer.closesEvery.Store(true)
+	balancer.lastingStray.Store(true)
+	for range 3 {
+		if err := bucket.Look(t.Context(), b, "k"); !errors.Is(err, bucket.ErrNotFound) {
+			return
+		}
+	}
+	t.Error("the other store's answers are believed for as long as its connection lasts")
+}
+
+// A firewall that has lost its table drops all that is sent on the connections that were open.
+func TestDeadIdleConnectionsFailNoCall(t *testing.T) {
+	const idle = 8
+	at, _ := buckettest.StartStandin(t)
+	target, err := url.Parse(strings.TrimSuffix(at, "/"+buckettest.Name))
+	must(t, err)
+	direct := buckettest.Open(t, at, "direct")
+	put(t, direct, "id", []byte("ours"))
+	put(t, direct, "k", []byte("ours"))
+	type earlyKey struct{}
+	var (
+		proxy   = httputil.NewSingleHostReverseProxy(target)
+		lost    atomic.Bool
+		arrived atomic.Int64
+		all     = make(chan struct{})
+	)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	firewall := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if lost.Load() && r.Context().Value(earlyKey{}).(bool) {
+			<-r.Context().Done()
+			return
+		}
+		if strings.HasSuffix(r.URL.Path, "/k") {
+			if arrived.Add(1) == idle {
+				close(all)
+			}
+			<-all
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	firewall.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, earlyKey{}, !lost.Load())
+	}
+	firewall.Start()
+	t.Cleanup(firewall.Close)
+	pinned := bucket.NewPinned(buckettest.Open(t, firewall.URL+"/"+buckettest.Name, "behind"))
+	pinned.Pin("id", "ours")
+	b := bucket.Monitored(pinned)
+	var burst errgroup.Group
+	for range idle {
+		burst.Go(func() error { return bucket.Look(t.Context(), b, "k") })
+	}
+	must(t, burst.Wait())
+	lost.Store(true)
+	must(t, bucket.Look(t.Context(), b, "k"))
 }

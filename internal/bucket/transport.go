@@ -194,9 +194,10 @@ func (t *transport) send(req *http.Request) (*http.Response, error) {
 		timer.Stop()
 		cancel(nil)
 	}
-	hasBody := req.Body != nil && req.Body != http.NoBody
+	hasBody, wasIdle := req.Body != nil && req.Body != http.NoBody, false
 	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		a.allow(timer, a.stallTimeout) // The check of a new one may have taken as long as a request.
+		wasIdle = got.WasIdle
 		if hasBody {
 			socket.watch(got.Conn)
 		}
@@ -207,6 +208,10 @@ func (t *transport) send(req *http.Request) (*http.Response, error) {
 	resp, err := t.roundTrip(req)
 	socket.watch(nil)
 	if err != nil {
+		if wasIdle && a.stallTimeout > briefStallTimeout && errors.Is(err, errStalled) {
+			// The others may be dead too. A call has too few attempts to use them up, and no ping takes a checked one.
+			t.checked.CloseIdleConnections()
+		}
 		finish()
 		return nil, err
 	}
