@@ -9,12 +9,13 @@
   once the collecting server's clock agrees, to within a minute. So it is with a deleted repository and an expiring branch. A revocation stays until its token has expired by the server's clock too.
   A date that lies a whole window in the future is no witness, so a server's wrong clock keeps nothing for ever.
 
-  An idempotency key is stored with the time of the server that took it. It is forgotten only by an entry whose own time is an hour from that. Both times are in the log, so every server forgets it at the same position.
-  A key of an earlier build has no time, and goes by the store's dates as it did. The branches that a fork inherits age from the fork, so its state keeps the time of the server that made it.
+  An idempotency key is stored with the time of the server that took it. It is forgotten only by an entry whose own time is an hour from that, before or after. Both times are in the log, so every server forgets it at the same position.
+  The branches that a fork inherits age from the fork, so its state keeps the time of the server that made it. A key or a fork of an earlier build has no time, and goes by the store's dates as it did.
 
   **Still open, and no fix is possible,** if a server's clock is wrong too, as when the bucket is a folder on its machine. If both clocks jump by a day, a server that starts then reads just what it would a day later.
 - **Test:** Those in `maintain/witness_test.go`, `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`, `TestKeysOutlastAJumpOfTheStoresClock` in `server`, and `TestServersClocksCanOnlyKeepAKeyForLonger` and
   `TestReceiptOfAnEarlierBuildIsRead` in `wal`. `TestKeysOutlastAJumpOfEveryClock` in `server` and `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` are expected to fail.
 - **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches [stay for that much longer](bug-servers-clock-puts-off-collection.md). A dry run does not ask the second witness.
   So it is with keys, which take room meanwhile. An entry with a key, and its stored answer, have one more field. The format is still 4, and earlier buckets are read. But an earlier build refuses
-  a repository once this one has logged a key in it, or a checkpoint with the answers to keys or landings, or of a new fork.
+  a repository once this one has received a key for it, or has forked or undeleted it. An independent check found that the first form of the fix
+  [could make servers disagree](bug-keys-of-a-stack-forgotten-apart.md), and [shut that build out of far more](bug-checkpoint-shuts-out-earlier-build.md).

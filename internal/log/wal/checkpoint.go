@@ -100,7 +100,7 @@ func (s *State) EncodeMemory() []byte {
 // NewCheckpoint returns the checkpoint for a manifest that was made from s. If
 // the manifest is too large to be inline, it is first stored through write.
 func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
-	m.Sum, m.DatedReceipts = s.Fingerprint().Sum, len(m.Receipts) > 0 || s.landings.bytes > 0
+	m.Sum, m.DatedReceipts = s.Fingerprint().Sum, s.receipts.dated
 	c = Checkpoint{Position: m.Position, Sum: m.Sum, Nonce: NewNonce(), Follows: s.Base, Generation: s.Generation}
 	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
 		c.Inline = data

@@ -61,10 +61,22 @@ type Receipt struct {
 	Unix int64
 }
 
-// UnmarshalCBOR also reads the receipts of earlier builds, which end before Unix.
+// The receipts of earlier builds end before Unix.
+const arrayOfSix, arrayOfSeven = 0x86, 0x87
+
+// MarshalCBOR writes a receipt with no date as earlier builds do, so that they can read it.
+func (r *Receipt) MarshalCBOR() ([]byte, error) {
+	type plain Receipt
+	data, err := encoding.Marshal((*plain)(r))
+	if err == nil && r.Unix == 0 {
+		data[0], data = arrayOfSix, data[:len(data)-1]
+	}
+	return data, err
+}
+
+// UnmarshalCBOR reads either form.
 func (r *Receipt) UnmarshalCBOR(data []byte) error {
 	type plain Receipt
-	const arrayOfSix, arrayOfSeven = 0x86, 0x87
 	if data[0] == arrayOfSix {
 		data = slices.Concat([]byte{arrayOfSeven}, data[1:], []byte{0})
 	}
@@ -106,7 +118,20 @@ func (s *State) HasReceiptBefore(t time.Time) bool {
 		return false
 	}
 	oldest, ok := s.receipts.byAge.Min()
-	return ok && oldest.Verdict.Position <= s.Timeline.Reached(t) && !oldest.isYoung(t.Add(KeyLifetime).UnixMilli())
+	return ok && oldest.Verdict.Position <= s.Timeline.Reached(t) && !s.receipts.beginsYoung(t.Add(KeyLifetime).UnixMilli())
+}
+
+// beginsYoung reports whether any receipt of the oldest position is young. The landings of a stack have
+// dates of their own, but must be forgotten together: a checkpoint only says from which position on receipts are kept.
+func (r receipts) beginsYoung(unixMillis int64) (young bool) {
+	oldest, _ := r.byAge.Min()
+	for receipt := range r.byAge.Scan {
+		if young || receipt.Verdict.Position != oldest.Verdict.Position {
+			break
+		}
+		young = receipt.isYoung(unixMillis)
+	}
+	return young
 }
 
 func (r receipts) get(key Digest) (*Receipt, bool) {
@@ -173,6 +198,8 @@ type receipts struct {
 	// balances has each account that some receipt is charged to.
 	balances *btree.BTreeG[balance]
 	bytes    int64
+	// dated says that some receipt has a date, be it a forgotten one that a segment may still hold.
+	dated bool
 }
 
 type balance struct {
@@ -184,7 +211,7 @@ func (r receipts) clone() receipts {
 	if r.byKey == nil {
 		return r
 	}
-	return receipts{r.byKey.Copy(), r.byAge.Copy(), r.balances.Copy(), r.bytes}
+	return receipts{r.byKey.Copy(), r.byAge.Copy(), r.balances.Copy(), r.bytes, r.dated}
 }
 
 // hasRoom reports whether the receipt fits. Each account may use at most half of the space
@@ -227,20 +254,22 @@ func (r *receipts) add(receipt *Receipt) {
 	}
 	r.byKey.Set(receipt)
 	r.byAge.Load(receipt)
+	r.dated = r.dated || receipt.Unix != 0
 	r.charge(receipt.Accounts, receipt.size())
 }
 
 // forgetThrough stops early at a key that is young by the entry's time.
 func (r *receipts) forgetThrough(position Position, e *Entry) {
-	for r.byAge != nil {
+	for last := Position(0); r.byAge != nil; {
 		oldest, ok := r.byAge.Min()
 		if !ok {
 			*r = receipts{}
 			return
 		}
-		if oldest.Verdict.Position > position || oldest.isYoung(e.UnixMillis) {
+		if oldest.Verdict.Position > position || (oldest.Verdict.Position != last && r.beginsYoung(e.UnixMillis)) {
 			return
 		}
+		last = oldest.Verdict.Position
 		r.byAge.PopMin()
 		r.byKey.Delete(oldest)
 		r.charge(oldest.Accounts, -oldest.size())
@@ -297,6 +326,7 @@ func (a *answers) LoadReceipts(ctx context.Context, fetch ReadFile) error {
 		if receipt == nil {
 			return fmt.Errorf("%w: malformed receipt", ErrFormat)
 		}
+		a.receipts.dated = a.receipts.dated || receipt.Unix != 0
 		if receipt.Verdict.Position >= a.receiptSegments[0].First {
 			a.receipts.add(receipt)
 		}

@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/git"
 )
 
 // A keyStory logs entries under numbered keys.
@@ -169,5 +172,68 @@ func TestReceiptOfAnEarlierBuildIsRead(t *testing.T) {
 	var got []*Receipt
 	if err := unseal(magicReceipts, stored, &got); err != nil || !reflect.DeepEqual(got, []*Receipt{&want}) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// A checkpoint can only say from which position on receipts are kept.
+func TestKeysOfOneStackAreForgottenTogether(t *testing.T) {
+	const start = 1_000_000
+	hour := int64(KeyLifetime.Seconds())
+	s, b := newLandingStory(t), fakeBucket{}
+	keyed := func(key uint32, unix int64, result git.ID) Landing {
+		l, once := s.landing("ann", Accepted, result), onceFor(key)
+		once.Unix = unix
+		l.Once = &once
+		return l
+	}
+	s.log(stackOf(valueA, valueB, keyed(1, start, valueB), keyed(2, start+2, valueB)), Accepted)
+	s.log(Entry{Revoke: &Revoke{}, Seen: TimeMark{Position: s.Position, Unix: start}}, Accepted)
+	s.log(Entry{Revoke: &Revoke{}, Seen: TimeMark{Position: s.Position, Unix: start + hour + 1}}, Accepted)
+	s.State = b.restore(b.checkpoint(s.State))
+	s.log(Entry{Revoke: &Revoke{}, UnixMillis: 1000 * (start + hour + 1)}, Accepted)
+	if s.HasReceiptBefore(time.Unix(start+1, 0)) {
+		t.Error("a key that cannot be forgotten yet is called overdue")
+	}
+	cold := story{t, b.restore(b.checkpoint(s.State))}
+	again := stackOf(valueB, valueC, keyed(1, start+hour+1, valueC))
+	if running, started := must(s.Apply(s.prepared(again))), must(cold.Apply(cold.prepared(again))); running != started {
+		t.Errorf("a running server says %q, and one that starts from a checkpoint %q", running.Code, started.Code)
+	}
+	s.log(Entry{Revoke: &Revoke{}, UnixMillis: 1000 * (start + hour + 2)}, Accepted)
+	if s.receipts != (receipts{}) {
+		t.Error("the keys are still remembered")
+	}
+}
+
+// During an upgrade, a server that has no clients still writes checkpoints for those that have them.
+func TestCheckpointOfAnEarlierBuildsEntriesHasNoNewField(t *testing.T) {
+	s, b := newStory(t), fakeBucket{}
+	s.log(Entry{Fork: &Fork{Ancestors: []Ancestor{{}}}, UnixMillis: 1_000_000}, Accepted)
+	s.log(keyedPush(onceFor(1), set(landedOn, none, valueA)), Accepted)
+	s.log(stackOf(valueA, valueB, s.landing("ann", Accepted, valueB)), Accepted)
+	m, _ := b.open(b.checkpoint(s.State))
+	if m.DatedReceipts || m.Facts.InheritedUnix != 0 {
+		t.Errorf("the manifest has %v and %d", m.DatedReceipts, m.Facts.InheritedUnix)
+	}
+	for _, receipt := range slices.Concat(s.ReceiptsFrom(0), s.landings.from(0)) {
+		var fields []any
+		if err := decoding.Unmarshal(must(encoding.Marshal(receipt)), &fields); err != nil || len(fields) != 6 {
+			t.Errorf("a receipt has %d fields: %v", len(fields), err)
+		}
+	}
+
+	// A dated receipt that is forgotten is still in its segment.
+	const start = 1_000_000
+	s = newStory(t)
+	s.log(Entry{Refuse: &Refuse{Once: Once{Unix: start}}}, Accepted)
+	s.log(Entry{Refuse: &Refuse{Once: onceFor(1)}, Seen: TimeMark{Position: s.Position, Unix: start}}, Accepted)
+	s.State = b.restore(b.checkpoint(s.State))
+	s.log(Entry{Revoke: &Revoke{}, UnixMillis: 2000 * start, Seen: TimeMark{Position: s.Position, Unix: 2 * start}}, Accepted)
+	for range 2 {
+		c := b.checkpoint(s.Clone())
+		if m, _ := b.open(c); !m.DatedReceipts || len(s.ReceiptsFrom(0)) != 1 {
+			t.Error("an earlier build would take the segment for a damaged one")
+		}
+		s.State = b.restore(c)
 	}
 }

@@ -67,7 +67,7 @@ type Facts struct {
 	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`
 	// Inherited is the highest version that a ref from the parent of a fork can have.
 	Inherited uint64 `cbor:"42,keyasint,omitempty"`
-	// InheritedUnix is when the fork was made, by its server's clock. A checkpoint of an earlier build has none.
+	// InheritedUnix is when the fork was made, by its server's clock. A fork that an earlier build made has none.
 	InheritedUnix int64 `cbor:"98,keyasint,omitempty"`
 	// Restored is the position of the last [Restore], accepted or not.
 	Restored Position       `cbor:"44,keyasint,omitempty"`
