@@ -7,10 +7,10 @@
 - **Cause:** A server's first push in 5 s always raced, and among 300 servers some push is always a first. It lost, unless a swap of the committer was late, as one in a hundred is.
   It then adopted every marker too, and the two fought. Each loss put off the record with the stall's backlog, and the one that yielded might have all but linked it. The test has 300 ms to spare.
 - **Fix:** A newcomer with no peer counts a loss, and makes no swap, if the index is under 2 s old and one of its last eight records has eight entries.
-  If nobody commits during its yield, it races as before.
+  If nobody commits during its yield, it races as before. The rule [does not apply on a slow store](checked-newcomer.md), where a yield takes seconds.
 - **Test:** `TestNewcomerLeavesACrowdToACommitterThatIsLate` and `TestNewcomerCommitsForItselfOnceACrowdHasGone` in `commit`. The fleet's test is unchanged.
 - **Cost:** If a crowd's committer does stop, the next takes over later: with a pause of a second, the loop's p99 is 1.0 s, and was 0.6 to 0.8.
-  A server with no peer that pushes within 2 s after a burst has ended waits for one yield, about 360 ms.
+  A server with no peer that pushes within 2 s after a burst has ended waits for one yield, about 360 ms. If the committer cannot list, it waits for the reminder, 2 s or more.
 
 The fleet's test, with a seed for each run. A rival is another server that wins a swap in those 2 s.
 

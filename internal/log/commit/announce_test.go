@@ -105,12 +105,13 @@ func TestNewcomerLeavesACrowdToACommitterThatIsLate(t *testing.T) {
 
 func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
 	for name, c := range map[string]struct {
-		after            time.Duration
+		after, delay     time.Duration
 		peerless, yields bool
 	}{
-		"just now":             {0, true, true},
-		"a while ago":          {maxYield, true, false},
-		"and it reaches peers": {0, false, false},
+		"just now":             {0, 0, true, true},
+		"a while ago":          {maxYield, 0, true, false},
+		"and it reaches peers": {0, 0, false, false},
+		"on a slow store":      {0, time.Second, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
@@ -127,6 +128,9 @@ func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
 				newcomer.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 					if call.Op == buckettest.Put && wal.IsMarkerKey(call.Key) {
 						announced.Store(true)
+					}
+					if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+						time.Sleep(c.delay)
 					}
 					return apply()
 				}

@@ -55,10 +55,12 @@ func (c *committer) noteWriteLocked(took time.Duration, size int) {
 // giveWayLocked takes the head with which a record was begun. If another server has swapped since, a newcomer
 // counts that as a loss. It might win with a fresher head, but all that the other has adopted would start again.
 // So does one that finds a crowd. It could win only while one of the committer's swaps is late, and the two would then fight.
+// Not on a slow store, though: a crowd that has gone would cost it seconds of its 12.
 func (c *committer) giveWayLocked(before Head) {
 	newcomer := c.wins+c.losses+c.unanswered == 0 && !c.swapping
 	overtaken := c.slowLocked() && c.head.Index.Swaps > before.Index.Swaps
-	if newcomer && (overtaken || c.findsCrowd(before)) {
+	crowded := !c.slowLocked() && c.findsCrowd(before)
+	if newcomer && (overtaken || crowded) {
 		c.lostLocked()
 	}
 }
