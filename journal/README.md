@@ -407,6 +407,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
 - [An independent check of the later fixes to upkeep](checked-later-upkeep-fixes.md)
 - [An independent check of linking only what has been seen](checked-linking.md)
+- [An independent check of the newcomer that leaves a crowd alone](checked-newcomer.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)
 - [An independent check of the operator's procedures](checked-operations.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
