@@ -37,6 +37,17 @@ func (l Label) Put(id []byte) {
 // Labelled returns the answer that is remembered of a request which began after a position.
 // If its copies got several, that is the one which accepted it, or else any refusal.
 func (s *State) Labelled(l Label, after Position) (answer Verdict, found bool) {
+	return s.labelled(l, after, true)
+}
+
+// LabelRefused is [State.Labelled] for a refusal, even if another request with the label was accepted.
+func (s *State) LabelRefused(l Label, after Position) (answer Verdict, found bool) {
+	answer, found = s.labelled(l, after, false)
+	return answer, found && answer.Code != Accepted
+}
+
+// labelled looks until it finds an acceptance, or if that is not sought, a refusal.
+func (s *State) labelled(l Label, after Position, seekAccepted bool) (answer Verdict, found bool) {
 	if l == (Label{}) {
 		return answer, false
 	}
@@ -44,7 +55,7 @@ func (s *State) Labelled(l Label, after Position) (answer Verdict, found bool) {
 		if bytes.HasSuffix(id, l[:]) && v.Code != Void && v.Code != Stale && v.Code != Withdrawn {
 			answer, found = v, true
 		}
-		return !found || answer.Code != Accepted
+		return !found || (answer.Code == Accepted) != seekAccepted
 	}
 	s.verdicts.Ascend(remembered{ID: EntryID{Stamp: after}}, func(r remembered) bool { return offer(r.ID.Nonce[:], r.Verdict) })
 	if s.landings.byAge != nil && offer(nil, Verdict{}) {

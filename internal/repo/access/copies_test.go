@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"errors"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -80,6 +81,55 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		check("the late copy", send("ann", "1", label), true)
 		check("a late rival with another change", send("ann", "2", wal.NewLabel()), false)
 		check("a late rival with another name", send("bob", "1", wal.NewLabel()), false)
+	})
+}
+
+// heldUp calls itself when it is first read, and has no bytes.
+type heldUp func()
+
+func (h heldUp) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
+}
+
+// Two pushes share a label. One is refused while the other is on its way, and its copy comes once the cause has passed.
+func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, label := openReplica(t), wal.NewLabel()
+		var objects compose.Pack
+		id, err := objects.Add(git.TypeBlob, []byte("1"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		send := func(u wal.Update, listed *wal.Position, label wal.Label, meanwhile heldUp) (wal.Position, error) {
+			request := push.Request{
+				Updates: []wal.Update{u}, Pack: io.MultiReader(meanwhile, bytes.NewReader(objects.Bytes())), Listed: listed, Label: label,
+			}
+			position, err := push.Do(t.Context(), r, request)
+			c := &Caller{Grant: new(auth.Grant), door: door{replica: r}}
+			return position, c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
+		}
+		must := func(position wal.Position, err error) wal.Position {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+			return position
+		}
+		listed := must(send(wal.Update{Name: "refs/tags/topic", New: id}, nil, wal.Label{}, func() {}))
+		sendCopy := func() error {
+			_, err := send(wal.Update{Name: "refs/tags/topic/one", New: id}, &listed, label, func() {})
+			return err
+		}
+		must(send(wal.Update{Name: "refs/tags/other", New: id}, &listed, label, func() {
+			if _, refused := errors.AsType[*push.Refusal](sendCopy()); !refused {
+				t.Error("the first copy was not refused")
+			}
+		}))
+		must(send(wal.Update{Name: "refs/tags/topic", Old: id}, nil, wal.Label{}, func() {}))
+		if sendCopy() == nil {
+			t.Error("the second copy was applied")
+		}
 	})
 }
 

@@ -243,3 +243,33 @@ func TestSweepEndsInALongOutageAndSkipsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestSweepOutlastsABriefOutageAndARepositoryThatNeverAnswers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const repos, outage, givenUpAfter = 6, 5 * time.Second, 30 * time.Second
+		w.idleRepos("idle", repos, 10)
+		var storage *bucket.Monitor
+		s := w.startWith(func(s *server, c *replica.Config) {
+			storage = bucket.Monitored(s.client)
+			c.Bucket = storage
+		})
+		s.config.Bucket = storage
+		out := time.Now().Add(10 * storeCall)
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			time.Sleep(storeCall)
+			if time.Now().After(out) {
+				time.Sleep(time.Until(out.Add(outage)))
+			}
+			if call.Key == wal.Repo("idle/1").IndexKey() {
+				time.Sleep(givenUpAfter)
+				return bucket.ErrUnavailable
+			}
+			return apply()
+		})
+		ctx, done := storage.Watch(w.Context())
+		defer done()
+		if report, err := s.SweepAll(ctx, DefaultSweepRate, func(string) {}); err != nil || report.Failed != 1 || report.Collected != repos-1 {
+			t.Errorf("the sweep did %+v: %v", report, err)
+		}
+	})
+}

@@ -41,7 +41,7 @@ func (p *pusher) bind(ctx context.Context) error {
 		}
 		// Its client may have been given that refusal, though what caused it has passed.
 		// The copy of a push that was accepted is stopped by its refs, and another push may share the label.
-		if answer, found := s.Labelled(p.Label, *p.Listed); found && answer.Code != wal.Accepted {
+		if answer, found := s.LabelRefused(p.Label, *p.Listed); found {
 			return refuse(AllUpdates, "another copy of this push has been answered: %v", answer.Code)
 		}
 		return nil

@@ -186,6 +186,41 @@ func backlogWithBodies(t *testing.T, requests int) error {
 	return nil
 }
 
+// Requests of half a MiB fill the memory in under a second, so some wait for it before anything shows that storage is out.
+func TestWaitForMemoryThatBeginsBeforeAnOutageIsNoticedLastsThroughIt(t *testing.T) {
+	const requests, length = 2500, 5 * time.Second
+	onRig(t, func(r *rig) {
+		storage, outage := r.withStorage()
+		var (
+			all     sync.WaitGroup
+			refused atomic.Int64
+		)
+		all.Go(func() { outage(length) })
+		for range requests {
+			time.Sleep(length / requests)
+			all.Go(func() {
+				// The rig's own requests wait twice for their first memory, and a server's only once.
+				conn := &Conn{Conn: noSocket{}, c: r.Controller, socket: noSocket{}}
+				ticket := conn.renew(r.ctx, []string{"a"}, false, false)
+				defer end(ticket)
+				if ticket.begin(Starts, 0) != nil || ticket.Reserve("body", smallBytes) != nil {
+					refused.Add(1)
+					return
+				}
+				ticket.Pause()
+				storage.Get(r.ctx, "index", bucket.Absent)
+				if ticket.ctx.Err() != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d of %d requests were refused", refused.Load(), requests)
+		}
+	})
+}
+
 // Requests take half a MiB in four steps, and read storage after each. Those that came in an outage of 5 s fill the memory before any has all it needs.
 func TestBacklogThatGrowsInStepsDoesNotJamTheMemory(t *testing.T) {
 	const steps, gap = 4, 5 * time.Millisecond

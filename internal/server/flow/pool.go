@@ -56,6 +56,8 @@ type claim struct {
 	made    time.Duration
 	granted chan struct{}
 	timeout *time.Timer
+	// prolonged says that it has been given the longer wait that follows an outage.
+	prolonged bool
 }
 
 // holdLocked sets what a ticket has of a pool.
@@ -197,7 +199,20 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		return true
 	})
 	if kind == smallMemory {
+		if len(p.waiters) > 0 && c.wasLatelyOut() {
+			p.prolong()
+		}
 		p.noteJam()
+	}
+}
+
+// prolong gives the longer wait to claims that were made before an outage was noticed.
+func (p *pool) prolong() {
+	for _, w := range p.waiters {
+		if !w.prolonged {
+			w.prolonged = true
+			w.timeout.Reset(catchUpWait - (now() - w.made))
+		}
 	}
 }
 
