@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 221, 23 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 233, 23 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -177,8 +177,10 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An import said that it had succeeded, and lacked data](bug-import-leaves-data-out.md)
 - [A warm or restarted server built on what the bucket no longer had](bug-index-ahead-of-files.md)
 - [Two restores in a row could leave the log without a record that the index had kept](bug-kept-record-and-two-restores.md)
+- [An older server took a push's label for the end of its view](bug-label-taken-for-a-view.md)
 - [A request that its client had given up applied later, and undid newer work](bug-late-requests.md)
 - [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
+- [Rows of another pack's index made a merge drop a push](bug-merge-trusts-another-index.md)
 - [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
 - [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
 - [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
@@ -211,6 +213,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
 - [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
 - [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
+- [A server that started from a checkpoint remembered a key that the others had forgotten](bug-keys-of-a-stack-forgotten-apart.md)
 - [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
 - [`gc` of a new repository failed while it was being cloned](bug-new-repository-held-back.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
@@ -224,8 +227,10 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bug-repair-skips-what-forks-hold.md)
 - [`kedge repair` succeeded while an LFS object was still lost](bug-repair-succeeds-without-lfs.md)
 - [A read that began after a restore was served from the abandoned log](bug-restore-missed.md)
+- [A refused push's copy applied if its label was shared](bug-shared-label-hides-a-refusal.md)
 - [Collection broke a clone that outlasted the retention window](bug-slow-clone-collected.md)
 - [A token's view that ended in a star showed only the default branch](bug-star-in-a-tokens-view.md)
+- [Calls no longer shared connections with the pings and checks that guarded them](bug-two-pools-of-connections.md)
 - [A second undelete hid the loss of an LFS object](bug-undelete-forgets-lost-lfs.md)
 - [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
 - [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
@@ -270,6 +275,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Crashes and hangs
 
 - [A few small requests took a server past 6 GB](bug-answers-fill-memory.md)
+- [After a brief outage, requests waited a minute for each other's memory](bug-backlog-jams-memory.md)
 - [Slow readers of an earlier position's bundle filled a server's memory](bug-bundles-of-many-refs.md)
 - [A mapped file that was cut short ended the process](bug-cache-cut.md)
 - [A checkpoint that could not be read was awaited for ever](bug-checkpoint-awaited-for-ever.md)
@@ -285,7 +291,6 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A large landing panicked if nothing was left to upload when it was checked again](bug-landing-with-nothing-to-upload.md)
 - [One large folder was read again for each of thousands of small ones](bug-large-folder-reread.md)
 - [One late look stopped a repository's swaps, and a fleet without peers fell apart](bug-late-look-stops-swaps.md)
-- [A newcomer fought the committer of a crowd whenever one swap was late](bug-newcomer-fights-a-late-committer.md)
 - [One client's large deletions starved another's new branches](bug-mass-deletions.md)
 - [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bug-namesakes-costly-to-judge.md)
 - [One long entry of a tree was parsed again for each entry of another](bug-padded-mode-spins.md)
@@ -313,6 +318,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
+- [An upgraded server with no clients shut the earlier ones out of repositories](bug-checkpoint-shuts-out-earlier-build.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
 - [A server whose disk refused its copy read the bucket for as long as it was in demand](bug-copy-on-a-refusing-disk.md)
@@ -322,6 +328,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A peer said that it had written an earlier build's list of files in use, and had not](bug-earlier-builds-list-not-written.md)
 - [Every server that was in demand copied the large blobs](bug-every-server-copies-large-blobs.md)
 - [Branches did not expire in a repository that was pushed to seldom but steadily](bug-expiry-never-due.md)
+- [An interrupted request began the retention window of an idle repository again](bug-failed-read-begins-a-window-again.md)
 - [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
 - [Very small and very busy repositories kept their garbage for ever](bug-garbage-never-collected.md)
 - [A `gc` through a healthy server failed if the primary could not write to the bucket](bug-gc-fails-with-its-primary.md)
@@ -352,6 +359,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A repository that was larger than one push could not be restored](bug-restore-sends-all-history.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
+- [A push was taken for a copy of another at the same URL](bug-shared-label-stops-a-push.md)
 - [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
 - [Any writer could keep a restore from being made, by sending landings slowly](bug-slow-landing-voids-a-restore.md)
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
@@ -361,6 +369,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [In a long outage, an overloaded server took 20 s to refuse a request](bug-start-waits-out-a-long-outage.md)
 - [Stops of LFS uploads could stay in the bucket for ever](bug-stops-never-swept.md)
 - [A request failed with its check of `cluster/id`, though later checks had passed](bug-stuck-check-of-the-store.md)
+- [A requested sweep went on for minutes in a long outage](bug-sweep-outlasts-an-outage.md)
+- [Requests that waited for memory from the first second of an outage were refused](bug-wait-before-an-outage-is-noticed.md)
 - [Using a deleted repository's name again dropped its undelivered events](bug-webhook-name-reuse.md)
 - [An event was never delivered if its commit woke no sender](bug-webhook-not-woken.md)
 - [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bug-webhook-starvation.md)
@@ -378,6 +388,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Tests of import, export and collection could fail with nothing wrong](bug-import-test-bound.md)
 - [A test waited 90 s for an import that did nothing](bug-import-test-waited-in-vain.md)
 - [The lab's client did not answer a challenge to a POST](bug-lab-client-ignores-late-challenge.md)
+- [A newcomer fought the committer of a crowd whenever one swap was late](bug-newcomer-fights-a-late-committer.md)
 - [Two planted bugs were caught only by luck](bug-rare-planted-bugs.md)
 - [A test said that a server did not follow again, though it did](bug-rest-test-miscounts.md)
 - [A test of revocations restored the bucket while a server was reading it](bug-revocation-test-raced-its-restore.md)
@@ -402,6 +413,8 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
 - [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md)
 - [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
+- [An independent check of the fixes to packs' indexes, copies, stops, lists of files, `verify` and restores](checked-indexes-and-kept-records.md)
+- [An independent check of the label in a push's URL](checked-labels.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
 - [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
@@ -410,10 +423,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of the newcomer that leaves a crowd alone](checked-newcomer.md)
 - [An independent check of the fixes to objects, fetches and running answers](checked-objects.md)
 - [An independent check of the operator's procedures](checked-operations.md)
+- [An independent check of three fixes for outages, and two for labels](checked-outages-and-labels.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
 - [An independent check of a restore's consent](checked-restore-consent.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
 - [An independent check of tests that were changed for a starved machine](checked-starved-tests.md)
+- [An independent check of the quicker sweep and the longer backlog](checked-sweep-and-backlog.md)
 - [An independent check of changed and removed tests](checked-tests.md)
 - [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
 - [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md)
