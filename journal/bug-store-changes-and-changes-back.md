@@ -8,7 +8,7 @@
 - **Fix:** `cluster/id` is read on each new connection, before any other request is sent on it. A connection to another store is closed, and its call fails.
   That closes the bug wherever a connection stays with one store: a name with several addresses, a name that changes, or a balancer of connections.
 
-  **Still open:** a gateway or a proxy that chooses a store for each request, and a store that closes the connection after every answer. Connections through `HTTP_PROXY` or `HTTPS_PROXY` are not checked either. There the first check that reaches the wrong store
+  **Still open:** a gateway or a proxy that chooses a store for each request, and a store that closes the connection after every answer, [whether or not it says so](bug-check-of-a-connection-misreads-the-store.md). Connections through `HTTP_PROXY` or `HTTPS_PROXY` are not checked either. There the first check that reaches the wrong store
   stops the server's work and is logged, until one reaches the right one. More checks only shorten the odds, since no read or write says which store answered it.
 
   **None is possible** if the other store is [a copy](bug-address-moves-to-a-copy.md), which passes any check.

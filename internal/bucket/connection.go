@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 )
 
@@ -19,7 +20,10 @@ import (
 // pinKey is where a context has the pin that its connections must have shown.
 type pinKey struct{}
 
-var errUsedUp = errors.New("the store has closed the connection that was checked")
+var (
+	errUsedUp  = errors.New("the store has closed the connection that was checked")
+	errNoReply = errors.New("no reply")
+)
 
 // newChecked returns a transport like the plain one, all of whose requests must have a pin.
 func (b *S3) newChecked() *http.Transport {
@@ -49,14 +53,20 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 	if proxy, err := t.Proxy(req); proxy != nil || err != nil {
 		return t.RoundTrip(req)
 	}
-	first := *req
+	isNew := false
+	first := req.WithContext(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
+		GotConn: func(got httptrace.GotConnInfo) { isNew = !got.Reused },
+	}))
 	if req.Body != nil && req.Body != http.NoBody {
 		first.Body = io.NopCloser(req.Body) // The SDK closes it.
 	}
-	resp, err := t.checked.RoundTrip(&first)
+	resp, err := t.checked.RoundTrip(first)
 	if errors.Is(err, errUsedUp) {
 		// Nothing was sent. A store that takes one request on each connection can only be checked as a gateway is.
 		return t.RoundTrip(req)
+	}
+	if err != nil && isNew && req.Context().Err() == nil {
+		t.mayCloseUnannounced.Store(true) // This request may have arrived, so it is not sent again.
 	}
 	return resp, err
 }
@@ -71,7 +81,16 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	reusable, err := b.checkConnection(ctx, conn, request.Value(pinKey{}).(*pin))
+	pin := request.Value(pinKey{}).(*pin)
+	reusable, err := b.checkConnection(ctx, conn, pin)
+	if reusable && b.transport.mayCloseUnannounced.Load() {
+		// Only a second answer shows that the store takes more than one request.
+		if reusable, err = b.checkConnection(ctx, conn, pin); reusable {
+			b.transport.mayCloseUnannounced.Store(false)
+		} else if errors.Is(err, errNoReply) {
+			err = nil
+		}
+	}
 	if !keep() {
 		return nil, errStalled
 	}
@@ -86,7 +105,11 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 		return nil, finalError{err}
 	}
 	// Its status must not pass for the answer to the request.
-	return nil, errors.New("check a new connection: " + err.Error())
+	failure := errors.New("check a new connection: " + err.Error())
+	if !isTransient(err) {
+		return nil, finalError{failure}
+	}
+	return nil, failure
 }
 
 func (b *S3) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reusable bool, _ error) {
@@ -120,11 +143,15 @@ type oneConnection struct{ net.Conn }
 
 func (c oneConnection) Do(req *http.Request) (*http.Response, error) {
 	if err := req.Write(c); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNoReply, err)
 	}
-	resp, err := http.ReadResponse(bufio.NewReader(c), req)
+	replies := bufio.NewReader(c)
+	resp, err := http.ReadResponse(replies, req)
+	for err == nil && resp.StatusCode < http.StatusOK {
+		resp, err = http.ReadResponse(replies, req)
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNoReply, err)
 	}
 	if err := checkReply(req, resp); err != nil {
 		return nil, err

@@ -205,3 +205,98 @@ func TestDeadIdleConnectionsFailNoCall(t *testing.T) {
 	lost.Store(true)
 	must(t, bucket.Look(t.Context(), b, "k"))
 }
+
+// behindFront returns a pinned bucket whose requests go through a handler, which is given the store's.
+func behindFront(t *testing.T, front func(w http.ResponseWriter, r *http.Request, store http.Handler)) *bucket.Pinned {
+	at, _ := buckettest.StartStandin(t)
+	target, err := url.Parse(strings.TrimSuffix(at, "/"+buckettest.Name))
+	must(t, err)
+	direct := buckettest.Open(t, at, "direct")
+	put(t, direct, "id", []byte("ours"))
+	put(t, direct, "k", []byte("ours"))
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { front(w, r, proxy) }))
+	t.Cleanup(server.Close)
+	pinned := bucket.NewPinned(buckettest.Open(t, server.URL+"/"+buckettest.Name, "behind"))
+	pinned.Pin("id", "ours")
+	return pinned
+}
+
+func TestStoreThatClosesEveryConnectionUnannouncedIsUsed(t *testing.T) {
+	var swaps atomic.Int64
+	b := behindFront(t, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut {
+			swaps.Add(1)
+		}
+		answer := httptest.NewRecorder()
+		store.ServeHTTP(answer, r)
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			resp := answer.Result()
+			resp.ContentLength = int64(answer.Body.Len())
+			_ = resp.Write(conn)
+			_ = conn.Close()
+		}
+	})
+	// The first request shows how the store behaves. It may have arrived, for all that its sender knows.
+	if _, err := b.Swap(t.Context(), "new", bucket.Absent, []byte("x")); err == nil || errors.Is(err, bucket.ErrConflict) || swaps.Load() != 0 {
+		t.Fatalf("a swap on a closed connection is sent again, or has an answer: %v", err)
+	}
+	_, err := b.Swap(t.Context(), "new", bucket.Absent, []byte("x"))
+	must(t, err)
+	must(t, bucket.Look(t.Context(), b, "new"))
+	if swaps.Load() != 1 {
+		t.Errorf("the swap arrived %d times", swaps.Load())
+	}
+}
+
+func TestSwapWhoseCheckedConnectionBreaksIsSentOnce(t *testing.T) {
+	var swaps, checks atomic.Int64
+	b := behindFront(t, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method != http.MethodPut {
+			checks.Add(1)
+			store.ServeHTTP(w, r)
+			return
+		}
+		swaps.Add(1)
+		_, _ = io.Copy(io.Discard, r.Body)
+		panic(http.ErrAbortHandler)
+	})
+	for i, body := range []string{"x", "", "x"} {
+		if _, err := b.Swap(t.Context(), "new", bucket.Absent, []byte(body)); err == nil || swaps.Load() != int64(i+1) {
+			t.Fatalf("%d swaps arrived %d times: %v", i+1, swaps.Load(), err)
+		}
+	}
+	if checks.Load() < swaps.Load() {
+		t.Errorf("%d connections had %d checks", swaps.Load(), checks.Load())
+	}
+}
+
+func TestStoreThatSendsInterimRepliesIsUsed(t *testing.T) {
+	b := behindFront(t, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		w.WriteHeader(http.StatusProcessing)
+		w.WriteHeader(http.StatusEarlyHints)
+		store.ServeHTTP(w, r)
+	})
+	_, err := b.Swap(t.Context(), "new", bucket.Absent, []byte("x"))
+	must(t, err)
+	must(t, bucket.Look(t.Context(), b, "new"))
+}
+
+func TestRefusedCheckOfAConnectionIsNoOutage(t *testing.T) {
+	for code, status := range map[string]int{
+		"InvalidAccessKeyId": http.StatusForbidden, "ExpiredToken": http.StatusBadRequest, "PreconditionFailed": http.StatusPreconditionFailed,
+	} {
+		b := behindFront(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, "<Error><Code>"+code+"</Code></Error>")
+		})
+		_, errSwap := b.Swap(t.Context(), "k", `"old"`, []byte("x"))
+		_, errList := b.List(t.Context(), "", "", 1)
+		for _, err := range []error{errSwap, errList, bucket.Look(t.Context(), b, "k")} {
+			if err == nil || !strings.Contains(err.Error(), code) || errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, bucket.ErrConflict) {
+				t.Fatalf("got %v; want only %s", err, code)
+			}
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,8 @@ type transport struct {
 	*http.Transport
 	// checked has the connections that are known to lead to our store (connection.go).
 	checked *http.Transport
+	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
+	mayCloseUnannounced atomic.Bool
 }
 
 func newTransport(settings aws.Config) *transport {

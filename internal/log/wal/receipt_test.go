@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -235,5 +236,83 @@ func TestCheckpointOfAnEarlierBuildsEntriesHasNoNewField(t *testing.T) {
 			t.Error("an earlier build would take the segment for a damaged one")
 		}
 		s.State = b.restore(c)
+	}
+}
+
+// The clocks of the store and of three servers differ, and jump both ways. A few keys are used again and again.
+func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
+	hour, codes := int64(KeyLifetime.Seconds()), map[Code]int{}
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		s, b := newLandingStory(t), fakeBucket{}
+		now, skews := 1000*hour, [4]int64{}
+		clock := func() int64 { return now + skews[1+r.IntN(3)] }
+		once := func() *Once {
+			o := onceFor(r.Uint32N(24), Account(r.IntN(3)))
+			if r.IntN(8) > 0 {
+				o.Unix = clock() - r.Int64N(hour/4)
+			}
+			return &o
+		}
+		// Each began at a checkpoint. The last is of the one before it, so that its segments are built on.
+		var started []*State
+		for range 80 {
+			now += r.Int64N(hour / 4)
+			if r.IntN(6) == 0 {
+				skews[r.IntN(len(skews))] = r.Int64N(4*hour) - 2*hour
+			}
+			tip, next := refsOf(s.State)[landedOn], git.ID{1, byte(s.Position)}
+			var e Entry
+			switch n := r.IntN(20); {
+			case s.Life != Alive && n < 8:
+				e.Purge = &Purge{Deleted: s.Changed, ExpiredKeys: Position(r.IntN(int(s.Position)))}
+			case s.Life != Alive && n < 16:
+				e.Create = &Create{}
+			case n == 0:
+				e.Delete = &Delete{}
+			case n < 3:
+				e.Revoke = &Revoke{}
+			case n < 6:
+				e.Refuse = &Refuse{Once: *once(), Answer: []byte("no")}
+			case n < 10 || tip.IsZero():
+				e = keyedPush(*once(), set(landedOn, tip, next))
+			default:
+				e = stackOf(tip, next)
+				for range 1 + r.IntN(4) {
+					l := s.landing("ann", Accepted, next)
+					l.Once = once()
+					l.Code = must(s.AdmitLanding(landedOn, &l))
+					e.Push.Stack.Landings = append(e.Push.Stack.Landings, l)
+				}
+			}
+			if r.IntN(8) > 0 {
+				e.Seen = TimeMark{Position: s.Position, Unix: now + skews[0]}
+			}
+			if r.IntN(8) > 0 {
+				e.UnixMillis = 1000 * clock()
+			}
+			entry := s.prepared(e)
+			want := must(s.Apply(entry))
+			codes[want.Code]++
+			for _, cold := range started {
+				if got := must(cold.Apply(entry)); got != want {
+					t.Fatalf("seed %d: a running server says %+v, and one that started at %d says %+v", seed, want, cold.Base, got)
+				}
+			}
+			from := s.State
+			if len(started) > 0 {
+				from = started[len(started)-1]
+			}
+			started = append(started, b.restore(b.checkpoint(from.Clone())))
+			for _, cold := range started {
+				same := func(a, b *Receipt) bool { return a.Key == b.Key && a.Verdict == b.Verdict && a.Unix == b.Unix }
+				if !slices.EqualFunc(cold.ReceiptsFrom(0), s.ReceiptsFrom(0), same) || cold.receipts.bytes != s.receipts.bytes {
+					t.Fatalf("seed %d: at %d, a server that started at %d has other keys", seed, s.Position, cold.Base)
+				}
+			}
+		}
+	}
+	if codes[Accepted] < 1000 || codes[Repeated] < 50 {
+		t.Errorf("the logs show too little: %v", codes)
 	}
 }
