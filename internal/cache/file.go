@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+// polynomial must not be that of the stored formats, which is Castagnoli's. Bytes that end with their
+// own CRC, as a bucket of a pack's index does, all have the same CRC of that kind, whatever they say.
+var polynomial = crc32.IEEETable
 
 // The states of a block.
 const (
@@ -107,7 +109,7 @@ func (f *File) Intact(i int) bool {
 }
 
 func (f *File) intactLocked(i int) (intact bool) {
-	return f.Has(i) && readable(func() { intact = crc32.Checksum(f.bytesOf(i), castagnoli) == f.blocks[i].crc }) && intact
+	return f.Has(i) && readable(func() { intact = crc32.Checksum(f.bytesOf(i), polynomial) == f.blocks[i].crc }) && intact
 }
 
 // readable runs a read of mapped bytes. Past the end of a file that has been cut short,
@@ -243,7 +245,7 @@ func (f *File) rewrite(i int, data []byte, pin bool) (bool, error) {
 // put takes over room that has been reserved in a tier. A pinned block stays pinned, and
 // its readers never find it absent.
 func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
-	crc := crc32.Checksum(data, castagnoli)
+	crc := crc32.Checksum(data, polynomial)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var memory *[]byte

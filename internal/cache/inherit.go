@@ -140,7 +140,7 @@ func (f *File) Adopt(i int, sum bucket.Sum) bool {
 	f.mu.RLock()
 	if state := b.state.Load(); state == unchecked || state == reserved {
 		readable(func() {
-			crc = crc32.Checksum(f.bytesOf(i), castagnoli)
+			crc = crc32.Checksum(f.bytesOf(i), polynomial)
 			if ok = f.cache.checksums.has(sum, crc); !ok && sha256.Sum256(f.bytesOf(i)) == sum {
 				ok = true
 				f.cache.checksums.add(sum, crc)

@@ -30,9 +30,9 @@ func (f *File) matches(part []byte, offset int) (ok bool) {
 		first, stop := from/pieceBytes, (to+pieceBytes-1)/pieceBytes
 		var crc uint32
 		ok = sums != nil && readable(func() {
-			crc = crc32.Update(sums[first], castagnoli, block[first*pieceBytes:from])
-			crc = crc32.Update(crc, castagnoli, part[:to-from])
-			crc = crc32.Update(crc, castagnoli, block[to:min(stop*pieceBytes, len(block))])
+			crc = crc32.Update(sums[first], polynomial, block[first*pieceBytes:from])
+			crc = crc32.Update(crc, polynomial, part[:to-from])
+			crc = crc32.Update(crc, polynomial, block[to:min(stop*pieceBytes, len(block))])
 		}) && crc == sums[stop]
 		part = part[to-from:]
 		offset += to - from
@@ -52,7 +52,7 @@ func (f *File) piecesOf(i int) []uint32 {
 	sums := make([]uint32, 1, f.length(i)/pieceBytes+2)
 	whole := readable(func() {
 		for rest := f.bytesOf(i); len(rest) > 0; rest = rest[min(pieceBytes, len(rest)):] {
-			sums = append(sums, crc32.Update(sums[len(sums)-1], castagnoli, rest[:min(pieceBytes, len(rest))]))
+			sums = append(sums, crc32.Update(sums[len(sums)-1], polynomial, rest[:min(pieceBytes, len(rest))]))
 		}
 	})
 	if !whole || sums[len(sums)-1] != b.crc {

@@ -32,6 +32,8 @@ type DerivedFile struct {
 	Bytes []byte
 	// Repair is for a reader who has found damage. It reports whether Bytes are right again.
 	Repair func() bool
+	// IsAsPut tells a copy of a part of Bytes from what another file has at the same place. It is nil if they are in memory.
+	IsAsPut func(part []byte, offset int64) bool
 	// Used counts a request that has taken part of its answer from the file.
 	Used func()
 }
@@ -68,7 +70,7 @@ func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile,
 	s.pins = append(s.pins, file.holding)
 	return DerivedFile{
 		Bytes: file.data, Used: r.set.metrics.derivedUses.WithLabelValues(string(d.Kind)).Inc,
-		Repair: func() bool { return file.repair != nil && file.repair() },
+		Repair: func() bool { return file.repair != nil && file.repair() }, IsAsPut: file.isAsPut,
 	}, nil
 }
 
@@ -95,7 +97,7 @@ func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
 					return history.LayerFile{}, err
 				}
 				file, err := s.ReadDerived(ctx, d)
-				return history.LayerFile{Bytes: file.Bytes, Repair: file.Repair, Used: file.Used, Packs: packs}, err
+				return history.LayerFile{Bytes: file.Bytes, Repair: file.Repair, IsAsPut: file.IsAsPut, Used: file.Used, Packs: packs}, err
 			}})
 		}
 		return layers

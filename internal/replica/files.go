@@ -164,6 +164,7 @@ type wholeFile struct {
 	repair  func() bool
 	discard func()
 	checker func() cache.Check
+	isAsPut func(part []byte, offset int64) bool
 }
 
 // load brings the bytes of a link here. The caller must release them.
@@ -175,7 +176,7 @@ func (f *Files) load(ctx context.Context, link bucket.Link) (wholeFile, error) {
 	if err != nil {
 		return wholeFile{}, err
 	}
-	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard, checker: file.Checker}
+	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard, checker: file.Checker, isAsPut: file.IsAsPut}
 	whole.repair = func() bool { return f.repair(f.set.ctx, file) }
 	if whole.data, err = file.Map(ctx); err != nil {
 		file.Release()

@@ -196,7 +196,9 @@ func TestPartOfAnotherPacksIndexHidesNoObject(t *testing.T) {
 	blobs, present := packOf(1)
 	_, other := packOf(2)
 	rows := len(must(pack.Open(present)).GitPack())
-	for name, at := range map[string]int{"rows": rows, "buckets": rows + count*rowBytes + 128} {
+	// A page holds only whole buckets. Each ends with its CRC-32C, so all such pages have the same CRC-32C.
+	page := (rows + count*rowBytes + 128 + 4095) &^ 4095
+	for name, at := range map[string]int{"rows": rows, "buckets": rows + count*rowBytes + 128, "page of buckets": page} {
 		inWorld(t, func(t *testing.T, writer, reader *server) {
 			link := must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, wal.KindPack), present))
 			e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: blobs[0].ref(), New: blobs[0].id()}}, Pack: &wal.Pack{Link: link}}}

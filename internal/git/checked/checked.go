@@ -90,6 +90,7 @@ type Reader struct {
 
 	data, sums []byte
 	repair     func() bool
+	isAsPut    Check
 	starts     []int
 	// windows has, for each section, the blocks that were read from it last.
 	windows []window
@@ -101,12 +102,17 @@ type window struct {
 	bytes []byte
 }
 
-// Open returns a Reader of a file of so many sections. Repair, unless nil, is called
-// when damage is met, and reports whether it has made the bytes right.
-func Open(file []byte, sections int, repair func() bool) *Reader {
+// A Check reports whether part is what was put at an offset of a file. The sums cannot tell that from
+// what another file has at the same place, since they are on the disk too.
+type Check = func(part []byte, offset int64) bool
+
+// Open returns a Reader of a file of so many sections. Repair is called when damage is met,
+// and reports whether it has made the bytes right. It and isAsPut may be nil.
+func Open(file []byte, sections int, repair func() bool, isAsPut Check) *Reader {
 	blocks := (len(file) + blockBytes + sumBytes - 1) / (blockBytes + sumBytes)
 	size := max(len(file)-blocks*sumBytes, 0)
-	r := &Reader{data: file[:size], sums: file[size:], repair: repair, starts: make([]int, sections+1), windows: make([]window, sections)}
+	r := &Reader{data: file[:size], sums: file[size:], repair: repair, isAsPut: isAsPut}
+	r.starts, r.windows = make([]int, sections+1), make([]window, sections)
 	ends, ok := r.read(&r.windows[sections-1], size-(sections+1)*endBytes, size)
 	if !ok || le.Uint64(ends[sections*endBytes:]) != uint64(sections) {
 		r.Err = ErrDamaged
@@ -206,6 +212,9 @@ func (r *Reader) checkOnce(dst []byte, from, to int) (ok bool) {
 			data, dst = dst[:n], dst[n:]
 		}
 		if crc32.Update(seed(block), castagnoli, data) != le.Uint32(r.sums[block*sumBytes:]) {
+			return false
+		}
+		if r.isAsPut != nil && !r.isAsPut(data, int64(block*blockBytes)) {
 			return false
 		}
 	}

@@ -223,12 +223,7 @@ func (f *File) load(ctx context.Context, n int, o *Object) error {
 	return f.goneIfSwept(err)
 }
 
-func (f *File) loadOnce(ctx context.Context, n int, o *Object) error {
-	return f.loadFor(ctx, n, nil, o)
-}
-
-// loadFor is quicker if the row has the id that a lookup wants, which is proof enough.
-func (f *File) loadFor(ctx context.Context, n int, id *git.ID, o *Object) (err error) {
+func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
 	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
 	if n < 0 || n >= f.count {
 		return f.corrupt("row", n)
@@ -238,7 +233,7 @@ func (f *File) loadFor(ctx context.Context, n int, id *git.ID, o *Object) (err e
 	if err != nil {
 		return err
 	}
-	if c := f.checker(at); c != nil && (id == nil || git.ID(row[rowID:]) != *id) {
+	if c := f.checker(at); c != nil {
 		if row = bytes.Clone(row); !c.IsAsPut(row, at) {
 			return f.corrupt("row", n)
 		}
@@ -323,7 +318,7 @@ func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool,
 		}
 		for i := 0; i < bucketCRC; i += 4 {
 			if slot := le.Uint32(b[i:]); slot&^t.rowMask == tag && slot != 0 {
-				if err := f.loadFor(ctx, int(slot&t.rowMask)-1, id, o); err != nil || o.ID == *id {
+				if err := f.loadOnce(ctx, int(slot&t.rowMask)-1, o); err != nil || o.ID == *id {
 					return err == nil, err
 				}
 			}

@@ -216,3 +216,20 @@ func TestRepairDuringALookupHidesNoObject(t *testing.T) {
 		}
 	}
 }
+
+// Another pack's bucket may lead to another pack's row of the very id that is wanted. The filter lets few such ids through, so here it is full.
+func TestIndexOfAnotherPackInventsNoObject(t *testing.T) {
+	own, other := store(t, wholes(100, 200)...), store(t, wholes(200, 300)...)
+	for n := 200; n < 300; n++ {
+		own.table.filter.insert(blobID(n))
+	}
+	own.table.seal(nil)
+	_, memory := onDemand(own, own.size-own.filterStart)
+	f := OnDemand(own.size, nil, mendedSource{memory, own.Bytes()})
+	for n := 200; n < 300; n++ {
+		copy(memory.data[own.rowsStart:own.filterStart], other.Bytes()[own.rowsStart:])
+		if _, found, err := f.Find(blobID(n)); found || err != nil || own.size != other.size {
+			t.Fatalf("blob %d, of another pack, is found: %t, %v", n, found, err)
+		}
+	}
+}

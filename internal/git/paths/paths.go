@@ -62,9 +62,9 @@ type File struct {
 	number int
 }
 
-// Open takes repair as [checked.Open] does.
-func Open(data []byte, repair func() bool) *File {
-	return &File{r: checked.Open(data, sections, repair)}
+// Open takes repair and isAsPut as [checked.Open] does.
+func Open(data []byte, repair func() bool, isAsPut checked.Check) *File {
+	return &File{r: checked.Open(data, sections, repair, isAsPut)}
 }
 
 func (f *File) len(section int) int { return f.r.Len(section) / git.IDBytes }

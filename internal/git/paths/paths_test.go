@@ -49,20 +49,20 @@ func TestAWalkStopsExactlyWhereGitSeesAChange(t *testing.T) {
 	r.Git("reset", "-q", "--hard")
 	r.Commit(map[string]string{"src/d2": "a file where a folder was"})
 	objects, chain := r.Set(), strings.Fields(r.Git("rev-list", "--first-parent", "main"))
-	older := paths.Filters{paths.Open(write(t, objects, r.ID("main~30"), nil), nil)}
+	older := paths.Filters{paths.Open(write(t, objects, r.ID("main~30"), nil), nil, nil)}
 	file := write(t, objects, r.ID("main"), older)
 	if err := paths.Check(t.Context(), objects, file); err != nil {
 		t.Fatal(err)
 	}
 	for _, path := range []string{"src", "src/d1/e1/file1.go", "moved/e1", "src/d2", "src/d2/e2/file2.go", "src/d3/e3/file3.go", "vendor/module", "none"} {
 		want := strings.Fields(r.Git("rev-list", "--first-parent", "--min-parents=1", "main", "--", path))
-		if got := stops(t, paths.Filters{paths.Open(file, nil)}, chain, path); !slices.Equal(got, want) {
+		if got := stops(t, paths.Filters{paths.Open(file, nil, nil)}, chain, path); !slices.Equal(got, want) {
 			t.Errorf("%s: stopped at %d commits, want %d", path, len(got), len(want))
 		}
 	}
 	for at := 0; at < len(file); at += 500 {
 		file[at] ^= 1
-		got := stops(t, paths.Filters{paths.Open(file, nil)}, chain, "src/d1")
+		got := stops(t, paths.Filters{paths.Open(file, nil, nil)}, chain, "src/d1")
 		for id := range strings.FieldsSeq(r.Git("rev-list", "--first-parent", "--min-parents=1", "main", "--", "src/d1")) {
 			if !slices.Contains(got, id) {
 				t.Errorf("with byte %d changed, %s was skipped", at, id)
@@ -83,7 +83,7 @@ func TestACommitOfTooManyPathsIsNeverSkipped(t *testing.T) {
 	}
 	large := r.Commit(files)
 	tip := r.Commit(nil)
-	filters := paths.Filters{paths.Open(write(t, r.Set(), tip, nil), nil)}
+	filters := paths.Filters{paths.Open(write(t, r.Set(), tip, nil), nil, nil)}
 	if id, _, err := filters.Skip(t.Context(), tip, paths.HashOf([]string{"f99"})); id != large || err != nil {
 		t.Errorf("skipped to %s, with the error %v; want %s", id, err, large)
 	}
@@ -100,9 +100,9 @@ func TestVerdictsNeedNoTrees(t *testing.T) {
 	r.Commit(map[string]string{"d/ours": "1", "d/both": "3"})
 	merge, _ := git.ParseID(r.Git("commit-tree", "-m", "merge", "-p", "main", "-p", "side~1", "side^{tree}"))
 	r.Git("branch", "merge", merge.String())
-	filters := paths.Filters{paths.Open(write(t, r.Set(), merge, nil), nil)}
+	filters := paths.Filters{paths.Open(write(t, r.Set(), merge, nil), nil, nil)}
 	// The second is copied from the first.
-	for _, filters := range []paths.Filters{filters, {paths.Open(write(t, r.Set(), merge, filters), nil)}} {
+	for _, filters := range []paths.Filters{filters, {paths.Open(write(t, r.Set(), merge, filters), nil, nil)}} {
 		for path, want := range map[string]paths.Verdict{
 			"d": paths.Differs, "d/both": paths.Differs, "d/theirs": paths.SameAsSecond, "d/gone": paths.SameAsSecond, "d/ours": paths.Differs,
 		} {

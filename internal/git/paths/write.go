@@ -275,7 +275,7 @@ func (d *differ) read(tree git.ID) ([]byte, error) {
 
 // Check returns a [checked.ErrDamaged] unless a file says what the stored objects do.
 func Check(ctx context.Context, objects *pack.Set, data []byte) error {
-	f := Open(data, nil)
+	f := Open(data, nil, nil)
 	commits := make([]Commit, f.len(sectionCommits))
 	for row := range commits {
 		id := f.item(sectionCommits, row)

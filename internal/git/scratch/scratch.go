@@ -103,7 +103,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 	out := s.Spool()
 	spilled, err := s.run(job, out)
 	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, cost.ErrDiskFull) {
-		first, second := err, crc32.New(castagnoli)
+		first, second := err, crc32.New(polynomial)
 		_, err = s.run(job, second)
 		switch {
 		case errors.Is(err, cost.ErrDiskFull):

@@ -15,7 +15,9 @@ import (
 const blockBytes = 32 << 10
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// polynomial must not be that of the stored formats, which is Castagnoli's. Bytes that end with their
+	// own CRC, as a bucket of a pack's index does, all have the same CRC of that kind, whatever they say.
+	polynomial = crc32.IEEETable
 	blocks     = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 )
 
@@ -110,7 +112,7 @@ func (s *Spool) store(data []byte) error {
 		return err
 	}
 	for block := range slices.Chunk(data, blockBytes) {
-		s.sums = append(s.sums, crc32.Checksum(block, castagnoli))
+		s.sums = append(s.sums, crc32.Checksum(block, polynomial))
 	}
 	return nil
 }
@@ -126,7 +128,7 @@ func (s *Spool) ReadAt(p []byte, offset int64) (n int, err error) {
 			// The cause is not wrapped, or a file that was cut short would just end.
 			return n, fmt.Errorf("%w: %s", ErrDamaged, err.Error())
 		}
-		if crc32.Checksum(block[:], castagnoli) != s.sums[i] {
+		if crc32.Checksum(block[:], polynomial) != s.sums[i] {
 			return n, ErrDamaged
 		}
 		copied := copy(p[n:], block[offset%blockBytes:])
@@ -227,7 +229,7 @@ func (s *Spool) Check() error {
 
 // matches returns [ErrDamaged] unless the whole content has the given checksum.
 func (s *Spool) matches(sum uint32) error {
-	hash := crc32.New(castagnoli)
+	hash := crc32.New(polynomial)
 	if _, err := io.Copy(hash, s.Reader()); err != nil {
 		return err
 	}

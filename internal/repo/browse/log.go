@@ -226,7 +226,7 @@ func (h tips) cursor(from LogCursor) (next LogCursor) {
 func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
 	for _, d := range r.Now.DerivedOf(wal.KindPaths) {
 		if file, err := r.Now.ReadDerived(r.ctx, d); err == nil {
-			filters = append(filters, paths.Open(file.Bytes, file.Repair))
+			filters = append(filters, paths.Open(file.Bytes, file.Repair, file.IsAsPut))
 			used = sync.OnceFunc(file.Used)
 		}
 	}

@@ -171,7 +171,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		files[i] = paths.Open(file.Bytes, file.Repair)
+		files[i] = paths.Open(file.Bytes, file.Repair, file.IsAsPut)
 		if file.Bytes == nil {
 			keep = min(keep, i)
 		}

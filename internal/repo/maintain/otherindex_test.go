@@ -16,9 +16,40 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+const rowBytes = 42
+
 // The packs are of one length, so the rows of the first are sound where they lie in the second. A merge keeps each id once.
 func TestMergeLosesNothingToRowsOfAnotherPack(t *testing.T) {
-	const rowBytes = 42
+	withPartOfAnotherIndex(t, func(rows int) (int, int) { return rows, 2002 * rowBytes }, func(w *world, s *server) {
+		s.runJob(func(ctx context.Context, j *job) error {
+			return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+				return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
+			})
+		})
+		if n := len(s.state().Packs); n != 1 {
+			w.Errorf("the merge left %d packs", n)
+		}
+	})
+}
+
+// A page holds only whole buckets. Each ends with its CRC-32C, so all such pages have the same CRC-32C.
+func TestCollectionLosesNothingToAPageOfAnotherPacksBuckets(t *testing.T) {
+	page := func(rows int) (int, int) { return (rows + 2002*rowBytes + 128 + 4095) &^ 4095, 4096 }
+	withPartOfAnotherIndex(t, page, func(_ *world, s *server) {
+		s.runJob(func(ctx context.Context, j *job) error {
+			c := must(newCollector(ctx, j))
+			must(0, c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+				v := must(c.survey(ctx, snap, 0, len(snap.Packs), c.horizon(snap.State)))
+				start, end := v.anyGarbage(true)
+				return c.condemn(ctx, v, start, end)
+			}))
+			return c.step(ctx, taskExpire, c.drop)
+		})
+	})
+}
+
+// withPartOfAnotherIndex runs upkeep while the disk gives a part of one push's pack in place of the next one's.
+func withPartOfAnotherIndex(t *testing.T, part func(rowsStart int) (at, size int), upkeep func(*world, *server)) {
 	folderOf := func(seed int) change {
 		var files []object
 		var entries []byte
@@ -44,21 +75,27 @@ func TestMergeLosesNothingToRowsOfAnotherPack(t *testing.T) {
 		for _, path := range must(filepath.Glob(filepath.Join(dir, "*", "*"))) {
 			if strings.HasPrefix(string(must(os.ReadFile(path))), string(own[:rows])) {
 				f := must(os.OpenFile(path, os.O_WRONLY, 0))
-				must(f.WriteAt(other[rows:][:2002*rowBytes], int64(rows)))
+				at, size := part(rows)
+				must(f.WriteAt(other[at:][:size], int64(at)))
 				damaged = f.Close() == nil
 			}
 		}
 		if len(own) != len(other) || !damaged {
 			w.Fatalf("the packs have %d and %d bytes; damaged: %t", len(other), len(own), damaged)
 		}
-		s.runJob(func(ctx context.Context, j *job) error {
-			return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
-				return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
-			})
-		})
-		if n := len(s.state().Packs); n != 1 {
-			w.Errorf("the merge left %d packs", n)
-		}
+		upkeep(w, s)
 		w.check(first, second)
+	})
+}
+
+func TestDerivedFileOnTheDiskIsToldFromAnother(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.withHint()
+		w.start().with(func(_ *replica.Replica, snap *replica.Snapshot) {
+			file := must(snap.ReadDerived(w.Context(), snap.Derived[0]))
+			if file.IsAsPut == nil || !file.IsAsPut(hint[100:], 100) || file.IsAsPut(hint[:100], 100) {
+				w.Error("its bytes are not told from others")
+			}
+		})
 	})
 }

@@ -40,6 +40,8 @@ type LayerFile struct {
 	Bytes []byte
 	// Repair reports whether it has made damaged Bytes right again.
 	Repair func() bool
+	// IsAsPut, unless nil, tells a part of Bytes from what another layer has at the same place. That may have a commit's place too, and not its tree's.
+	IsAsPut func(part []byte, offset int64) bool
 	// Used, unless nil, is called when a request takes its first record.
 	Used func()
 	// Packs is the start of the list, up to the layer's End, to which its places refer.
@@ -220,6 +222,9 @@ func (l *openLayer) find(id git.ID, key Place) varints {
 	stored := data[start:le.Uint32(table[i*tableRowBytes+4:])]
 	l.copied = append(l.copied[:0], stored[:len(stored)-crc32.Size]...)
 	if le.Uint32(stored[len(l.copied):]) != recordSum(id, key, l.copied) {
+		return nil
+	}
+	if l.file.IsAsPut != nil && !l.file.IsAsPut(l.copied, int64(start)) {
 		return nil
 	}
 	return l.copied

@@ -49,8 +49,9 @@ const rowBytes = 16
 // A SnapshotFile is the content of a snapshot pack. The zero value is none.
 type SnapshotFile struct {
 	Bytes []byte
-	// Repair is as for [checked.Open].
-	Repair func() bool
+	// Repair and IsAsPut are as for [checked.Open].
+	Repair  func() bool
+	IsAsPut checked.Check
 	// Used, unless nil, is called for a pack that takes objects from the file.
 	Used func()
 }
@@ -66,7 +67,7 @@ type snapshot struct {
 }
 
 func openSnapshot(f SnapshotFile) *snapshot {
-	r := checked.Open(f.Bytes, snapshotSections, f.Repair)
+	r := checked.Open(f.Bytes, snapshotSections, f.Repair, f.IsAsPut)
 	head := r.Item(sectionHead, 0, 16)
 	return &snapshot{Reader: r, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: r.Len(sectionIDs) / git.IDBytes}
 }
