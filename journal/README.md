@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 233, 23 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 237, 23 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -166,6 +166,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A command with `--bucket` wrote through a gateway that ignores conditions](bug-bucket-command-skips-the-probe.md)
 - [A flag that repeated its variable was ignored, and the command went to another cluster](bug-bucket-flag-ignored.md)
 - [A server on a copy of the bucket joined the live cluster](bug-copied-bucket-joins.md)
+- [A page of another pack's buckets passed every check, and a collection dropped live objects](bug-crc-of-sealed-bytes.md)
 - [A disk that gave a wrong byte once could make a push store it](bug-damage-that-comes-and-goes.md)
 - [One push made a mistaken deletion permanent](bug-delete-then-push.md)
 - [The empty file, pushed as a delta, made a repository that nobody could clone](bug-empty-file-as-delta.md)
@@ -202,6 +203,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [Git said "rejected" of a push that a proxy's other copy had made](bug-git-push-refused-as-a-copy.md)
 - **Partly fixed:** [`verify` goes on failing after a lost LFS object has been uploaded again](bug-verify-after-lfs-upload-again.md)
 - **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
+- [Another pack's index made a lookup find an object that was not there](bug-another-index-invents-an-object.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
 - [A block of another ref table, at the same offset, was served as good](bug-block-of-another-table.md)
 - [`git fetch --deepen` shortened the branches that it fetched](bug-deepen-shortens-branches.md)
@@ -218,6 +220,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`gc` of a new repository failed while it was being cloned](bug-new-repository-held-back.md)
 - [A folder's next page was empty after a deletion, and a short prefix listed every ref](bug-pages-and-prefixes.md)
 - [Pages skipped the files of a tree that was out of order](bug-pages-of-unsorted-trees.md)
+- [Another derived file's bytes were read as good](bug-part-of-another-derived-file.md)
 - [Part of another pack's index, at the same offset, hid objects](bug-part-of-another-index.md)
 - [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
@@ -318,6 +321,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
+- [The check of a new connection failed on stores that had worked, and hid a refusal](bug-check-of-a-connection-misreads-the-store.md)
 - [An upgraded server with no clients shut the earlier ones out of repositories](bug-checkpoint-shuts-out-earlier-build.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
@@ -406,6 +410,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 ### Attempts to break the fixes
 
 - [An independent check of import, export and the commands](checked-admin.md)
+- [An independent check of the fixes for another file's bytes](checked-another-files-bytes.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
 - [An independent check of seven fixes: clocks, revocations, unread requests and others](checked-clocks-and-unread.md)
 - [An independent check of the copy that demand builds, and of seven other fixes](checked-copies-and-marks.md)
@@ -414,6 +419,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md)
 - [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
 - [An independent check of the fixes to packs' indexes, copies, stops, lists of files, `verify` and restores](checked-indexes-and-kept-records.md)
+- [An independent check of forgotten keys and of checked connections](checked-keys-and-pools.md)
 - [An independent check of the label in a push's URL](checked-labels.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
