@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"sync"
@@ -103,7 +102,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 	out := s.Spool()
 	spilled, err := s.run(job, out)
 	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, cost.ErrDiskFull) {
-		first, second := err, crc32.New(polynomial)
+		first, second := err, newHash()
 		_, err = s.run(job, second)
 		switch {
 		case errors.Is(err, cost.ErrDiskFull):
@@ -112,7 +111,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 		case first == nil && err != nil:
 			err = fmt.Errorf("%w: a job could not be repeated: %s", ErrDamaged, err.Error())
 		case err == nil:
-			err = out.matches(second.Sum32())
+			err = out.matches(second.Sum64())
 		}
 	}
 	if err == nil {

@@ -3,7 +3,7 @@ package scratch
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
+	"hash/maphash"
 	"io"
 	"os"
 	"slices"
@@ -15,10 +15,10 @@ import (
 const blockBytes = 32 << 10
 
 var (
-	// polynomial must not be that of the stored formats, which is Castagnoli's. Bytes that end with their
-	// own CRC, as a bucket of a pack's index does, all have the same CRC of that kind, whatever they say.
-	polynomial = crc32.IEEETable
-	blocks     = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+	// sumSeed is for the checksums, which must not be CRCs. Bytes that end with their own CRC, as a bucket
+	// of a pack's index does and a client's file may, all have the same CRC of that kind, whatever they say.
+	sumSeed = maphash.MakeSeed()
+	blocks  = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 )
 
 // A Spool collects bytes whose total is not known beforehand, and gives back only
@@ -29,7 +29,7 @@ type Spool struct {
 	// file, if there is one, holds a whole block for each of sums. The bytes that
 	// follow those are in tail.
 	file *os.File
-	sums []uint32
+	sums []uint64
 	tail []byte
 	// mapped is set by Finish, if there is a file.
 	mapped []byte
@@ -112,7 +112,7 @@ func (s *Spool) store(data []byte) error {
 		return err
 	}
 	for block := range slices.Chunk(data, blockBytes) {
-		s.sums = append(s.sums, crc32.Checksum(block, polynomial))
+		s.sums = append(s.sums, maphash.Bytes(sumSeed, block))
 	}
 	return nil
 }
@@ -128,7 +128,7 @@ func (s *Spool) ReadAt(p []byte, offset int64) (n int, err error) {
 			// The cause is not wrapped, or a file that was cut short would just end.
 			return n, fmt.Errorf("%w: %s", ErrDamaged, err.Error())
 		}
-		if crc32.Checksum(block[:], polynomial) != s.sums[i] {
+		if maphash.Bytes(sumSeed, block[:]) != s.sums[i] {
 			return n, ErrDamaged
 		}
 		copied := copy(p[n:], block[offset%blockBytes:])
@@ -227,13 +227,19 @@ func (s *Spool) Check() error {
 	return nil
 }
 
+func newHash() *maphash.Hash {
+	hash := new(maphash.Hash)
+	hash.SetSeed(sumSeed)
+	return hash
+}
+
 // matches returns [ErrDamaged] unless the whole content has the given checksum.
-func (s *Spool) matches(sum uint32) error {
-	hash := crc32.New(polynomial)
+func (s *Spool) matches(sum uint64) error {
+	hash := newHash()
 	if _, err := io.Copy(hash, s.Reader()); err != nil {
 		return err
 	}
-	if hash.Sum32() != sum {
+	if hash.Sum64() != sum {
 		return fmt.Errorf("%w: a job gave two different results", ErrDamaged)
 	}
 	return nil

@@ -1,10 +1,13 @@
 package lfs_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"os/exec"
@@ -70,6 +73,33 @@ func TestUploadThatTheDiskDamagesStoresNothing(t *testing.T) {
 		putDamaged()
 		s.Do("PUT", pathOf("acme/web", content), c.Token, strings.NewReader("x"+content[1:]))
 		get(t, s, c.Token, "acme/web", content, http.StatusOK)
+	}
+}
+
+// Records that end with their own CRC all have the same CRC of that kind, and a client chooses the kind.
+func TestUploadWithAPageOfAnotherFilesRecordsStoresNothing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2})
+	for i, polynomial := range []uint32{crc32.IEEE, crc32.Castagnoli} {
+		s := c.Servers[i] // The last upload's file may still be open on the other.
+		records := func(seed byte, size int) []byte {
+			record := []byte(noise(seed, 508))
+			return bytes.Repeat(binary.LittleEndian.AppendUint32(record, crc32.Checksum(record, crc32.MakeTable(polynomial))), size/512)
+		}
+		content := string(records(1, 2<<20))
+		body, sender := io.Pipe()
+		answered := make(chan string)
+		go func() {
+			status, answer := s.Do("PUT", pathOf("acme/web", content), c.Token, body)
+			answered <- fmt.Sprint(status, " ", answer)
+		}()
+		_, _ = io.WriteString(sender, content)
+		testcluster.Eventually(t, "the upload is on the disk", func() bool { return scratchtest.Replace(t, s.Cache, 1<<20, records(2, 4096)) })
+		_ = sender.Close()
+		if answer := <-answered; !strings.Contains(answer, "disk damaged") {
+			t.Fatalf("with the polynomial %x, the answer is %q", polynomial, answer)
+		}
+		get(t, s, c.Token, "acme/web", content, http.StatusNotFound)
 	}
 }
 

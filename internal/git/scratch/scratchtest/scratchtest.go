@@ -33,6 +33,22 @@ func FlipForAWhile(t testing.TB, dir string, offset int64) (mend func()) {
 	}
 }
 
+// Replace is Flip that puts other bytes in place of those at an offset.
+func Replace(t testing.TB, dir string, offset int64, other []byte) (replaced bool) {
+	t.Helper()
+	return each(t, dir, func(path string) bool {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		if _, err = file.ReadAt(make([]byte, len(other)), offset); err == nil {
+			_, err = file.WriteAt(other, offset)
+		}
+		return err == nil
+	})
+}
+
 // Cut is Flip that empties the files, so that their mappings can no longer be read.
 func Cut(t testing.TB, dir string) (cut bool) {
 	t.Helper()
