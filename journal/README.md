@@ -149,7 +149,7 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 237, 23 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 238, 23 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
@@ -166,6 +166,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A command with `--bucket` wrote through a gateway that ignores conditions](bug-bucket-command-skips-the-probe.md)
 - [A flag that repeated its variable was ignored, and the command went to another cluster](bug-bucket-flag-ignored.md)
 - [A server on a copy of the bucket joined the live cluster](bug-copied-bucket-joins.md)
+- [A page of another file's records passed in an LFS upload](bug-crc-of-a-clients-records.md)
 - [A page of another pack's buckets passed every check, and a collection dropped live objects](bug-crc-of-sealed-bytes.md)
 - [A disk that gave a wrong byte once could make a push store it](bug-damage-that-comes-and-goes.md)
 - [One push made a mistaken deletion permanent](bug-delete-then-push.md)
@@ -432,6 +433,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of three fixes for outages, and two for labels](checked-outages-and-labels.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
 - [An independent check of a restore's consent](checked-restore-consent.md)
+- [An independent check of the fixes for sealed bytes, and of four others](checked-sealed-bytes.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
 - [An independent check of tests that were changed for a starved machine](checked-starved-tests.md)
 - [An independent check of the quicker sweep and the longer backlog](checked-sweep-and-backlog.md)

@@ -20,4 +20,7 @@
 
   **The failure with seed 4212 stands.** It came in the middle of a pause, and not at a waking. For 17 s pushes were slow while listings were not, and a swap timed out.
   So the stand-in's writes probably stalled, on a disk that other work shared; nothing measured the disk in that run. Under a fake clock, stalled writes give such waits both with this fix and without it.
+
+  **So does one with seed 11116,** on 37349c4, at 3.5 s. Again only pushes were slow, from 3 s before the waking, and the machine's waits for its disk rose from 1% to 25% in those seconds.
+  With the store in memory that seed's slowest request took 574 ms, and with its writes slowed the pattern came back.
 - **Cost:** One more marker in a contest that lasts for two swaps. In a split, a losing group's committer races again after a second, where it waited for up to 2.5.
