@@ -9,4 +9,4 @@
 
   No hang of the import itself has been found: not in 464 runs of the test, nor in 35 imports that were stopped 1,091 times. 72 more were stopped for 16 or 17 s, at each request of their start or at times throughout it, and all succeeded.
 - **Fix:** The import has a process group of its own, which is not orphaned while the test runs. If the test gives up, it prints the import's stacks and how it ended.
-- **Test:** That one, under that launcher, which is not kept. It fails without the fix, and passes with it.
+- **Test:** `TestStoppedCommandOutlastsTheTestsLauncher` in `admin`. It starts a command as that test starts its import, stops it, and kills the launcher. Without the fix the command died of SIGHUP in 100 runs of 100.

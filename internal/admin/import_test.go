@@ -166,11 +166,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 		first, passed, last := c.Fault("hold,count=1,"+uploads), c.Fault("slow,delay=1ms,count=3,"+uploads), c.Fault("hold,"+uploads)
 		run := w.command(arguments...)
 		run.Stderr = t.Output() // It says why, if it ends by itself.
-		// In the test's group, it would get SIGHUP if whoever started the test exited while it is stopped.
-		run.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		if err := run.Start(); err != nil {
-			t.Fatal(err)
-		}
+		startStoppable(t, run)
 		defer func() {
 			// If the test gave up on it, its stacks say what it was waiting for.
 			if run.Process.Signal(syscall.SIGQUIT) == nil && run.Process.Signal(syscall.SIGCONT) == nil {
