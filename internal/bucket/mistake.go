@@ -23,6 +23,8 @@ func Mistake(err error) string {
 		return "set AWS_REGION to the bucket's region"
 	case code == "RequestTimeTooSkewed":
 		return "set this machine's clock"
+	case code == "QuotaExceeded":
+		return "" // Its status is 403, but it passes once there is room.
 	case status == http.StatusForbidden || status == http.StatusUnauthorized:
 		return "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they allow what docs/operations.md lists"
 	}
