@@ -52,6 +52,37 @@ func TestDeepenAcrossAMerge(t *testing.T) {
 	}
 }
 
+// The merge has a parent that is left out, so the clone ends there. The second commit has one too, and is behind it.
+func TestCloneThatIsCutAtAMergeCanBeDeepened(t *testing.T) {
+	origin := gittest.New(t)
+	var script strings.Builder
+	for i, parents := range []string{"", "from :1\n", "from :2\n", "from :3\nmerge :1\n", "from :4\n"} {
+		fmt.Fprintf(&script, "commit refs/heads/main\nmark :%d\ncommitter Ann <ann@example.com> %d +0000\ndata 0\n%s\n", i+1, 1700000000+100*i, parents)
+	}
+	origin.Pipe([]byte(script.String()), "fast-import", "--quiet")
+	origin.Git("tag", "first", "main~4")
+	h := newHost(t, origin)
+	h.publish()
+	for _, version := range []string{"0", "2"} {
+		for _, cut := range []string{"--shallow-since=1700000050 +0000", "--shallow-exclude=first"} {
+			for _, more := range []string{"--unshallow", "--depth=9", "--deepen=9"} {
+				client := gittest.New(t)
+				client.Git("config", "protocol.version", version)
+				client.Git("remote", "add", "--no-tags", "-t", "main", "origin", h.url)
+				client.Git("fetch", cut)
+				if got := client.Git("rev-list", "--all", "--count"); got != "2" {
+					t.Fatalf("v%s, %s: got %s commits, want 2", version, cut, got)
+				}
+				if _, err := client.Try(nil, "fetch", more); err != nil {
+					t.Errorf("v%s, %s, %s: %v", version, cut, more, err)
+				} else if got := client.Git("rev-list", "--all", "--count"); got != "5" {
+					t.Errorf("v%s, %s, %s: got %s commits, want 5", version, cut, more, got)
+				}
+			}
+		}
+	}
+}
+
 // Branches of different depths are where counting from the nearest end would cut.
 func TestDeepenNeverShortensInProtocolV2(t *testing.T) {
 	for seed := range uint64(4) {

@@ -65,13 +65,24 @@ func (p *pair) do(command string) {
 		p.t.Fatalf("%s:\nKedge: %v\nstock: %v", command, errs[0], errs[1])
 	}
 	p.compare(command, "refs", func(r *gittest.Repo) string { return r.Git("for-each-ref") })
-	p.compare(command, "shallow file", func(r *gittest.Repo) string { return readFile(r, ".git/shallow") })
+	p.compare(command, "shallow file", p.shallowFile)
 	p.compare(command, "HEAD", func(r *gittest.Repo) string { return readFile(r, ".git/HEAD") })
 	p.compare(command, "objects", func(r *gittest.Repo) string {
 		return r.Git("cat-file", "--batch-all-objects", "--batch-check")
 	})
 	p.kedge.Git("fsck", "--strict", "--no-dangling")
 	checkNoDuplicates(p.t, p.kedge)
+}
+
+// shallowFile leaves out the commits that stock Git's server calls shallow and never sends. Kedge must name none of those.
+func (p *pair) shallowFile(r *gittest.Repo) string {
+	file := readFile(r, ".git/shallow")
+	if r != p.stock || file == "" {
+		return file
+	}
+	held := r.Git("cat-file", "--batch-all-objects", "--batch-check")
+	lacks := func(line string) bool { return !strings.Contains(held, strings.TrimSpace(line)+" commit") }
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(file)), lacks), "")
 }
 
 func (p *pair) compare(command, what string, get func(*gittest.Repo) string) {

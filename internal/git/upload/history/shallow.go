@@ -167,6 +167,8 @@ func (b *boundaryWalk) byExclusion(wants []git.ID, deepen Deepen) error {
 			return ErrSkipParents
 		case slices.ContainsFunc(s.Parents, func(parent git.ID) bool { return excluded[parent] }):
 			b.Shallow = append(b.Shallow, s.ID)
+			// None of its parents is sent. Git would record a shallow commit behind them, and then die when that is opened.
+			return ErrSkipParents
 		default:
 			b.open(s.Commit)
 		}
