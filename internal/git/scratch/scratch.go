@@ -127,12 +127,20 @@ func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled b
 	work := &Space{dir: s.dir, limitBytes: s.limitBytes, meter: s.meter}
 	defer work.Close()
 	err = Guard(func() error { return job(out, work) })
-	for _, spool := range work.spools {
-		if damage := spool.Check(); damage != nil {
-			return false, damage
-		}
+	if damage := work.Check(); damage != nil {
+		return false, damage
 	}
 	return work.spilled, err
+}
+
+// Check is [Spool.Check] for all the spools of s. None may be being written.
+func (s *Space) Check() error {
+	for _, spool := range s.spools {
+		if err := spool.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Guard is [guard.Run] for work on mapped scratch files. If one cannot be read, the error is [ErrDamaged].

@@ -176,6 +176,22 @@ func (c *Cursor) Copy(w io.Writer, s *Spool, start, end int64) error {
 	return nil
 }
 
+// Checker returns a function that reports whether part, which was copied from an offset of Bytes, is what was
+// written there. It is for a format whose own checksums another file's bytes would pass. It is safe for concurrent use.
+func (s *Spool) Checker() func(part []byte, offset int) bool {
+	var (
+		mu      sync.Mutex
+		cursor  Cursor
+		written bytes.Buffer
+	)
+	return func(part []byte, offset int) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		written.Reset()
+		return cursor.Copy(&written, s, int64(offset), int64(offset+len(part))) == nil && bytes.Equal(written.Bytes(), part)
+	}
+}
+
 // Finish ends the Spool, checks it and returns its Bytes.
 func (s *Spool) Finish() (_ []byte, err error) {
 	if s.err != nil {

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/repo/rescue"
@@ -123,6 +125,22 @@ func TestRescueFindsLFSObjectsWithoutTheFirstRecord(t *testing.T) {
 		content, err := must(rescue.Read(w.Context(), w.bucket, testRepo, space)).OpenLFS(w.Context(), fmt.Sprintf("%x", sha256.Sum256([]byte("large 2"))))
 		if err != nil || string(must(io.ReadAll(content))) != "large 2" {
 			w.Errorf("the object was not rescued: %v", err)
+		}
+	})
+}
+
+func TestRescueDoesNotBlameTheBucketForItsOwnDisk(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start().push("main", git.ID{}, adding(blob(1, 2*scratch.HeapBytes)))
+		dir := w.TempDir()
+		space := scratch.NewSpace(dir, math.MaxInt64)
+		defer space.Close()
+		remains := must(rescue.Read(w.Context(), w.bucket, testRepo, space))
+		if !scratchtest.Flip(w, dir, scratch.HeapBytes) {
+			w.Fatal("the pack is not on the disk")
+		}
+		if whole, broken, err := remains.Sort(w.Context(), remains.Position); !errors.Is(err, scratch.ErrDamaged) {
+			w.Errorf("%v are whole, and %v are broken: %v", whole, broken, err)
 		}
 	})
 }

@@ -205,7 +205,7 @@ func (r *restorer) writeTable(sorted iter.Seq2[git.Ref, error]) (*upload, *refs.
 	if err != nil {
 		return nil, nil, err
 	}
-	table, err := refs.OpenTable(data)
+	table, err := refs.OpenCheckedTable(data, content.Checker())
 	return &upload{kind: wal.KindTable, content: content}, refs.NewMap(table), err
 }
 

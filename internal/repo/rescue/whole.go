@@ -37,7 +37,11 @@ func (r *Remains) Sort(ctx context.Context, at wal.Position) (whole, broken []gi
 			broken = append(broken, ref)
 		}
 	}
-	return whole, broken, ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return nil, nil, err
+	}
+	// All of that was read from mapped files, whose damage must not pass for the bucket's.
+	return whole, broken, r.files.space.Check()
 }
 
 // WritePack writes a Git pack of all that some whole refs reach.
