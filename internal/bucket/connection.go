@@ -20,6 +20,9 @@ import (
 // pinKey is where a context has the pin that its connections must have shown.
 type pinKey struct{}
 
+// A store that restarts may close a few new connections in a row. Only after maxUsedUp is it taken to close them all.
+const maxUsedUp = 8
+
 var (
 	errUsedUp  = errors.New("the store has closed the connection that was checked")
 	errNoReply = errors.New("no reply")
@@ -61,6 +64,12 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 		first.Body = io.NopCloser(req.Body) // The SDK closes it.
 	}
 	resp, err := t.checked.RoundTrip(first)
+	for errors.Is(err, errUsedUp) && t.usedUp.Add(1) < maxUsedUp {
+		resp, err = t.checked.RoundTrip(first)
+	}
+	if err == nil {
+		t.usedUp.Store(0)
+	}
 	if errors.Is(err, errUsedUp) {
 		// Nothing was sent. A store that takes one request on each connection can only be checked as a gateway is.
 		return t.RoundTrip(req)

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -297,6 +298,48 @@ func TestRefusedCheckOfAConnectionIsNoOutage(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), code) || errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, bucket.ErrConflict) {
 				t.Fatalf("got %v; want only %s", err, code)
 			}
+		}
+	}
+}
+
+// Our store ends a few connections in a row, as when it restarts. The balancer then sends the next to another.
+func TestFewConnectionsThatEndInARowLeaveNoRequestUnchecked(t *testing.T) {
+	for announced, ours := range map[bool]int64{false: 2, true: 1} {
+		type numberKey struct{}
+		var (
+			connections, strayed atomic.Int64
+			answered             sync.Map
+		)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			number := r.Context().Value(numberKey{}).(int64)
+			switch _, again := answered.LoadOrStore(number, true); {
+			case number > ours:
+				if r.Method == http.MethodPut {
+					strayed.Add(1)
+				}
+				w.WriteHeader(http.StatusNotFound)
+				_, _ = io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+				return
+			case again:
+				panic(http.ErrAbortHandler)
+			case announced:
+				w.Header().Set("Connection", "close")
+			}
+			w.Header().Set("Etag", `"1"`)
+			_, _ = io.WriteString(w, "ours")
+		}))
+		server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, numberKey{}, connections.Add(1))
+		}
+		server.Start()
+		t.Cleanup(server.Close)
+		b := bucket.NewPinned(buckettest.Open(t, server.URL+"/"+buckettest.Name, "restarting"))
+		b.Pin("id", "ours")
+		for range 2 {
+			_, _ = b.Swap(t.Context(), "new", bucket.Absent, []byte("x"))
+		}
+		if strayed.Load() > 0 {
+			t.Errorf("%d writes reached the other store; the closes were announced: %v", strayed.Load(), announced)
 		}
 	}
 }

@@ -43,6 +43,8 @@ type transport struct {
 	checked *http.Transport
 	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
 	mayCloseUnannounced atomic.Bool
+	// usedUp counts the connections that their checks have used up, since a request was last answered on a checked one.
+	usedUp atomic.Int64
 }
 
 func newTransport(settings aws.Config) *transport {
