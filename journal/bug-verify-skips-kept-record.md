@@ -6,6 +6,6 @@
   A cold `verify` passed. After two more pushes no cold server could read the repository, and only a backup could repair it.
 - **Cause:** `verify` left out every record whose bytes the index has, since its file need not exist yet. A committer only looks that such a file is there, and then drops the bytes.
 - **Fix:** `verify` reads those files too. One that is missing is still no damage. One with other bytes is, and `kedge repair` puts it back from the index.
-  A committer still does not read them. So a push that comes before the repair leaves a damaged file like any other.
+  A committer [now reads them too](bug-push-drops-a-good-record.md).
 - **Test:** `TestVerifyFindsDamageToARecordThatTheIndexKeeps` in `maintain`.
 - **Cost:** `verify` makes a read for each such record, of under 64 KiB in all.

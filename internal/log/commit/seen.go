@@ -294,7 +294,7 @@ func (c *committer) lookLocked() bool {
 	return c.swapping
 }
 
-// putBackKept writes the kept records again that are gone, and notes their new marks in sights.
+// putBackKept writes the kept records again that are gone or damaged, and notes their new marks in sights.
 func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight) (err error) {
 	for _, record := range kept {
 		if key := record.Link(c.repo).Key; errors.Is(sights[key].err, bucket.ErrNotFound) {
@@ -328,6 +328,8 @@ func (c *committer) sortKeptLocked(kept []wal.RecordRef, sights map[string]sight
 type target struct {
 	key    string
 	markAt int64
+	// kept, unless zero, links a record whose bytes the index has. They are let go only for a file that has them too.
+	kept bucket.Link
 }
 
 // A sight is what a look found.
@@ -340,11 +342,12 @@ type sight struct {
 func targetsOf(repo wal.Repo, sightings []*sighting, kept []wal.RecordRef) (targets []target) {
 	for _, s := range sightings {
 		for _, key := range s.keys {
-			targets = append(targets, target{key, s.markAt}) // A marked record rests on no other file.
+			targets = append(targets, target{key: key, markAt: s.markAt}) // A marked record rests on no other file.
 		}
 	}
 	for _, record := range kept {
-		targets = append(targets, target{record.Link(repo).Key, record.Size})
+		link := record.Link(repo)
+		targets = append(targets, target{key: link.Key, markAt: record.Size, kept: link})
 	}
 	return targets
 }
@@ -425,12 +428,29 @@ func (s *Service) lookAt(ctx context.Context, t target) sight {
 		tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return bucket.Look(ctx, s.config.Bucket, t.key) })
 		return sight{tag: tag, err: err}
 	}
+	if !t.kept.IsZero() {
+		return s.lookAtKept(ctx, t.kept)
+	}
 	mark := make([]byte, wal.MarkBytes)
 	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return s.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt) })
 	if errors.Is(err, bucket.ErrMismatch) {
 		return sight{} // An earlier build wrote it.
 	}
 	return sight{wal.Mark(mark), tag, err}
+}
+
+// lookAtKept reads a record with its mark. One that is damaged counts as gone, so it is written again.
+func (s *Service) lookAtKept(ctx context.Context, link bucket.Link) sight {
+	data := make([]byte, link.Size+int64(wal.MarkBytes))
+	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return s.config.Bucket.ReadAt(ctx, link.Key, data, 0) })
+	found := sight{wal.Mark(data[link.Size:]), tag, err}
+	if errors.Is(err, bucket.ErrMismatch) { // An earlier build wrote it, or it has been cut short.
+		found = sight{err: s.config.Bucket.ReadAt(ctx, link.Key, data[:link.Size], 0)}
+	}
+	if errors.Is(found.err, bucket.ErrMismatch) || (found.err == nil && link.Check(data[:link.Size]) != nil) {
+		return sight{err: bucket.ErrNotFound}
+	}
+	return found
 }
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry

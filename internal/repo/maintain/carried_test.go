@@ -246,3 +246,41 @@ func TestVerifyFindsDamageToARecordThatTheIndexKeeps(t *testing.T) {
 		w.check(first, second, s.push("third", git.ID{}, adding(blob(3, 100))), s.push("fourth", git.ID{}, adding(blob(4, 100))))
 	})
 }
+
+func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
+	for name, harm := range map[string]func(data []byte) []byte{
+		"changed":   func(data []byte) []byte { data[len(data)/2]++; return data },
+		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+		"changed, with no mark": func(data []byte) []byte {
+			data[len(data)/2]++
+			return data[:len(data)-wal.MarkBytes]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				slow := w.start()
+				slow.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+					time.Sleep(time.Second)
+					return apply()
+				})
+				first := slow.push("main", git.ID{}, adding(blob(1, 100)))
+				slow.log(wal.Entry{Touch: &wal.Touch{}})
+				second := slow.push("topic", git.ID{}, adding(blob(2, 100)))
+				slow.replicas.Close()
+				kept := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()
+				link := kept[len(kept)-1].Link(testRepo)
+				data, _, err := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
+				must(0, err)
+				must(bucket.Write(w.Context(), w.bucket, link.Key, harm(slices.Clone(data))))
+
+				s := w.start()
+				third, fourth := s.push("third", git.ID{}, adding(blob(3, 100))), s.push("fourth", git.ID{}, adding(blob(4, 100)))
+				fifth := s.push("fifth", git.ID{}, adding(blob(5, 100)))
+				if _, err := bucket.Read(w.Context(), w.bucket, link); err != nil {
+					w.Fatal(err)
+				}
+				w.check(first, second, third, fourth, fifth)
+			})
+		})
+	}
+}

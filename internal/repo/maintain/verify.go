@@ -106,7 +106,7 @@ func (v *verifier) verifyFiles(ctx context.Context) error {
 }
 
 // verifyRecordsInIndex checks the files of the records whose bytes the index has. One that is missing will be
-// written again. But a committer takes a damaged one for good, and drops the bytes from which it can be repaired.
+// written again. So will a damaged one, unless its committer has seen it already, or is of an earlier build.
 func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
 	for _, record := range v.snap.Head.Index.Tail {
 		if record.Carried == nil {
