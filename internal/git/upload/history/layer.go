@@ -220,14 +220,16 @@ func (l *openLayer) find(id git.ID, key Place) varints {
 		start = le.Uint32(table[i*tableRowBytes-4:])
 	}
 	stored := data[start:le.Uint32(table[i*tableRowBytes+4:])]
-	l.copied = append(l.copied[:0], stored[:len(stored)-crc32.Size]...)
-	if le.Uint32(stored[len(l.copied):]) != recordSum(id, key, l.copied) {
+	l.copied = append(l.copied[:0], stored...)
+	record := l.copied[:len(stored)-crc32.Size]
+	if le.Uint32(l.copied[len(record):]) != recordSum(id, key, record) {
 		return nil
 	}
+	// Only the sum shows that the record ends here, so it is compared too.
 	if l.file.IsAsPut != nil && !l.file.IsAsPut(l.copied, int64(start)) {
 		return nil
 	}
-	return l.copied
+	return record
 }
 
 // parents appends the places of the parents in a record, and returns the rest of it.
