@@ -8,4 +8,4 @@
 
   [A pack's index](bug-part-of-another-index.md) had the same fault.
 - **Test:** `TestBlockOfAnotherRefTableIsNotServed` in `internal/replica`.
-- **Cost:** A table of over 256 KiB is read once more when it is mapped, and takes 0.4% of its size in memory, once for all forks. No budget counts that: it is 4 MiB for each GiB of tables in use. Each read of a block takes the CRC of 1 or 2 KiB more.
+- **Cost:** A table of over 256 KiB is read once more when it is mapped, and takes 0.4% of its size in memory, once for all forks. That [is counted now](bug-checksums-in-no-budget.md): it is 4 MiB for each GiB of tables in use. Each read of a block takes the CRC of 1 or 2 KiB more.

@@ -6,7 +6,7 @@
   A collection then dropped files of an acknowledged commit. Such a page also passed in a temporary file, and two runs of a job that had sealed different bytes were taken for equal.
 - **Cause:** A bucket ends with its own CRC-32C. All such bytes have the same CRC-32C, whatever they say, and the cache and the temporary files used that CRC too.
   The [earlier test](bug-part-of-another-index.md) began its damage within a bucket, which showed.
-- **Fix:** The cache uses the IEEE polynomial. So did the temporary files, [which was not enough](bug-crc-of-a-clients-records.md). No stored format has changed.
+- **Fix:** The cache and the temporary files took the IEEE polynomial, which was not enough [for these](bug-crc-of-a-clients-records.md) or [for that](bug-cache-crc-of-a-clients-records.md). No stored format has changed.
 - **Test:** `TestCollectionLosesNothingToAPageOfAnotherPacksBuckets` in `maintain`, a new case of `TestPartOfAnotherPacksIndexHidesNoObject` in `replica`,
   and `TestSealedBytesOfAnotherFileAreFound` and `TestDamageThatAJobHasSealedIsFound` in `scratch`.
 - **Cost:** What an earlier build noted in the cache's table of CRCs matches nothing, so after an upgrade each cached block is hashed once. On the one machine tried, the CRC for a row took 120 ns in place of 80, and that of a whole block half as long.

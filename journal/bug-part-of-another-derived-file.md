@@ -7,4 +7,4 @@
 - **Cause:** As for [ref tables](bug-block-of-another-table.md): their CRCs are on the disk too.
 - **Fix:** Each block or record that is read must also match the CRCs that the cache has in memory. The formats have not changed.
 - **Test:** `TestAnotherFileIsNotRead` in `checked`, `TestRecordOfAnotherLayerIsNotRead` in `history`, and `TestDerivedFileOnTheDiskIsToldFromAnother` in `maintain`.
-- **Cost:** A second CRC of each block that is read, and that of 1 or 2 KiB for each record. What is used of a file is read once whole, and takes 0.4% of its size in memory, which no budget counts. Clones were not timed.
+- **Cost:** A second CRC of each block that is read, and that of 1 or 2 KiB for each record. What is used of a file is read once whole, and takes 0.4% of its size in memory, which [is counted now](bug-checksums-in-no-budget.md). Clones were not timed.

@@ -20,7 +20,7 @@
 **Suspected, and not staged:**
 
 - A repair of a busy repository reports a record as put back when its own write was only in flight. That was seen, and does no harm.
-- If a request takes the last room just as a step of the copy lands, copying pauses for ten minutes on a sound disk.
+- If a request takes the last room just as a step of the copy lands, copying pauses for ten minutes on a sound disk. [Since shown and fixed.](bug-full-cache-pauses-the-copy.md)
 - Derived files were not tried with another file's bytes.
 
 **The tests that promises name:** `strict-api`, and a later row on pages, named a test of the console. They now name those of the API, which follow refs, commits, trees, diffs, searches and events through small pages,

@@ -1,6 +1,6 @@
 # An independent check of the fixes for sealed bytes, and of four others
 
-2027-01-05. It had written none of them. Nobody else has read its own fix.
+2027-01-05. It had written none of them. [Another check](checked-sealed-bytes-again.md) has since read its own fix.
 
 **Found and fixed:** [a client's own CRCs defeated those of the temporary files](bug-crc-of-a-clients-records.md).
 
@@ -13,11 +13,11 @@
 The new checks read only pinned blocks, of a file that the snapshot holds, and survive a fault.
 Also [the shared label](bug-shared-label-hides-a-refusal.md), [the longer wait](bug-wait-before-an-outage-is-noticed.md), which stays within 20 s, and [the newcomer on a slow store](checked-newcomer.md).
 
-**Suspected, and not staged:**
+**Suspected, and since staged:**
 
-- The cache still uses a CRC, and a pack may hold a client's sealed records uncompressed. An aligned page of others would pass it. The entry's own CRC or the client's Git then refuses the bytes, but a repair would find nothing to mend.
-- In the commit graph, a record's length and sum are not compared with memory. Another layer's record that is the start of the right one could pass, if it ends at a multiple of 1 KiB.
-- [If two new connections break in a row,](bug-check-of-a-connection-misreads-the-store.md) each just after its check, one request goes unchecked, even to a store that keeps its connections.
+- The cache still uses a CRC, and a pack may hold a client's sealed records uncompressed. An aligned page of others would pass it. The entry's own CRC or the client's Git then refuses the bytes, but a repair would find nothing to mend. [Fixed.](bug-cache-crc-of-a-clients-records.md)
+- In the commit graph, a record's length and sum are not compared with memory. Another layer's record that is the start of the right one could pass, if it ends at a multiple of 1 KiB. [Fixed.](bug-shorter-record-of-another-layer.md)
+- [If two new connections break in a row,](bug-check-of-a-connection-misreads-the-store.md) each just after its check, one request goes unchecked, even to a store that keeps its connections. [Fixed.](bug-few-closed-connections-end-the-check.md)
 
 | changed test | verdict |
 |---|---|

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -82,10 +83,13 @@ func (f *File) Release() { f.local.Release() }
 // Discard is for a file that could not be repaired. The next Open starts afresh.
 func (f *File) Discard() { f.local.Discard() }
 
-// Fill stores bytes that this server has just made.
-func (f *File) Fill(data []byte) {
+// Fill stores bytes that this server has just made. They are not hashed, so content must give only right ones.
+func (f *File) Fill(content io.ReaderAt) {
+	buffer := make([]byte, min(f.blockBytes, f.link.Size))
 	for i := range f.link.Sums {
-		if start, end := f.link.Chunk(i); f.local.PutOnDisk(i, data[start:end], false) != nil {
+		start, end := f.link.Chunk(i)
+		data := buffer[:end-start]
+		if n, _ := content.ReadAt(data, start); n < len(data) || f.local.PutOnDisk(i, data, false) != nil {
 			break // That costs only a read.
 		}
 		f.local.Vouch(i, f.link.Sums[i])
@@ -146,7 +150,9 @@ func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
 		return err
 	}
 	if slices.ContainsFunc(missing, func(i int) bool { return !f.local.AllOnDisk(i, i+1) }) {
-		s.warmingResumes = time.Now().Add(refusedPause)
+		if end-start <= s.config.Cache.Spare() { // Otherwise others have taken the room meanwhile.
+			s.warmingResumes = time.Now().Add(refusedPause)
+		}
 		return ErrNoDisk
 	}
 	return nil

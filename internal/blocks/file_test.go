@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -164,7 +165,7 @@ func TestRepairReadsOnlyWhatIsDamaged(t *testing.T) {
 
 func TestFileWithAllItsBlocksIsACopyOfTheStoredOne(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
-		for _, bring := range []func(reader){func(f reader) { f.Fill(f.data) }, func(f reader) { f.stream(t.Context()) }} {
+		for _, bring := range []func(reader){func(f reader) { f.Fill(bytes.NewReader(f.data)) }, func(f reader) { f.stream(t.Context()) }} {
 			file := w.put(2*blockBytes+10, blockBytes)
 			f := must(s.Open(file.link, []byte("trailer"), func() bool { return false }))
 			defer f.Release()
@@ -259,6 +260,28 @@ func TestBlocksThatCameWhileAReadWaitedAreNotReadAgain(t *testing.T) {
 		synctest.Wait()
 		if read := s.blocksRead(); read != blocks || !waiting.done || waiting.err != nil {
 			t.Errorf("%d blocks cost %d: %+v", blocks, read, waiting)
+		}
+	})
+}
+
+func TestWarmingGoesOnAfterOthersTookTheLastRoom(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, _ *server) {
+		const roomBytes = 8 * blockBytes
+		var othersBytes atomic.Int64
+		s := w.start(0, t.TempDir(), roomBytes, memoryBytes)
+		s.disk.Share(memoryBytes, othersBytes.Load)
+		f := s.open(w.put(4*blockBytes, blockBytes))
+		s.before = func(context.Context) error {
+			othersBytes.Store(roomBytes - blockBytes)
+			return nil
+		}
+		if err := s.Warm(t.Context(), f.File, 0, 2*blockBytes); !errors.Is(err, ErrNoDisk) {
+			t.Fatalf("got %v with no room", err)
+		}
+		s.before = nil
+		othersBytes.Store(0)
+		if err := s.Warm(t.Context(), f.File, 2*blockBytes, 4*blockBytes); err != nil {
+			t.Errorf("got %v with room again", err)
 		}
 	})
 }

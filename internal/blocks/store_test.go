@@ -83,7 +83,7 @@ func TestFillDoesNotWaitForARead(t *testing.T) {
 		f := s.open(w.put(3*blockBytes, blockBytes))
 		s.hold()
 		f.begin(t, 0, 3)
-		f.Fill(f.data)
+		f.Fill(bytes.NewReader(f.data))
 		must(0, f.read(t.Context(), 0, 3))
 	})
 }

@@ -6,7 +6,7 @@
 // refuses goes to a small tier in memory, so a full or broken disk only costs time.
 //
 // The disk is disposable. Nothing is synced and there is no record of what is there: a block that an earlier
-// run left is used if it matches its hash, or the CRC of bytes that did (checksums.go). An idle cache runs no goroutine.
+// run left is used if it matches its hash, or the checksum of bytes that did (checksums.go). An idle cache runs no goroutine.
 package cache
 
 import (

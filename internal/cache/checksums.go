@@ -18,7 +18,7 @@ const (
 	checksumTicks = 60
 )
 
-// checksums is a table on the disk that says "the bytes with this SHA-256 have this CRC". With it, the next
+// checksums is a table on the disk that says "the bytes with this SHA-256 have this checksum". With it, the next
 // run checks a block several times as fast. That is true of any file and any bucket, so nothing is removed
 // until the cache is empty. A slot that is lost, damaged or taken by another block matches nothing, and costs a hash.
 type checksums struct {
@@ -32,31 +32,31 @@ type checksums struct {
 }
 
 // slot returns where a fact belongs, and how it is written.
-func (c *checksums) slot(sum bucket.Sum, crc uint32) (offset int64, fact [slotBytes]byte) {
+func (c *checksums) slot(sum bucket.Sum, checksum uint64) (offset int64, fact [slotBytes]byte) {
 	le := binary.LittleEndian
-	le.PutUint64(fact[:], le.Uint64(sum[8:])^uint64(crc))
+	le.PutUint64(fact[:], le.Uint64(sum[8:])^checksum)
 	return int64(le.Uint64(sum[:]) % c.slots * slotBytes), fact
 }
 
-func (c *checksums) add(sum bucket.Sum, crc uint32) {
+func (c *checksums) add(sum bucket.Sum, checksum uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unwritten == nil {
 		c.unwritten = map[int64][slotBytes]byte{}
 		c.ticks = 0
 	}
-	offset, fact := c.slot(sum, crc)
+	offset, fact := c.slot(sum, checksum)
 	c.unwritten[offset] = fact
 }
 
-func (c *checksums) has(sum bucket.Sum, crc uint32) bool {
+func (c *checksums) has(sum bucket.Sum, checksum uint64) bool {
 	file, err := os.Open(c.path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	var stored [slotBytes]byte
-	offset, fact := c.slot(sum, crc)
+	offset, fact := c.slot(sum, checksum)
 	_, err = file.ReadAt(stored[:], offset)
 	return err == nil && stored == fact
 }

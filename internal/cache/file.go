@@ -2,7 +2,6 @@ package cache
 
 import (
 	"errors"
-	"hash/crc32"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -10,12 +9,13 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
-// polynomial must not be that of the stored formats, which is Castagnoli's. Bytes that end with their
-// own CRC, as a bucket of a pack's index does, all have the same CRC of that kind, whatever they say.
-var polynomial = crc32.IEEETable
+// checksum must not be a CRC. Bytes that end with their own CRC, as a bucket of a pack's index
+// does and a client's file may, all have the same CRC of that kind, whatever they say.
+func checksum(data []byte) uint64 { return xxhash.Sum64(data) }
 
 // The states of a block.
 const (
@@ -55,8 +55,8 @@ type File struct {
 type block struct {
 	state atomic.Uint32
 	// memory is the bytes, if the disk refused them.
-	memory atomic.Pointer[[]byte]
-	crc    uint32
+	memory   atomic.Pointer[[]byte]
+	checksum uint64
 	// pieces is nil until [File.Checker] or [File.IsAsPut] needs it.
 	pieces atomic.Pointer[[]uint32]
 	slot   *slot
@@ -109,7 +109,7 @@ func (f *File) Intact(i int) bool {
 }
 
 func (f *File) intactLocked(i int) (intact bool) {
-	return f.Has(i) && readable(func() { intact = crc32.Checksum(f.bytesOf(i), polynomial) == f.blocks[i].crc }) && intact
+	return f.Has(i) && readable(func() { intact = checksum(f.bytesOf(i)) == f.blocks[i].checksum }) && intact
 }
 
 // readable runs a read of mapped bytes. Past the end of a file that has been cut short,
@@ -245,7 +245,7 @@ func (f *File) rewrite(i int, data []byte, pin bool) (bool, error) {
 // put takes over room that has been reserved in a tier. A pinned block stays pinned, and
 // its readers never find it absent.
 func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
-	crc := crc32.Checksum(data, polynomial)
+	sum := checksum(data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var memory *[]byte
@@ -267,7 +267,7 @@ func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
 	b := &f.blocks[i]
 	f.uncountLocked(i)
 	b.memory.Store(memory)
-	b.crc = crc
+	b.checksum = sum
 	if pin || f.IsPinned(i) || b.state.Load() == reserved {
 		to.withdraw(nil, 0, f.length(i))
 		b.state.Store(pinned)

@@ -3,7 +3,6 @@ package cache
 import (
 	"cmp"
 	"crypto/sha256"
-	"hash/crc32"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -126,7 +125,7 @@ func (f *File) Vouch(i int, sum bucket.Sum) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.Has(i) {
-		f.cache.checksums.add(sum, f.blocks[i].crc)
+		f.cache.checksums.add(sum, f.blocks[i].checksum)
 	}
 }
 
@@ -136,14 +135,14 @@ func (f *File) Adopt(i int, sum bucket.Sum) bool {
 		return false
 	}
 	// Checking is slow, so it must not keep the file's readers out.
-	b, crc, ok := &f.blocks[i], uint32(0), false
+	b, found, ok := &f.blocks[i], uint64(0), false
 	f.mu.RLock()
 	if state := b.state.Load(); state == unchecked || state == reserved {
 		readable(func() {
-			crc = crc32.Checksum(f.bytesOf(i), polynomial)
-			if ok = f.cache.checksums.has(sum, crc); !ok && sha256.Sum256(f.bytesOf(i)) == sum {
+			found = checksum(f.bytesOf(i))
+			if ok = f.cache.checksums.has(sum, found); !ok && sha256.Sum256(f.bytesOf(i)) == sum {
 				ok = true
-				f.cache.checksums.add(sum, crc)
+				f.cache.checksums.add(sum, found)
 			}
 		})
 	}
@@ -152,7 +151,7 @@ func (f *File) Adopt(i int, sum bucket.Sum) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if ok && (b.state.CompareAndSwap(unchecked, cached) || b.state.CompareAndSwap(reserved, pinned)) {
-		b.crc = crc
+		b.checksum = found
 	}
 	return f.Has(i)
 }

@@ -57,7 +57,7 @@ func TestNextRunHashesOnlyBlocksThatWereNotVouchedFor(t *testing.T) {
 	for range checksumTicks {
 		c.Tick()
 	}
-	if !c.checksums.has(claimed[0], f.blocks[0].crc) {
+	if !c.checksums.has(claimed[0], f.blocks[0].checksum) {
 		t.Error("a crash would now lose what was vouched for a minute ago")
 	}
 	must(t, c.Close())
@@ -70,6 +70,6 @@ func TestNextRunHashesOnlyBlocksThatWereNotVouchedFor(t *testing.T) {
 		t.Error("a block passed for another")
 	}
 	if !f.Adopt(0, claimed[0]) || f.Adopt(1, claimed[1]) || !s.adopt(f, 2) {
-		t.Error("want the first block by its CRC, the damaged one refused, and the last by its hash")
+		t.Error("want the first block by its checksum, the damaged one refused, and the last by its hash")
 	}
 }

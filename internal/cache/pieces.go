@@ -1,9 +1,16 @@
 package cache
 
-import "hash/crc32"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // pieceBytes is how much of a block has to be read to check any of it. Each piece takes 4 bytes of memory.
 const pieceBytes = 1 << 10
+
+// CheckBytes returns the memory that checks of so many bytes of a file come to take.
+func CheckBytes(size int) int { return (size + pieceBytes - 1) / pieceBytes * 4 }
 
 // A Check reports whether part, which was copied from an offset of a mapped file, is what was put there.
 type Check func(part []byte, offset int) bool
@@ -22,26 +29,27 @@ func (f *File) IsAsPut(part []byte, offset int64) bool {
 	return f.View(offset, offset+int64(len(part))) != nil && f.matches(part, int(offset))
 }
 
-func (f *File) matches(part []byte, offset int) (ok bool) {
-	for ok = true; ok && len(part) > 0; {
+func (f *File) matches(part []byte, offset int) bool {
+	var buffer [pieceBytes]byte
+	for len(part) > 0 {
 		i, from := offset/int(f.blockBytes), offset%int(f.blockBytes)
-		block, sums := f.bytesOf(i), f.piecesOf(i)
-		to := min(from+len(part), len(block))
-		first, stop := from/pieceBytes, (to+pieceBytes-1)/pieceBytes
-		var crc uint32
-		ok = sums != nil && readable(func() {
-			crc = crc32.Update(sums[first], polynomial, block[first*pieceBytes:from])
-			crc = crc32.Update(crc, polynomial, part[:to-from])
-			crc = crc32.Update(crc, polynomial, block[to:min(stop*pieceBytes, len(block))])
-		}) && crc == sums[stop]
-		part = part[to-from:]
-		offset += to - from
+		sums, n := f.piecesOf(i), 0
+		var piece []byte
+		if sums == nil || !readable(func() {
+			piece = buffer[:copy(buffer[:], f.bytesOf(i)[from-from%pieceBytes:])]
+			n = copy(piece[from%pieceBytes:], part)
+		}) {
+			return false
+		}
+		if n == 0 || uint32(checksum(piece)) != sums[from/pieceBytes] {
+			return false
+		}
+		part, offset = part[n:], offset+n
 	}
-	return ok
+	return true
 }
 
-// piecesOf returns the CRC of block i up to the start of each piece, and then that of all of it.
-// It is nil if the block has been damaged whenever that was asked.
+// piecesOf returns half of the checksum of each piece of block i. It is nil if the block has been damaged whenever that was asked.
 func (f *File) piecesOf(i int) []uint32 {
 	b := &f.blocks[i]
 	if known := b.pieces.Load(); known != nil {
@@ -49,13 +57,16 @@ func (f *File) piecesOf(i int) []uint32 {
 	}
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	sums := make([]uint32, 1, f.length(i)/pieceBytes+2)
+	sums, all := make([]uint32, 0, (f.length(i)+pieceBytes-1)/pieceBytes), xxhash.New()
 	whole := readable(func() {
-		for rest := f.bytesOf(i); len(rest) > 0; rest = rest[min(pieceBytes, len(rest)):] {
-			sums = append(sums, crc32.Update(sums[len(sums)-1], polynomial, rest[:min(pieceBytes, len(rest))]))
+		var buffer [pieceBytes]byte
+		for stored := range slices.Chunk(f.bytesOf(i), pieceBytes) {
+			piece := buffer[:copy(buffer[:], stored)] // Both sums must be of the same bytes.
+			_, _ = all.Write(piece)
+			sums = append(sums, uint32(checksum(piece)))
 		}
 	})
-	if !whole || sums[len(sums)-1] != b.crc {
+	if !whole || all.Sum64() != b.checksum {
 		return nil
 	}
 	b.pieces.Store(new(sums))

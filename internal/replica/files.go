@@ -104,7 +104,7 @@ func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Sp
 	} else if file, err := f.openStored(link, content.Bytes()); err == nil { // Failing costs only a read.
 		defer file.Release()
 		defer file.Linger()
-		local.Go(guard.Func(func() error { file.Fill(content.Bytes()); return nil }))
+		local.Go(guard.Func(func() error { file.Fill(content); return nil }))
 	}
 	if f.busy.Load() && !bucket.IsBackground(ctx) {
 		ctx = bucket.Hedge(ctx)
@@ -113,7 +113,7 @@ func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Sp
 	if err := cmp.Or(err, local.Wait()); err != nil {
 		return err
 	}
-	// The bucket was sent checked bytes, but the cache and the caller have used the mapping.
+	// The bucket and the cache were given checked bytes, but the caller has used the mapping.
 	return content.Check()
 }
 
@@ -176,12 +176,17 @@ func (f *Files) load(ctx context.Context, link bucket.Link) (wholeFile, error) {
 	if err != nil {
 		return wholeFile{}, err
 	}
-	whole := wholeFile{holding: newHolding(file.Release), discard: file.Discard, checker: file.Checker, isAsPut: file.IsAsPut}
+	whole := wholeFile{discard: file.Discard, checker: file.Checker, isAsPut: file.IsAsPut}
 	whole.repair = func() bool { return f.repair(f.set.ctx, file) }
 	if whole.data, err = file.Map(ctx); err != nil {
 		file.Release()
 		return wholeFile{}, f.Judge(ctx, loss.Doubt(err, link, 0, link.Size))
 	}
+	checksums := f.inHeap(cache.CheckBytes(len(whole.data)))
+	whole.holding = newHolding(func() {
+		checksums.release()
+		file.Release()
+	})
 	return whole, nil
 }
 

@@ -9,9 +9,10 @@ package memo
 
 import (
 	"bytes"
-	"hash/crc32"
 	"io"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // maxHalfValues bounds the index of one half of a Disk, which is in the heap.
@@ -39,8 +40,10 @@ type half struct {
 }
 
 type extent struct {
-	offset      int64
-	length, crc uint32
+	offset int64
+	length uint32
+	// sum must not be a CRC. A client's records that end with their own all have the same one.
+	sum uint64
 }
 
 // NewDisk returns a Disk that uses limitBytes under dir. A half that is dropped
@@ -66,12 +69,12 @@ func (d *Disk) Get(key Key) (Value, bool) {
 	if !found {
 		return Value{}, false
 	}
-	value := Value{file, at.offset, int(at.length), at.crc}
+	value := Value{file, at.offset, int(at.length), at.sum}
 	if value.Damaged() {
 		return Value{}, false
 	}
 	if !young {
-		d.put(key, value.length, at.crc, value)
+		d.put(key, value.length, at.sum, value)
 	}
 	return value, true
 }
@@ -79,11 +82,11 @@ func (d *Disk) Get(key Key) (Value, bool) {
 // Put remembers value, unless it is so large that it would evict much else.
 func (d *Disk) Put(key Key, value []byte) {
 	if d != nil && int64(len(value)) < min(d.halfBytes/4, 1<<32) {
-		d.put(key, len(value), crc32.ChecksumIEEE(value), bytes.NewReader(value))
+		d.put(key, len(value), xxhash.Sum64(value), bytes.NewReader(value))
 	}
 }
 
-func (d *Disk) put(key Key, length int, crc uint32, value io.WriterTo) {
+func (d *Disk) put(key Key, length int, sum uint64, value io.WriterTo) {
 	to, offset, err := d.reserve(int64(length))
 	if err != nil {
 		return
@@ -94,7 +97,7 @@ func (d *Disk) put(key Key, length int, crc uint32, value io.WriterTo) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.young.file == to {
-		d.young.extents[key] = extent{offset, uint32(length), crc}
+		d.young.extents[key] = extent{offset, uint32(length), sum}
 	}
 }
 

@@ -2,6 +2,8 @@ package memo
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -91,5 +93,21 @@ func TestValueOutlastsItsDisk(t *testing.T) {
 		if _, err := value.WriteTo(&text); err != nil || text.String() != "value" {
 			t.Fatalf("got %q, %v", &text, err)
 		}
+	}
+}
+
+// A remembered entry may hold a client's file as it is, and its records may end with their own CRC.
+func TestDiskMissesOnOtherSealedRecords(t *testing.T) {
+	sealed := func(text string) []byte {
+		return binary.LittleEndian.AppendUint32([]byte(text), crc32.ChecksumIEEE([]byte(text)))
+	}
+	d := NewDisk(t.TempDir(), 1<<20)
+	defer d.Close()
+	d.Put(Key{}, sealed("value"))
+	if _, err := d.young.file.file.WriteAt(sealed("other"), 0); err != nil {
+		t.Fatal(err)
+	}
+	if value, ok := read(d, Key{}); ok {
+		t.Errorf("got %q", value)
 	}
 }

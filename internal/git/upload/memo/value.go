@@ -2,12 +2,13 @@ package memo
 
 import (
 	"errors"
-	"hash/crc32"
 	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"syscall"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 var errFault = errors.New("a remembered value can no longer be read")
@@ -51,14 +52,14 @@ type Value struct {
 	in     *mapping
 	offset int64
 	length int
-	crc    uint32
+	sum    uint64
 }
 
 // Damaged reports whether the bytes differ from what was put. v must not have been cut.
 func (v Value) Damaged() bool {
-	sum := crc32.NewIEEE()
+	sum := xxhash.New()
 	_, err := v.WriteTo(sum)
-	return err != nil || sum.Sum32() != v.crc
+	return err != nil || sum.Sum64() != v.sum
 }
 
 // Len returns the number of bytes.
