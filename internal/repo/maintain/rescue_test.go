@@ -136,7 +136,7 @@ func TestRescueDoesNotBlameTheBucketForItsOwnDisk(t *testing.T) {
 		space := scratch.NewSpace(dir, math.MaxInt64)
 		defer space.Close()
 		remains := must(rescue.Read(w.Context(), w.bucket, testRepo, space))
-		if !scratchtest.Flip(w, dir, scratch.HeapBytes) {
+		if !scratchtest.Replace(w, dir, scratch.HeapBytes, make([]byte, 64)) {
 			w.Fatal("the pack is not on the disk")
 		}
 		if whole, broken, err := remains.Sort(w.Context(), remains.Position); !errors.Is(err, scratch.ErrDamaged) {
