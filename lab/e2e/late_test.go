@@ -31,7 +31,7 @@ func beforePost(t *testing.T, c *cluster, name string, do func(path string, body
 		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") {
 			body, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(body))
-			do(r.URL.Path, body)
+			do(r.URL.EscapedPath(), body)
 		}
 		next.ServeHTTP(w, r)
 	})))
@@ -138,50 +138,112 @@ func TestSecondPushAtALabelledURLIsNoCopy(t *testing.T) {
 	checkRef(t, r, remote, "refs/heads/two", "main")
 }
 
-// An earlier build would take a label for the end of the view. It would then neither bind the push, nor spare the view's neighbours.
-func TestPushThroughAViewHasNoLabel(t *testing.T) {
+// An earlier build would take "-LABEL" for the end of the view. It would then neither bind the push, nor spare the view's neighbours.
+func TestEarlierBuildsCanReadThePositionUnderAView(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	for i, test := range []struct{ view, want string }{
 		{"", `\.git/~\d+-[0-9a-f]{12}/`}, {"/active", `/active/~\d+-[0-9a-f]{12}/`}, {"/only/agent/4", `/only/agent/4/~\d+/`},
 	} {
 		r.Git("push", beforePost(t, c, "acme/web", func(path string, _ []byte) {
-			if !regexp.MustCompile(test.want + "git-receive-pack$").MatchString(path) {
+			if path, _ := url.PathUnescape(path); !regexp.MustCompile(test.want + "git-receive-pack$").MatchString(path) {
 				t.Errorf("Git posts to %s; want %s", path, test.want)
 			}
 		})+test.view, fmt.Sprint("main:agent/4/", i))
 	}
 }
 
+func TestCopyOfAPushThroughAViewIsToldFromARival(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	for first, want := range map[string]string{"copy": saysCopy, "rival": "[remote rejected]"} {
+		r := seed(t, c, c.Servers[0].Remote("acme/"+first), files{"f": "1"})
+		r.Commit(files{"f": "2"})
+		said := r.Fails(want, "push", beforePost(t, c, "acme/"+first, func(path string, body []byte) {
+			if first == "rival" {
+				path, _ = url.PathUnescape(path)
+			}
+			checkSays(t, postAgain(c, 1, path, body), "ok refs/")
+		})+"/only/agent", "main")
+		if first == "copy" && strings.Contains(said, "[remote rejected]") {
+			t.Errorf("after a copy, Git says %s", said)
+		}
+	}
+}
+
+// setLimit changes a limit of the owner acme, on the first server.
+func setLimit(t *testing.T, c *cluster, change string) {
+	t.Helper()
+	if out, err := c.Kedge("limits", "--server", c.Servers[0].URL, "--token", c.Token, "owner:acme", change); err != nil {
+		t.Fatal(out, err)
+	}
+}
+
+// These refusals are found before the log.
+func TestCopyOfAPushThatTheLogNeverSawDoesNotApply(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	remote := c.Servers[0].Remote("acme/web")
+	r := c.Init(t)
+	r.Commit(files{"f": "1"})
+	setLimit(t, c, "bytes=1")
+	path, body := refusedPost(t, c, r, "main")
+	setLimit(t, c, "bytes=default")
+	checkSays(t, postAgain(c, 0, path, body), "ng refs/heads/main another copy")
+	r.Git("push", remote, "main")
+
+	setLimit(t, c, "refs=1")
+	path, body = refusedPost(t, c, r, "main:second")
+	setLimit(t, c, "refs=default")
+	checkSays(t, postAgain(c, 0, path, body), "ng refs/heads/second another copy")
+	checkRef(t, r, remote, "refs/heads/second", "")
+	r.Git("push", remote, "main:second")
+
+	source := r.Commit(files{"f": "mine"})
+	r.Git("reset", "--hard", "main~")
+	r.Commit(files{"f": "theirs"})
+	r.Git("push", remote, "main")
+	path, body = refusedPost(t, c, r, source.String()+":refs/for/main")
+	r.Commit(files{"f": "1"})
+	r.Git("push", remote, "main")
+	checkSays(t, postAgain(c, 0, path, body), "ng refs/for/main another copy")
+	checkRef(t, r, remote, "refs/heads/main", "main")
+	r.Git("push", remote, source.String()+":refs/for/main")
+}
+
+func TestCopyThatIsCutShortIsNotRefused(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	cut := make(chan func() string, 1)
+	r.Git("push", beforePost(t, c, "acme/web", func(path string, body []byte) {
+		cut <- func() string { return postAgain(c, 0, path, body[:bytes.Index(body, []byte("refs/heads/two"))]) }
+	}), "main:one", "main:two")
+	checkSays(t, (<-cut)(), saysCopy)
+}
+
 func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
-	t.Run("refusal that cannot be logged", func(t *testing.T) {
-		c := start(t, config{Servers: 2})
-		remote := c.Servers[1].Remote("acme/web")
-		r := seed(t, c, remote, files{"f": "1"})
-		tip := r.Commit(files{"f": noise(512 << 10)})
-		c.Fault("quota,ops=put,key=.pack,client=" + c.Servers[0].Name)
+	t.Run("no room for a log to refuse it in", func(t *testing.T) {
+		c := start(t, config{Servers: 1})
+		r := seed(t, c, c.Servers[0].Remote("acme/first"), files{"f": "1"})
+		setLimit(t, c, "repositories=1")
 		path, body := refusedPost(t, c, r, "main")
+		setLimit(t, c, "repositories=default")
 		var wrong error
-		postAgain(c, 1, path, body)
-		if r.Listed(remote)["refs/heads/main"] == tip.String() {
+		if strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/main") {
 			wrong = errors.New("the later copy has applied")
 		}
 		knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
 	})
-	for name, end := range map[string]string{"without a redirect": "/~", "in a view": "/only/agent"} {
-		t.Run("no label "+name, func(t *testing.T) {
-			c := start(t, config{Servers: 1})
-			remote := c.Servers[0].Remote("acme/web")
-			r := seed(t, c, remote, files{"f": "1"})
-			r.Commit(files{"f": "2"})
-			_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+end, "main")
-			checkRef(t, r, remote, "refs/heads/main", "main")
-			if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
-				err = nil // An unknown outcome is true.
-			}
-			knownbug.Shows(t, "git-push-refused-as-a-copy", err)
-		})
-	}
+	t.Run("no label without a redirect", func(t *testing.T) {
+		c := start(t, config{Servers: 1})
+		remote := c.Servers[0].Remote("acme/web")
+		r := seed(t, c, remote, files{"f": "1"})
+		r.Commit(files{"f": "2"})
+		_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+"/~", "main")
+		checkRef(t, r, remote, "refs/heads/main", "main")
+		if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
+			err = nil // An unknown outcome is true.
+		}
+		knownbug.Shows(t, "git-push-refused-as-a-copy", err)
+	})
 }
 
 // Between the two, Git uploads its LFS objects, which the next repository of the name would lack.
@@ -227,6 +289,7 @@ func TestRedirectOfAPush(t *testing.T) {
 func TestWhoIsRedirected(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
+	zeros := regexp.MustCompile(`~(0|%30){48}`)
 	const path, end = "/acme/web.git/only/agent", "/~0/info/refs?service=git-receive-pack"
 	for _, test := range []struct{ agent, host, header, want string }{
 		{"git/2.39.5", "git.example.com", "", ".." + end},
@@ -252,7 +315,7 @@ func TestWhoIsRedirected(t *testing.T) {
 			t.Fatal(err)
 		}
 		response.Body.Close()
-		if got := response.Header.Get("Location"); got != test.want {
+		if got := zeros.ReplaceAllString(response.Header.Get("Location"), "~"); got != test.want {
 			t.Errorf("%v is sent to %q", test, got)
 		}
 	}

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -135,11 +134,14 @@ func (c *Caller) Position(ctx context.Context) (wal.Position, error) {
 // [push.Do], or a [*Denial]. MayWaiveChecks is honoured only for an administrator of all refs.
 // It is bound to the request's arrival, unless the server has chosen its old values and gives their Since.
 func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error) {
-	if err := cmp.Or(c.Require(auth.Write), c.BeginUpload(ctx)); err != nil {
+	if err := c.Require(auth.Write); err != nil {
 		return 0, err
 	}
+	if err := c.BeginUpload(ctx); err != nil {
+		return 0, c.RefusePush(ctx, r, err)
+	}
 	if c.overRate != nil && !onlyDeletes(r.Updates) {
-		return 0, c.overRate
+		return 0, c.RefusePush(ctx, r, c.overRate)
 	}
 	for i, u := range r.Updates {
 		if !c.Grant.MayWrite(u.Name) {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -20,6 +23,13 @@ import (
 
 // ErrCopy takes the place of a refusal, if another copy of the request has been applied, or may have been.
 var ErrCopy = fmt.Errorf("%w: another copy of the request may have been applied", replica.ErrUnknown)
+
+// failedPatience is how long a server that has failed may put off saying so.
+const failedPatience = time.Second
+
+// neverApplies is the update with which a label is refused. No object has its old value, so every build refuses it.
+// Any writer could push it, and it meets the same limits: none, unless it would begin a log.
+var neverApplies = wal.Update{Name: "refs/refused", Old: git.ID{1}}
 
 // A sending is a request that may have copies.
 type sending struct {
@@ -48,9 +58,15 @@ func (c *Caller) sendingOfLanding(r land.Request) sending {
 	}}
 }
 
+// RefusePush is for a push that is refused before [Caller.Push]. It returns the refusal, or [ErrCopy].
+func (c *Caller) RefusePush(ctx context.Context, r push.Request, refusal error) error {
+	return c.unlessCopied(ctx, c.sendingOfPush(r), refusal)
+}
+
 // unlessCopied returns a request's error, or [ErrCopy] if that is a refusal which may not be true of all its copies.
+// If it can, it has the log refuse the label first, which stops the copies that are yet to be sent to the log.
 func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
-	if r.label == (wal.Label{}) || errors.Is(err, replica.ErrUnknown) {
+	if err == nil || r.label == (wal.Label{}) || errors.Is(err, replica.ErrUnknown) {
 		return err
 	}
 	var code wal.Code
@@ -59,19 +75,71 @@ func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
 	} else if refusal, ok := errors.AsType[*land.Refusal](err); ok {
 		code = refusal.Verdict.Code
 	} else if denial, ok := errors.AsType[*Denial](err); !ok || denial.Status >= http.StatusInternalServerError {
-		return err // A server that has failed must say so promptly, and cannot look either.
+		return c.unlessCopiedPromptly(ctx, r, err)
 	}
-	// The replica has reached whatever caused the refusal. It is not read through the door, which a deletion has shut.
-	copied := false
-	failure := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
-		copied, err = r.wasApplied(ctx, s)
-		return err
-	})
+	copied, failure := c.settle(ctx, r)
 	mayBeByCopy := code == wal.Moved || code == wal.Outdated || code == wal.Conflict
 	if copied || (failure != nil && mayBeByCopy) {
 		return ErrCopy
+	} else if failure != nil {
+		return c.unlessCopiedPromptly(ctx, r, err)
 	}
 	return err
+}
+
+// unlessCopiedPromptly is unlessCopied for the server's own failure.
+func (c *Caller) unlessCopiedPromptly(ctx context.Context, r sending, err error) error {
+	if errors.Is(context.Cause(ctx), cost.ErrBusy) {
+		ctx = context.WithoutCancel(ctx) // The request was cut off, but its client will be answered.
+	}
+	ctx, cancel := context.WithTimeout(ctx, failedPatience)
+	defer cancel()
+	copied, failure := c.settle(ctx, r)
+	if failure != nil {
+		// Even a replica that cannot be confirmed may have the copy.
+		cancel()
+		if s, err := c.door.replica.Await(ctx, func(*wal.State) bool { return true }); err == nil {
+			copied, _ = r.wasApplied(ctx, s)
+			s.Release()
+		}
+	}
+	if copied {
+		return ErrCopy
+	}
+	return err
+}
+
+// settle reports whether a copy has been applied. If none has, it tries to have the label refused, and looks again.
+// A failure to write is no error, since the request is refused in any case.
+func (c *Caller) settle(ctx context.Context, r sending) (copied bool, err error) {
+	if err := c.door.bindToArrival(ctx); err != nil {
+		return false, err
+	}
+	logged := false
+	// The replica has reached the request's arrival, and whatever caused the refusal. It is not read through the door, which a deletion has shut.
+	err = c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
+		copied, err = r.wasApplied(ctx, s)
+		if copied || err != nil || logged || !r.needsRefusal(s) {
+			return err
+		}
+		entry := wal.Entry{Actor: c.Actor(), Since: s.Position, Label: r.label, Push: &wal.Push{Updates: []wal.Update{neverApplies}}}
+		verdict, err := c.door.ProposeAfter(ctx, s.State, entry, nil)
+		if err != nil {
+			return nil //nolint:nilerr // See above.
+		}
+		logged = verdict.Code != wal.Stale
+		return replica.ErrOvertaken
+	})
+	if errors.Is(err, replica.ErrOvertaken) {
+		err = nil
+	}
+	return copied, err
+}
+
+// needsRefusal is false if the label has one, or if a deletion stops the copies anyway.
+func (r sending) needsRefusal(s *replica.Snapshot) bool {
+	_, refused := s.LabelRefused(r.label, r.listed)
+	return !refused && s.Deleted <= r.listed
 }
 
 // wasApplied takes the same change for a copy, if its label has been forgotten.

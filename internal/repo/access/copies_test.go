@@ -20,12 +20,14 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-func openReplica(t *testing.T) *replica.Replica {
+func openReplica(t *testing.T) *replica.Replica { return openReplicaOn(t, buckettest.NewMemory(), 0) }
+
+func openReplicaOn(t *testing.T, store *buckettest.Memory, memoryBytes int64) *replica.Replica {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+	replicas := replica.New(replica.Config{Bucket: store, Cache: disk, MemoryBytes: memoryBytes})
 	r := replicas.Open("team/app")
 	t.Cleanup(func() {
 		r.Close()
@@ -33,6 +35,20 @@ func openReplica(t *testing.T) *replica.Replica {
 		disk.Close()
 	})
 	return r
+}
+
+func forgetLabels(t *testing.T, r *replica.Replica) {
+	for range 2 * 8 {
+		var entries sync.WaitGroup
+		for range wal.Window / 8 {
+			entries.Go(func() {
+				if _, err := r.Propose(t.Context(), wal.NewState(r.Repo()), wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		entries.Wait()
+	}
 }
 
 func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
@@ -51,7 +67,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 				Listed: new(wal.Position), Label: label,
 			}
 			_, err = push.Do(t.Context(), r, request)
-			c := &Caller{Grant: &auth.Grant{Subject: actor}, door: door{replica: r}}
+			c := &Caller{Grant: &auth.Grant{Subject: actor}, door: door{gate: new(Gate), replica: r}}
 			return c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
 		}
 		check := func(who string, err error, unknown bool) {
@@ -67,17 +83,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		check("the copy", send("ann", "1", label), true)
 		check("a rival with the same change", send("ann", "1", wal.NewLabel()), false)
 
-		for range 2 * 8 {
-			var entries sync.WaitGroup
-			for range wal.Window / 8 {
-				entries.Go(func() {
-					if _, err := r.Propose(t.Context(), wal.NewState(r.Repo()), wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
-						t.Error(err)
-					}
-				})
-			}
-			entries.Wait()
-		}
+		forgetLabels(t, r)
 		check("the late copy", send("ann", "1", label), true)
 		check("a late rival with another change", send("ann", "2", wal.NewLabel()), false)
 		check("a late rival with another name", send("bob", "1", wal.NewLabel()), false)
@@ -92,7 +98,7 @@ func (h heldUp) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-// Two pushes share a label. One is refused while the other is on its way, and its copy comes once the cause has passed.
+// Two pushes share a label. One is refused when the other has left for the log, and its copy comes once the cause has passed.
 func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, label := openReplica(t), wal.NewLabel()
@@ -101,12 +107,12 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 		if err != nil {
 			t.Fatal(err)
 		}
-		send := func(u wal.Update, listed *wal.Position, label wal.Label, meanwhile heldUp) (wal.Position, error) {
+		send := func(u wal.Update, listed *wal.Position, label wal.Label) (wal.Position, error) {
 			request := push.Request{
-				Updates: []wal.Update{u}, Pack: io.MultiReader(meanwhile, bytes.NewReader(objects.Bytes())), Listed: listed, Label: label,
+				Updates: []wal.Update{u}, Pack: bytes.NewReader(objects.Bytes()), Listed: listed, Label: label,
 			}
 			position, err := push.Do(t.Context(), r, request)
-			c := &Caller{Grant: new(auth.Grant), door: door{replica: r}}
+			c := &Caller{Grant: new(auth.Grant), door: door{gate: new(Gate), replica: r}}
 			return position, c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
 		}
 		must := func(position wal.Position, err error) wal.Position {
@@ -116,17 +122,24 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 			}
 			return position
 		}
-		listed := must(send(wal.Update{Name: "refs/tags/topic", New: id}, nil, wal.Label{}, func() {}))
+		listed := must(send(wal.Update{Name: "refs/tags/topic", New: id}, nil, wal.Label{}))
 		sendCopy := func() error {
-			_, err := send(wal.Update{Name: "refs/tags/topic/one", New: id}, &listed, label, func() {})
+			_, err := send(wal.Update{Name: "refs/tags/topic/one", New: id}, &listed, label)
 			return err
 		}
-		must(send(wal.Update{Name: "refs/tags/other", New: id}, &listed, label, func() {
-			if _, refused := errors.AsType[*push.Refusal](sendCopy()); !refused {
-				t.Error("the first copy was not refused")
-			}
-		}))
-		must(send(wal.Update{Name: "refs/tags/topic", Old: id}, nil, wal.Label{}, func() {}))
+		s, err := r.Confirm(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Release()
+		if _, refused := errors.AsType[*push.Refusal](sendCopy()); !refused {
+			t.Error("the first copy was not refused")
+		}
+		other := wal.Entry{Label: label, Push: &wal.Push{Updates: []wal.Update{{Name: "refs/tags/other", New: id}}}}
+		if verdict, err := r.Propose(t.Context(), s.State, other); err != nil || verdict.Code != wal.Accepted {
+			t.Fatal(verdict.Code, err)
+		}
+		must(send(wal.Update{Name: "refs/tags/topic", Old: id}, nil, wal.Label{}))
 		if sendCopy() == nil {
 			t.Error("the second copy was applied")
 		}
@@ -159,7 +172,7 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 			time.Sleep(wal.LandingLifetime)
 			log(wal.Entry{Revoke: &wal.Revoke{}})
 		}
-		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{replica: r}}
+		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{gate: new(Gate), replica: r}}
 		for id, copied := range map[git.ID]bool{source: true, {3}: false} {
 			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Since: listed, Label: label}
 			if err := c.unlessCopied(t.Context(), c.sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {

@@ -18,11 +18,18 @@ import (
 // Land lands a change in the caller's name. Its errors are those of [land.Lander.Do], or a [*Denial].
 // It is bound to the request's arrival, unless it has an earlier Since.
 func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) {
-	if err := cmp.Or(c.MayLand(r.Branch), c.BeginUpload(ctx), c.overRate); err != nil {
+	if err := c.MayLand(r.Branch); err != nil {
 		return land.Result{}, err
 	}
-	if err := c.door.bindToArrival(ctx); err != nil {
-		return land.Result{}, err
+	if r.DryRun {
+		r.Label = wal.Label{} // None of its copies applies.
+	}
+	err := cmp.Or(c.BeginUpload(ctx), c.overRate)
+	if err == nil {
+		err = c.door.bindToArrival(ctx)
+	}
+	if err != nil {
+		return land.Result{}, c.unlessCopied(ctx, c.sendingOfLanding(r), err)
 	}
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()

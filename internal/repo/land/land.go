@@ -111,7 +111,7 @@ type Request struct {
 	Arrived time.Time
 	// Named, unless zero, is a position that the client gave.
 	Named wal.Position
-	// Label, unless zero, is shared by the request's copies.
+	// Label, unless zero, is shared by the request's copies. Once the log has refused it, no later one is sent.
 	Label wal.Label
 	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
 	Grant       *auth.Grant

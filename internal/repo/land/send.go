@@ -60,11 +60,13 @@ type order struct {
 	Waited    time.Duration `cbor:",omitempty"`
 	sent      time.Time
 	lateAfter time.Duration
-	label     wal.Label
+	// label is shared by the request's copies, none of which was sent before listed.
+	label  wal.Label
+	listed wal.Position
 }
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, label: r.Label, Landing: wal.Landing{
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, label: r.Label, listed: r.Since, Landing: wal.Landing{
 		Accounts: r.Accounts, Administers: r.Administers, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
@@ -94,7 +96,11 @@ func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Recei
 			return nil, err
 		}
 		o.Landing.Since = s.Position
+		_, refused := s.LabelRefused(o.label, o.listed)
 		s.Release()
+		if refused {
+			return nil, push.ErrCopyRefused
+		}
 		rand.Read(o.Landing.ID[:])
 		o.label.Put(o.Landing.ID[:])
 		sent := time.Now()

@@ -36,13 +36,22 @@ func (p *pusher) bind(ctx context.Context) error {
 		}
 		// The client may have been shown a later position than Listed. So a ref may have
 		// come to its old value since, as long as it has not also left it.
-		if err := p.findChange(ctx, s, *p.Listed); err != nil {
-			return err
-		}
-		// Its client may have been given that refusal, though what caused it has passed.
-		// The copy of a push that was accepted is stopped by its refs, and another push may share the label.
-		if answer, found := s.LabelRefused(p.Label, *p.Listed); found {
-			return refuse(AllUpdates, "another copy of this push has been answered: %v", answer.Code)
+		return p.findChange(ctx, s, *p.Listed)
+	})
+}
+
+// ErrCopyRefused is the refusal of a request whose label the log has refused. Its client may have been told so, though the cause has passed.
+var ErrCopyRefused = refuse(AllUpdates, "another copy of this push has been refused; push again")
+
+// checkLabel comes after the pack is stored, since another copy may be refused while this one is on its way.
+// The copy of a push that was accepted is stopped by its refs, and another push may share the label.
+func (p *pusher) checkLabel(ctx context.Context) error {
+	if p.Listed == nil || p.Label == (wal.Label{}) {
+		return nil
+	}
+	return p.judge(ctx, func(s *replica.Snapshot) error {
+		if _, found := s.LabelRefused(p.Label, *p.Listed); found {
+			return ErrCopyRefused
 		}
 		return nil
 	})

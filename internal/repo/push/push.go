@@ -256,5 +256,12 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since, e.Label = p.Since, p.Label
-	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, upload)
+	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, func() error {
+		if upload != nil {
+			if err := upload(); err != nil {
+				return err
+			}
+		}
+		return p.checkLabel(ctx)
+	})
 }

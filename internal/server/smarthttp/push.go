@@ -61,10 +61,13 @@ func (x *exchange) receivePush() error {
 func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	c, err := readCommands(cost.Reader(x.ctx, body, commandsFactor, longRequestBytes))
 	report.sideband = c.wants("side-band-64k")
-	if err != nil || len(c.updates) == 0 {
+	if len(c.updates) == 0 {
 		return c, err
 	}
 	report.keepAlive()
+	if err != nil {
+		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Listed: x.listed, Label: x.label}, err)
+	}
 	if x.listed == nil {
 		if err := x.Gate.CheckUnread(x.ctx); err != nil {
 			return c, err

@@ -42,12 +42,12 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		}
 		up = "../../"
 	}
-	label := ""
-	// An earlier build would take a label for the end of a view, and apply the push without that view's checks or a position.
-	if x.Route.view == "" {
-		label = "-" + wal.NewLabel().String()
+	mark := fmt.Sprintf("%d-%s", s.Position, wal.NewLabel())
+	if x.Route.view != "" {
+		mark = fmt.Sprintf("%s%d", asZeros(wal.NewLabel()), s.Position)
 	}
-	to := &url.URL{Path: fmt.Sprintf("%s~%d%s/info/refs", up, s.Position, label), RawQuery: "service=" + receivePack}
+	to := &url.URL{RawPath: up + "~" + mark + "/info/refs", RawQuery: "service=" + receivePack}
+	to.Path = strings.ReplaceAll(to.RawPath, escapedZero, "0")
 	switch agent := x.r.UserAgent(); {
 	case x.direct:
 		return false
@@ -62,6 +62,32 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.ResponseWriter.WriteHeader(http.StatusFound)
 	return true
+}
+
+// An earlier build would take "-LABEL" for the end of a view, and apply the push without that view's checks or a position.
+// So under a view the label is spelled as zeros before the position, one for each bit, of which those that are set are escaped.
+// Such a build sees only the position. So does this one, if a client or a proxy has undone the escapes.
+const escapedZero = "%30"
+
+func asZeros(label wal.Label) (zeros string) {
+	for i := range 8 * len(label) {
+		zeros += []string{"0", escapedZero}[label[i/8]>>(i%8)&1]
+	}
+	return zeros
+}
+
+// labelInZeros returns the label that [asZeros] put in a path, or none.
+func labelInZeros(escapedPath string) (label wal.Label) {
+	_, rest, _ := strings.Cut(escapedPath, "/~")
+	for i := range 8 * len(label) {
+		var found bool
+		if rest, found = strings.CutPrefix(rest, escapedZero); found {
+			label[i/8] |= 1 << (i % 8)
+		} else if rest, found = strings.CutPrefix(rest, "0"); !found {
+			return wal.Label{}
+		}
+	}
+	return label
 }
 
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.

@@ -41,6 +41,9 @@ func Match(r *http.Request) (route Route, ok bool) {
 		position, text, labelled := strings.Cut(last, "-")
 		label, valid := wal.ParseLabel(text)
 		if n, err := strconv.ParseUint(position, 10, 64); err == nil && valid == labelled {
+			if !labelled {
+				label = labelInZeros(r.URL.EscapedPath())
+			}
 			path, route.listed, route.label = rest, new(wal.Position(n)), label
 		} else if last == "" {
 			path, route.direct = rest, true
