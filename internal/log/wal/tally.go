@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"math/big"
 	"math/bits"
+	"slices"
 	"strconv"
 )
 
@@ -48,13 +50,59 @@ func (t Tally) Without(tag uint64) Tally {
 	return next
 }
 
-// MayHave reports whether an object may be among the n that are left. Any may be, if they are
-// too many, or if the tally is not of n objects: some were never added, or were taken out without that.
-func (t Tally) MayHave(n int64, tag uint64) bool {
-	if n < 1 || n > MaxTallied || len(t) != MaxTallied+1 || t[n-1] == 0 || t[n] != 0 {
-		return true
+// Names reports whether the tally can name the n objects that are left. It cannot if they are
+// too many, or if it is not of n objects: some were never added, or were taken out without that.
+func (t Tally) Names(n int64) bool {
+	return n >= 1 && n <= MaxTallied && len(t) == MaxTallied+1 && t[n-1] != 0 && t[n] == 0
+}
+
+// MayHave reports whether an object may be among the n that are left. Any may be, if the tally cannot name them.
+func (t Tally) MayHave(n int64, tag uint64) bool { return !t.Names(n) || t.Without(tag)[n] == 0 }
+
+// WithStrays takes a tally that is counted as n objects. Strays were taken out of it that had never been added, and each hides one
+// that is left. If there are under 16 of each kind, it returns the tally and the count of those left. Otherwise it changes nothing.
+func (t Tally) WithStrays(n int64) (Tally, int64) {
+	if len(t) != MaxTallied+1 {
+		return t, n
 	}
-	return t.Without(tag)[n] == 0
+	// The tally is the quotient of the two products. Berlekamp and Massey's method finds the divisor.
+	series := slices.Concat(Tally{1}, t)
+	divisor, earlier := make(Tally, MaxTallied+3), make(Tally, MaxTallied+3)
+	divisor[0], earlier[0] = 1, 1
+	length := 0
+	for i := range series {
+		earlier = slices.Concat(Tally{0}, earlier[:len(earlier)-1])
+		var miss uint64
+		for k := range i + 1 {
+			miss = timesPlus(divisor[k], series[i-k], miss)
+		}
+		last := slices.Clone(divisor)
+		for k := range divisor {
+			divisor[k] = timesPlus(tallyPrime-miss, earlier[k], divisor[k])
+		}
+		if miss != 0 && 2*length <= i {
+			inverse := new(big.Int).ModInverse(new(big.Int).SetUint64(miss), big.NewInt(tallyPrime)).Uint64()
+			for k := range earlier {
+				earlier[k] = timesPlus(inverse, last[k], 0)
+			}
+			length = i + 1 - length
+		}
+	}
+	strays := divisor[1:]
+	// Any series has a longer divisor, so only a short one proves something.
+	if left := t.Plus(strays); length <= MaxTallied/2 && left.degree()-strays.degree() == n {
+		return left, left.degree()
+	}
+	return t, n
+}
+
+func (t Tally) degree() (n int64) {
+	for i, c := range t {
+		if c != 0 {
+			n = int64(i + 1)
+		}
+	}
+	return n
 }
 
 // Plus returns the tally of two lists.

@@ -130,7 +130,7 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 // copyLFS gives a fork its own copy of each LFS object that it finds under an unheld prefix.
 // Only then does it hold those prefixes again, which records that the copying is done.
 func (b borrower) copyLFS(ctx context.Context, s *wal.State, unheld []string) error {
-	for object, err := range servedLFS(ctx, b.config.Bucket, s) {
+	for object, err := range servedLFS(ctx, b.config.Bucket, s.Lineage()) {
 		if err == nil && slices.Contains(unheld, object.LFSPrefix()) {
 			// With the fork's first position for a stamp, it is seen wherever the original was.
 			err = b.copyLFSObject(ctx, object, wal.LFSKey{Incarnation: s.Incarnation(), OID: object.OID, Stamp: s.Born})

@@ -111,6 +111,9 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	if plan != nil {
 		err = plan.sweep(ctx)
 	}
+	if err == nil && plan != nil && plan.state.Life == wal.Alive && plan.state.Uploads > 0 {
+		err = j.noteLFS(ctx, plan.state.Lineage()[0])
+	}
 	if err == nil {
 		err = j.confirmed(ctx, j.report.describe)
 	}

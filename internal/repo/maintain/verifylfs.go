@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -16,10 +17,15 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
-const maxNamedPointers = 10
+const (
+	maxNamedPointers = 10
+	notesPerLine     = 256
+)
 
 // An lfsObject is a stored LFS object.
 type lfsObject struct {
@@ -28,11 +34,11 @@ type lfsObject struct {
 }
 
 // servedLFS yields the LFS objects that a repository would serve, its ancestors' included.
-func servedLFS(ctx context.Context, b bucket.Bucket, s *wal.State) iter.Seq2[lfsObject, error] {
+func servedLFS(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) iter.Seq2[lfsObject, error] {
 	return func(yield func(lfsObject, error) bool) {
 		// Of several keys with one oid, only the first is ever served.
 		seen := make(map[string]bool)
-		for _, a := range s.Lineage() {
+		for _, a := range lineage {
 			for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
 				if err != nil {
 					yield(lfsObject{}, err)
@@ -60,12 +66,13 @@ func readLFS(ctx context.Context, b bucket.Bucket, object lfsObject, w io.Writer
 
 // verifyLFS checks that each LFS object which the repository would serve has the
 // hash in its key, and that none is lost.
-func (v *verifier) verifyLFS(ctx context.Context) error {
+func (v *verifier) verifyLFS(ctx context.Context) (err error) {
+	defer func() { err = v.unlessPurged(ctx, v.snap.Incarnation(), err) }()
 	v.progressf("Checking LFS objects")
 	served := map[string]bool{}
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
-	for object, err := range servedLFS(reading, v.config.Bucket, v.snap.State) {
+	for object, err := range servedLFS(reading, v.config.Bucket, v.snap.Lineage()) {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
@@ -79,19 +86,37 @@ func (v *verifier) verifyLFS(ctx context.Context) error {
 	return v.verifyNoLFSLost(ctx, served)
 }
 
+// unlessPurged passes on a fault in a repository's LFS objects, if the log still keeps them. Otherwise they may have been swept meanwhile.
+func (v *verifier) unlessPurged(ctx context.Context, of wal.Incarnation, fault error) error {
+	if !errors.Is(fault, ErrDamaged) && !errors.Is(fault, bucket.ErrNotFound) {
+		return fault
+	}
+	return v.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+		if slices.ContainsFunc(keptLineage(now.State), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
+			return fault
+		}
+		return errOvertaken
+	})
+}
+
 // verifyNoLFSLost needs two signs of a loss, since a pointer with no object may never have had
 // one here, and an object that the bucket has lost may have been uploaded again.
 func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) error {
-	lost, mayBeLost, err := countLostLFS(ctx, v.config.Bucket, v.snap.State)
-	if lost == 0 || err != nil {
+	lost, err := findLostLFS(ctx, v.config.Bucket, v.snap.Lineage())
+	if lost.count == 0 || err != nil {
 		return err
 	}
 	files, err := v.snap.Files(ctx, v.snap.Packs)
 	if err != nil {
 		return err
 	}
+	return v.verifyPointers(ctx, files, served, lost)
+}
+
+// verifyPointers fails if some packs point to an object that is not served, and is lost or may be.
+func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, served map[string]bool, lost lostLFS) error {
 	source := v.newSource(files)
-	var dangling []string
+	var dangling, doubtful []string
 	for _, f := range files {
 		for o, err := range f.All() {
 			var body []byte
@@ -101,32 +126,63 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 				return err
 			}
-			if oid, _, ok := git.ParseLFSPointer(body); ok && !served[oid] && mayBeLost(oid) {
+			if oid, _, ok := git.ParseLFSPointer(body); ok && !served[oid] {
 				served[oid] = true // It is named once.
-				dangling = append(dangling, oid)
+				if lost.has(oid) {
+					dangling = append(dangling, oid)
+				} else if slices.ContainsFunc(lost.tallied, func(a wal.Ancestor) bool { return !a.Tally.Names(a.Uploads) }) {
+					doubtful = append(doubtful, oid)
+				}
 			}
 		}
 	}
-	if len(dangling) == 0 {
-		return nil
+	examples := func(oids []string) string {
+		return fmt.Sprintf("such as %s; put them back with: kedge repair %s --bucket URL --from COPY, or from a clone with: git lfs push --all origin",
+			strings.Join(oids[:min(len(oids), maxNamedPointers)], ", "), v.repo)
 	}
-	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; put them back "+
-		"with: kedge repair %s --bucket URL --from COPY, or from a clone with: git lfs push --all origin",
-		ErrDamaged, lost, len(dangling), strings.Join(dangling[:min(len(dangling), maxNamedPointers)], ", "), v.repo)
+	switch {
+	case len(dangling) > 0:
+		return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, %s",
+			ErrDamaged, lost.count, len(dangling), examples(dangling))
+	case len(doubtful) > 0:
+		return fmt.Errorf("%w: the bucket has lost %d of its LFS objects and cannot name them all, so it cannot tell if %d that it points to "+
+			"are lost or were never uploaded, %s; if they never were, an export that is imported under a new name ends the doubt",
+			mayBeDamaged{}, lost.count, len(doubtful), examples(doubtful))
+	}
+	return nil
 }
 
-// countLostLFS returns how many keys of LFS objects the bucket has lost, and a test for an oid's being that of one.
-// Their notes name them. Those that have no note are known by the log's count, and named by its tally.
-func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int64, mayBeLost func(oid string) bool, _ error) {
+// mayBeDamaged raises the same alarm as [ErrDamaged], and claims less.
+type mayBeDamaged struct{}
+
+func (mayBeDamaged) Error() string { return "repository may be damaged" }
+func (mayBeDamaged) Unwrap() error { return ErrDamaged }
+
+// lostLFS is the keys of LFS objects that the bucket has lost.
+type lostLFS struct {
+	count int64
+	// Their notes name them. Those that have no note are known by the log's count, and named by its tally.
+	named   map[string]bool
+	tallied []wal.Ancestor
+}
+
+// has reports whether an oid is known to be that of one.
+func (l lostLFS) has(oid string) bool {
+	return l.named[oid] || slices.ContainsFunc(l.tallied, func(a wal.Ancestor) bool {
+		return a.Tally.Names(a.Uploads) && a.Tally.MayHave(a.Uploads, wal.TagOf(oid))
+	})
+}
+
+func findLostLFS(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (lostLFS, error) {
 	var (
 		all     lfsLosses
 		missing []wal.Ancestor
 	)
 	all.named = map[string]bool{}
-	for _, a := range slices.Backward(s.Lineage()) {
+	for _, a := range slices.Backward(lineage) {
 		rest, err := all.add(ctx, b, a)
 		if err != nil {
-			return 0, nil, err
+			return lostLFS{}, err
 		}
 		if rest.Uploads > 0 {
 			missing = append(missing, rest)
@@ -141,9 +197,7 @@ func countLostLFS(ctx context.Context, b bucket.Bucket, s *wal.State) (lost int6
 	if rest, found := unnamed.Tally.WithoutRun(unnamed.Uploads, all.stored); found {
 		missing = []wal.Ancestor{{Uploads: wal.MaxTallied, Tally: rest}}
 	}
-	return all.noted + unnamed.Uploads, func(oid string) bool {
-		return all.named[oid] || slices.ContainsFunc(missing, func(a wal.Ancestor) bool { return a.Tally.MayHave(a.Uploads, wal.TagOf(oid)) })
-	}, nil
+	return lostLFS{count: all.noted + unnamed.Uploads, named: all.named, tallied: missing}, nil
 }
 
 // lfsLosses is what the listings of a repository and its ancestors show.
@@ -181,7 +235,47 @@ func (l *lfsLosses) add(ctx context.Context, b bucket.Bucket, a wal.Ancestor) (w
 		account(key)
 		l.stored = append(l.stored, wal.TagOf(key.OID))
 	}
+	// The log has not counted the key of an upload that it has forgotten, or that came after an index which was put back.
+	a.Tally, a.Uploads = a.Tally.WithStrays(a.Uploads)
 	return a, nil
+}
+
+// noteLFS writes the notes that an incarnation's LFS objects lack, while the objects are there to give their names.
+func (j *job) noteLFS(ctx context.Context, a wal.Ancestor) error {
+	b := j.config.Bucket
+	nextNote, stop := iter.Pull2(bucket.Objects(ctx, b, a.NotePrefix(), "")) // Notes sort as their objects do.
+	defer stop()
+	var (
+		group   errgroup.Group
+		note    bucket.Info
+		written int
+	)
+	group.SetLimit(verifyReads)
+	more := true
+	for object, err := range bucket.Objects(ctx, b, a.LFSPrefix(), "") {
+		key, ok := a.Has(object.Key)
+		for ok && more && err == nil && note.Key < key.NoteKey() {
+			note, err, more = nextNote()
+		}
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		if !ok || note.Key == key.NoteKey() {
+			continue
+		}
+		if written++; written%notesPerLine == 1 {
+			j.progressf("Writing the notes that LFS objects lack: %d", written)
+		}
+		group.Go(func() error {
+			if err := bucket.Look(ctx, b, object.Key); errors.Is(err, bucket.ErrNotFound) {
+				return nil // It may have been swept with its note, between the listings.
+			} else if err != nil {
+				return err
+			}
+			return b.Put(ctx, key.NoteKey(), strings.NewReader(""), 0)
+		})
+	}
+	return group.Wait()
 }
 
 func listLFS(ctx context.Context, b bucket.Bucket, prefix string, has func(string) (wal.LFSKey, bool)) (keys []wal.LFSKey, _ error) {

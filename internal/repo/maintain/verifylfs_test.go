@@ -1,14 +1,17 @@
 package maintain
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -100,6 +103,12 @@ func (s *server) uploadAndNoteLFS(content string) string {
 	return key.String()
 }
 
+// loseLFS deletes an object and any note of it, so that only the tally can name it.
+func (s *server) loseLFS(object string) {
+	key, _ := wal.OwnerOf(object).ParseLFSKey(object)
+	must(0, s.bucket.Delete(s.Context(), object, key.NoteKey()))
+}
+
 // mendAmidOtherUploads loses many objects, and uploads all but the first again, each after a new one. One other was never uploaded.
 func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
 	s.pointToLFS("elsewhere")
@@ -142,7 +151,7 @@ func TestNotesNameAnyNumberOfLostLFSObjects(t *testing.T) {
 		fork.wantLostLFS("model0")
 		fork.uploadAndNoteLFS("model0")
 		fork.wantLostLFS("")
-		must(0, w.bucket.Delete(w.Context(), unnoted))
+		fork.loseLFS(unnoted)
 		fork.wantLostLFS("old")
 	})
 }
@@ -171,6 +180,109 @@ func TestStrayLFSObjectHidesNoLoss(t *testing.T) {
 		stray := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("stray"), Stamp: s.state().Position}
 		must(bucket.Write(w.Context(), w.bucket, stray.String(), []byte("stray")))
 		s.wantLostLFS("model")
+	})
+}
+
+// addStrayLFS stores objects that the log has not counted.
+func (s *server) addStrayLFS(n int) {
+	s.log(wal.Entry{Revoke: &wal.Revoke{}}) // With the first position for a stamp they would be copies.
+	for i := range n {
+		content := fmt.Sprint("stray", i)
+		key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
+		must(bucket.Write(s.Context(), s.bucket, key.String(), []byte(content)))
+	}
+}
+
+func TestStrayLFSObjectsNeitherHideNorProlongALossWithNoNote(t *testing.T) {
+	for _, c := range []struct{ lost, strays int }{{1, 1}, {1, 15}, {2, 1}, {15, 15}} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.pointToLFS("elsewhere")
+			s.addStrayLFS(c.strays)
+			s.wantLostLFS("")
+			for i := range c.lost {
+				content := fmt.Sprint("model", i)
+				s.pointToLFS(content)
+				s.loseLFS(s.uploadLFS(content))
+				if i > 0 {
+					s.uploadLFS(content)
+				}
+			}
+			s.wantLostLFS("model0")
+			s.uploadLFS("model0")
+			s.wantLostLFS("")
+		})
+	}
+}
+
+func TestManyStrayLFSObjectsHideNoLossWithNoNote(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		s.addStrayLFS(wal.MaxTallied)
+		s.loseLFS(s.uploadLFS("model"))
+		if _, err := s.Verify(w.Context(), testRepo, nil); err == nil {
+			wrong = errors.New("verify has passed")
+		}
+	})
+	knownbug.Shows(t, "verify-after-lfs-upload-again", wrong)
+}
+
+func TestCollectionWritesTheNotesThatLFSObjectsLack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, lost := w.start(), map[string]string{}
+		s.pointToLFS("elsewhere")
+		for i := range wal.MaxTallied + 8 {
+			content := fmt.Sprint("model", i)
+			s.pointToLFS(content)
+			lost[content] = s.uploadLFS(content)
+			s.uploadAndNoteLFS(fmt.Sprint("noted", i))
+		}
+		s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
+		unfinished := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("elsewhere"), Stamp: s.state().Position}
+		must(bucket.Write(w.Context(), w.bucket, unfinished.String(), []byte("elsewhere")))
+		var notes atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if isWrite(call) && strings.HasPrefix(call.Key, unfinished.NotePrefix()) {
+				notes.Add(1)
+			}
+			return apply()
+		})
+		must(s.GC(w.Context(), testRepo, Options{DryRun: true}, func(string) {}))
+		if notes.Load() > 0 {
+			t.Error("a dry run has written notes")
+		}
+		s.gc()
+		s.gc()
+		if int(notes.Load()) != len(lost) {
+			t.Errorf("%d notes were written, and %d were lacking", notes.Load(), len(lost))
+		}
+		for content, key := range lost {
+			must(0, w.bucket.Delete(w.Context(), key))
+			s.uploadLFS("after " + content)
+			if content != "model0" {
+				s.uploadLFS(content)
+			}
+		}
+		s.wantLostLFS("model0")
+		s.uploadLFS("model0")
+		s.wantLostLFS("")
+	})
+}
+
+func TestVerifySaysWhenItCannotNameWhatIsLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.mendAmidOtherUploads((*server).uploadLFS)
+		s.uploadLFS("model0")
+		_, err := s.Verify(w.Context(), testRepo, nil)
+		if !errors.Is(err, ErrDamaged) || strings.Contains(err.Error(), ErrDamaged.Error()) || !strings.Contains(err.Error(), "cannot tell") {
+			t.Errorf("with every lost object back, verify gave %v", err)
+		}
+		s.pointToLFS("noted")
+		must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("noted")))
+		s.wantLostLFS("noted")
 	})
 }
 
@@ -240,7 +352,7 @@ func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
 		must(0, s.undelete(deleted, undeleted))
 		fork.gc()
 
-		must(0, w.bucket.Delete(w.Context(), key))
+		s.loseLFS(key)
 		verify(testRepo, false)
 		for _, heir := range []*server{fork, s.on(undeleted)} {
 			verify(heir.repo, true)
