@@ -25,6 +25,9 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// maxPutsBack bounds the tries at one file of the log. A read that began before it was put back can still report it lost.
+const maxPutsBack = 3
+
 // A Source is somewhere that may have copies of the bucket's files. It is not trusted.
 type Source interface {
 	// Copies yields what may be the whole object with a key.
@@ -164,7 +167,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	defer j.close()
 	var links []bucket.Link
 	// One file of the log leads to the next, so their losses come to light in turn.
-	for tried := []bucket.Link(nil); ; {
+	for tries := map[string]int{}; ; {
 		err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 			state = snap.State
 			links, err = j.storedLinks(ctx, snap)
@@ -174,10 +177,10 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			break
 		}
 		lost, ok := errors.AsType[*loss.Error](err)
-		if !ok || slices.ContainsFunc(tried, func(l bucket.Link) bool { return l.Key == lost.Link.Key && l.Offset == lost.Link.Offset }) {
+		if !ok || tries[lost.Link.Name()] == maxPutsBack {
 			return nil, err
 		}
-		tried = append(tried, lost.Link)
+		tries[lost.Link.Name()]++
 		if found, err := r.linkedFile(ctx, j, []bucket.Link{lost.Link}); !found || err != nil {
 			return nil, err
 		}

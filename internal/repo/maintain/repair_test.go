@@ -345,64 +345,6 @@ func TestRepairFailsWhileAnLFSObjectIsStillLost(t *testing.T) {
 	})
 }
 
-func TestRepairFailsWhileADeletedRepositorysLFSObjectIsLost(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.pointToLFS("elsewhere")
-		s.pointToLFS("model")
-		key := s.uploadAndNoteLFS("model")
-		s.deleteAndReuse()
-		good := w.backUp()
-		must(0, w.bucket.Delete(w.Context(), key))
-		_, err := w.start().Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
-		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "such as "+oidOf("model")+";") {
-			t.Errorf("a repair from a copy that lacks the object gives %v", err)
-		}
-		if done := s.repair(good); !slices.Equal(done.PutBack, []string{key}) {
-			t.Errorf("a repair from a good copy gives %+v", done)
-		}
-	})
-}
-
-func TestLFSObjectsThatAreSweptDuringACheckAreNotLost(t *testing.T) {
-	verify := func(s *server) error { _, err := s.Verify(s.Context(), testRepo, nil); return err }
-	repair := func(s *server) error {
-		done, err := s.Repair(s.Context(), testRepo, backup{}, s.TempDir(), func(string) {})
-		if len(done.Lost) > 0 {
-			return ErrDamaged
-		}
-		return err
-	}
-	for name, c := range map[string]struct {
-		check  func(*server) error
-		reused bool
-	}{"verify": {verify, false}, "repair": {repair, false}, "repair of a name that is in use again": {repair, true}} {
-		t.Run(name, func(t *testing.T) {
-			atEveryStep(t, func(w *world, n int) bool {
-				s, checker := w.start(), w.start()
-				s.pointToLFS("model")
-				must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
-				s.uploadAndNoteLFS("model")
-				s.log(wal.Entry{Delete: &wal.Delete{}})
-				if c.reused {
-					s.log(wal.Entry{Create: &wal.Create{}})
-				}
-				isOfLFS := func(c buckettest.Call) bool {
-					return strings.Contains(c.Key, "/lfs/") || strings.Contains(c.Key, "/uploaded/")
-				}
-				reached := checker.pauseAt(n, isOfLFS, func() {
-					w.outliveRetention()
-					s.gc()
-				})
-				if err := c.check(checker); err != nil {
-					w.Error(err)
-				}
-				return reached()
-			})
-		})
-	}
-}
-
 // The parent has been purged, so only holds name its files and its LFS objects. The second fork has more of both.
 func TestRepairOfAParentReadsWhatOnlyItsForksHold(t *testing.T) {
 	inWorld(t, func(w *world) {

@@ -263,7 +263,8 @@ func (j *job) noteLFS(ctx context.Context, a wal.Ancestor) error {
 		if !ok || note.Key == key.NoteKey() {
 			continue
 		}
-		if written++; written%notesPerLine == 1 {
+		written++
+		if written%notesPerLine == 1 {
 			j.progressf("Writing the notes that LFS objects lack: %d", written)
 		}
 		group.Go(func() error {
