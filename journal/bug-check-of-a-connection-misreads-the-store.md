@@ -13,4 +13,4 @@
 - **Test:** `TestStoreThatClosesEveryConnectionUnannouncedIsUsed`, `TestStoreThatSendsInterimRepliesIsUsed` and `TestRefusedCheckOfAConnectionIsNoOutage` in `bucket`.
   `TestSwapWhoseCheckedConnectionBreaksIsSentOnce` guards the rule, and passed before too.
 - **Cost:** One more read after such a break. With a store that closes unannounced, the first requests of a server fail once, so a swap among them has an unknown outcome.
-  After that its connections are not checked, like those of a store that says so.
+  After that only its address is checked, like that of a store that says so.

@@ -23,10 +23,12 @@ type pinKey struct{}
 // A store that restarts may close a few new connections in a row. Only after maxUsedUp is it taken to close them all.
 const maxUsedUp = 8
 
-var (
-	errUsedUp  = errors.New("the store has closed the connection that was checked")
-	errNoReply = errors.New("no reply")
-)
+var errNoReply = errors.New("no reply")
+
+// A usedUpError has the address of a connection that passed its check, and takes no other request.
+type usedUpError struct{ address string }
+
+func (usedUpError) Error() string { return "the store has closed the connection that was checked" }
 
 // newChecked returns a transport like the plain one, all of whose requests must have a pin.
 func (b *S3) newChecked() *http.Transport {
@@ -64,20 +66,31 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 		first.Body = io.NopCloser(req.Body) // The SDK closes it.
 	}
 	resp, err := t.checked.RoundTrip(first)
-	for errors.Is(err, errUsedUp) && t.usedUp.Add(1) < maxUsedUp {
+	var usedUp usedUpError
+	for errors.As(err, &usedUp) {
+		if t.usedUp.Add(1) >= maxUsedUp {
+			return t.sendOnce(req, usedUp.address) // Nothing was sent.
+		}
 		resp, err = t.checked.RoundTrip(first)
 	}
 	if err == nil {
 		t.usedUp.Store(0)
 	}
-	if errors.Is(err, errUsedUp) {
-		// Nothing was sent. A store that takes one request on each connection can only be checked as a gateway is.
-		return t.RoundTrip(req)
-	}
 	if err != nil && isNew && req.Context().Err() == nil {
 		t.mayCloseUnannounced.Store(true) // This request may have arrived, so it is not sent again.
 	}
 	return resp, err
+}
+
+// sendOnce is for a store that takes one request on each connection. The request goes to the address that has just been
+// checked, and to no other of the name's. If that is a balancer's, it can only be checked as a gateway is.
+func (t *transport) sendOnce(req *http.Request, address string) (*http.Response, error) {
+	once := t.Clone()
+	once.DisableKeepAlives = true
+	once.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return t.DialContext(ctx, network, address)
+	}
+	return once.RoundTrip(req)
 }
 
 func (b *S3) dialChecked(request context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
@@ -109,7 +122,7 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 	_ = conn.Close()
 	switch {
 	case err == nil:
-		return nil, errUsedUp
+		return nil, usedUpError{conn.RemoteAddr().String()}
 	case errors.Is(err, ErrOtherStore):
 		return nil, finalError{err}
 	}
