@@ -12,10 +12,19 @@
   An idempotency key is stored with the time of the server that took it. It is forgotten only by an entry whose own time is an hour from that, before or after. Both times are in the log, so every server forgets it at the same position.
   The branches that a fork inherits age from the fork, so its state keeps the time of the server that made it. A key or a fork of an earlier build has no time, and goes by the store's dates as it did.
 
-  **Still open, and no fix is possible,** if a server's clock is wrong too, as when the bucket is a folder on its machine. If both clocks jump by a day, a server that starts then reads just what it would a day later.
+  Both clocks can jump together, as when the bucket is a folder on the server's machine. A server's timers count on regardless, so it notices that its clock has been set by a minute or more.
+  For one window, or a branch's time, collection and expiry then also ask the clock as it stood before. That too can only keep things for longer, and nothing of it is stored.
+
+  **Still open** if the store's clock and a server's are both wrong, and the collecting server has not seen its own jump. It looks when it starts, logs an entry or collects. One that starts then reads just what it would a day later. So it is with `--bucket` commands.
+  It is open for idempotency keys even on a running server, since every replica must forget a key by the same time in the log.
+
+  **Tried for a server that starts later, and not kept:** it called nothing older than its own run. The test below passed, and six others in `maintain` failed.
+  A server that is restarted daily would never collect, no branch would expire unless a server ran for all its time, and no `--bucket` command would do either.
+  **Not tried:** servers could add the time that they have run to a counter in the bucket, and date entries by that. It needs no clock, so it would close the bug. But it is a new format, an idle cluster would write for ever, and time with no server would not count.
 - **Test:** Those in `maintain/witness_test.go`, `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`, `TestKeysOutlastAJumpOfTheStoresClock` in `server`, and `TestServersClocksCanOnlyKeepAKeyForLonger` and
-  `TestReceiptOfAnEarlierBuildIsRead` in `wal`. `TestKeysOutlastAJumpOfEveryClock` in `server` and `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` are expected to fail.
+  `TestReceiptOfAnEarlierBuildIsRead` in `wal`. `TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention` in `maintain`, `TestKeysOutlastAJumpOfEveryClock` in `server` and `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` are expected to fail.
 - **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches [stay for that much longer](bug-servers-clock-puts-off-collection.md). A dry run does not ask the second witness.
-  So it is with keys, which take room meanwhile. An entry with a key, and its stored answer, have one more field. The format is still 4, and earlier buckets are read. But an earlier build refuses
+  So it is with keys, which take room meanwhile. After a server's clock is put right, or its machine has slept, garbage can stay for up to a window from when it notices. `gc` says so.
+  An entry with a key, and its stored answer, have one more field. The format is still 4, and earlier buckets are read. But an earlier build refuses
   a repository once this one has received a key for it, or has forked or undeleted it. An independent check found that the first form of the fix
   [could make servers disagree](bug-keys-of-a-stack-forgotten-apart.md), and [shut that build out of far more](bug-checkpoint-shuts-out-earlier-build.md).

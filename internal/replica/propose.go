@@ -132,7 +132,7 @@ func (r *Replica) checkRoom(e *wal.Entry) error {
 
 // stamp ties an entry to the log of base, and gives it its time and an id.
 func (r *Replica) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Proposal, error) {
-	e.UnixMillis = r.set.config.Now().UnixMilli()
+	e.UnixMillis = r.set.now().UnixMilli()
 	r.mu.Lock()
 	e.ID = wal.EntryID{Stamp: r.head.Index.Position, Nonce: wal.NewNonce()}
 	e.Label.Put(e.ID.Nonce[:])

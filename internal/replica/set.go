@@ -87,6 +87,7 @@ type Set struct {
 	blocks   *blocks.Store
 	feeds    feeds
 	metrics  metrics
+	clock    wallClock
 	// heapBytes is the size of the files that replicas keep in memory.
 	heapBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
@@ -139,6 +140,7 @@ func New(config Config) *Set {
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8)), byRepo: map[wal.Repo]*resident{}}
+	s.clock.note(config.Now())
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
@@ -192,9 +194,6 @@ func (s *Set) Shrink() {
 
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
-
-// Now returns the time by the clock that dates this server's entries.
-func (s *Set) Now() time.Time { return s.config.Now() }
 
 // Open returns the replica of a repository, which may be empty and of a repository
 // that does not exist. It does no I/O. The caller must Close it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -75,4 +76,83 @@ func TestSmallCheckpointsLeaveOneSegment(t *testing.T) {
 			w.Errorf("there are %d segments of history", len(segments))
 		}
 	})
+}
+
+// Keys are used again and forgotten under clocks that jump, while checkpoints merge their segments, some entries behind the log.
+func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
+	const hour, branch = int64(3600), "refs/heads/main"
+	merges, cutShort := 0, 0
+	for seed := range uint64(8) {
+		r, files := rand.New(rand.NewPCG(seed, 1)), map[string][]byte{}
+		write := func(_ wal.Kind, data []byte) (bucket.Link, error) {
+			key := fmt.Sprint(len(files))
+			files[key] = data
+			return bucket.NewLink(key, data), nil
+		}
+		now, skews := 1000*hour, [3]int64{}
+		once := func() wal.Once { return wal.Once{Key: wal.Digest{byte(r.IntN(64))}, Unix: now + skews[1+r.IntN(2)]} }
+		s, pending := wal.NewState(testRepo), (*wal.Manifest)(nil)
+		for range 300 {
+			now += r.Int64N(hour / 10)
+			if r.IntN(30) == 0 {
+				skews[r.IntN(len(skews))] = r.Int64N(2*hour) - hour
+			}
+			e := &wal.Entry{
+				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Generation: s.Generation, Since: s.Position,
+				Seen: wal.TimeMark{Position: s.Position, Unix: now + skews[0]}, UnixMillis: 1000 * (now + skews[1+r.IntN(2)]),
+			}
+			tip, _, _ := s.Refs.Get(branch)
+			updates := []wal.Update{{Name: branch, Old: tip.ID, New: git.ID{1, byte(s.Position), byte(s.Position >> 8)}}}
+			switch n := r.IntN(40); {
+			case n < 20:
+				e.Refuse = &wal.Refuse{Once: once(), Answer: make([]byte, r.IntN(smallSegmentBytes))}
+			case s.Life != wal.Alive && n < 28:
+				e.Purge = &wal.Purge{Deleted: s.Changed, ExpiredKeys: wal.Position(r.IntN(1 + int(s.Position)))}
+			case s.Life != wal.Alive || tip.ID.IsZero():
+				e.Push = &wal.Push{Updates: updates}
+			case n == 20:
+				e.Delete = &wal.Delete{}
+			default:
+				e.Push = &wal.Push{Updates: updates, Stack: &wal.Stack{}}
+				for range 1 + r.IntN(3) {
+					l := wal.Landing{ID: wal.Digest(append(make([]byte, 4), e.ID.Nonce[:]...)), Since: s.Position, Once: new(once())}
+					l.ID[0], l.Code = byte(len(e.Push.Stack.Landings)), must(s.AdmitLanding(branch, &l))
+					e.Push.Stack.Landings = append(e.Push.Stack.Landings, l)
+				}
+			}
+			must(s.Apply(e))
+			if r.IntN(2) == 0 {
+				continue
+			}
+			if pending != nil {
+				// The test stores no refs, so the state keeps its own.
+				refs := s.Refs.Clone()
+				s.Rebase(pending, nil)
+				s.Refs, pending = refs, nil
+				continue
+			}
+			before := s.StoredReceipts()
+			pending = &wal.Manifest{Position: s.Position, Facts: s.Facts, Receipts: must(flushReceipts(s, write))}
+			pending.DeletedTables = make([][]bucket.Link, len(s.Recoverable))
+			cold := must(wal.Load(s.Repo, pending, nil, nil))
+			must(0, cold.LoadReceipts(t.Context(), func(_ context.Context, link bucket.Link) ([]byte, error) { return files[link.Key], nil }))
+			live := wal.EncodeReceipts(s.ReceiptsFrom(0))
+			if !bytes.Equal(wal.EncodeReceipts(cold.ReceiptsFrom(0)), live) || cold.ReceiptBytes() != s.ReceiptBytes() {
+				t.Fatalf("seed %d: at %d, %d receipts were restored, of %d", seed, s.Position, len(cold.ReceiptsFrom(0)), len(s.ReceiptsFrom(0)))
+			}
+			stored := 0
+			for _, segment := range pending.Receipts {
+				stored += int(segment.Link.Size)
+			}
+			if len(s.ReceiptsFrom(s.Base+1)) > 0 && len(pending.Receipts) <= len(before) {
+				merges++
+			}
+			if stored > len(live)+1000 {
+				cutShort++
+			}
+		}
+	}
+	if merges < 100 || cutShort < 100 {
+		t.Errorf("the logs show too little: %d merges, and %d segments with forgotten receipts", merges, cutShort)
+	}
 }

@@ -19,10 +19,10 @@ const clockSlack = time.Minute
 // heldByClocks is one of [Report.HeldBack].
 const heldByClocks = "by the servers' clocks their window has not passed; if the store's clock is right and has been, add --trust-store-clock"
 
-// isYoung reports whether something that a server has dated is short of an age, by this server's clock. A date
+// isYoung reports whether something that a server has dated is short of an age, by this server's clock, even as that stood before a jump. A date
 // that lies as far ahead shows only that one of the two is wrong. So nothing is kept for more than twice that age longer.
 func (c collector) isYoung(date time.Time, age time.Duration) bool {
-	return !c.trustsStoreClock && c.config.Replicas.Now().Sub(date).Abs() < age-clockSlack
+	return !c.trustsStoreClock && c.config.Replicas.LeastAge(date, age) < age-clockSlack
 }
 
 func (c collector) anyIsYoung(age time.Duration, unixDates ...int64) bool {

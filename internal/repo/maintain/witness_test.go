@@ -260,3 +260,85 @@ func TestDeletedRepositoryIsItsOwnWitness(t *testing.T) {
 		}
 	})
 }
+
+// One clock serves both, as when the bucket is a folder on the server's machine.
+func (w *world) startOnOneClock() (s *server, set func(by time.Duration)) {
+	store := new(wrongClock)
+	s = w.startWith(func(_ *server, c *replica.Config) {
+		store.Bucket, c.Bucket = c.Bucket, store
+		c.Now = func() time.Time { return time.Now().Add(time.Duration(store.by.Load())) }
+	})
+	s.config.Bucket = store
+	return s, store.set
+}
+
+func TestServerThatRunsThroughAJumpOfEveryClockEndsNoRetention(t *testing.T) {
+	const day = 25 * time.Hour
+	for name, c := range map[string]struct{ before, after time.Duration }{
+		"jumps":    {after: day},
+		"was slow": {before: -day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s, setClock := w.startOnOneClock()
+				time.Sleep(2 * w.retain)
+				setClock(c.before)
+				s.log(wal.Entry{Create: &wal.Create{Settings: expiring}})
+				main := s.push("main", git.ID{}, adding(blob(1, 10)))
+				s.push("young", git.ID{}, change{id: main})
+				gone := s.push("gone", git.ID{}, adding(blob(2, 10), main))
+				s.delete("gone", gone)
+				s.date()
+				deleted := s.fork(child)
+				deleted.deleteRepository()
+				deleted.date()
+
+				setClock(c.after)
+				for range 2 {
+					if report := s.gc(); !s.stores(gone) || !slices.Equal(report.HeldBack, []string{heldByClocks}) {
+						w.Errorf("a branch that has just been deleted is gone, or gc does not say why not: %q", report.HeldBack)
+					}
+					if deleted.gc().Purged {
+						w.Error("a repository that has just been deleted is gone")
+					}
+					s.checkBranches("main", "young")
+					time.Sleep(w.retain - 5*clockSlack)
+				}
+
+				time.Sleep(w.retain)
+				if report := s.gc(); s.stores(gone) || len(report.HeldBack) > 0 || !deleted.gc().Purged {
+					w.Errorf("something has outlived the window; held back: %q", report.HeldBack)
+				}
+				s.checkBranches("main")
+			})
+		})
+	}
+}
+
+func TestClockThatWasPutRightPutsNothingOffForLong(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, setClock := w.startOnOneClock()
+		setClock(w.retain / 2)
+		l := s.litter()
+		if report := s.gc(); s.stores(l.garbage) || len(report.HeldBack) > 0 {
+			w.Errorf("what was deleted after the clock was set has outlived the window; held back: %q", report.HeldBack)
+		}
+	})
+}
+
+// A server that starts after the jump reads just what it would a day later.
+func TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		before := w.start()
+		gone := before.push("gone", git.ID{}, adding(blob(2, 10), before.push("main", git.ID{}, adding(blob(1, 10)))))
+		before.delete("gone", gone)
+		before.date()
+		s, store := w.startMisdated(25 * time.Hour)
+		store.set(25 * time.Hour)
+		if s.gc(); !s.stores(gone) {
+			wrong = errors.New("a branch that has just been deleted is gone")
+		}
+	})
+	knownbug.Shows(t, "stores-clock-is-believed", wrong)
+}
