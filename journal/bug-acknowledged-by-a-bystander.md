@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes that earlier checks made](checked-second-fixes.md).
 - **Showed:** While [the check of a fork's holds](bug-restored-fork-swept.md) failed, a landing and a merge into the fork were acknowledged. A commit
   was called unknown, and its repeat under the same idempotency key was acknowledged. By reading, a repeat could also rest on a peer's word.
 - **Cause:** Only the server that proposed an entry made those checks. These answers are found in the log.

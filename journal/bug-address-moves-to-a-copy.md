@@ -2,6 +2,7 @@
 
 2027-01-05. **Open.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md).
 - **Showed:** It acknowledges pushes that are only in the copy, and serves the copy's refs. A healthy server acknowledges nothing on its
   word. But one that is so busy that it has this peer read the index for it can serve old refs for up to 2 s.
 - **Cause:** The copy has the cluster's id, and the passwords of all servers that ran when it was made.

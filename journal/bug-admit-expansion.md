@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** `-o admit` lifted the bound on how far a pack may expand.
 - **Cause:** That bound was one of the checks that protect clients.
 - **Fix:** What protects the server is a limit, which nobody can waive.

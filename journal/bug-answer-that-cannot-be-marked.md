@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the fixes to objects, fetches and running answers](checked-objects.md).
 - **Showed:** A server's writes failed until a deleted branch's window had passed. Another server collected the branch, and its clone ended with an error.
 - **Cause:** Only a mark in the bucket tells a collector of an answer.
 - **Fix:** If the write of a mark fails or takes a second, the server asks up to three peers to write it, and likewise to delete it. That also serves a collector that has only the bucket, and no collector has to call every server.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** Thousands of tiny headers, an LFS batch that repeated a long header in each link, the event of a large push, and a
   folder of names that JSON escapes. Some needed no token.
 - **Cause:** Memory was counted after it had been taken, or never.

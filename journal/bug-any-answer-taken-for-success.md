@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A push was acknowledged though its upload's completion had been cut short, or a web page had answered its
   write. A page also passed for an empty listing, so an export left out LFS objects.
 - **Cause:** The SDK decodes whatever it gets into an empty result, and only swaps and reads looked further.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** An independent check.
 - **Showed:** In an independent check on an overloaded machine, an LFS clone that began just before an outage of 3 s failed 11 s after it, with a 5xx for its batch.
   The server was telling many that it was too busy. Whether the outage or the machine caused that one is not known.
   Staged under a fake clock, a server that was only half busy refused 48 operations after an outage of 5 s. At 85% it refused 417.

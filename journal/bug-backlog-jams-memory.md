@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang. It came with [the second fix of the backlog](bug-backlog-after-an-outage.md).
 
+- **Found by:** [An independent check of the quicker sweep and the longer backlog](checked-sweep-and-backlog.md).
 - **Showed:** In an independent check, 200 requests a second each took half a MiB in four steps, on a server with 1 GiB. Storage was out for 5 s.
   Of 6,000 requests in 30 s, about 5,000 were refused, and some took 56 s. The jam lasted as long as the load. Before that fix about 550 were refused, and none took over 7 s.
 - **Cause:** The backlog filled the small memory with requests that each had a part of what they needed. Only cutting some off ends that, and the fix put it off for 10 s, or 20 s among many tokens.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** At a load of 400 on 18 cores, `TestSlowClonesAreHeldAndMetered` had 36 pushes refused as "too busy". On one core beside 8 busy loops,
   `TestFieldRunGetsRightAnswers/git` never counted a listing of a deleted branch.
 - **Cause:** The load arrives by the clock. The two servers got half a core between them, and turned new work away, as they should. In the second,

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** In a staged test, a server's disk gave 8 KiB of an earlier table in place of the present one's. Its refs were then read with their old values, and no error.
 - **Cause:** A block's CRC lies in the block, and is seeded only with its offset. Bytes from a peer, the bucket or an earlier run are hashed, so only damage to a file in use could do this.
 - **Fix:** The cache keeps in memory a CRC for each KiB of a mapped table, which it checks against what it put there. Each block that is read must match those too. The format has not changed.

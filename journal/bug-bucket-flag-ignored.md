@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** With `KEDGE_SERVER` set for one cluster and `KEDGE_BUCKET` for another, `kedge repo delete --bucket "$KEDGE_BUCKET"` deleted
   through the server.
 - **Cause:** A flag counted as given only if its value differed from its variable's.

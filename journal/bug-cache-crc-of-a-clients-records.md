@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check](checked-sealed-bytes.md) suspected it, and [another](checked-sealed-bytes-again.md) showed it.
 - **Showed:** In a staged test, a blob was made of records that each end with their CRC-32. The cache's disk gave one page of other such records. The entry was refused, but a repair found nothing to mend,
   and a restart trusted the block again. So that server could not serve the blob. The same bytes passed in a remembered entry of a fetch, which the server checks in no other way.
 - **Cause:** [As for temporary files](bug-crc-of-a-clients-records.md): a client's file may use any polynomial, and a pack has it as it is if it does not compress.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Open.** Class: broken promise.
 
+- **Found by:** [An independent check of faults that had been described, but never staged](faults-without-a-script.md).
 - **Showed:** A server with `--cache-limit=1MiB --memory=256MiB` refused a full clone of 1.3 million objects, and said only "try again shortly". A full cache is promised to cost only time. No answer was wrong, and it went on serving other requests.
 - **Cause:** The blocks of a pack's index that have been read stay in place until its replica is evicted: on the disk, or else in an eighth of `--memory`. When both are full of such blocks, the next is refused. By reading, so is a ref table that fits neither.
 - **Fix:** Only the refusal: it now says that the cache has no room, and names `--cache-limit`.

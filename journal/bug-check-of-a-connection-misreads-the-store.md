@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of forgotten keys and of checked connections](checked-keys-and-pools.md).
 - **Showed:** An independent check staged three faults of [checked connections](bug-store-changes-and-changes-back.md). Nothing was lost, and no release had this.
   - A store closed each connection after one answer, and did not say so. Calls failed, since the check took that answer.
   - A store sent a 1xx reply before each answer. Calls failed, since the check took it for the answer.

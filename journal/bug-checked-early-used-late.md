@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** A request that was held open fetched and pushed after its token's revocation. A stranger's fork got commits from
   after its parent had been made private. An LFS upload, or a relayed push, revived a deleted repository or landed in its
   successor. An upload that raced a deletion could show after an undelete.

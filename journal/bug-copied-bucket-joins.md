@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** Pushes to a live server were acknowledged and existed only in the copy, and deletions in the copy deleted live
   repositories. An older build also relayed requests to whatever had a dead peer's address; relays have since gone.
 - **Cause:** Whoever had the secret and the cluster's id was a peer, and the id is copied with the bucket. A receiver

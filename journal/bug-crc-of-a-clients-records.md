@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes for sealed bytes, and of four others](checked-sealed-bytes.md).
 - **Showed:** In a staged test with a real server, an LFS object was made of records of 512 bytes, each ending with its CRC-32. The disk gave one page of other such records.
   The upload was acknowledged, and the bucket had the wrong bytes.
 - **Cause:** [Bytes that end with their own CRC all have the same CRC of that kind.](bug-crc-of-sealed-bytes.md) That fix chose a polynomial that Kedge's formats do not use, but a client's file may use any.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes for another file's bytes](checked-another-files-bytes.md).
 - **Showed:** In a staged test, a server's disk gave one aligned page of another pack's buckets in place of the present one's. Lookups missed objects, and nothing was repaired.
   A collection then dropped files of an acknowledged commit. Such a page also passed in a temporary file, and two runs of a job that had sealed different bytes were taken for equal.
 - **Cause:** A bucket ends with its own CRC-32C. All such bytes have the same CRC-32C, whatever they say, and the cache and the temporary files used that CRC too.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** Not recorded.
 - **Showed:** A pack was replaced and swept while a request read it, and then the server's disk damaged its copy of that pack's index. The request ended with an error. The next one succeeded.
 - **Cause:** The block could no longer be read from the bucket. A full clone or a long fetch knows its objects only by their rows in that index, so their ids were lost with it.
 - **Fix:** Whoever looks an object up by its id goes on in the present packs. And a server with a long answer lists in the bucket the files of over 256 KiB that its answers read, under the repository that owns each.

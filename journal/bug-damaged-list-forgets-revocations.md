@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md), as a suspicion.
 - **Showed:** A restore took a table of the list of revocations, and the disk damaged 64 bytes of a running server's copy. That server then admitted a revoked token, whose entry was not even in that table.
 - **Cause:** It [logged the lost entries again](bug-revocation-lost-with-bucket.md) in order of expiry, and stopped at the first damage.
 - **Fix:** It reads each table by itself, and what is only in memory. Each entry has two names, so in a damaged table it reads the other half too.

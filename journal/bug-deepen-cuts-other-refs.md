@@ -2,6 +2,7 @@
 
 2027-01-05. **Open.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** A depth-1 clone also holds a tag with all its history. In protocol v0, `--deepen=3` puts the new boundary inside that history. Stock Git's server does the same. No object is lost, and `--unshallow` undoes it.
 - **Cause:** In v0 the boundary is settled by the first request, which has no `have`. In v2 Git gives up naming its commits after about 500.
 - **What changed:** Commit 8fbd709 refused a v0 deepening once the later haves showed a cut. That also refused 9% of ordinary deepenings, where stock Git

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** The independent check at the start of the round; the refusals in protocol v0 were known from an earlier round.
 - **Showed:** A deepening by 1 cut 20 of 40 branches from 35 commits to 6. In protocol v0 it cut any branch that was deeper than the others. Earlier, v0 refused 9% of deepenings; that was fixed already.
 - **Cause:** Only the history of the client's `have` lines was spared. Git stops sending those after about 500, and in v0 it sends none before the boundary is settled.
 - **Fix:** Unless the haves are known to be complete, all that the wants reach without passing a shallow commit is spared too. [Refs that are not fetched](bug-deepen-cuts-other-refs.md) can still be cut.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** If only tokens with ref prefixes had pushed, clients were given `main`, and the first other writer made its own
   branch the default.
 - **Cause:** Such a token's push of `main` chose nothing.

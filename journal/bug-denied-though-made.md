@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** A proxy sent a request twice, and passed on the second answer. After a 401, 403, 404 or 429, `import --replace` said "no ref was changed" though the first copy had applied.
   `repo set` said "it changed nothing". The Go client's `Commit` and `Land` gave `unauthenticated` if the token ended between the two.
   And a restore that was interrupted after it had been made said that it "can be run again", which undoes the pushes since.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** The project's own tests, in CI.
 - **Showed:** The drill `derived-files` failed once in CI, with no violation: "no collection finished while the project was being read".
 - **Cause:** It began collections for 6 s, with a second's rest before each. One takes 2 to 3 s on a busy machine. The fault `lose-every-server` struck 3.4 s after the first could begin,
   and the servers came back as the time ran out. The new wait of a sweep has no part in it: under the drill's window of 3 s there is none.

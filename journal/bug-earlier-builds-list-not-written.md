@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the copy that demand builds, and of seven other fixes](checked-copies-and-marks.md).
 - **Showed:** A peer was asked for lists that have no [number](bug-late-list-of-files.md), as a server that cannot write sends them before it is upgraded. It wrote only those that sorted after the stored one.
   So a sweep could take a pack that a clone was reading, and a list that was only renewed lapsed.
 - **Cause:** Lists were compared as text, with or without a number.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md).
 - **Showed:** With a tag and a branch `v1`, and then the tag protected, any writer moved the branch, and `git clone --branch v1` and the API
   gave that commit. An earlier tag `main` likewise stayed in front of the branch. The protection succeeded without a word.
 - **Cause:** The rule on namesakes judged only the updates that make a pair, and this pair was there first.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** `"writers": []` opened a branch to all, and a token minted for `"repos": []` got all its parent's.
 - **Cause:** An empty list was taken for one that was left out.
 - **Fix:** It is refused, in `writers`, `repos` and `ref_prefixes`, and in the claims of a token. The Go types send it, and no

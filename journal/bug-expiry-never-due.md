@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** With a push in every retention window, a branch outlasted its rule until the log had 64 entries.
 - **Cause:** The repository was too busy for the sweep, and too quiet for routine work.
 - **Fix:** The sweep expires branches in every repository that has such a rule. It also collects one that has had no checkpoint for a

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** It exited with 0 without the LFS objects whose pointers were not canonical; without 39 of 40 after the repository was deleted
   meanwhile; without any ref where Git defaults to reftable; and with its objects in another repository if `GIT_COMMON_DIR` was set. It
   synced nothing. One damaged LFS object made it fail altogether, which had been fixed already.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the quicker sweep and the longer backlog](checked-sweep-and-backlog.md).
 - **Showed:** An independent check interrupted sweeps at random moments. In about one story of thirty, a repository kept its garbage though it was collected afterwards.
   The same happened to a `gc` whose client left, or whose one read failed. The next `gc` reported success, and an object that had expired long before could still be fetched, for another whole window.
 - **Cause:** The date of an idle repository's last changes is that of its index, and the next entry carries it into the log. [An old date is read twice](bug-one-wrong-date.md).

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The project's fault check, `kedge-lab torture`.
 - **Showed:** `kedge-lab torture failover` failed four runs of four on 19efcbf, on a busy machine: the slowest push took 1.1 to 1.9 s, of the 1 s that is promised. No push failed.
   On fb8b515, with the machine nearly quiet, it failed once and passed once, with 0.86 s.
   8e42762, from before this round's fixes, passed twice side by side with it, with 0.8 s. Nearly all the slow pushes began within 3 s of the committer's waking.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of forks, and of what holds a file against a sweep](checked-forks.md).
 - **Showed:** The bucket was put back after a fork had chosen its files and before its hold was copied. The fork was made, and its ref table was gone, so it could not be read.
   So it was if only the parent's index was put back, from before a sweep. And a fork could lack a record that the restored index carried, until its parent's next change.
 - **Cause:** The first two came with [the fix for slow forks](bug-slow-forks-under-overload.md), which takes a replaced file for safe if its generation is open and the log continues the one that was forked.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** [An independent check of linking only what has been seen](checked-linking.md).
 - **Showed:** The bucket was put back just after a fork had written its key under `forked/`. The fork succeeded without it. Had an older index
   of the parent then been put back, the fork could have read the parent's new LFS objects.
 - **Cause:** The key was written once, before the holds, and nothing looked for it again.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of import, export and the commands](checked-admin.md).
 - **Showed:** A pointer with a blank first line, an old version or `size 05000` landed though only the fork had its object. An export
   exited with 0 without the object of a pointer that began with an extension, or was padded past 1,024 bytes, which a checkout follows.
 - **Cause:** Landing, `verify` and export each had a parser of their own, and none looked at long blobs.

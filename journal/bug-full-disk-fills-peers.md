@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** It went on committing and could not fold. A healthy server grew to 1.5 GB in 55 s.
 - **Cause:** Only the primary folded, and nothing bounded what was waiting.
 - **Fix:** A replica with 64 MiB unfolded watches for 10 s, and 3 s more for each replica that outranks it. If no fold or no checkpoint

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** By reading, and then in tests: what was forced away stayed in a repository of a few pushes, and in one whose log never fell
   below 1,000 entries a second.
 - **Cause:** The sweep took any log of a few records for clean. A hurry put off every routine collection. A requested one was never

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the later fixes to upkeep](checked-later-upkeep-fixes.md).
 - **Showed:** Of three servers, one had its writes to the store hang or fail. A `gc` through another ended with 503, "storage is unreachable for writes", each time. That breaks `bystander`.
   Pushes, landings and forks through that server succeeded, in 2, 7 and up to 6 s.
 - **Cause:** The request is relayed to the primary, whose error was passed on.

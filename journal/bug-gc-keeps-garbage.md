@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** A collection that ran out of its budget kept the unreachable objects that live deltas rest on. They were still served, and
   `kedge repo gc` exited 0 with one line of progress. A secret could outlive the runbook.
 - **Cause:** The budget keeps one tenant from filling a server, and nothing told the caller what it had cost.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Not recorded for the first case; [an independent check](checked-later-upkeep-fixes.md) found a later one.
 - **Showed:** While `gc` was marking, a push brought a delta on a file that had been forced away. The collection reported that file dropped, and it was still stored and served.
   The same happened if another server's collection, with an earlier horizon, staged it meanwhile.
 - **Cause:** The rescue keeps all that later packs rest on. The collector knew, and left it to the next collection without a word.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Open.** Class: broken promise.
 
+- **Found by:** Not recorded.
 - **Showed:** A branch was deleted, the window passed, and `gc` returned. The branch's objects could still be fetched by id, since a webhook was behind. So it is while a slow clone runs,
   if pushes keep saving the garbage, or if deltas on it are too costly for a server. The command then exits with status 3, or 1 for the last, and the API's result has `held_back` or is an error. The promise had been reworded to allow that.
 - **Cause:** One position bounds both the events and the objects that are retained, and a hook's cursor or a running answer holds it back.

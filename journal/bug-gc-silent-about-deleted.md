@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Not recorded for the first case; [an independent check](checked-later-upkeep-fixes.md) found a later one.
 - **Showed:** Each of these ended with status 0.
   1. The window of a deletion had passed, but a webhook was behind. All the repository's objects stayed, and so did its LFS objects, which only a purge removes.
   2. The same with a slow clone, once the name was in use again.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** An independent check.
 - **Showed:** An independent check asked for two or three collections a second, of servers that were starved of processors and finished about one. Two had not begun after 90 s. In another run a dozen waited on one repository.
 - **Cause:** Each request had a run of its own, and nothing bounded the wait for a slot. A request also queued twice, for its repository and then for its owner, so later ones passed it.
   A requested sweep waited in the same queue. And a run that had begun went on merging for as long as folds brought more.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** A proxy sent a push twice, and passed on the second answer. Git said `[remote rejected]`, and the branch had its new value. So it was with a landing.
   In the other order, Git got the first copy's refusal, the cause of that passed, and the second copy applied. The push applied once, and nothing was lost.
 - **Cause:** A push has no key, so a refusal spoke only of the copy that got it. Two clients that list at one position and push the same change send the same bytes, so nothing told a copy from a rival.

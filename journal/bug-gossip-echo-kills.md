@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** The port answered junk with an encrypted error. Sent back with one bit changed, that made the process panic.
   Each connection could also take 20 MB.
 - **Cause:** memberlist does not authenticate the byte that gives the version of its encryption, and strips the padding of

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestSchedulesWithAlikeFiles` failed about one seed in 75, such as 1048945: "position 10 cannot be fetched at 10: the pack has been replaced".
   The clone ends with an error, and the next one works. Nothing is lost, and no wrong byte is sent.
 - **Cause:** A large blob's stored stream is held on the disk while it is sent. If a block of it is damaged there, it is read again. But by then a

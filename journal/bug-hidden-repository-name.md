@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** It was missing from listings, and so from sweeps and from any backup that lists.
 - **Cause:** versitygw keeps that name for its temporary files, and skips it at any depth.
 - **Fix:** The name is refused, on every store, so that a bucket can move between them.

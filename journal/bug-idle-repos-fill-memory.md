@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** One writer pushed a few dozen times to each of 160 repositories. A server with 1 GiB kept 811 MB for them, and refused further
   pushes.
 - **Cause:** A replica that had seen four pushes counted as costly, and no limit evicted those.

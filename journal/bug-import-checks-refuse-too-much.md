@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of import, export and the commands](checked-admin.md).
 - **Showed:** All four had worked before [the checks](bug-import-leaves-data-out.md). With `lfs.storage` in the user's configuration, importing
   a backup brought none of its LFS objects. A default branch that ends in a no-break space lost it on import, and gave every export status 3.
   A damaged blob that no ref reaches failed every import. So did a ref that the token may write, but that its view hides.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestImportOutlastsCollectionsAndKills` once timed out on a starved machine, waiting for the import's next upload. That run did not
   keep what the import said. A pause of 8 s or more, added while the test has the import stopped, often makes it end before that upload.
 - **Cause:** The test was right. If the collection takes over 9 s, the upload that it holds counts as an outage of storage, and the push is refused:

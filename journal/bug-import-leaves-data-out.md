@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** It exited with 0 without the refs that a shallow URL cuts, without the LFS objects in `lfs.storage` or of a URL, without a
   damaged or a symbolic branch, and with some agent's branch as the default if the source's had no commit.
 - **Cause:** Git's warnings were dropped, and nothing compared the result with the source.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** After nine minutes 453,000 had arrived, and each push took longer than the one before.
 - **Cause:** For each push, Git was given every tip that had arrived, and read them all.
 - **Fix:** Refs go in batches of 20,000 from the start. Git is given the default branch, the batch's own old values, the last 1,000 tips and

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** `TestImportOutlastsCollectionsAndKills` failed 2 runs of 37. By reading, three others assumed that a server replaces no pack
   by itself.
 - **Cause:** The bound on the last run's bytes was just under what is left if each killed run lands one commit.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** Once, on an overloaded machine and a tree with changes in progress. `TestImportOutlastsCollectionsAndKills` let its stopped import go on, and the import neither made its next uploads nor printed anything.
   [An earlier failure](bug-import-gave-up-in-an-outage.md) looked alike, but its fix was in that tree.
 - **Cause:** The stopped import was in the test's process group. If whatever started the test in the background exits just then, that group is orphaned, and the kernel sends SIGHUP. The import dies without a word, and the test waits for its next upload.

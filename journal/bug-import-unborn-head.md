@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of import, export and the commands](checked-admin.md).
 - **Showed:** The source was made by `git init --bare`, and given only `main`. After an import, with or without `--replace`, the default branch
   was `master`: clones checked out nothing. A new repository got the same, and a token without admin access failed.
 - **Cause:** The fix for [a default branch that has no commit](bug-import-leaves-data-out.md) took every such HEAD for a choice.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of linking only what has been seen](checked-linking.md).
 - **Showed:** A restore removes a record just before the swap that keeps its bytes in the index. A second backup is taken. A server writes the record again, and makes
   no swap. Another sees the record, and lets the bytes go. If the second backup was put back between that look and its swap, the log named a record that was gone, and could not be read.
 - **Cause:** [The rule](bug-restored-in-mid-push.md) needs the write that is seen to be older than the version. But anyone may write a record whose bytes an index has, at any time:

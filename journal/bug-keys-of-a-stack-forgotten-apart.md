@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** An independent check.
 - **Showed:** One stack answered two landings whose keys were taken two seconds apart. An hour later an entry's time fell between the two, and a checkpoint followed.
   The first key was then used again. A running server accepted that landing, and one that had started from the checkpoint refused it. So one log gave two values to a branch. An independent check staged this on the log's state.
 - **Cause:** [A key's own date](bug-stores-clock-is-believed.md) could stop the forgetting in the middle of a position. A checkpoint only says from which position on keys are kept, so it brought the forgotten one back. No release had this.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Not recorded.
 - **Showed:** With a branch and a tag `v1`, and the tag protected with `keep_namesakes`, another writer's push to the branch was refused. A merge, a push to `refs/for/v1`
   and a commit that raced a landing all moved it, and `git clone --branch v1` gave that commit.
 - **Cause:** Pushes and restores each asked the rule on namesakes. Landings asked only the branch's own protections.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A late commit with no key and no `old` overwrote a newer file. A late merge landed again after it had been repeated and reverted, or the branch had been reset.
 - **Cause:** These are made on whatever the branch has become, so no old value stops them.
 - **Fix:** The stacker asks each sender's socket after it has taken its snapshot, and a stack applies only if its branch has not changed since that. For when

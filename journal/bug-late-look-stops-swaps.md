@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** [An independent check of linking only what has been seen](checked-linking.md).
 - **Showed:** While the read of one new file was late, no push to the repository was committed. If it failed, every entry of its record failed.
   When no record could be read for a second, 300 servers without peers did 36 to 70 loops a second of 250, in about one run in four.
 - **Cause:** [The committer looks for a file before it links it](bug-restored-in-mid-push.md), and made no swap meanwhile. Announcers took that for its death, and raced.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A paused server woke with a push, a change of settings or a new hook that its client had repeated elsewhere and since undone. It deleted a branch
   that had been made again, brought a deleted one back, or made a private repository public. It did so even with the client's close in its socket,
   and always for a `DELETE` with a body.

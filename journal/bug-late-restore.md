@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of late requests and of a push's listing](checked-late-requests.md).
 - **Showed:** `import --replace` lay in a paused server, behind a proxy that hid its client's close. Pushes were acknowledged elsewhere. The server woke, and deleted their branches.
 - **Cause:** A restore named no old values, so that pushes could not keep it from landing. A first fix let any change refuse it, but a busy repository still needed
   the old kind, which only a clock bounded.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: security.
 
+- **Found by:** An independent check.
 - **Showed:** An independent check deleted a private repository during a `git push` of 60 LFS files. The next upload made the repository anew, so a plain undelete was refused.
   Where a public repository had taken the name, a stranger who knew the ids read 57 of the objects from it. The push's refs were rightly refused.
 - **Cause:** A link named only the repository's name. [The redirect of a push](bug-reposted-push.md) does not reach git-lfs, which is given the remote's own URL.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of a restore's consent](checked-restore-consent.md).
 - **Showed:** A proxy sent a commit twice. The first was still being stored, and had taken the owner's last room. The client got the second's `over_limit`, and then the first applied.
   So it was with `Create` and `Fork`. In the same way the client and the commands said `exists`, `not_found`, `moved`, `unauthenticated` or `forbidden` of a change that a copy had made.
 - **Cause:** A refusal that is not logged as a key's answer stops no other copy. The client took it for the outcome if it had sent only one itself.

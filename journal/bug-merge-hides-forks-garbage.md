@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Not recorded.
 - **Showed:** A fork forced a commit away and waited out the window. The sweep of idle repositories visited it. Then `kedge repo gc` ended with status 0, and the commit was still stored and served, however often it was run.
 - **Cause:** The sweep leaves a borrowed pack shared if most of it is live, and records the fork as clean. [The first fix](bug-secret-stays-in-fork.md) had a requested collection
   look at borrowed packs all the same. But a merge copies such a pack into one of the fork's own, which then passed for clean.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes to packs' indexes, copies, stops, lists of files, `verify` and restores](checked-indexes-and-kept-records.md).
 - **Showed:** In a staged test, two pushes had packs of one length, and a server's disk gave the first one's rows in place of the second's. A merge took those for copies of objects that it had already.
   It logged a pack without the second push's commit. Next door, a lookup that had read such rows or buckets found nothing, if another reader repaired them before it made its check.
 - **Cause:** [The first fix](bug-part-of-another-index.md) checked only lookups. Repacks, collections and clones also read rows by their number, and a repack's own check reads the same rows.

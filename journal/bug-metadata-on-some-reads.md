@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the fixes that nobody else had read](checked-third-fixes.md).
 - **Showed:** Staged in `commit`, under a fake clock. When half of all reads lost their metadata, 244 of 300 pushes timed out. When it was altered, all did. Nothing is lost, and no such store is known.
 - **Cause:** It came with [tags](bug-write-that-lands-twice.md). A tag that the committer has not seen before looks like a late write, so it writes the record again.
 - **Fix:** A value that has not the form of a tag counts as none. So a store that always changes its case, quotes it, repeats it or cuts it short works as one that keeps no metadata, and lacks the guard as that does.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** With an empty `--repo`, and with `--token NARROW` while the secret was in the environment.
 - **Cause:** An empty list was taken for none, and only `--server` chose narrowing.
 - **Fix:** An empty `--repo`, `--ref-prefix` or `--view`, or an empty variable for one, is an error. `--token` always narrows. Giving a

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** On an overloaded machine, 58 of the 200 fetches of `TestSmallRequestsForLargeObjectsTakeTurns/Git` ended in "unexpected EOF".
   On two cores beside 30 busy loops, 102 did.
 - **Cause:** A wait for memory ended after a minute by the clock, though the server was working through the line. So its own slowness

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** Not recorded.
 - **Showed:** After 100 listings a cold server held nothing of a repository of 70 MB. The build of 2026 had all of it by then. The promise had been reworded to match.
 - **Cause:** Since [relays went](no-relays.md), a server read only the blocks that its requests touched.
 - **Fix:** After 32 requests for refs or objects, with no gap of a minute, each further one has 2 MiB of the packs read in the background. So 30 GB take 15,000 requests to each server,

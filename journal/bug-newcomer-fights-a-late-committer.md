@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of `TestFleetWithoutPeersCarriesTheLoad`, in [an independent check](checked-fourth-fixes.md).
 - **Showed:** `TestFleetWithoutPeersCarriesTheLoad` [failed once](checked-fourth-fixes.md), with 102 loops a second in the 2 s in which reads stall. No request failed.
   It did not fail again by itself in 168 runs, so the cause is known only from runs in which the committer was held up.
 - **Cause:** A server's first push in 5 s always raced, and among 300 servers some push is always a first. It lost, unless a swap of the committer was late, as one in a hundred is.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** Not recorded.
 - **Showed:** Eight servers with no peers, under a fake clock, at a second a write and one push a second: 38 of 6,000 pushes missed their 12 s, and the slowest took 17 s.
   This was listed as a limit. But any server may act, even one that reaches no peer.
 - **Cause:** The winner made no swap while it wrote a record of what it had adopted. Another server won in that pause, and adoption began again.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** By reading: `refs?at=` was refused as too large after 17 minutes of the monorepo's pushes.
 - **Cause:** A listing kept every ref that had changed since, even those that were made since.
 - **Fix:** It goes back through the events and forgets a ref at its creation. Beyond 16 MiB it keeps only the first names, which

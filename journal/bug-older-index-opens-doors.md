@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** With the list's index put back, a revoked token was admitted. With a parent's put back, its new LFS objects got
   positions that a fork could see.
 - **Cause:** Only the log knew what was revoked, and how far forks see.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** It stayed ready, said that repositories did not exist, and committed a healthy server's pushes into the wrong
   store.
 - **Cause:** "No such object" was believed of whatever store answered.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** One read of an index had a `Last-Modified` that was 25 hours ahead. A collection destroyed a branch that was
   deleted seconds before, and idempotency keys were forgotten.
 - **Cause:** The date was believed, though the same reply's `Date` contradicted it.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** If the last entry of a page was deleted, the next page was empty and looked like the end. `refs?prefix=re` listed
   all refs, tags too.
 - **Cause:** A page resumed at the cursor's name, if it met it. Any start of `refs/` passed for a full name.

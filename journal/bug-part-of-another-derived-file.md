@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of the fixes for another file's bytes](checked-another-files-bytes.md).
 - **Showed:** In tests of the two formats, and not through a server. The reader of snapshot packs and path filters went on into the blocks of another file of the same length, whose sums came with them.
   The commit graph took another layer's record of the same commit at the same place, though that gave its tree another place.
 - **Cause:** As for [ref tables](bug-block-of-another-table.md): their CRCs are on the disk too.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** A patch that left its last line without a newline was applied to a file that went on after it. `a`, `b` became `zb`, with 201. A patch that compared two paths,
   as `git diff --no-index` does, overwrote the second unread and kept the first, which Git moves. One for a file was applied to a link.
 - **Cause:** Only the lines that a hunk names were compared.

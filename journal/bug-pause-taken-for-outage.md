@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestBriefOutageFailsNoRequest/cut` failed once with "storage is unreachable", and left no log. With only the servers stopped for 6 s
   now and then, the case `lose-reply` of that test failed in the same words in 5 runs of 12. The case `cut` was not seen to fail again.
 - **Cause:** A call to storage was given up after 9 s without progress, by the clock. That counted time in which the server stood still or had no

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** Not recorded.
 - **Showed:** A client paused in a download of 40 MB. Its repository was deleted, the window passed, and another server collected it. The download ended early. So it did if the name was in use again, and in a fork.
 - **Cause:** A download gave up its snapshot before it began, so its server kept no mark.
 - **Fix:** One that takes more than one read of the bucket keeps its snapshot, and is marked as a clone is. All three then ended whole, and the objects went afterwards.

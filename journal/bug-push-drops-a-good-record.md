@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the checksums of temporary files, and of what earlier checks suspected](checked-sealed-bytes-again.md).
 - **Showed:** In a staged test, the index kept a record whose file the bucket had changed or cut short. After three pushes the file was still damaged, and [`repair` could no longer take it from the index](bug-verify-skips-kept-record.md).
 - **Cause:** A committer read only the mark at the end of such a file, and took a short file for an earlier build's.
 - **Fix:** The same read now takes the record too. One that does not match its hash counts as gone, so it is written again, with a new mark, and must be seen again. A sound file is never written over by this.

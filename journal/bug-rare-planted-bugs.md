@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestPlantedBugsAreCaught` missed `found-again-as-a-delta` in all 1,500 schedules, twice. `restore-ignores-collection` took 152.
   And one hunt held up all the others for minutes after its bug was caught.
 - **Cause:** The first needs a repack that makes a delta of a whole blob under a slow clone, and the simulation's files were seldom alike. The second needs a

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** Idle streams kept clones and pushes out, and with one token filled every watcher's place. A request for an LFS
   object's last byte read all of it. A cold server spooled 256 MiB of a reader's junk.
 - **Cause:** What an idle request held could not be taken back, a resumed download was hashed from its start, and a relay needed

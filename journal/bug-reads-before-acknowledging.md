@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md).
 - **Showed:** On a busy server whose peer read the index faster than it did, that read never ended, so a push that had landed
   would end with an unknown outcome. And 400 servers that all took pushes could read one index 133,000 times a second.
 - **Cause:** A later read by a peer answered for the server's own, which was then made again. Only the gap between two reads of one

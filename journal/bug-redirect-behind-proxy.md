@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of late requests and of a push's listing](checked-late-requests.md).
 - **Showed:** Behind a proxy that sets `X-Forwarded-Proto`, and adds a prefix or drops the port from `Host`, the push failed at its listing. It had worked before [listings were redirected](bug-reposted-push.md).
 - **Cause:** These clients follow no URL that is relative to the path, and the server built a whole one from what it saw.
 - **Fix:** Behind a proxy, libgit2 is sent a path with no host, so it keeps its port. All such clients are sent the prefix that `X-Forwarded-Prefix` names.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** Any change of settings moved such a default branch to one that does not exist. `kedge log --ref` and `kedge repo restore`
   denied that such a ref had been forced.
 - **Cause:** The settings went through JSON on the server, and so did arguments in the parser of the command line.

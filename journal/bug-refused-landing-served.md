@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of late requests and of a push's listing](checked-late-requests.md).
 - **Showed:** Six landings of 1.2 MB raced for one file. Five were refused, and any reader who knew their ids could read their commits, until a collection.
 - **Cause:** Such objects were added to the repository before the landing was sent to its stacker. A conflict that was there already refused it before that; one that came meanwhile did not.
 - **Fix:** The receiver uploads the pack and logs nothing. The stacker reads it from the bucket, and a stack links only the uploads of the landings that change the branch.

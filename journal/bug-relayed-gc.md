@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** An independent check.
 - **Showed:** An independent check asked a healthy server for a `gc`, and killed or paused the one to which it was relayed. The command failed with "unexpected EOF".
 - **Cause:** The job ran locally only if the relay could not be opened.
 - **Fix:** If the relayed answer ends without its last line, or with that server's word that it is stopping or has no storage, the job runs where it was asked for, on the same answer. No other job is relayed.

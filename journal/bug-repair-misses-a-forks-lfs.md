@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** The bucket lost one of a parent's LFS objects, whose only pointer was in a fork. A repair of the parent from a copy that lacked it ended with status 0.
 - **Cause:** It [looked for pointers](bug-repair-succeeds-without-lfs.md) only in the parent, and in forks that see more objects than any before them.
 - **Fix:** If an uploaded object is missing, it looks in every fork.

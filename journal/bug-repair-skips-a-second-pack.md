@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of the fixes that nobody else had read](checked-third-fixes.md).
 - **Showed:** Two pushes shared a record. Two forks were made before a fold, and each merged away the pack that the other kept. With one of the packs damaged, the parent's repair found nothing wrong.
   With the other damaged, it put back a copy in which the first was damaged, and said success.
 - **Cause:** [It read each key once](bug-repair-skips-what-forks-hold.md), though it had read only one fork's part of it.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of the later fixes to upkeep](checked-later-upkeep-fixes.md).
 - **Showed:** A parent had let go of a pack that a fork still used, and the bucket damaged it. Or the parent had been purged, and the bucket damaged or lost one of its LFS objects.
   A repair of the parent put nothing back, and ended with status 0.
 - **Cause:** It looked at a fork only if a held file was absent from a listing, and never for LFS objects.

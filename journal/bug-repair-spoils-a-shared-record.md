@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md).
 - **Showed:** Two forks used different packs in one of their parent's records. The bucket damaged the first fork's. Its repair was given a copy that was damaged, or cut short, only in the other's.
   It said success, and the other fork, which had been whole, failed `verify`.
 - **Cause:** A copy was checked only for the packs that the repair knew of, and then replaced the whole record. [The earlier fix](bug-repair-skips-a-second-pack.md) knew of them all only in a parent's repair, and only if it could open every fork.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the fixes that nobody else had read](checked-third-fixes.md).
 - **Showed:** Staged in `commit`, under a fake clock. For 20 s, an upload of one stored object ended every 50 ms. Of 100 other pushes to that repository, 40 had no verdict in 12 s. With no tags, none took over 140 ms.
   With real servers, and 50 small uploads a second, nothing failed: the uploads must have begun earlier, and be slow.
 - **Cause:** It came with [tags](bug-write-that-lands-twice.md). Each upload wrote over the stored object, to repair it. The committer then found another tag, and wrote the whole record again, for as long as that went on.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** In an older build, replays of a deletion made a third of the pushes to the name's next repository fail. Pushes
   had since come to outlast that, but each replay was still handled.
 - **Cause:** Calls were held to be harmless to repeat, but an entry that closes a generation does so whatever its verdict.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** Git's POST lay unread in a paused server, and Git silently posted again elsewhere. The first later deleted a branch that had been made again. And if the repository
   was deleted between a push's LFS upload and its POST, Git exited 0 with pointers that led nowhere.
 - **Cause:** Nothing in the POST said when Git had listed the refs.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime` failed with "it does not follow again" in 5 runs of 100.
 - **Cause:** The test took what the server received in one second, less the blocks that it passed on to peers. But a server can pass on a block
   that it did not receive in that second. A block has up to 256 KiB, and a second of the log about 350 KB. In another 391 runs the figure was under its bound 8 times.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** On a busy repository, the late answer to a swap of the abandoned log overtook a request's read of the index, and the request was served from it.
 - **Cause:** To save a read, a busy replica believed news that was up to two swaps ahead of its confirming read.
 - **Fix:** Whenever a snapshot has entries that the read did not show, the index is read again, and the snapshot is served only if that read bears it out.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the checksums of temporary files, and of what earlier checks suspected](checked-sealed-bytes-again.md).
 - **Showed:** In a staged test, the disk gave 64 KiB of an earlier backup's table in place of a restore's own, while its pack arrived. The restore was acknowledged, and those refs had the earlier values.
   Next door, an export of a damaged repository called a whole ref broken, when only its own temporary file was.
 - **Cause:** A restore keeps the bundle's refs in a mapped temporary file. That was checked when it was finished, and then only by the CRCs within it, [which another table's blocks pass](bug-block-of-another-table.md).

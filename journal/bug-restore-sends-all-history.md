@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of the operator's procedures](checked-operations.md).
 - **Showed:** In an independent check, a repository of 57 MiB with one branch was exported, and gained one commit. `kedge import --replace` sent all 57 MiB.
   With a lower `--max-push-bytes` it is refused, though the server lacks nothing. The guide said that it sends only what the repository's refs do not reach.
 - **Cause:** The command left out only the history of tips that the backup has. It never has the tip of a branch that has moved on.

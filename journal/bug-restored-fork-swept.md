@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** A purged fork was put back from a backup, verified and pushed to. Its parent's next sweep took the packs that it borrowed.
 - **Cause:** Its hold had been released, and nothing took it again.
 - **Fix:** A fork makes sure of its holds before its first push and in each collection, and copies what is not held. `verify` reports a lost

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** Known from an earlier round.
 - **Showed:** The bucket was put back between a push's files and its swap. The backup had the same index, so the swap succeeded. The log then named a file
   that was gone, nothing could be read, and later pushes were acknowledged. The drill `restored-in-mid-push` failed, and had been taken out of the default set.
 - **Cause:** A swap proves only that the index is unchanged. It says nothing of the files that were written since that version.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** Not recorded.
 - **Showed:** 24 forks of a repository of 2 million refs were each restored to one ref. A server with `--memory 1GiB` passed 6 GB.
 - **Cause:** Every replica holds a restore's changes until a checkpoint, outside any request's account. Only each repository's were bounded.
 - **Fix:** A replica claims room before it applies over 4,096 changes, and keeps it until the checkpoint. A server has a quarter of its

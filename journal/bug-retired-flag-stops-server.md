@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** An independent check.
 - **Showed:** an independent check that ran on the earlier build could start no server: "unknown flag --full-copies".
 - **Cause:** the block cache made the flag needless, and it was removed.
 - **Fix:** `serve` and `dev` take it, and it does nothing. It was the only flag that had gone.

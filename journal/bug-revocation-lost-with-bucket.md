@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: security.
 
+- **Found by:** An independent check.
 - **Showed:** An independent check found that the list of promises held a revocation only against an older index. With three servers running, an exact restore of the bucket let a revoked token in again within 30 s.
 - **Cause:** The restore removed the copies under `revoked/` too, and each server gave up its snapshot of the list for the older one.
 - **Fix:** A server compares a list that does not continue its own with that, entry by entry, and with what it has answered since. It logs what is missing before it uses the new list.

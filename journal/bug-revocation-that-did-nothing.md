@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** An owner's administrator revoked a token by its id, was told that every server would refuse it, and it went on
   pushing. A token whose `nbf` was ahead was "nothing to revoke".
 - **Cause:** An id takes effect only for the caller's descendants, and nothing told which ids those were. A token had to be valid

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** [An independent check of seven fixes: clocks, revocations, unread requests and others](checked-clocks-and-unread.md).
 - **Showed:** A server that was ten minutes fast took the deletion of a branch. Once the window had passed, `kedge repo gc` kept its objects and exited with status 3, even with `--break-clones`.
   A branch that was due did not expire. A collecting server that is slow does the same. That breaks `clocks`, `collected`, and "Branches age by the bucket's clock alone".
 - **Cause:** The servers' clocks had been made [a second witness](bug-stores-clock-is-believed.md), and always had the last word.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: security.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** With `main` protected, another writer pushed `refs/tags/main` or `refs/main`, and `git fetch URL main` got that
   commit.
 - **Cause:** Git resolves a short name through several folders, and a protection covered one.

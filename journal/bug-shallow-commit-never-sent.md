@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** An independent check.
 - **Showed:** After `git clone --shallow-since` or `--shallow-exclude` of a history with merges, `git fetch --unshallow` died with "error in object: unshallow".
   So did a `--depth` or a `--deepen` that went far enough. An independent check found it with random fetches. Stock Git's server has the same fault.
 - **Cause:** A merge with one parent that is left out becomes shallow, so none of its parents is sent. The boundary was still traced behind its other parent.

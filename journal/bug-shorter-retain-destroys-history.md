@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A server was started once with `--retain 1s`. A later `gc --bucket` destroyed a branch that the others promised to keep for a
   day.
 - **Cause:** Each server overwrote the bucket's retention as it started, and each collected by its own.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** The project's fault check, `kedge-lab torture`.
 - **Showed:** `kedge-lab torture --servers 40 --seed 4213` failed twice on 19efcbf, with a load of up to 303 and 210 on 32 cores. Forks took 17 to 44 s, and in one run some pushes ended as unknown.
   No rule of safety broke. It passed at a load of 110, and 8e42762 passed once at 198. Forks were as slow [on a slow Ceph](../docs/stores.md).
 - **Cause:** Two, found under a fake clock with 20 pushes a second.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** An independent check.
 - **Showed:** In an independent check of 7140e22, with seed 9302, one `gc` of 370 MB was in its last step when its 90 s were up. The machine was overloaded.
 - **Cause:** The record has the faults, and only the end of the answer, so some of this is inferred. The first 40 s came to nothing: another `gc` of the repository was ahead,
   storage was out for 21 s, and the request's own server was paused for 20. A run that began after that first waited up to 10 s for the marks of clones.

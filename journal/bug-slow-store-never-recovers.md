@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A store that took 1.2 s was served from, but not after an outage, for as long as requests kept coming.
 - **Cause:** Only pings are sent to a store that is down. They were given up after 1 s, or when the request that waited for
   them was.

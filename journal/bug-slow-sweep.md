@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: broken promise.
 
+- **Found by:** The project's fault check, `kedge-lab torture`.
 - **Showed:** `kedge-lab torture drill odd-requests --seed 9415`, with the full load, broke `no-starvation` twice on 87568c5. One `kedge repo sweep` took 95 s.
   The next had visited 61 repositories after 160 s, and was still reporting progress. No rule of safety broke.
 - **Cause:** A sweep collected one repository after another. Even the smallest collection is some sixty calls to the store in a row, or 2 s at 30 ms a call.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md).
 - **Showed:** A token's view is promised to trim listings as `/only/VIEW` does. `/only/feat*` listed `feature`, but a token with the view `feat*` did not, and could not update it.
 - **Cause:** [The star](bug-view-loses-its-slash.md) was given its meaning only in a URL.
 - **Fix:** It has that meaning wherever a view is read.

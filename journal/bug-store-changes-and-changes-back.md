@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md).
 - **Showed:** One request went to an empty store, and the check of `cluster/id` that followed it to the right one. An object that exists was
   said not to. In the same way a pack, or the first index of a repository, can be written to the wrong store.
 - **Cause:** The check is another request.

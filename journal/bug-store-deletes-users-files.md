@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** `kedge store --dir` and `kedge dev --dir` deleted every file in a folder named `files`. By reading, `kedge dev` also deleted
   anybody's `cluster.json`, a folder bucket any old file among its temporary ones, and the cache any of its files whose name has 32
   characters and a dot.

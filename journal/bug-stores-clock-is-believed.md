@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: lost data.
 
+- **Found by:** [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md).
 - **Showed:** The store dated an index 25 hours too early, in every answer. The change that it had just been written for was at once outside the window, and a collection destroyed a branch
   that had just been deleted. A clock that jumped ahead did the same, purged a repository that had just been deleted, expired young branches, and could drop the revocation of a token that still worked.
 - **Cause:** Time was counted by the bucket's clock alone. [One wrong answer](bug-one-wrong-date.md) was outvoted, but a wrong clock answers just as it would if a day had passed.

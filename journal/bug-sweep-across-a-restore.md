@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** [An independent check of forks, and of what holds a file against a sweep](checked-forks.md).
 - **Showed:** The bucket was backed up just before a collection's checkpoint, and put back between that collection's plan and its deletions. The repository was then deleted, and had a new checkpoint.
   The sweep took one of that checkpoint's tables, so the repository could not be undeleted.
 - **Cause:** A checkpoint takes no position, so the restored log continued the plan's, and its checkpoint was newer. But it was built on the one before the plan's.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** In a bucket that held other things, `data/invoices/2026/01/all.csv` went, and so did the pushes of a second cluster with the
   prefix `data`.
 - **Cause:** Any `data/X/Y/NUMBER/...` was taken for a file of a repository whose first push had failed. Old keys under `announce/`, markers

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: crash or hang.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** A push of 5 MB made its collection compute for hours, and no later repository was purged. One `gc` among a dozen had not
   returned after 90 s.
 - **Cause:** The sweep took one repository at a time, with no limit. Heavy work had no queue.

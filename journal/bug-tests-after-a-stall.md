@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** [An independent check of changed and removed tests](checked-tests.md).
 - **Showed:** With all its processes stopped for up to 4 s now and then, `TestUnsentBodiesOnAnyRouteKeepNobodyOut` once waited 50 s for its count.
   In another run, 100 connections were dropped for memory and one for time. It wants 100, so two would have failed it. The second was found by reading.
 - **Cause:** A request that waits too long for a processor is turned away before the room is full, and the test did not count that.

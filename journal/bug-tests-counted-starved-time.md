@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** At a load of 400 on 18 cores, `TestLongRequestsTakeTurns` had client timeouts, and the import of `TestImportOfManyEditsOfALargeFile` was killed.
   Both fail in the same way on cores with 15 busy loops each.
   `TestDamagedCommitGraph` timed out in its `gc`, in two runs that shared that machine. It needs about 19 s of a processor.

@@ -2,6 +2,8 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** The independent check at the start of the round.
+
 | test | cause | fix |
 |---|---|---|
 | `TestFieldRunGetsRightAnswers`, and any that runs `git` | Git's output was awaited for one second after it had exited, so a good push could become an error. | It is awaited to its end. Git's helpers are killed with it, so it does end. |

@@ -2,6 +2,7 @@
 
 2027-01-05. **Open.** Class: broken promise.
 
+- **Found by:** Known from an earlier round, and listed by the independent check at the start of this one.
 - **Showed:** Forty small trees, each of which names the one before twice, hold 2^40 files. They are accepted, as stock Git accepts them. Clones succeed, and so do checkouts of other branches. The server's own walks are bounded.
 - **Cause:** A pack's index bounds the depth and length of the paths under each tree, and not their number.
 - **Fix:** Tried, and not kept: a count of each new tree's entries that reads every distinct folder under it once. It finds the 2^40 files after 41 reads. But a push

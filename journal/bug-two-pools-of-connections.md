@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
+- **Found by:** An independent check of [checked connections](bug-store-changes-and-changes-back.md).
 - **Showed:** An independent check of [checked connections](bug-store-changes-and-changes-back.md) staged two faults that the build before them had survived.
   - A store closed the connection that had just been checked, as one that is draining does. The next one led to an empty store, and stayed open. Every read on it was told that an object that exists does not.
   - A firewall dropped all that was sent on eight idle connections, and let new ones through. A read failed after 9 s, though the store was well.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: test.
 
+- **Found by:** A failure of the project's own tests.
 - **Showed:** `TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe` failed in 5 runs of 400: the push's outcome was unknown.
 - **Cause:** The test is about a server that misses a fork's purge and its return, but it held only that server's writes. The collection pauses for a random time after the purge, and a poll could fall into that pause.
   A purge forgets all verdicts, so "unknown" was then the right answer.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: lost data.
 
+- **Found by:** Not recorded.
 - **Showed:** A request lies unread in a paused server, and its client's close is lost on the way. The client makes the branch again, and the server then deletes it.
   A `PUT ~/bundle` with neither `since` nor a ticket can do the like even after it was read: its entry is bounded only by two minutes of the log's clock.
 - **Cause:** Nothing in the request says when it was made.

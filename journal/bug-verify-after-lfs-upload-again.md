@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: wrong answer.
 
+- **Found by:** [An independent check of the fixes to upkeep and to a replica's memory](checked-upkeep.md).
 - **Showed:** A repository has pointers whose objects were never here. If an object was merely uploaded twice, `verify` said that one
   was lost. If one really was lost and then uploaded again, `verify` still failed. It also passed a real loss if a *stray* made up the number. That is a key which the log has not counted,
   since 4,096 later uploads were unfinished or an older index was put back.

@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: wrong answer.
 
+- **Found by:** Not recorded.
 - **Showed:** `URL/only/agent/4/`, the form that the guide gave, listed `agent/42/x` too. `git push --prune` through it deleted that branch, and `--mirror` put back an older value.
 - **Cause:** Git ends a URL with a slash if it has none, so `/only/agent/4` and `/only/agent/4/` make the same request. A slash that was spelled `%2F`
   did arrive, but the redirect for JGit, libgit2, go-git and Dulwich cleaned it away.

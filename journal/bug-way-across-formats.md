@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: lost data.
 
+- **Found by:** Not recorded.
 - **Showed:** A bucket of 8fbd709 is refused untouched. But its `export`, followed by this build's `import`, lost every setting, protections
   included, the LFS objects whose pointers are not canonical, and empty repositories.
 - **Cause:** The guide and the message named only those two commands, and the old `export` has [faults of its

@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** With the receiver down for a moment, pushes and the deletion itself never came, and no post said `missed`.
 - **Cause:** A new repository erased the old one's hooks and events.
 - **Fix:** Hooks that are behind stay in the log as *parting* hooks, with the events that they lack, until they finish or their

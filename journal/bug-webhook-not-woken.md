@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** No post came after a swap with no answer, after a stand-in committer restarted, or for a change made with
   `--bucket`, until the next push. The fault check's steady pushes hid that.
 - **Cause:** A sender ran only when a commit woke it, or when the members changed.

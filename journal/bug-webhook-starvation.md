@@ -2,6 +2,7 @@
 
 2027-01-05. **Fixed.** Class: broken promise.
 
+- **Found by:** The independent check at the start of the round.
 - **Showed:** After 32,768 hooks of one owner had fallen behind, no other hook was sent. A receiver that failed one post in ten
   fell behind for good.
 - **Cause:** The bound on tasks was shared by all. The pause was reset only when a hook had caught up.

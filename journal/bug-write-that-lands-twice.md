@@ -2,6 +2,7 @@
 
 2027-01-05. **Partly fixed.** Class: lost data.
 
+- **Found by:** Not recorded.
 - **Showed:** In a staged test. A file's write is sent twice, and one attempt is held up in the network. The other succeeds, a restore removes the file, the committer swaps, and a backup is taken.
   Then the first attempt lands, and the committer sees the file. If that backup is put back before the next swap, the log names a file that is gone.
 - **Cause:** [The rule](bug-kept-record-and-two-restores.md) needs each write to land once, or to differ from all others. A retry or a twin of a write had the same key and bytes.
