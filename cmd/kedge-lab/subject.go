@@ -28,14 +28,18 @@ var scales = map[string]scale{
 
 // dataFlags say which history to use.
 type dataFlags struct {
-	Scale   string `group:"Data" enum:"small,reference" default:"small" help:"Preset for the sizes and rates: small or reference."`
+	Scale string `group:"Data" enum:"small,reference" default:"small" help:"Preset for the sizes and rates: small or reference."`
+	// History measures on real trees and deltas. The gain was not measured. It is off because it needs a repository at
+	// hand. Give it for figures that should hold in real use. See journal/real-histories.md.
 	History string `group:"Data" type:"existingdir" help:"Use the branches and tags of this real repository, and generate only the old refs." placeholder:"PATH"`
 	Shape   string `group:"Data" enum:",linear,real" default:"" help:"What to generate: linear, or real, with merges, renames and new files. Default: real for --field, reads and stats."`
 	Seed    uint64 `group:"Data" help:"Seed of the repository. With the same seed and sizes, one that is loaded already is used again. Default: new."`
 	Files   uint   `group:"Data" help:"Files in the tree (1,000 or 100,000)."`
 	Commits uint   `group:"Data" help:"Commits of history (500; 20,000, or 500,000 of real shape)."`
 	Refs    *uint  `group:"Data" help:"Old refs, besides the history's own and the live branches (1,000 or 2,000,000)."`
-	BulkMiB uint   `group:"Data" name:"bulk-mib" help:"MiB of history that does not compress."`
+	// BulkMiB makes a repository large without a long history. The gain was not measured. It is off because it takes
+	// time and disk. Set it to measure what size costs. See journal/real-histories.md for runs with it.
+	BulkMiB uint `group:"Data" name:"bulk-mib" help:"MiB of history that does not compress."`
 }
 
 func (f *dataFlags) spec() (gen.Spec, error) {
@@ -86,8 +90,10 @@ func (f dataFlags) alone(dir string) *subjectFlags {
 
 // subjectFlags say which history to use, and who is to hold it.
 type subjectFlags struct {
-	Target    targetFlags `embed:""`
-	Stock     bool        `group:"Target" help:"Also use stock git http-backend, afterwards."`
+	Target targetFlags `embed:""`
+	// Stock gives stock Git's figures for comparison. It only measures, and no gain was measured. It is off because it
+	// adds a run. Turn it on to compare the two. No journal entry covers the flag.
+	Stock     bool `group:"Target" help:"Also use stock git http-backend, afterwards."`
 	dataFlags `embed:""`
 	Repo      string `group:"Data" help:"The repository's name. Default: one made from the seed and the history." placeholder:"OWNER/NAME"`
 }

@@ -21,9 +21,11 @@ type tailCommand struct {
 	Commits int    `group:"Data" default:"3" help:"Commits in each."`
 	Seed    uint32 `group:"Data" help:"Seed of their names and content. Default: new."`
 
-	Create    bool          `group:"Load" default:"true" negatable:"" help:"Create them. Without, clone those of an earlier run with this seed."`
-	Rate      float64       `group:"Load" help:"Repositories created a second. Default: as fast as the clients can."`
-	Clients   int           `group:"Load" default:"512" help:"The most requests under way at once."`
+	Create  bool    `group:"Load" default:"true" negatable:"" help:"Create them. Without, clone those of an earlier run with this seed."`
+	Rate    float64 `group:"Load" help:"Repositories created a second. Default: as fast as the clients can."`
+	Clients int     `group:"Load" default:"512" help:"The most requests under way at once."`
+	// Idle makes the clones cold. The gain was not measured. It is off because it lengthens the run. Set it to measure
+	// idle repositories. No journal entry covers the flag; journal/long-tail.md has what they cost.
 	Idle      time.Duration `group:"Load" help:"Wait so long before cloning. The clones are cold if this exceeds the servers' --idle-after."`
 	Sample    uint          `group:"Load" default:"500" help:"How many to clone."`
 	CloneRate float64       `group:"Load" default:"100" help:"Clones a second."`

@@ -22,6 +22,8 @@ type targetFlags struct {
 	CA      string   `group:"Target" name:"ca" type:"existingfile" help:"Trust this certificate, for servers with TLS." placeholder:"FILE"`
 	Cluster string   `group:"Target" xor:"target" type:"existingfile" help:"Use the cluster of this cluster.json." placeholder:"FILE"`
 	Start   string   `group:"Target" xor:"target" help:"Run this kedge binary as 'kedge dev', and stop it afterwards." placeholder:"BINARY"`
+	// Bucket measures on a real store. The gain was not measured. It is off because it needs a bucket and credentials.
+	// Give it to learn how your store does. No journal entry covers the flag.
 	Bucket  string   `group:"Target" help:"Have --start run its servers on this bucket, with TLS and four cores each, and no stand-in." placeholder:"URL"`
 	Servers int      `group:"Target" default:"8" help:"How many servers --start runs."`
 	DevArg  []string `group:"Target" sep:"none" help:"One more argument for 'kedge dev', or with --field for 'kedge serve', as in --dev-arg=--retain=1m."`
@@ -29,6 +31,9 @@ type targetFlags struct {
 	Dir     string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
 	Label   string   `group:"Target" default:"kedge" help:"The target's name in results and plots."`
 
+	// Field gives figures that are closer to real use. It only measures, and no gain was measured. It is off because
+	// it takes longer, and needs more of the machine. Turn it on for figures that you will publish. See
+	// journal/field-before.md.
 	Field       bool   `group:"Field" help:"Field conditions: TLS, S3's limits, history of real shape, and clients as they are in real life."`
 	StoreBinary string `group:"Field" help:"The kedge that runs the store for --start. Default: the one beside this program." placeholder:"BINARY"`
 }

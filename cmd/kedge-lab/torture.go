@@ -35,13 +35,19 @@ type tortureCommon struct {
 }
 
 type tortureCluster struct {
-	Kedge       string `default:"kedge" help:"The program under test."`
-	Dir         string `help:"A new folder for histories, logs and data. Default: a temporary one."`
-	Servers     int    `default:"8"`
-	Bucket      string `placeholder:"URL" help:"Keep the objects in this real bucket, behind the store's faults. Each run leaves a prefix there."`
-	Tier        string `default:"standard" help:"The store's latency tier."`
-	Port        int    `help:"The first port for the store and the servers. Default: any."`
-	DirectReads int    `help:"The servers' --direct-reads. With 1, every read of an index goes through a peer. Default: theirs."`
+	Kedge   string `default:"kedge" help:"The program under test."`
+	Dir     string `help:"A new folder for histories, logs and data. Default: a temporary one."`
+	Servers int    `default:"8"`
+	// Bucket checks the promises on a real store. The gain was not measured. It is off because it needs a bucket and
+	// credentials, and leaves data there. Give it before you rely on a new kind of store. See journal/ceph.md for what
+	// one did differently.
+	Bucket string `placeholder:"URL" help:"Keep the objects in this real bucket, behind the store's faults. Each run leaves a prefix there."`
+	Tier   string `default:"standard" help:"The store's latency tier."`
+	Port   int    `help:"The first port for the store and the servers. Default: any."`
+	// DirectReads makes a few servers share reads, as only a large fleet otherwise does. With 1, an earlier build had
+	// no violation in 146,917 operations under 91 faults; no gain was measured. It is off so that the servers' default
+	// is what is checked. Set it after a change to shared reads. See journal/shared-reads.md.
+	DirectReads int `help:"The servers' --direct-reads. With 1, every read of an index goes through a peer. Default: theirs."`
 }
 
 type tortureSchedule struct {
@@ -52,9 +58,11 @@ type tortureSchedule struct {
 }
 
 type tortureLoad struct {
-	Teams  int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
-	Rate   float64 `default:"2000" help:"The most operations a second."`
-	Bulk   float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
+	Teams int     `default:"32" help:"Teams of five clients, each fighting over its own few refs."`
+	Rate  float64 `default:"2000" help:"The most operations a second."`
+	Bulk  float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
+	// Assets reaches the code for large blobs and slow readers. The gain was not measured. It is off because it needs
+	// much more disk and time. Set it after a change to that code. See journal/fault-check.md.
 	Assets float64 `help:"Large files added or edited a second, at most. Any at all also adds a large repository, and slow readers."`
 }
 
@@ -94,6 +102,9 @@ type tortureRun struct {
 	tortureCluster
 	tortureSchedule
 	tortureLoad
+	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
+	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
+	// No journal entry covers the choice; journal/simulation.md has a run with it.
 	SafetyOnly bool `help:"Leave out the rules about speed and availability."`
 }
 
@@ -129,12 +140,17 @@ func (c *tortureFailover) Run(ctx context.Context) error {
 type tortureDrill struct {
 	tortureCommon
 	tortureCluster
-	Names      []string      `arg:"" optional:"" help:"Default: all of them. Give \"help\" for a list."`
-	Duration   time.Duration `default:"40s" help:"How long each drill goes on starting rounds. Outages and floods take the time that they need."`
-	Teams      int           `default:"8" help:"Teams of five clients in the mixed load."`
-	Rate       float64       `default:"800" help:"The most operations a second."`
-	GitOnly    bool          `help:"Leave the API out of the mixed load, as for a build whose API is older."`
-	SafetyOnly bool          `help:"Leave out the rules about speed and availability."`
+	Names    []string      `arg:"" optional:"" help:"Default: all of them. Give \"help\" for a list."`
+	Duration time.Duration `default:"40s" help:"How long each drill goes on starting rounds. Outages and floods take the time that they need."`
+	Teams    int           `default:"8" help:"Teams of five clients in the mixed load."`
+	Rate     float64       `default:"800" help:"The most operations a second."`
+	// GitOnly lets a build whose API differs be checked. The gain was not measured. It is off because it checks less.
+	// Turn it on for an older build. See journal/drills.md.
+	GitOnly bool `help:"Leave the API out of the mixed load, as for a build whose API is older."`
+	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
+	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
+	// No journal entry covers the choice; journal/simulation.md has a run with it.
+	SafetyOnly bool `help:"Leave out the rules about speed and availability."`
 }
 
 func (c *tortureDrill) Run(ctx context.Context) error {
@@ -192,8 +208,12 @@ type tortureRecord struct {
 	tortureTarget
 	tortureLoad
 	Duration time.Duration `default:"2m"`
-	GitOnly  bool          `help:"Leave out the API, forks, policy, the feed, tokens and LFS."`
-	Hook     string        `placeholder:"HOST:PORT" help:"Receive a webhook at this address, which the servers must be allowed to reach."`
+	// GitOnly lets a build whose API differs be checked. The gain was not measured. It is off because it checks less.
+	// Turn it on for an older build. See journal/drills.md.
+	GitOnly bool `help:"Leave out the API, forks, policy, the feed, tokens and LFS."`
+	// Hook checks the promises of webhooks too. The gain was not measured. It is off because the servers must be able,
+	// and allowed, to reach this machine. Set it if they are. No journal entry covers the flag; see docs/torture.md.
+	Hook string `placeholder:"HOST:PORT" help:"Receive a webhook at this address, which the servers must be allowed to reach."`
 }
 
 func (c *tortureRecord) Run(ctx context.Context) error {
@@ -225,7 +245,10 @@ type tortureCheck struct {
 	Retain     time.Duration `default:"10s" help:"The servers' retention window."`
 	ClockError time.Duration `help:"How far apart the clocks of the machines that wrote them may have been."`
 	MaxWait    time.Duration `default:"15s" help:"The limit for a request to a healthy server."`
-	SafetyOnly bool          `help:"Leave out the rules about speed and availability, which need every fault to be in a history."`
+	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
+	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
+	// No journal entry covers the choice; journal/simulation.md has a run with it.
+	SafetyOnly bool `help:"Leave out the rules about speed and availability, which need every fault to be in a history."`
 }
 
 func (c *tortureCheck) Run() error {

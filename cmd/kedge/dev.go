@@ -14,11 +14,14 @@ import (
 type devCommand struct {
 	retiredFlags
 
-	Dir          string         `default:".kedge" help:"Where the data, the logs and cluster.json are kept."`
-	Servers      int            `default:"3" help:"How many servers to run."`
-	Port         int            `default:"7400" help:"The store's port. The servers take those that follow."`
-	WriteLatency time.Duration  `default:"30ms" help:"How long the store takes to write."`
-	ReadLatency  time.Duration  `default:"10ms" help:"How long the store takes to read."`
+	Dir          string        `default:".kedge" help:"Where the data, the logs and cluster.json are kept."`
+	Servers      int           `default:"3" help:"How many servers to run."`
+	Port         int           `default:"7400" help:"The store's port. The servers take those that follow."`
+	WriteLatency time.Duration `default:"30ms" help:"How long the store takes to write."`
+	ReadLatency  time.Duration `default:"10ms" help:"How long the store takes to read."`
+	// TailFraction, with TailFactor, makes some requests slow, as a real store's are. The gain was not measured. It is
+	// off because it only slows the cluster. Turn it on to measure how that shows in latency. No journal entry covers
+	// it.
 	TailFraction *float64       `help:"The fraction of storage requests that are slower."`
 	TailFactor   *float64       `help:"How many times slower those are."`
 	GossipLoss   float64        `default:"0.01" help:"The fraction of gossip that is lost. 1 turns gossip off."`

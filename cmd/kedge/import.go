@@ -16,13 +16,24 @@ import (
 )
 
 type importCommand struct {
-	Repo       repoName      `arg:"" help:"OWNER/NAME. It is created if need be."`
-	From       string        `arg:"" help:"The path or URL of a Git repository."`
-	SliceBytes byteSize      `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
-	Force      bool          `xor:"how" help:"Replace refs that exist with other values."`
-	Replace    bool          `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
-	Follow     time.Duration `xor:"how" placeholder:"GAP" help:"Keep running, and import again this long after each time, such as 1m."`
-	Admit      []string      `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
+	Repo       repoName `arg:"" help:"OWNER/NAME. It is created if need be."`
+	From       string   `arg:"" help:"The path or URL of a Git repository."`
+	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
+	// Force lets an import go on over refs that have other values here. The gain was not measured. It is off because
+	// it overwrites what was pushed here. Turn it on when the source is right and Kedge's refs are not. No journal
+	// entry covers it.
+	Force bool `xor:"how" help:"Replace refs that exist with other values."`
+	// Replace puts a backup back as one change. The gain was not measured. It is off because it undoes every push
+	// since the backup, and may pause pushes. Turn it on only to restore. See journal/bug-late-restore.md.
+	Replace bool `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
+	// Follow keeps a copy up to date while the source is still in use. The gain was not measured. It is off because
+	// the command then never ends. Turn it on during a move to Kedge. No journal entry covers the choice;
+	// journal/checked-admin.md tried it.
+	Follow time.Duration `xor:"how" placeholder:"GAP" help:"Keep running, and import again this long after each time, such as 1m."`
+	// Admit lets in an old history with objects that the checks refuse. The gain was not measured. It is off because
+	// such objects may harm clients. Turn it on for an object that a refusal names, once you have looked at it. See
+	// journal/waivers.md.
+	Admit []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
 	remoteFlags
 }
 

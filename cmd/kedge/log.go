@@ -16,11 +16,13 @@ import (
 const followedEvents = 10
 
 type logCommand struct {
-	Repo   repoName      `arg:"" help:"OWNER/NAME."`
-	Ref    string        `help:"Only this branch, this full ref name, or this prefix followed by a star."`
-	Since  *wal.Position `placeholder:"POSITION" help:"Only what came after this position."`
-	Limit  int           `short:"n" help:"Only the latest N events, or with --since, the first N."`
-	Follow bool          `short:"f" help:"Then show new events as they happen."`
+	Repo  repoName      `arg:"" help:"OWNER/NAME."`
+	Ref   string        `help:"Only this branch, this full ref name, or this prefix followed by a star."`
+	Since *wal.Position `placeholder:"POSITION" help:"Only what came after this position."`
+	Limit int           `short:"n" help:"Only the latest N events, or with --since, the first N."`
+	// Follow shows changes as they happen. The gain was not measured. It is off because the command then never ends.
+	// Turn it on to watch a repository. No journal entry covers it.
+	Follow bool `short:"f" help:"Then show new events as they happen."`
 	remoteFlags
 }
 

@@ -10,6 +10,9 @@ import (
 )
 
 // requireClients, if set, makes a missing client a failure. CI sets it.
+//
+// So no client's test is skipped unseen. The gain was not measured. It is off because few machines have every
+// client. Set it where all are installed. No journal entry covers it.
 const requireClients = "KEDGE_TEST_ALL_CLIENTS"
 
 // Debian's packages of Python modules are for Debian's Python.

@@ -370,6 +370,8 @@ func TestEditsAreLikeTheHistorysOwn(t *testing.T) {
 
 // BenchmarkEdit makes and packs commits on the history in KEDGE_HISTORY, or a generated one.
 func BenchmarkEdit(b *testing.B) {
+	// A real history gives the generator's cost on real trees. The gain was not measured. It is off because it needs a
+	// repository at hand. Set it if the generator may be what limits a run with --history. No journal entry covers it.
 	model := open(b, Spec{History: os.Getenv("KEDGE_HISTORY"), Shape: Real, Files: 100_000, Commits: 20_000})
 	random, tip := rand.New(rand.NewPCG(1, 1)), model.Tip()
 	model.Edit(random, tip, 0)

@@ -26,7 +26,10 @@ var (
 	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "restored-in-mid-push", "skewed-clocks", "damaged-spools", "answers", "landings"}
 	// mishapDrills are short too. They have a turn of their own, so as not to starve the others.
 	mishapDrills = []string{"other-buckets", "false-answers", "given-up", "ways-back", "odd-requests"}
-	longDrills   = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
+	// longDrills checks the drills that the other tests leave out. The gain was not measured. It is off because they
+	// take minutes, or many cores. CI turns it on; do so too before a release. No journal entry covers the flag;
+	// journal/drills.md has the drills.
+	longDrills = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
 )
 
 func TestDrills(t *testing.T) { tryDrills(t, shortDrills) }
@@ -54,6 +57,9 @@ func TestLongDrills(t *testing.T) {
 	tryDrills(t, slices.DeleteFunc(Drills(), func(name string) bool { return slices.Contains(short, name) }))
 }
 
+// timed checks the promised time of a failover. The gain was not measured. It is off, in CI too, because it judges
+// speed, which depends on the machine. Turn it on, on a quiet machine, after a change to committing. See
+// journal/bug-failover-over-a-second.md.
 var timed = flag.Bool("timed", false, "run the tests that judge speed")
 
 // TestFailoverTakesUnderASecond is "kedge-lab torture failover".

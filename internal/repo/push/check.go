@@ -59,6 +59,10 @@ func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ct
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
 // checks to waive. Like any option it is logged, with the actor.
+//
+// It lets in an old history that the checks refuse. The gain was not measured. No check is waived by default,
+// since such objects may harm clients. Give it for an object that a refusal names, once you have looked at it. See
+// journal/waivers.md.
 const AdmitOption = "admit="
 
 func (r Request) admission() (admitted git.Admission, err error) {

@@ -39,6 +39,7 @@ type Peers interface {
 }
 
 type gcOptions struct {
+	// These are the switches of kedge repo gc. cmd/kedge/gc.go says what each gains, and why it is off.
 	DryRun          bool `json:"dry_run"`
 	BreakClones     bool `json:"break_clones"`
 	TrustStoreClock bool `json:"trust_store_clock"`

@@ -20,12 +20,14 @@ type NewMerge struct {
 	// Old, unless nil, is the value that the target must have.
 	Old *git.ID `json:"old,omitempty"`
 	// Message and Author are for a merge commit or a squash, and Committer for rebased commits too.
-	Message        string         `json:"message,omitempty"`
-	Author         *browse.Person `json:"author,omitempty"`
-	Committer      *browse.Person `json:"committer,omitempty"`
-	DryRun         bool           `json:"dry_run,omitempty"`
-	Options        []string       `json:"options,omitempty"`
-	IdempotencyKey string         `json:"idempotency_key,omitempty"`
+	Message   string         `json:"message,omitempty"`
+	Author    *browse.Person `json:"author,omitempty"`
+	Committer *browse.Person `json:"committer,omitempty"`
+	// DryRun tells whether a change would land, and lands nothing. The gain was not measured. It is off because
+	// callers mostly mean to land. Turn it on to look for conflicts first. See journal/landing.md.
+	DryRun         bool     `json:"dry_run,omitempty"`
+	Options        []string `json:"options,omitempty"`
+	IdempotencyKey string   `json:"idempotency_key,omitempty"`
 }
 
 // Mergeable is the answer to a dry run: the tree that a landing would have given a branch, at a position.

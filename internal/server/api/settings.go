@@ -24,7 +24,8 @@ const (
 // maxNamesakes bounds those that one refusal names.
 const maxNamesakes = 10
 
-// Settings are a repository's options and policy.
+// Settings are a repository's options and policy. [wal.Settings] says what each gains, why it is off, and when to
+// turn it on.
 type Settings struct {
 	// Revision is the position of their last change. A change that gives it is
 	// refused if there has been another.

@@ -27,6 +27,8 @@ func findChromium(t *testing.T) string {
 			return path
 		}
 	}
+	// With this set, the test is not skipped unseen. The gain was not measured. It is off because not every machine
+	// has Chromium. Set it where that is installed, as CI does. No journal entry covers it.
 	if os.Getenv("KEDGE_TEST_ALL_CLIENTS") != "" {
 		t.Fatal("no Chromium")
 	}
