@@ -336,7 +336,8 @@ func TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention(t *testing.T) {
 		before.date()
 		s, store := w.startMisdated(25 * time.Hour)
 		store.set(25 * time.Hour)
-		if s.gc(); !s.stores(gone) {
+		s.gc()
+		if !s.stores(gone) {
 			wrong = errors.New("a branch that has just been deleted is gone")
 		}
 	})
