@@ -17,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -378,10 +377,7 @@ func (m *importer) pushWanted(ctx context.Context, c contents, refs ...git.Ref) 
 	return nil
 }
 
-func (m *importer) pushOptions(refs []git.Ref) (options []string) {
-	if slices.ContainsFunc(refs, func(ref git.Ref) bool { return strings.HasPrefix(ref.Name, land.RefPrefix) }) {
-		options = append(options, land.LiteralOption)
-	}
+func (m *importer) pushOptions() (options []string) {
 	for names := range slices.Chunk(m.Admit, namesPerOption) {
 		options = append(options, push.AdmitOption+strings.Join(names, ","))
 	}
@@ -420,7 +416,7 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 	for i, ref := range refs {
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
-	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(refs), io.NewSectionReader(pack, 0, size)); err != nil {
+	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size)); err != nil {
 		return err
 	}
 	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size

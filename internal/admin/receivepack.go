@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/land"
 )
 
 // An import speaks Git's push protocol itself, because `git push` lists and
@@ -57,7 +59,11 @@ func readListing(body io.Reader) (map[string]git.ID, error) {
 	return refs, nil
 }
 
+// push writes the refs that it names, and so never lands.
 func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, options []string, objects io.Reader) error {
+	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
+		options = append([]string{land.LiteralOption}, options...)
+	}
 	var commands []byte
 	capabilities := "\x00report-status side-band-64k quiet push-options"
 	for _, u := range updates {

@@ -85,6 +85,22 @@ func TestLogAndRestore(t *testing.T) {
 	})
 }
 
+func TestRestoreOfARefNamedLikeALanding(t *testing.T) {
+	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
+		work.Commit(map[string]string{"a": "1"})
+		work.Git("push", remote, "main")
+		work.Commit(map[string]string{"unreviewed": "1"})
+		work.Git("push", "-o", "no-landing", remote, "main:refs/for/main")
+		before := fmt.Sprint(work.Listed(remote))
+		work.Git("push", remote+"/only/refs", ":refs/for/main")
+		w.run("repo", "restore", "acme/web", "refs/for/main")
+		if got := fmt.Sprint(work.Listed(remote)); got != before {
+			t.Errorf("the refs are %s, want %s", got, before)
+		}
+	})
+}
+
 func TestFollow(t *testing.T) {
 	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		w.run("repo", "create", "acme/web")
