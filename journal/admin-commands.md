@@ -18,7 +18,7 @@ local and pinned, so a collection can only make it start again, or say that the 
 `git rev-list --disk-usage`, then halves the other refs until each part fits a push. The listing tells a second run
 where to go on. Each slice is reachable as soon as it lands, so collections in between take nothing. It writes the push
 protocol itself, since `git push` would list and match all refs again for every batch. A single merge that brings in a
-huge history is not sliced; it is one large push, under an intent.
+huge history [goes in parts](bug-import-large-merge.md).
 
 Git's own history (branches and tags: 419,403 objects), against `kedge dev --servers 2`. One run each, on a 32-core
 machine whose load average was 60 to 170, so the times are upper bounds:

@@ -138,6 +138,8 @@ type importer struct {
 	known  map[git.ID]bool
 	// sliceRef is [ImportRef], unless that clashes with another ref.
 	sliceRef string
+	// parts is the objects that the target has under [importer.partRef].
+	parts []git.ID
 	// recent is the tips that were pushed last.
 	recent []git.ID
 	// left counts the wanted refs that the target lacks.
@@ -190,6 +192,12 @@ func (m *importer) survey(ctx context.Context, force bool) (missing []git.Ref, e
 		return nil, err
 	}
 	m.chooseSliceRef()
+	m.parts = nil
+	for name, id := range m.target {
+		if strings.HasPrefix(name, m.sliceRef) && name == m.partRef(id) {
+			m.parts = append(m.parts, id)
+		}
+	}
 	return m.missing(ctx, force)
 }
 
@@ -200,6 +208,7 @@ func (m *importer) chooseSliceRef() {
 	take := func(name string) {
 		for ; strings.HasPrefix(name, folder); name = path.Dir(name) {
 			taken[name] = true
+			taken[sliceRefOf(name)] = true
 		}
 	}
 	_, isRef := m.target[folder]
@@ -252,10 +261,8 @@ func (m *importer) attempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if !m.target[m.sliceRef].IsZero() {
-		if err := m.push(ctx, contents{}, git.Ref{Name: m.sliceRef}); err != nil {
-			return err
-		}
+	if err := m.deleteOwnRefs(ctx); err != nil {
+		return err
 	}
 	if m.done.Pushes > 0 {
 		if err := m.checkRefs(ctx); err != nil {
@@ -277,7 +284,7 @@ func (m *importer) attempt(ctx context.Context) error {
 // them every time, so of very many it gets the likeliest and a sample. That can only make a pack larger.
 func (m *importer) boundary(refs []git.Ref) map[git.ID]bool {
 	chosen := make(map[git.ID]bool)
-	likely := append([]git.ID{m.target[m.source.defaultBranch], m.target[m.sliceRef]}, m.recent...)
+	likely := slices.Concat([]git.ID{m.target[m.source.defaultBranch], m.target[m.sliceRef]}, m.recent, m.parts)
 	for _, ref := range refs {
 		likely = append(likely, ref.ID, m.target[ref.Name])
 	}
@@ -340,14 +347,16 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 			return err
 		}
 		if size <= m.SliceBytes*3/2 || step <= 1 {
-			err := send(ctx, slice, next)
-			if isTooLarge(err) && step > 1 {
+			if size > m.SliceBytes*3/2 {
+				if err := m.sendAncestors(ctx, next.ID, known); err != nil {
+					return err
+				}
+			}
+			if step <= 1 {
+				err = m.sendOne(ctx, next.ID, known, func(c contents) error { return send(ctx, c, next) })
+			} else if err = send(ctx, slice, next); isTooLarge(err) {
 				step /= 2
 				continue
-			}
-			if isTooLarge(err) { // One merge can bring any number of deltas.
-				slice.noDeltas = true
-				err = send(ctx, slice, next)
 			}
 			known[next.ID] = true
 			sent += step
