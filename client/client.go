@@ -71,6 +71,10 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 }
 
 func (c *Client) open(ctx context.Context, method, path string, query url.Values, header http.Header, body any) (*http.Response, error) {
+	// A server or a proxy would resolve it, and so use the token on another repository than the caller named.
+	if strings.Contains("/"+path+"/", "/../") {
+		return nil, &Error{Status: http.StatusBadRequest, Code: "invalid", Message: fmt.Sprintf(`the request was not sent: %.200q has ".." for a name`, path)}
+	}
 	var data []byte
 	if body != nil {
 		var err error

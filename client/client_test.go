@@ -291,3 +291,36 @@ func TestNothingIsSentWithATokenThatWasRefused(t *testing.T) {
 	_, err := k.Commit(t.Context(), "acme/web", client.Commit{})
 	checkCodes(t, err, "unauthenticated", "unauthenticated")
 }
+
+// A platform passes on what its agents name, with a token that covers more than theirs.
+func TestPathLeadsToNoOtherRepository(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	for _, repo := range []string{"acme/task", "other/secret"} {
+		err := k.Create(t.Context(), repo)
+		if err == nil {
+			_, err = k.Commit(t.Context(), repo, client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a..b", Content: []byte(repo)}}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	read := func(repo, path string) (string, error) {
+		file, _, err := k.File(t.Context(), repo, "", path)
+		if err != nil {
+			return "", err
+		}
+		defer file.Close()
+		content, err := io.ReadAll(file)
+		return string(content), err
+	}
+	content, errRead := read("acme/task", "../../../other/secret/files/a..b")
+	for _, err := range []error{errRead, k.Delete(t.Context(), "acme/../other/secret")} {
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "invalid" {
+			t.Errorf("got %v, and read %q; want invalid", err, content)
+		}
+	}
+	if content, err := read("other/secret", "a..b"); err != nil || content != "other/secret" {
+		t.Errorf("got %q, %v; want the file", content, err)
+	}
+}
