@@ -158,6 +158,9 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 	if err != nil {
 		return err
 	}
+	if len(stack.objects) == 0 {
+		data = nil // Even an empty pack can be over the limit on pushes, and no refusal could then be logged.
+	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
 	ctx = replica.HoldUntil(ctx, oldest.sent.Add(maxHeld))
 	r := push.Request{

@@ -185,3 +185,16 @@ func TestASmallCommitOverLargeFilesIsLanded(t *testing.T) {
 	root.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "main", "landings_only": true}]}`)
 	root.ok("POST "+web+"/commits", `{"branch": "main", "message": "m", "files": [`+strings.Join(files, ",")+`]}`)
 }
+
+// Even a pack of no objects is over such a limit, so the stack that logs a refusal must have none.
+func TestLandingIsAnsweredUnderAnyLimitOnPushes(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("topic", "topic", "x")
+	a.commit("main", "README", "ours\n")
+	ahead := a.commit("ahead", "ahead", "x")
+	a.ok("PATCH "+web+"/settings", `{"max_push_bytes": 1}`)
+	a.fails("refused", merges, `{"source": "topic", "target": "main"}`)
+	equal(t, "a landing that adds no object", call[Committed](a, merges, `{"source": "ahead", "target": "main"}`).ID, ahead.ID)
+}
