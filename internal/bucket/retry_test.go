@@ -268,6 +268,49 @@ func TestDeletionOfManyKeysEndsOnASlowStore(t *testing.T) {
 	}
 }
 
+func TestDeletionOfManyKeysTakesFewRequestsAfterATimeout(t *testing.T) {
+	const perKey, gatewayTimeout = 15 * time.Millisecond, 5 * time.Second
+	for name, answer := range map[string]func(request int64, keys int) (after time.Duration, status int){
+		"a gateway gives up on a large batch": func(_ int64, keys int) (time.Duration, int) {
+			if took := time.Duration(keys) * perKey; took < gatewayTimeout {
+				return took, http.StatusOK
+			}
+			return gatewayTimeout, http.StatusGatewayTimeout
+		},
+		"every request is slow, and one stalls": func(request int64, _ int) (time.Duration, int) {
+			if request == 1 {
+				return time.Minute, http.StatusOK
+			}
+			return 2 * briefStallTimeout, http.StatusOK
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var requests, deleted atomic.Int64
+			b := piped(t, func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				keys := max(1, bytes.Count(body, []byte("<Key>")))
+				after, status := answer(requests.Add(1), keys)
+				if time.Sleep(after); status == http.StatusOK && r.Context().Err() == nil {
+					deleted.Add(int64(keys))
+				}
+				if r.Method == http.MethodDelete && status == http.StatusOK {
+					w.WriteHeader(http.StatusNoContent)
+					return
+				}
+				w.WriteHeader(status)
+				io.WriteString(w, "<DeleteResult></DeleteResult>")
+			})
+			keys := make([]string, maxPageKeys)
+			for i := range keys {
+				keys[i] = fmt.Sprint("k", i)
+			}
+			if err := b.Delete(t.Context(), keys...); err != nil || deleted.Load() != maxPageKeys || requests.Load() > 20 {
+				t.Errorf("%s: %d requests deleted %d keys: %v", name, requests.Load(), deleted.Load(), err)
+			}
+		})
+	}
+}
+
 // The transfer fills the link, so that not even a ping is answered.
 func TestSlowTransferIsNotCutOff(t *testing.T) {
 	const pieceBytes = 16 << 10

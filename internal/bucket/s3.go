@@ -123,19 +123,24 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) ([]Info,
 }
 
 // Delete implements Bucket. A store is silent while it goes through a batch, so after
-// a stall the batches begin again at one key, and grow while they are quick.
+// a stall, or a gateway's timeout, the batches begin again at one key. They grow while they take little longer than that did.
 func (b *S3) Delete(ctx context.Context, keys ...string) error {
+	var oneKey time.Duration
 	for size := maxPageKeys; len(keys) > 0; {
 		err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
 			batch, begun := keys[:min(size, len(keys))], time.Now()
 			if err := b.deleteBatch(ctx, batch); err != nil {
-				if errors.Is(err, errStalled) {
+				if errors.Is(err, errStalled) || statusOf(err) == http.StatusGatewayTimeout {
 					size = 1
 				}
 				return err
 			}
 			noteProgress(ctx)
-			if keys = keys[len(batch):]; time.Since(begun) < briefStallTimeout {
+			took := time.Since(begun)
+			if size == 1 {
+				oneKey = took
+			}
+			if keys = keys[len(batch):]; took < min(oneKey+briefStallTimeout, bulkStallTimeout/2) {
 				size = min(2*size, maxPageKeys)
 			}
 			return nil
