@@ -263,6 +263,45 @@ func TestBacklogThatGrowsInStepsDoesNotJamTheMemory(t *testing.T) {
 	}
 }
 
+// One tenant's requests hold over a quarter of the small memory, and ask for more late in an outage. The others' would all be served if they did not.
+func TestOneTenantsJamCostsOthersNoRequest(t *testing.T) {
+	const jamming, tenants, requests = 130, 5, 600
+	var refused atomic.Int64
+	onRig(t, func(r *rig) {
+		storage, outage := r.withStorage()
+		ask := func(tenant string, first int64, pause time.Duration) error {
+			conn := &Conn{Conn: noSocket{}, c: r.Controller, socket: noSocket{}}
+			ticket := conn.renew(r.ctx, []string{tenant}, false, false)
+			defer end(ticket)
+			if err := cmp.Or(ticket.begin(Starts, 0), ticket.Reserve("body", first)); err != nil {
+				return err
+			}
+			ticket.Pause()
+			time.Sleep(pause)
+			err := ticket.Reserve("body", smallBytes)
+			storage.Get(ticket.ctx, "index", bucket.Absent)
+			return cmp.Or(err, context.Cause(ticket.ctx))
+		}
+		var all sync.WaitGroup
+		all.Go(func() { outage(5 * time.Second) })
+		for range jamming {
+			all.Go(func() { ask("jams", smallBytes*3/4, 4200*time.Millisecond) })
+		}
+		for n := range requests {
+			time.Sleep(2 * time.Second / requests)
+			all.Go(func() {
+				if ask(fmt.Sprint("other", n%tenants), smallBytes, 0) != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		all.Wait()
+	})
+	if refused.Load() > 0 {
+		t.Errorf("%d of the others' %d requests were refused", refused.Load(), requests)
+	}
+}
+
 func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {
 	onRig(t, func(r *rig) {
 		storage, outage := r.withStorage()

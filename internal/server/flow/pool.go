@@ -47,6 +47,8 @@ type pool struct {
 	ticks   int
 	// jammed says that at the last tick, much of the pool was held by requests that were waiting for more of it.
 	jammed bool
+	// jammer, unless nil, is a tenant without whose requests it would not have been jammed.
+	jammer *account
 }
 
 // A claim is a wait for a ticket to hold bytes in all.
@@ -116,7 +118,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		}
 	}
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
-	catchingUp := kind == smallMemory && !c.pools[kind].jammed && c.wasLatelyOut()
+	catchingUp := kind == smallMemory && !c.pools[kind].isJammedFor(t.account) && c.wasLatelyOut()
 	victim := t.account.mostWasteful(kind, func(other *Ticket) bool {
 		if catchingUp && other.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
@@ -219,15 +221,34 @@ func (p *pool) prolong() {
 // noteJam takes back the longer waits that follow an outage, if requests would only be waiting for each other.
 func (p *pool) noteJam() {
 	var stuck int64
+	var heaviest *account
+	stuckOf := map[*account]int64{}
 	for _, w := range p.waiters {
+		if w.ticket.account == nil {
+			continue // It was cut off for a later one.
+		}
+		tenant := w.ticket.account.at(1)
 		stuck += w.ticket.held[smallMemory]
+		stuckOf[tenant] += w.ticket.held[smallMemory]
+		if stuckOf[tenant] > stuckOf[heaviest] {
+			heaviest = tenant
+		}
 	}
 	p.jammed = stuck > p.capacity/jamShare
+	p.jammer = nil
+	if stuck-stuckOf[heaviest] <= p.capacity/jamShare {
+		p.jammer = heaviest
+	}
 	for _, w := range p.waiters {
-		if p.jammed && now()-w.made >= p.maxWait {
+		if p.isJammedFor(w.ticket.account) && now()-w.made >= p.maxWait {
 			w.timeout.Reset(0)
 		}
 	}
+}
+
+// isJammedFor reports whether an account has lost the longer waits. One tenant cannot take them from the others.
+func (p *pool) isJammedFor(a *account) bool {
+	return p.jammed && (p.jammer == nil || a == nil || a.at(1) == p.jammer)
 }
 
 // mustQueueLocked reports whether a new claim would pass an earlier one of its account.
