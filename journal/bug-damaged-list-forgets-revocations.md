@@ -6,5 +6,5 @@
 - **Showed:** A restore took a table of the list of revocations, and the disk damaged 64 bytes of a running server's copy. That server then admitted a revoked token, whose entry was not even in that table.
 - **Cause:** It [logged the lost entries again](bug-revocation-lost-with-bucket.md) in order of expiry, and stopped at the first damage.
 - **Fix:** It reads each table by itself, and what is only in memory. Each entry has two names, so in a damaged table it reads the other half too.
-  If both halves are damaged, it may no longer know some entries, as if it had been restarted. To refuse every token would then have no end.
+  If both halves are damaged, or the root at the table's end that leads to them, it may no longer know some entries, [as if it had been restarted](bug-revocation-lost-with-bucket.md). To refuse every token would then have no end.
 - **Test:** `TestRevocationOutlastsARestoreThoughATableIsDamaged` in `revocation`.

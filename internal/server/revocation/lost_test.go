@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -204,4 +205,36 @@ func TestRevocationOutlastsARestoreThoughATableIsDamaged(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The root of a table is at its end, and leads to both names of every entry.
+func TestRevocationOutlastsARestoreThoughATablesRootIsDamaged(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		b, dir := buckettest.NewMemory(), t.TempDir()
+		backup, other := b.Copy(), start(t, b)
+		revoke(t, other, token.ID, "")
+		fill(t, other, 0, 5000)
+		running := startIn(t, b, dir)
+		countRefs(t, running)
+		time.Sleep(time.Hour / 2)
+		putBack(t, b, backup)
+		tables, _ := filepath.Glob(filepath.Join(dir, "*", "*.refs,*"))
+		if len(tables) != 1 {
+			t.Fatalf("the disk has %q, want one table", tables)
+		}
+		f, err := os.OpenFile(tables[0], os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		const harmed = 64
+		_, errSeek := f.Seek(-harmed, io.SeekEnd)
+		if _, err := f.Write(make([]byte, harmed)); errors.Join(errSeek, err, f.Close()) != nil {
+			t.Fatal("cannot damage the table", errSeek, err)
+		}
+		if running.Check(t.Context(), token) == nil {
+			wrong = errors.New("the server that knew admits the revoked token")
+		}
+	})
+	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
 }
