@@ -290,7 +290,8 @@ func TestDeletionOfManyKeysTakesFewRequestsAfterATimeout(t *testing.T) {
 				body, _ := io.ReadAll(r.Body)
 				keys := max(1, bytes.Count(body, []byte("<Key>")))
 				after, status := answer(requests.Add(1), keys)
-				if time.Sleep(after); status == http.StatusOK && r.Context().Err() == nil {
+				time.Sleep(after)
+				if status == http.StatusOK && r.Context().Err() == nil {
 					deleted.Add(int64(keys))
 				}
 				if r.Method == http.MethodDelete && status == http.StatusOK {
