@@ -104,3 +104,9 @@ These are means of nine seeds, just before and after the second:
 | loop p99, ms | 171, 249 | 188, 274 | 208, 267 | 283, 369 | 172, 255 |
 
 The test's figures for the median, the bytes read and the busiest zone were raised, and those for the p99 in two phases. None rose by more than that cost, or above the worst of the nine seeds.
+
+Those figures were then multiplied by the test's slack, so the costs were allowed for with a quarter on top. Now the earlier figures are back, and the costs are added after the slack:
+100 requests and reads of the index a second, 9 to 12 MB read, 4 or 5 MB into a zone, and 22 ms on the median loop. In 33 runs of seed 0, which CI uses, and one each of eleven others, none of those came within 6% of its ceiling.
+The p99 keeps its raised figures. After a restart of all it was between 328 and 463 ms for one seed, which is too near the 498 that it would have been given.
+
+Two ceilings that did not change are close. After a restart of all, the busiest sender sent 31 to 51 MB with seed 0, where 53 are allowed. And in that phase seed 6 failed, with a clone p90 of 66 ms where 61 are allowed.

@@ -138,7 +138,7 @@ func (m *meter) bill(follower cluster.Member) bill {
 	}
 }
 
-// TestFleet holds 64 servers to what they use today: each figure is about the worst of nine seeds.
+// TestFleet holds 64 servers to what they use today: each figure, with its cost, is about the worst of nine seeds.
 // When a change moves one for a good reason, put the new one here and in journal/fleet-simulation.md.
 func TestFleet(t *testing.T) {
 	const (
@@ -161,25 +161,30 @@ func TestFleet(t *testing.T) {
 		for some := range slices.Chunk(f.members, 10) {
 			tenth = append(tenth, some[0]) // The committer is among them.
 		}
+		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/fleet-simulation.md).
+		// The receiver of each push reads the index once more, and a committer links only what it has seen.
+		fixes := func(readMB, zoneMB float64) bill {
+			return bill{
+				bucketRequestsPerSecond: loopsPerSecond, peakIndexReads: loopsPerSecond,
+				bucketReadMB: readMB, busiestZoneMB: zoneMB, loopP50Millis: 22,
+			}
+		}
 		for _, p := range []struct {
-			name  string
-			event func()
-			today bill
+			name        string
+			event       func()
+			today, cost bill
 		}{
-			{"steady, with a repack", func() {}, bill{490, 540, 58, 13.5, 235, 26.5, 28, 3.4, 118, 255, 26}},
+			{"steady, with a repack", func() {}, bill{490, 540, 49, 13.5, 235, 26.5, 24, 3.4, 96, 255, 26}, fixes(9, 4)},
 			{"a collection", func() {
 				primary := f.node(f.members[0])
 				must(primary.upkeep.GC(primary.alive, repo, maintain.Options{}, func(string) {}))
-			}, bill{560, 540, 91, 26.5, 810, 40, 41, 0.5, 118, 313, 26}},
-			{"a tenth restart cold", func() { f.restart(tenth) }, bill{640, 530, 76, 14.5, 305, 26, 36, 0.5, 119, 315, 40}},
-			{"all restart cold", func() { f.restart(f.members) }, bill{560, 540, 97, 13.5, 775, 42.5, 44, 0.1, 120, 416, 49}},
-			{"after that", func() {}, bill{500, 530, 58, 15, 241, 25, 30, 0.1, 117, 255, 38}},
+			}, bill{560, 540, 81, 26.5, 810, 40, 36, 0.5, 96, 313, 26}, fixes(10, 5)},
+			{"a tenth restart cold", func() { f.restart(tenth) }, bill{640, 530, 64, 14.5, 305, 26, 32, 0.5, 97, 315, 40}, fixes(12, 4)},
+			{"all restart cold", func() { f.restart(f.members) }, bill{560, 540, 87, 13.5, 775, 42.5, 40, 0.1, 98, 416, 49}, fixes(10, 4)},
+			{"after that", func() {}, bill{500, 530, 47, 15, 241, 25, 25, 0.1, 95, 255, 38}, fixes(11, 5)},
 		} {
-			// The receiver of each push reads the index once more, before it acknowledges (journal/bug-copied-bucket-joins.md).
-			p.today.bucketRequestsPerSecond += loopsPerSecond
-			p.today.peakIndexReads += loopsPerSecond
 			m := f.during(phase, p.event)
-			checkBill(f.t, p.name, m.bill(follower), p.today)
+			checkBill(f.t, p.name, m.bill(follower), p.today, p.cost)
 			if percent := 100 * float64(most(m.sent)) / float64(total(m.sent)); percent > maxSenderPercent {
 				f.t.Errorf("%s: one server sent %.1f%% of the bytes between peers, want at most %d%%", p.name, percent, maxSenderPercent)
 			}
@@ -196,12 +201,13 @@ func TestFleet(t *testing.T) {
 // slack covers what Go leaves to chance, and the changes of timing that any edit brings.
 const slack = 1.25
 
-func checkBill(t *testing.T, phase string, got, today bill) {
+func checkBill(t *testing.T, phase string, got, today, cost bill) {
 	t.Logf("%s: %.4v", phase, got)
-	gotFigures, todayFigures := reflect.ValueOf(got), reflect.ValueOf(today)
+	gotFigures, todayFigures, costFigures := reflect.ValueOf(got), reflect.ValueOf(today), reflect.ValueOf(cost)
 	for i := range gotFigures.NumField() {
-		if got, today := gotFigures.Field(i).Float(), todayFigures.Field(i).Float(); got > today*slack {
-			t.Errorf("%s: %s is %.4g, want about %.4g or less", phase, gotFigures.Type().Field(i).Name, got, today)
+		limit := todayFigures.Field(i).Float()*slack + costFigures.Field(i).Float()
+		if got := gotFigures.Field(i).Float(); got > limit {
+			t.Errorf("%s: %s is %.4g, want at most %.4g", phase, gotFigures.Type().Field(i).Name, got, limit)
 		}
 	}
 }
