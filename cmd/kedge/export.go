@@ -36,11 +36,18 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		done, err = r.Export(ctx, options)
 		return err
 	})
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeDamaged {
-		if c.Bucket == "" {
-			return fmt.Errorf("%w; if there is no copy, export with --bucket to rescue what is left", refusal)
+	refusal, refused := errors.AsType[*api.Error](err)
+	// A server that meets a loss in mid-answer can only break off.
+	if damaged := refused && refusal.Code == api.CodeDamaged; damaged || admin.BrokeOff(err) {
+		const advice = "if there is no copy, export with --bucket to rescue what is left"
+		switch {
+		case c.Bucket == "" && damaged:
+			return fmt.Errorf("%w; %s", refusal, advice)
+		case c.Bucket == "":
+			return fmt.Errorf("%w. If the server is up, the bucket may have lost a file, which kedge verify names; %s", err, advice)
+		case damaged:
+			progress("Warning: " + refusal.Message)
 		}
-		progress("Warning: " + refusal.Message)
 		err = c.onBucket(ctx, func(store bucket.Bucket, dir string) (err error) {
 			done, err = admin.Rescue(ctx, store, options, dir)
 			return err

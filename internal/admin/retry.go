@@ -24,6 +24,9 @@ const (
 // errInterrupted marks an answer that was cut short.
 var errInterrupted = errors.New("interrupted")
 
+// BrokeOff reports whether the last answer was cut short, with no reason given.
+func BrokeOff(err error) bool { return errors.Is(err, errInterrupted) }
+
 // isTransient reports whether an error is a failure of the network, a server or storage.
 func isTransient(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {

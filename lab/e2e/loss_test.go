@@ -105,6 +105,48 @@ func TestExportRescuesTheRefsThatAreWhole(t *testing.T) {
 	checkRef(t, ann, dir, "refs/heads/main", "")
 }
 
+// A server that meets the damage in mid-answer can only break off.
+func TestExportRescuesAfterItsBundleHasBegun(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": noise(300 << 10)})
+	ann.Git("switch", "-c", "side")
+	many := files{}
+	for i := range 40 {
+		many[fmt.Sprint(i)] = noise(300 << 10)
+	}
+	ann.Commit(many)
+	ann.Git("push", s.Remote("acme/web"), "side")
+	s.Kill()
+	store := buckettest.Open(t, c.Bucket, "test")
+	objects, err := bucket.ListAll(t.Context(), store, "data/acme/web/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range objects {
+		data, _, err := store.Get(t.Context(), o.Key, bucket.Absent)
+		if i := bytes.Index(data, []byte(many["20"][1000:1020])); i >= 0 {
+			data[i]++
+			err = store.Put(t.Context(), o.Key, bytes.NewReader(data), o.Size)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	dir := filepath.Join(t.TempDir(), "web.git")
+	_, err = c.Kedge("export", "acme/web", dir, "--server", c.Add().URL, "--token", c.Token)
+	checkSays(t, fmt.Sprint(err), "export with --bucket to rescue what is left")
+	_, err = c.Kedge("export", "acme/web", dir, "--bucket", c.Bucket, "--work-dir", t.TempDir())
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 {
+		t.Fatalf("got %v, want status 3", err)
+	}
+	checkSays(t, err.Error(), "the bucket has lost data/acme/web/")
+	checkSays(t, err.Error(), "left out: refs/heads/side")
+	ann.Git("-C", dir, "fsck", "--strict")
+	checkRef(t, ann, dir, "refs/heads/main", "main")
+}
+
 func TestRestartedServerKeepsTheOnlyCopyOfAnUnusedRepository(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
