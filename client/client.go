@@ -56,7 +56,7 @@ const maxFailureBytes = 64 << 10
 // A proxy may send a request twice, and the refusal of one copy does not stop the other. So a change that has no
 // idempotency key ends with "unknown_outcome", unless every copy must be refused. [Error.Refusal] then tells why this one was.
 type Client struct {
-	// Server is a URL with no path, such as http://127.0.0.1:7401.
+	// Server is a URL with no path, such as http://127.0.0.1:7401. A change fails if that redirects with 301, 302 or 303.
 	Server string
 	Token  string
 	// HTTP defaults to [http.DefaultClient].
@@ -94,6 +94,12 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	// After a 301, 302 or 303, package http sends a GET, whose answer says nothing of a change.
+	if err == nil && response.Request != nil && response.Request.Method != request.Method {
+		response.Body.Close()
+		moved := fmt.Errorf("a redirect to %s made it a GET; give the server's final address", response.Request.URL.Redacted())
+		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: moved}
+	}
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}

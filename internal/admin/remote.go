@@ -34,6 +34,11 @@ func (r *Remote) send(ctx context.Context, method, path string, header http.Head
 		request.Header.Set("Authorization", "Bearer "+r.Token)
 	}
 	answer, err := http.DefaultClient.Do(request)
+	// After a 301, 302 or 303, package http sends a GET, whose answer says nothing of a change.
+	if err == nil && answer.Request.Method != method {
+		answer.Body.Close()
+		return nil, fmt.Errorf("a redirect to %s made a GET of a %s; give --server the final address", answer.Request.URL.Redacted(), method)
+	}
 	if err != nil || answer.StatusCode == http.StatusOK {
 		return answer, err
 	}
