@@ -202,7 +202,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `It makes a new push, which protections apply to, and which can itself be undone. Examples:
+	return `It makes a new push, which protections apply to, and which can itself be undone. So without --at, a second run may undo the first. Examples:
 
     kedge repo restore acme/web main
     kedge repo restore acme/web refs/tags/v1 --at 1041`

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -296,4 +297,47 @@ func TestNoCommandDeniesAChangeThatWasMade(t *testing.T) {
 	direct.run("limits", "owner:ann", "repositories=1")
 	direct.run("repo", "create", "ann/first")
 	direct.fails("(see kedge limits)", "repo", "create", "ann/second")
+}
+
+// The push arrives, and the command is interrupted or its connection breaks before the answer.
+func TestUnansweredRestoreOfARefSaysHowToRepeatIt(t *testing.T) {
+	s := newRestoreScene(t)
+	s.push()
+	target, _ := url.Parse(s.c.Servers[0].URL)
+	for _, interrupts := range []bool{true, false} {
+		s.work.Git("push", "--force", s.remote, "main~:main")
+		pushed := make(chan struct{}, 1)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+				return
+			}
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(httptest.NewRecorder(), r)
+			pushed <- struct{}{}
+			if interrupts {
+				<-r.Context().Done()
+			}
+			panic(http.ErrAbortHandler)
+		}))
+		defer proxy.Close()
+		var said strings.Builder
+		run := way{t, s.c, []string{"--server", proxy.URL, "--token", s.c.Token}}.command("repo", "restore", "acme/web", "main")
+		run.Stderr = &said
+		if err := run.Start(); err != nil {
+			t.Fatal(err)
+		}
+		<-pushed
+		if interrupts {
+			_ = run.Process.Signal(os.Interrupt) // Wait shows what came of it.
+		}
+		err := run.Wait()
+		advice := regexp.MustCompile(`--at=\d+`).FindString(said.String())
+		if err == nil || advice == "" || strings.Contains(said.String(), "can be run again") {
+			t.Fatalf("it ended with %v, and said %q; want the position to repeat it with", err, &said)
+		}
+		viaServer(t, s.c).run("repo", "restore", "acme/web", "main", advice)
+		checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+	}
 }

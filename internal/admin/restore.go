@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 
@@ -38,11 +39,16 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
-	// A refusal speaks only of the copy that got it.
-	if err := r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack()); err != nil {
-		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; see: kedge log %s --ref %s", err, repo, done.Ref)
+	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack()); err == nil {
+		return done, nil
 	}
-	return done, nil
+	// With no position, a second run would take this push for the one to undo.
+	advice := fmt.Sprintf("see: kedge log %s --ref %s; try again only with --at=%d", repo, done.Ref, done.From)
+	if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, errRefused) {
+		// A refusal speaks only of the copy that got it.
+		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; %s", err, advice)
+	}
+	return done, fmt.Errorf("the restore may or may not have been made, and %w; %s (%w)", ErrDoNotRepeat, advice, err)
 }
 
 // valueAt returns the zero ID if the repository has no such ref.
