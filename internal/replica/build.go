@@ -187,7 +187,7 @@ func (b builder) loadTables(ctx context.Context, links []bucket.Link) ([]*localT
 			continue
 		}
 		group.Go(func() error {
-			file, err := b.loadAnyhow(ctx, link)
+			file, err := b.loadTable(ctx, link)
 			if err != nil {
 				return err
 			}

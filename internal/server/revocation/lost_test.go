@@ -184,7 +184,7 @@ func TestRevocationOutlastsARestoreThoughATableIsDamaged(t *testing.T) {
 				backup, other := b.Copy(), start(t, b)
 				fill(t, other, 0, inTable)
 				revoke(t, other, token.ID, "")
-				running := startIn(t, b, dir)
+				running := startIn(t, b, dir, littleMemoryBytes)
 				countRefs(t, running)
 				time.Sleep(time.Hour / 2)
 				putBack(t, b, backup)
@@ -208,15 +208,22 @@ func TestRevocationOutlastsARestoreThoughATableIsDamaged(t *testing.T) {
 }
 
 // The root of a table is at its end, and leads to both names of every entry.
-func TestRevocationOutlastsARestoreThoughATablesRootIsDamaged(t *testing.T) {
-	var wrong error
+func damageRoot(f *os.File) error {
+	const harmed = 64
+	_, errSeek := f.Seek(-harmed, io.SeekEnd)
+	_, err := f.Write(make([]byte, harmed))
+	return errors.Join(errSeek, err)
+}
+
+// harmAndRestore returns what a server that knew says of the token, once a restore has taken its table and the disk has harmed that.
+func harmAndRestore(t *testing.T, memoryBytes int64, harm func(*os.File) error) (running, restarted error) {
 	synctest.Test(t, func(t *testing.T) {
 		b, dir := buckettest.NewMemory(), t.TempDir()
 		backup, other := b.Copy(), start(t, b)
 		revoke(t, other, token.ID, "")
 		fill(t, other, 0, 5000)
-		running := startIn(t, b, dir)
-		countRefs(t, running)
+		l := startIn(t, b, dir, memoryBytes)
+		countRefs(t, l)
 		time.Sleep(time.Hour / 2)
 		putBack(t, b, backup)
 		tables, _ := filepath.Glob(filepath.Join(dir, "*", "*.refs,*"))
@@ -224,17 +231,33 @@ func TestRevocationOutlastsARestoreThoughATablesRootIsDamaged(t *testing.T) {
 			t.Fatalf("the disk has %q, want one table", tables)
 		}
 		f, err := os.OpenFile(tables[0], os.O_WRONLY, 0)
-		if err != nil {
-			t.Fatal(err)
+		if err != nil || errors.Join(harm(f), f.Close()) != nil {
+			t.Fatal("cannot damage the table", err)
 		}
-		const harmed = 64
-		_, errSeek := f.Seek(-harmed, io.SeekEnd)
-		if _, err := f.Write(make([]byte, harmed)); errors.Join(errSeek, err, f.Close()) != nil {
-			t.Fatal("cannot damage the table", errSeek, err)
-		}
-		if running.Check(t.Context(), token) == nil {
-			wrong = errors.New("the server that knew admits the revoked token")
-		}
+		running = l.Check(t.Context(), token)
+		_ = l.refresh(t.Context(), time.Now())
+		restarted = start(t, b).Check(t.Context(), token)
 	})
+	return running, restarted
+}
+
+func TestRevocationOutlastsARestoreWhateverTheDiskDoes(t *testing.T) {
+	for name, harm := range map[string]func(*os.File) error{
+		"the root":  damageRoot,
+		"all of it": func(f *os.File) error { return f.Truncate(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if running, restarted := harmAndRestore(t, 0, harm); !errors.Is(running, errRevoked) || !errors.Is(restarted, errRevoked) {
+				t.Errorf("the server that knew says %v, and a new one %v; want %v", running, restarted, errRevoked)
+			}
+		})
+	}
+}
+
+func TestRevocationOutlastsARestoreThoughATableTooLargeForMemoryIsDamaged(t *testing.T) {
+	var wrong error
+	if running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot); running == nil {
+		wrong = errors.New("the server that knew admits the revoked token")
+	}
 	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
 }

@@ -31,12 +31,12 @@ func of(lineage ...string) *auth.Grant {
 }
 
 // open returns the list of a server that no peer can reach.
-func open(t testing.TB, b *buckettest.Memory, dir string) *List {
+func open(t testing.TB, b *buckettest.Memory, dir string, memoryBytes int64) *List {
 	disk, err := cache.Open(dir, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	replicas := replica.New(replica.Config{Bucket: b, Cache: disk, MemoryBytes: memoryBytes})
 	l := New(Config{Bucket: b, Replicas: replicas})
 	t.Cleanup(func() {
 		l.Close()
@@ -47,11 +47,14 @@ func open(t testing.TB, b *buckettest.Memory, dir string) *List {
 }
 
 // start is open under a fake clock.
-func start(t *testing.T, b *buckettest.Memory) *List { return startIn(t, b, t.TempDir()) }
+func start(t *testing.T, b *buckettest.Memory) *List { return startIn(t, b, t.TempDir(), 0) }
 
-func startIn(t *testing.T, b *buckettest.Memory, dir string) *List {
+// A server with littleMemoryBytes has a table of thousands of entries only on its disk.
+const littleMemoryBytes = 32 << 20
+
+func startIn(t *testing.T, b *buckettest.Memory, dir string, memoryBytes int64) *List {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the last timers fire.
-	l := open(t, b, dir)
+	l := open(t, b, dir, memoryBytes)
 	synctest.Wait()
 	return l
 }
@@ -211,7 +214,7 @@ func TestCorruptTableAdmitsNoRevokedToken(t *testing.T) {
 					b, dir := buckettest.NewMemory(), t.TempDir()
 					fill(t, start(t, b), 0, 5000)
 					store := b.Client()
-					l := startIn(t, store, dir)
+					l := startIn(t, store, dir, littleMemoryBytes)
 					time.Sleep(idle)
 					if err := l.Check(t.Context(), token); err != nil {
 						t.Fatal(err)
@@ -358,12 +361,12 @@ func TestRepeatedRevocationsDoNotSlowEveryCheck(t *testing.T) {
 // BenchmarkCheck checks a token that is not revoked, which takes the most lookups.
 func BenchmarkCheck(b *testing.B) {
 	store, filled := buckettest.NewMemory(), 0
-	writer := open(b, store, b.TempDir())
+	writer := open(b, store, b.TempDir(), 0)
 	for _, entries := range []int{0, 1000, 1_000_000} {
 		b.Run(fmt.Sprint(entries, " entries"), func(b *testing.B) {
 			fill(b, writer, filled, entries)
 			filled = entries
-			l := open(b, store, b.TempDir())
+			l := open(b, store, b.TempDir(), 0)
 			for _, parents := range []int{0, 2, auth.MaxParents} {
 				b.Run(fmt.Sprint(parents, " parents"), func(b *testing.B) {
 					g := of(rand.Text())
