@@ -17,4 +17,4 @@
 **Also staged, and held:** a failure at each call to the store in a push, a fork, a sweep and a revocation after a long silence; repairs of a shared record from randomly damaged copies;
 a landing whose objects are collected twice under it; restores of random histories; and stores that close, reset or redirect their connections.
 
-**Seen, and left:** while a sweep keeps upkeep's share of the processors full, only the oldest long job gets a quarter of it. A second one waits until the first or the sweep has ended.
+**Seen, and since fixed:** during a sweep, [a second long job of upkeep got no processor](bug-sweep-starves-long-jobs.md).

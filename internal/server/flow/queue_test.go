@@ -396,6 +396,42 @@ func TestUpkeepTakesTurnsAndIsNeverCutOff(t *testing.T) {
 	}
 }
 
+func TestNoLongJobOfUpkeepStarvesDuringASweep(t *testing.T) {
+	onRig(t, func(r *rig) {
+		var (
+			long   [3]atomic.Int64
+			visits atomic.Int64
+		)
+		for i := range long {
+			meter := cost.Of(r.Upkeep(r.ctx, false))
+			r.start(func() error { return compute(meter, forever, &long[i]) })
+			r.pass(time.Second)
+		}
+		for range 8 {
+			r.running.Go(func() {
+				for r.ctx.Err() == nil {
+					compute(cost.Of(r.Upkeep(r.ctx, false)), 5*slice, &visits)
+				}
+			})
+		}
+		r.pass(time.Second)
+		for i := range long {
+			long[i].Store(0)
+		}
+		visits.Store(0)
+		const span = 4 * time.Second
+		r.pass(span)
+		for i := range long {
+			if had, even := time.Duration(long[i].Load()), span/oldestShare/(8+time.Duration(len(long))); had < even {
+				r.Errorf("long job %d had %v of %v, want at least %v", i, had, span, even)
+			}
+		}
+		if had := time.Duration(visits.Load()); had < span*7/10 {
+			r.Errorf("the sweep had %v of %v, want about three quarters", had, span)
+		}
+	})
+}
+
 func TestOldestRequestPaysForTheWholeOfItsTurns(t *testing.T) {
 	onRig(t, func(r *rig) {
 		var had atomic.Int64

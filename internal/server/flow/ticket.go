@@ -121,6 +121,10 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 	if t.account == nil || ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	if t.account == t.c.leisurely {
+		// A sweep's short jobs never run out. So the oldest request's part goes to whichever job has waited longest for a turn.
+		t.arrived = now()
+	}
 	q := t.c.queues[kind]
 	next := &turn{ticket: t, account: t.account, width: min(width, q.places), rank: rank, granted: make(chan struct{})}
 	next.heavy = kind == processors && t.used[kind] > startRank
