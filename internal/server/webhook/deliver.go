@@ -102,7 +102,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error)
 // deliver posts the events that follow a hook's cursor, and moves it past them.
 func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) error {
 	var through wal.Position
-	body, release, err := s.memory.build(s.ctx, func(ctx context.Context) ([]byte, error) {
+	body, release, err := s.memory.build(s.ctx, ownerOf(state.Repo), func(ctx context.Context) ([]byte, error) {
 		d, err := collect(ctx, state, fetch, *hook)
 		through = d.Through
 		if err != nil || (len(d.Events) == 0 && !d.Missed) {

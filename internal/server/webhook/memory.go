@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -12,23 +13,37 @@ import (
 // One event can be tens of megabytes, and every hook of its repository makes a body of it.
 // So deliveries that take over smallBytes are built maxBuilding at a time, and together keep
 // at most maxLargeBytes while they wait for their endpoints. Small ones wait for neither.
+//
+// One owner's slow endpoints may fill all that. So there is as much spare room again, for owners that
+// keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there.
 const (
 	smallBytes    = 128 << 10
 	maxBuilding   = 2
 	maxLargeBytes = 48 << 20
+
+	maxOwnerSpareBytes = maxLargeBytes / 4
 )
 
 var errNoRoom = errors.New("other large deliveries are under way")
 
 // memory is the room for large deliveries.
-type memory struct{ building, bodies *semaphore.Weighted }
+type memory struct {
+	building, bodies, spare *semaphore.Weighted
 
-func newMemory() memory {
-	return memory{building: semaphore.NewWeighted(maxBuilding), bodies: semaphore.NewWeighted(maxLargeBytes)}
+	mu sync.Mutex
+	// byOwner has what each keeps, in either room.
+	byOwner map[string]int64
+}
+
+func newMemory() *memory {
+	return &memory{
+		building: semaphore.NewWeighted(maxBuilding), bodies: semaphore.NewWeighted(maxLargeBytes),
+		spare: semaphore.NewWeighted(maxLargeBytes), byOwner: map[string]int64{},
+	}
 }
 
 // build returns the body that write makes, and a function to call once that has been sent.
-func (m memory) build(ctx context.Context, write func(context.Context) ([]byte, error)) (body []byte, release func(), err error) {
+func (m *memory) build(ctx context.Context, owner string, write func(context.Context) ([]byte, error)) (body []byte, release func(), err error) {
 	b := &builder{ctx: ctx, places: m.building}
 	body, err = write(cost.With(ctx, b))
 	if b.large {
@@ -38,11 +53,38 @@ func (m memory) build(ctx context.Context, write func(context.Context) ([]byte, 
 		return body, func() {}, err
 	}
 	// To wait here would let a slow endpoint keep others from building.
-	bytes := min(int64(len(body)), maxLargeBytes)
-	if !m.bodies.TryAcquire(bytes) {
-		return nil, nil, errNoRoom
+	if release, err = m.keep(owner, int64(len(body))); err != nil {
+		return nil, nil, err
 	}
-	return body, func() { m.bodies.Release(bytes) }, nil
+	return body, release, nil
+}
+
+// keep takes room for a body, if there is any now.
+func (m *memory) keep(owner string, bytes int64) (release func(), err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	room := m.bodies
+	bytes = min(bytes, maxLargeBytes)
+	if !room.TryAcquire(bytes) {
+		room = m.spare
+		bytes = min(bytes, maxOwnerSpareBytes)
+		if m.byOwner[owner]+bytes > maxOwnerSpareBytes {
+			return nil, errNoRoom
+		}
+		if !room.TryAcquire(bytes) {
+			return nil, errNoRoom
+		}
+	}
+	m.byOwner[owner] += bytes
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		room.Release(bytes)
+		m.byOwner[owner] -= bytes
+		if m.byOwner[owner] == 0 {
+			delete(m.byOwner, owner)
+		}
+	}, nil
 }
 
 // A builder is the [cost.Meter] of one delivery, for one goroutine.

@@ -11,7 +11,7 @@ import (
 func TestLargeDeliveriesShareTheirRoomAndSmallOnesPass(t *testing.T) {
 	m := newMemory()
 	build := func(bytes int64) (func(), error) {
-		_, release, err := m.build(t.Context(), func(ctx context.Context) ([]byte, error) {
+		_, release, err := m.build(t.Context(), "acme", func(ctx context.Context) ([]byte, error) {
 			return make([]byte, bytes), cost.Of(ctx).Reserve("page", bytes)
 		})
 		return release, err
@@ -31,5 +31,35 @@ func TestLargeDeliveriesShareTheirRoomAndSmallOnesPass(t *testing.T) {
 	release()
 	if _, err := build(smallBytes + 1); err != nil {
 		t.Errorf("once the first has been sent: %v", err)
+	}
+}
+
+func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T) {
+	for _, bytes := range []int64{smallBytes + 1, maxOwnerSpareBytes + 1} {
+		m := newMemory()
+		body := make([]byte, bytes)
+		build := func(owner string) (func(), error) {
+			_, release, err := m.build(t.Context(), owner, func(context.Context) ([]byte, error) { return body, nil })
+			return release, err
+		}
+		var releases []func()
+		for _, owner := range []string{"a", "b", "c", "d"} {
+			release, err := build(owner)
+			if err != nil {
+				t.Fatalf("the first delivery of %s, of %d bytes: %v", owner, bytes, err)
+			}
+			for ; err == nil; release, err = build(owner) {
+				releases = append(releases, release)
+			}
+		}
+		if kept := int64(len(releases)) * min(bytes, maxOwnerSpareBytes); kept > 2*maxLargeBytes {
+			t.Errorf("%d bytes are kept, want at most %d", kept, 2*maxLargeBytes)
+		}
+		for _, release := range releases {
+			release()
+		}
+		if len(m.byOwner) > 0 {
+			t.Errorf("with nothing under way it remembers %v", m.byOwner)
+		}
 	}
 }

@@ -79,7 +79,7 @@ type Service struct {
 	config Config
 	client *http.Client
 	posts  posts
-	memory memory
+	memory *memory
 	sent   *prometheus.CounterVec
 
 	ctx  context.Context
