@@ -9,8 +9,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -33,12 +35,17 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from maintain.S
 }
 
 // A FolderSource is a server's cache, or a copy of the bucket with a file for each key.
+// The files have the keys' names, or those that a folder store gives them.
 type FolderSource string
+
+func (dir FolderSource) pathsOf(key string) []string {
+	return slices.Compact([]string{filepath.Join(string(dir), key), filepath.Join(string(dir), folder.PathOf(key))})
+}
 
 // Copies implements [maintain.Source].
 func (dir FolderSource) Copies(_ context.Context, key string) iter.Seq2[io.Reader, error] {
 	return func(yield func(io.Reader, error) bool) {
-		for _, name := range append(cache.Find(string(dir), key), filepath.Join(string(dir), key)) {
+		for _, name := range append(cache.Find(string(dir), key), dir.pathsOf(key)...) {
 			file, err := os.Open(name)
 			if errors.Is(err, fs.ErrNotExist) {
 				continue
@@ -53,15 +60,21 @@ func (dir FolderSource) Copies(_ context.Context, key string) iter.Seq2[io.Reade
 }
 
 // Keys implements [maintain.Source], for a prefix that is a folder of files.
-func (dir FolderSource) Keys(_ context.Context, prefix string) (keys []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(string(dir), prefix))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func (dir FolderSource) Keys(_ context.Context, prefix string) (keys []string, _ error) {
+	for _, parent := range dir.pathsOf(path.Clean(prefix)) {
+		entries, err := os.ReadDir(parent)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			name, escaped := folder.NameOf(entry.Name())
+			if !escaped {
+				name = entry.Name()
+			}
+			keys = append(keys, path.Join(prefix, name))
+		}
 	}
-	for _, entry := range entries {
-		keys = append(keys, path.Join(prefix, entry.Name()))
-	}
-	return keys, err
+	return keys, nil
 }
 
 // A BucketSource is a copy of the bucket in object storage.

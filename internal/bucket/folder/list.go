@@ -41,8 +41,11 @@ func pathOf(key string) string {
 	return strings.Join(names, "/")
 }
 
-// nameOf is the inverse of pathOf, for one name. It fails for a file that is not a key's.
-func nameOf(file string) (name string, ok bool) {
+// PathOf returns the path of a key's file, below the store's folder.
+func PathOf(key string) string { return pathOf(key) }
+
+// NameOf is the inverse of [PathOf], for one name. It fails for a file that is not a key's.
+func NameOf(file string) (name string, ok bool) {
 	name, _ = url.PathUnescape(capital.ReplaceAllStringFunc(file, func(s string) string { return strings.ToUpper(s[1:]) }))
 	return name, pathOf(name) == file
 }
@@ -75,7 +78,7 @@ func (l *listing) walk(ctx context.Context, dir, start string) error {
 	files := make(map[string]fs.DirEntry)
 	var keys []string
 	for _, entry := range entries {
-		name, ok := nameOf(entry.Name())
+		name, ok := NameOf(entry.Name())
 		key := start + name
 		if entry.IsDir() {
 			key += "/"
