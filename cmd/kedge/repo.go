@@ -69,6 +69,9 @@ func (c *listCommand) Run(ctx context.Context) error {
 				return err
 			}
 			for _, repo := range page.Repos {
+				if repo.Unreadable {
+					progress(fmt.Sprintf("Warning: the log of %s cannot be read; see kedge verify", repo.Name))
+				}
 				if err := c.print(repo, "%s", repo.Name); err != nil {
 					return err
 				}

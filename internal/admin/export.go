@@ -59,7 +59,7 @@ func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) 
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Exported{}, err
 	}
-	x := &exporter{ExportOptions: o, remote: r}
+	x := &exporter{ExportOptions: o, remote: r.patient()}
 	err := retry(ctx, o.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		err := x.attempt(ctx)
 		if err != nil {

@@ -70,7 +70,8 @@ type Imported struct {
 	Pushes        int      `json:"pushes"`
 	SentBytes     int64    `json:"sent_bytes"`
 	LFSObjects    int      `json:"lfs_objects"`
-	// Diverged has the refs that were left alone, because the source has moved them in a way that would drop a commit.
+	// Diverged has the refs that were left alone, because the source has moved them in a way that would drop a commit,
+	// or because another ref is in their way.
 	Diverged []string `json:"diverged,omitempty"`
 	// LFSMissing has the LFS objects that the refs need, and that neither the source nor the server has.
 	LFSMissing []string `json:"lfs_missing,omitempty"`
@@ -79,6 +80,8 @@ type Imported struct {
 
 	// lacking has the sizes of LFSMissing.
 	lacking pointers
+	// clashes says that another ref is in the way of one of Diverged.
+	clashes bool
 }
 
 // Import copies a repository's refs, and all that they reach, by ordinary
@@ -93,7 +96,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if err != nil {
 		return Imported{}, err
 	}
-	m := &importer{ImportOptions: o, remote: r, source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
+	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
@@ -425,7 +428,10 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 	for i, ref := range refs {
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
-	if err := m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size)); err != nil {
+	err = pushPatiently(ctx, func() error {
+		return m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size))
+	})
+	if err != nil {
 		return err
 	}
 	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size

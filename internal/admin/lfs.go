@@ -75,8 +75,8 @@ func sameFolder(a, b string) bool {
 
 // sendLFSFolder takes a nil skip to send every object.
 func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid string) bool) error {
-	store := os.DirFS(filepath.Join(dir, "objects"))
-	paths, err := fs.Glob(store, "??/??/"+strings.Repeat("?", 2*sha256.Size))
+	store := filepath.Join(dir, "objects")
+	paths, err := fs.Glob(os.DirFS(store), "??/??/"+strings.Repeat("?", 2*sha256.Size))
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 	var reporting sync.Mutex
 	for _, path := range paths {
 		group.Go(func() error {
-			sent, err := m.sendLFSObject(ctx, store, path)
+			sent, err := m.sendLFSObject(ctx, filepath.Join(store, path))
 			reporting.Lock()
 			defer reporting.Unlock()
 			if sent {
@@ -99,19 +99,20 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 	return group.Wait()
 }
 
-func (m *importer) sendLFSObject(ctx context.Context, store fs.FS, path string) (sent bool, err error) {
-	info, err := fs.Stat(store, path)
+func (m *importer) sendLFSObject(ctx context.Context, path string) (sent bool, err error) {
+	info, err := os.Stat(path)
 	if err != nil {
 		return false, err
 	}
 	if wanted, err := m.remote.needsLFSObject(ctx, m.Repo, info.Name(), info.Size()); !wanted || err != nil {
 		return false, err
 	}
-	file, err := store.Open(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return false, err
 	}
-	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, info.Name()), file); err != nil { // This closes the file.
+	defer file.Close()
+	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, info.Name()), io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return false, fmt.Errorf("upload LFS object %s: %w", info.Name(), err)
 	}
 	return true, nil

@@ -33,7 +33,10 @@ func (r *Remote) send(ctx context.Context, method, path string, header http.Head
 	if r.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+r.Token)
 	}
-	answer, err := http.DefaultClient.Do(request)
+	if file, ok := body.(*io.SectionReader); ok {
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(file.Outer())), nil }
+	}
+	answer, err := cmp.Or(r.HTTP, http.DefaultClient).Do(request)
 	// After a 301, 302 or 303, package http sends a GET, whose answer says nothing of a change.
 	if err == nil && answer.Request.Method != method {
 		answer.Body.Close()

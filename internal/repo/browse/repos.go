@@ -28,6 +28,8 @@ type Listed struct {
 	Position wal.Position `json:"position"`
 	// Updated is when the log last moved, by the bucket's clock.
 	Updated time.Time `json:"updated"`
+	// Unreadable says that a file of its log is lost or damaged. It may have been deleted, and only its name is known.
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 // Repos returns the repositories that a grant covers among the next limit names
@@ -55,6 +57,11 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 				if !errors.Is(err, bucket.ErrNotFound) {
 					break
 				}
+			}
+			// One repository's loss must not hide the others, which a backup finds by this list.
+			if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, wal.ErrFormat) {
+				page[i] = Listed{Name: repo, Unreadable: true}
+				return nil
 			}
 			return err
 		})
