@@ -8,4 +8,4 @@
 - **Fix:** The same read now takes the record too. One that does not match its hash counts as gone, so it is written again, with a new mark, and must be seen again. A sound file is never written over by this.
   Damage after a committer has read the file is like that to any other file. Earlier builds still drop the bytes.
 - **Test:** `TestPushesMendARecordBeforeTheIndexLetsItGo` in `maintain`.
-- **Cost:** The look at a kept record reads all of it, and those have under 64 KiB together. One with no mark takes a second read.
+- **Cost:** The look at a kept record reads all of it, and those have under 64 KiB together. One with no mark takes a second read. If no write mends one, [pushes are soon refused](bug-unmended-record-hangs-pushes.md).

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -29,6 +30,9 @@ const (
 	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
 	fewUpdates         = 256
 	maxUpdatesInFlight = 16 << 10
+	// An index's tail is spilled well before it has so little room. Pushes stop first, and leave some for revocations.
+	minTailRoomForPushBytes = 1536
+	minTailRoomBytes        = 320
 )
 
 // ErrUnknown means that an entry may or may not have been applied, and that it
@@ -68,7 +72,7 @@ func (r *Replica) ProposeIf(
 			return wal.Verdict{}, err
 		}
 	}
-	if err := r.checkRoom(&e); err != nil {
+	if err := r.checkRoom(ctx, &e); err != nil {
 		return wal.Verdict{}, err
 	}
 	e.Generation = base.Generation
@@ -120,12 +124,35 @@ func (r *Replica) ProposeIf(
 	return wal.Verdict{}, err
 }
 
-func (r *Replica) checkRoom(e *wal.Entry) error {
+func (r *Replica) checkRoom(ctx context.Context, e *wal.Entry) error {
+	if err := r.checkTail(ctx, e); err != nil {
+		return err
+	}
 	switch {
 	case e.Push != nil:
 		return r.checkRoomForPush()
 	case e.Restore != nil:
 		return r.checkRoomForRestore()
+	}
+	return nil
+}
+
+// checkTail refuses an entry if the index is filling up behind a record that the bucket does not give back.
+// Once it had been submitted, it could only time out.
+func (r *Replica) checkTail(ctx context.Context, e *wal.Entry) error {
+	least := minTailRoomBytes
+	if e.ChangesRefs() || e.BeginUpload != nil {
+		least = minTailRoomForPushBytes
+	}
+	r.mu.Lock()
+	head := r.head
+	r.mu.Unlock()
+	if !head.Known() || head.Index.TailRoom() >= least {
+		return nil
+	}
+	cost.Of(ctx).Pause()
+	if link, damaged := r.set.commits.Unmended(ctx, r.repo); !link.IsZero() {
+		return &loss.Error{Repo: r.repo, Link: link, Damaged: damaged}
 	}
 	return nil
 }

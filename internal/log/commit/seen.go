@@ -294,19 +294,6 @@ func (c *committer) lookLocked() bool {
 	return c.swapping
 }
 
-// putBackKept writes the kept records again that are gone or damaged, and notes their new marks in sights.
-func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight) (err error) {
-	for _, record := range kept {
-		if key := record.Link(c.repo).Key; errors.Is(sights[key].err, bucket.ErrNotFound) {
-			s := recordSighting(c.repo, record, wal.NewMark())
-			errPut := c.putRecord(ctx, record, record.Carried, &s)
-			sights[key] = sight{s.mark, s.tags[key], errPut}
-			err = errors.Join(err, sights[key].err)
-		}
-	}
-	return err
-}
-
 // sortKeptLocked takes what was found of the kept records after a version, and the writes that were known to be older than that.
 // Any other may be newer, so it must be seen again after a later version.
 func (c *committer) sortKeptLocked(kept []wal.RecordRef, sights map[string]sight, older []*sighting, on bucket.Version) {
@@ -337,6 +324,8 @@ type sight struct {
 	mark wal.Mark
 	tag  bucket.Tag
 	err  error
+	// damaged says of a kept record that counts as gone that it is there, with other bytes.
+	damaged bool
 }
 
 func targetsOf(repo wal.Repo, sightings []*sighting, kept []wal.RecordRef) (targets []target) {
@@ -436,7 +425,7 @@ func (s *Service) lookAt(ctx context.Context, t target) sight {
 	if errors.Is(err, bucket.ErrMismatch) {
 		return sight{} // An earlier build wrote it.
 	}
-	return sight{wal.Mark(mark), tag, err}
+	return sight{mark: wal.Mark(mark), tag: tag, err: err}
 }
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry

@@ -181,6 +181,9 @@ func (ix *Index) Append(record RecordRef) bool {
 // maxTailBytes leaves room for an inline manifest, two links and the rest.
 const maxTailBytes = MaxIndexBytes - maxInlineManifestBytes - 1536
 
+// TailRoom returns how many bytes of links the tail can still take. A small record's has under 80.
+func (ix *Index) TailRoom() int { return maxTailBytes - tailBytes(ix.Tail) }
+
 func tailBytes(tail []RecordRef) (n int) {
 	for _, record := range tail {
 		n += record.maxBytes()

@@ -284,3 +284,53 @@ func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
 		})
 	}
 }
+
+// The index cannot spill its tail past a record whose bytes it has, so it fills up.
+func TestPushesAreToldOfARecordThatNoWriteMends(t *testing.T) {
+	for _, fault := range []error{bucket.ErrMismatch, bucket.ErrNotFound} {
+		inWorld(t, func(w *world) {
+			slow := w.start()
+			slow.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				time.Sleep(time.Second)
+				return apply()
+			})
+			tips := []git.ID{slow.push("main", git.ID{}, adding(blob(1, 100)))}
+			slow.log(wal.Entry{Touch: &wal.Touch{}})
+			tips = append(tips, slow.push("topic", git.ID{}, adding(blob(2, 100))))
+			slow.replicas.Close()
+			key := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()[0].Link(testRepo).Key
+
+			s := w.start()
+			s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+				time.Sleep(10 * time.Millisecond)
+				if err := apply(); err != nil || call.Key != key || !isWrite(call) {
+					return err
+				}
+				if errors.Is(fault, bucket.ErrNotFound) {
+					return w.bucket.Delete(ctx, key)
+				}
+				_, err := bucket.Write(ctx, w.bucket, key, []byte("rot"))
+				return err
+			})
+			must(bucket.Write(w.Context(), w.bucket, key, []byte("rot")))
+			var (
+				next change
+				err  error
+			)
+			for i := 3; err == nil; i++ {
+				next = adding(blob(i, 100))
+				if err = s.tryPush(fmt.Sprint("branch", i), git.ID{}, next.id, next.objects...); err == nil {
+					tips = append(tips, next.id)
+				}
+			}
+			lost, ok := errors.AsType[*loss.Error](err)
+			if !ok || lost.Link.Key != key || lost.Damaged != errors.Is(fault, bucket.ErrMismatch) || errors.Is(err, replica.ErrUnknown) {
+				w.Fatalf("after %d pushes, with %v for %s, a push gives %v", len(tips), fault, key, err)
+			}
+			s.log(wal.Entry{Revoke: &wal.Revoke{}}) // There is still room for this.
+
+			s.client.Intercept(nil)
+			w.check(append(tips, s.push("after", git.ID{}, next))...)
+		})
+	}
+}
