@@ -7,4 +7,4 @@
 - **Cause:** Repair puts such objects back, but [looked for pointers](bug-repair-succeeds-without-lfs.md) only in the repository that has the name now.
 - **Fix:** If an uploaded object is missing, it looks in each deleted one too. `verify` is still about the LFS objects of the latest alone.
 - **Test:** `TestRepairFailsWhileADeletedRepositorysLFSObjectIsLost` in `maintain`.
-- **Cost:** After a loss it reads the packs of the deleted repositories. No push can mend one of those, so with no good copy a repair fails until that one's window ends.
+- **Cost:** After a loss it reads the packs of the deleted repositories. No push can mend one of those, so with no good copy a repair fails until that one's window ends, or it is [undeleted and mended](bug-repair-fails-for-other-lfs.md).

@@ -9,7 +9,7 @@
 - **Cause:** The log counted uploads and did not name them. To lose X and upload it again, with Y never uploaded, left the same log and
   bucket as to lose Y and then upload X, which is a real loss. A second upload takes the first one's key, but was counted.
 - **Fix:** An upload that makes no key is not counted. `verify` fails only for a pointer to a lost key that is still not served, and has three ways to name those keys.
-  - Each upload leaves an empty note under another prefix, which names any number. `kedge repo gc` writes the notes that the repository's own objects lack, as an earlier build's do.
+  - Each upload leaves an empty note under another prefix, which names any number. `kedge repo gc` writes the notes that a repository's objects lack, as an earlier build's do.
   - For objects with no note, the state has a tally of the uploads' hashes, of a fixed size, which names up to 32. Beside up to 15 strays it names up to 15. An independent check found that one stray had been enough to hide such a loss, or to keep the alarm on.
   - Beyond that, `verify` looks for a run of stored objects that leaves 32 when it is taken out of the tally. One `git lfs push --all` makes such a run, and so does a fork that copies what it borrowed.
 

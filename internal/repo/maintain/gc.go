@@ -111,8 +111,8 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	if plan != nil {
 		err = plan.sweep(ctx)
 	}
-	if err == nil && plan != nil && plan.state.Life == wal.Alive && plan.state.Uploads > 0 {
-		err = j.noteLFS(ctx, plan.state.Lineage()[0])
+	if err == nil && plan != nil {
+		err = j.noteKeptLFS(ctx, plan.state)
 	}
 	if err == nil {
 		err = j.confirmed(ctx, j.report.describe)

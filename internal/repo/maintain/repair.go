@@ -16,11 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
-	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -58,8 +56,13 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
-	for _, user := range append([]wal.Repo{repo}, forks...) {
-		if err := r.checkNoLFSLost(ctx, user); err != nil {
+	users := append([]wal.Repo{repo}, forks...)
+	undeleted, err := r.undeleted(ctx, users)
+	if err != nil {
+		return r.done, err
+	}
+	for _, user := range users {
+		if err := r.checkNoLFSLost(ctx, user, undeleted); err != nil {
 			return r.done, err
 		}
 	}
@@ -90,52 +93,6 @@ func (r *repair) sharedRecord(ctx context.Context, key string) error {
 	defer j.close()
 	_, err := r.linkedFile(ctx, j, r.parts[key])
 	return err
-}
-
-// checkNoLFSLost fails for an object that neither the bucket nor the source has a key for.
-func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo) error {
-	j := r.newJob(repo, requestedAttempts, r.progress)
-	defer j.close()
-	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		v := &verifier{job: j, snap: snap}
-		served, err := r.servedOIDs(ctx, snap.Lineage())
-		if err == nil {
-			err = v.unlessPurged(ctx, snap.Incarnation(), v.verifyNoLFSLost(ctx, served))
-		}
-		for i := 0; i < len(snap.Recoverable) && r.lacksLFS && err == nil; i++ {
-			err = r.checkDeletedLFS(ctx, v, i)
-		}
-		return err
-	})
-}
-
-// checkDeletedLFS does the same for one of the name's repositories that can be undeleted.
-func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
-	d := v.snap.Recoverable[i]
-	lost, err := findLostLFS(ctx, r.config.Bucket, d.Fork.Ancestors)
-	if lost.count == 0 || err != nil {
-		return err
-	}
-	served, err := r.servedOIDs(ctx, d.Fork.Ancestors)
-	if err != nil {
-		return err
-	}
-	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, served, lost) })
-	if err := v.unlessPurged(ctx, d.Fork.Ancestors[0].Incarnation, err); err != nil {
-		return fmt.Errorf("in the repository that was deleted at position %d, and can be undeleted: %w", d.Position, err)
-	}
-	return nil
-}
-
-func (r *repair) servedOIDs(ctx context.Context, lineage []wal.Ancestor) (map[string]bool, error) {
-	served := map[string]bool{}
-	for object, err := range servedLFS(ctx, r.config.Bucket, lineage) {
-		if err != nil {
-			return nil, err
-		}
-		served[object.OID] = true
-	}
-	return served, nil
 }
 
 type repair struct {
@@ -410,10 +367,7 @@ func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
 			r.checked[name] = true
 			err := ErrDamaged
 			if object, there := stored[name]; there {
-				err = verifyLFSObject(ctx, r.config.Bucket, lfsObject{key, object.Size})
-			}
-			if errors.Is(err, bucket.ErrNotFound) {
-				continue // It has been swept since the listing, or else the count below finds it lost.
+				err = verifyUnlessSwept(ctx, j, lfsObject{key, object.Size})
 			}
 			if errors.Is(err, ErrDamaged) {
 				err = r.putBackLFS(ctx, j, key)
@@ -430,6 +384,18 @@ func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
 		r.lacksLFS = r.lacksLFS || losses.noted > 0 || unnoted.Uploads > 0
 	}
 	return nil
+}
+
+// verifyUnlessSwept passes an object that has been swept since it was listed.
+func verifyUnlessSwept(ctx context.Context, j *job, object lfsObject) error {
+	err := verifyLFSObject(ctx, j.config.Bucket, object)
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = j.unlessPurged(ctx, object.Incarnation, err)
+	}
+	if errors.Is(err, errOvertaken) {
+		return nil
+	}
+	return err
 }
 
 // keptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -83,15 +84,15 @@ func (v *verifier) verifyLFS(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return v.verifyNoLFSLost(ctx, served)
+	return v.verifyNoLFSLost(ctx, served, func(wal.Ancestor) bool { return true })
 }
 
 // unlessPurged passes on a fault in a repository's LFS objects, if the log still keeps them. Otherwise they may have been swept meanwhile.
-func (v *verifier) unlessPurged(ctx context.Context, of wal.Incarnation, fault error) error {
+func (j *job) unlessPurged(ctx context.Context, of wal.Incarnation, fault error) error {
 	if !errors.Is(fault, ErrDamaged) && !errors.Is(fault, bucket.ErrNotFound) {
 		return fault
 	}
-	return v.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+	return j.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
 		if slices.ContainsFunc(keptLineage(now.State), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
 			return fault
 		}
@@ -100,9 +101,9 @@ func (v *verifier) unlessPurged(ctx context.Context, of wal.Incarnation, fault e
 }
 
 // verifyNoLFSLost needs two signs of a loss, since a pointer with no object may never have had
-// one here, and an object that the bucket has lost may have been uploaded again.
-func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) error {
-	lost, err := findLostLFS(ctx, v.config.Bucket, v.snap.Lineage())
+// one here, and an object that the bucket has lost may have been uploaded again. Only the losses of those ancestors that matter count.
+func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool, matters func(wal.Ancestor) bool) error {
+	lost, err := findLostLFS(ctx, v.config.Bucket, v.snap.Lineage(), matters)
 	if lost.count == 0 || err != nil {
 		return err
 	}
@@ -110,11 +111,11 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, served map[string]bool) 
 	if err != nil {
 		return err
 	}
-	return v.verifyPointers(ctx, files, served, lost)
+	return v.verifyPointers(ctx, files, served, lost, v.snap.Life == wal.Alive)
 }
 
-// verifyPointers fails if some packs point to an object that is not served, and is lost or may be.
-func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, served map[string]bool, lost lostLFS) error {
+// verifyPointers fails if some packs point to an object that is not served, and is lost or may be. A push can mend only a living repository.
+func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, served map[string]bool, lost lostLFS, alive bool) error {
 	source := v.newSource(files)
 	var dangling, doubtful []string
 	for _, f := range files {
@@ -136,9 +137,13 @@ func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, serve
 			}
 		}
 	}
+	otherwise := "or from a clone with: git lfs push --all origin"
+	if !alive {
+		otherwise = "or upload them again after an undelete"
+	}
 	examples := func(oids []string) string {
-		return fmt.Sprintf("such as %s; put them back with: kedge repair %s --bucket URL --from COPY, or from a clone with: git lfs push --all origin",
-			strings.Join(oids[:min(len(oids), maxNamedPointers)], ", "), v.repo)
+		return fmt.Sprintf("such as %s; put them back with: kedge repair %s --bucket URL --from COPY, %s",
+			strings.Join(oids[:min(len(oids), maxNamedPointers)], ", "), v.repo, otherwise)
 	}
 	switch {
 	case len(dangling) > 0:
@@ -173,17 +178,24 @@ func (l lostLFS) has(oid string) bool {
 	})
 }
 
-func findLostLFS(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (lostLFS, error) {
+func findLostLFS(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, matters func(wal.Ancestor) bool) (lostLFS, error) {
 	var (
 		all     lfsLosses
 		missing []wal.Ancestor
 	)
 	all.named = map[string]bool{}
 	for _, a := range slices.Backward(lineage) {
-		rest, err := all.add(ctx, b, a)
+		one := lfsLosses{named: map[string]bool{}}
+		rest, err := one.add(ctx, b, a)
 		if err != nil {
 			return lostLFS{}, err
 		}
+		all.stored = append(all.stored, one.stored...)
+		if !matters(a) {
+			continue
+		}
+		all.noted += one.noted
+		maps.Copy(all.named, one.named)
 		if rest.Uploads > 0 {
 			missing = append(missing, rest)
 		}
@@ -238,6 +250,21 @@ func (l *lfsLosses) add(ctx context.Context, b bucket.Bucket, a wal.Ancestor) (w
 	// The log has not counted the key of an upload that it has forgotten, or that came after an index which was put back.
 	a.Tally, a.Uploads = a.Tally.WithStrays(a.Uploads)
 	return a, nil
+}
+
+// noteKeptLFS writes the notes that are lacking of all that a state keeps. An ancestor may have been purged, and then no collection of its own would.
+func (j *job) noteKeptLFS(ctx context.Context, s *wal.State) error {
+	noted := map[wal.Incarnation]wal.Position{}
+	for _, a := range keptLineage(s) {
+		if a.Uploads == 0 || noted[a.Incarnation] >= a.Through {
+			continue
+		}
+		noted[a.Incarnation] = a.Through
+		if err := j.noteLFS(ctx, a); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteLFS writes the notes that an incarnation's LFS objects lack, while the objects are there to give their names.
@@ -298,7 +325,10 @@ func byStamp(a, b wal.LFSKey) int {
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {
 	hash := sha256.New()
-	if err := readLFS(ctx, b, object, cost.Writer(ctx, hash)); err != nil {
+	if err := readLFS(ctx, b, object, cost.Writer(ctx, hash)); errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
+		return fmt.Errorf("%w: an LFS object is listed and cannot be read: %w; put it back with: kedge repair %s --bucket URL --from COPY",
+			ErrDamaged, err, object.Repo)
+	} else if err != nil {
 		return err
 	}
 	if sum := hex.EncodeToString(hash.Sum(nil)); sum != object.OID {

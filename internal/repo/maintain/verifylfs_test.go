@@ -361,3 +361,44 @@ func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
 		}
 	})
 }
+
+func TestCollectionWritesTheNotesOfAllThatARepositoryKeeps(t *testing.T) {
+	for name, then := range map[string]func(*server) *server{
+		"deleted": func(s *server) *server { s.log(wal.Entry{Delete: &wal.Delete{}}); return s },
+		"reused":  func(s *server) *server { s.deleteAndReuse(); return s },
+		"undeleted": func(s *server) *server {
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			must(0, s.undelete(s.state().Deleted, testRepo))
+			return s
+		},
+		"fork of a purged parent": func(s *server) *server {
+			fork := s.fork(child)
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			s.outliveRetention()
+			s.gc()
+			return fork
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				s := w.start()
+				s.pointToLFS("model")
+				key, _ := testRepo.ParseLFSKey(s.uploadLFS("model"))
+				heir := then(s)
+				heir.gc()
+				s.gc()
+				if keys, _ := w.usage(key.NotePrefix()); keys != 1 {
+					t.Errorf("one object has %d notes", keys)
+				}
+				w.outliveRetention()
+				heir.log(wal.Entry{Delete: &wal.Delete{}})
+				w.outliveRetention()
+				heir.gc()
+				s.gc()
+				if keys, _ := w.usage(key.NotePrefix()); keys > 0 {
+					t.Error("the note has outlasted its object")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func (s *server) repairWithNoCopy() error {
+	done, err := s.Repair(s.Context(), s.repo, backup{}, s.TempDir(), func(string) {})
+	if err == nil && len(done.Lost) > 0 {
+		return errors.New("lost: " + strings.Join(done.Lost, " "))
+	}
+	return err
+}
+
+func TestLFSObjectThatIsListedAndCannotBeReadIsDamaged(t *testing.T) {
+	for _, fault := range []error{bucket.ErrNotFound, bucket.ErrMismatch} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.pointToLFS("model")
+			key := s.uploadAndNoteLFS("model")
+			good := w.backUp()
+			var mended atomic.Bool
+			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Key == key && isWrite(call) {
+					mended.Store(true)
+				}
+				if call.Key == key && !mended.Load() {
+					return fault
+				}
+				return apply()
+			})
+			if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), key) {
+				t.Errorf("with %v, verify gives %v", fault, err)
+			}
+			if err := s.repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), key) {
+				t.Errorf("with %v, a repair with no copy gives %v", fault, err)
+			}
+			if done := s.repair(good); !slices.Equal(done.PutBack, []string{key}) {
+				t.Errorf("with %v, a repair from a good copy gives %+v", fault, done)
+			}
+		})
+	}
+}
+
+func TestRepairOfAParentPassesOverWhatAForkHasLostOfItsOwn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		lose := func(s *server, content string) {
+			s.pointToLFS(content)
+			must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS(content)))
+		}
+		lose(s.on(child), "earlier")
+		s.on(child).log(wal.Entry{Delete: &wal.Delete{}})
+		lose(s, "mended")
+		s.uploadAndNoteLFS("mended")
+		borrowed := s.uploadAndNoteLFS("borrowed")
+		fork := s.fork(child)
+		if err := s.repairWithNoCopy(); err != nil {
+			t.Errorf("with a loss in an earlier repository of the fork's name, a repair of the parent gives %v", err)
+		}
+		lose(fork, "own")
+		if err := s.repairWithNoCopy(); err != nil {
+			t.Errorf("with a loss in the fork, a repair of the parent gives %v", err)
+		}
+		if err := fork.repairWithNoCopy(); !errors.Is(err, ErrDamaged) {
+			t.Errorf("a repair of the fork gives %v", err)
+		}
+
+		fork.pointToLFS("borrowed")
+		must(0, w.bucket.Delete(w.Context(), borrowed))
+		if err := s.repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), "such as "+oidOf("borrowed")+";") {
+			t.Errorf("with a loss of what the fork borrows, a repair of the parent gives %v", err)
+		}
+		fork.deleteAndReuse()
+		if err := s.repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), "such as "+oidOf("borrowed")+";") {
+			t.Errorf("with a loss of what a deleted fork borrows, a repair of the parent gives %v", err)
+		}
+	})
+}
+
+func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
+	for _, as := range []wal.Repo{testRepo, "acme/undeleted"} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			want := func(when string, lost, push bool) {
+				t.Helper()
+				err := s.repairWithNoCopy()
+				if errors.Is(err, ErrDamaged) != lost || (err != nil && strings.Contains(err.Error(), "git lfs push") != push) {
+					t.Errorf("%s (as %s), a repair gives %v", when, as, err)
+				}
+			}
+			s.pointToLFS("model")
+			must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
+			s.log(wal.Entry{Delete: &wal.Delete{}})
+			deleted := s.state().Deleted
+			want("before the undelete", true, false)
+			if as != testRepo {
+				s.pointToLFS("next")
+				want("with the name in use again", true, false)
+			}
+			must(0, s.undelete(deleted, as))
+			want("before the push", true, true)
+			s.on(as).uploadAndNoteLFS("model")
+			want("after the push", false, false)
+			s.on(as).deleteAndReuse()
+			want("after another deletion", false, false)
+		})
+	}
+}
