@@ -10,11 +10,12 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
 
-// Each store takes one request on a connection. The second time that the name is used, it leads to an empty one.
+// Each store takes one request on a connection. When the checks have shown that, the name next leads to an empty one.
 func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
@@ -57,7 +58,7 @@ func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 			s3.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 				if address == name {
 					address = ours.Listener.Addr().String()
-					if dials.Add(1) == 2 {
+					if dials.Add(1) == maxUsedUp+1 {
 						address = theirs.Listener.Addr().String()
 					}
 				}
@@ -79,5 +80,53 @@ func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 				t.Errorf("%d requests reached the other store: %v", strayed.Load(), err)
 			}
 		})
+	}
+}
+
+// Our store ends all the connections that it is checked on at one moment. The balancer sends the later ones to another.
+func TestConnectionsThatEndTogetherLeaveNoRequestUnchecked(t *testing.T) {
+	type isOursKey struct{}
+	var connections, strayed atomic.Int64
+	allOpen := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !r.Context().Value(isOursKey{}).(bool) {
+			if r.Method == http.MethodPut {
+				strayed.Add(1)
+			}
+			w.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+			return
+		}
+		select {
+		case <-allOpen:
+		case <-r.Context().Done():
+		}
+		w.Header().Set("Connection", "close")
+		w.Header().Set("Etag", `"1"`)
+		_, _ = io.WriteString(w, "ours")
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		n := connections.Add(1)
+		if n == maxUsedUp {
+			close(allOpen)
+		}
+		return context.WithValue(ctx, isOursKey{}, n <= maxUsedUp)
+	}
+	server.Start()
+	defer server.Close()
+	s3, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s3.Close()
+	b := NewPinned(s3)
+	b.Pin("id", "ours")
+	var writes sync.WaitGroup
+	for range maxUsedUp {
+		writes.Go(func() { _, _ = b.Swap(t.Context(), "new", Absent, []byte("x")) })
+	}
+	writes.Wait()
+	if strayed.Load() > 0 {
+		t.Errorf("%d writes reached the other store", strayed.Load())
 	}
 }

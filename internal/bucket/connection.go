@@ -20,7 +20,8 @@ import (
 // pinKey is where a context has the pin that its connections must have shown.
 type pinKey struct{}
 
-// A store that restarts may close a few new connections in a row. Only after maxUsedUp is it taken to close them all.
+// A store that restarts may close a few new connections in a row, and any number at once. It is taken
+// to close them all only when one request has met maxUsedUp of them, one after another.
 const maxUsedUp = 8
 
 var errNoReply = errors.New("no reply")
@@ -67,14 +68,17 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 	}
 	resp, err := t.checked.RoundTrip(first)
 	var usedUp usedUpError
-	for errors.As(err, &usedUp) {
-		if t.usedUp.Add(1) >= maxUsedUp {
+	for met := 1; errors.As(err, &usedUp); met++ {
+		if met == maxUsedUp {
+			t.closesAll.Store(true)
+		}
+		if met == maxUsedUp || t.closesAll.Load() {
 			return t.sendOnce(req, usedUp.address) // Nothing was sent.
 		}
 		resp, err = t.checked.RoundTrip(first)
 	}
 	if err == nil {
-		t.usedUp.Store(0)
+		t.closesAll.Store(false)
 	}
 	if err != nil && isNew && req.Context().Err() == nil {
 		t.mayCloseUnannounced.Store(true) // This request may have arrived, so it is not sent again.

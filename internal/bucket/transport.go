@@ -43,8 +43,8 @@ type transport struct {
 	checked *http.Transport
 	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
 	mayCloseUnannounced atomic.Bool
-	// usedUp counts the connections that their checks have used up, since a request was last answered on a checked one.
-	usedUp atomic.Int64
+	// closesAll says that a request has met [maxUsedUp], and none has since been answered on a checked connection.
+	closesAll atomic.Bool
 }
 
 func newTransport(settings aws.Config) *transport {
