@@ -178,30 +178,18 @@ func setLimit(t *testing.T, c *cluster, change string) {
 	}
 }
 
-// These refusals are found before the log.
+// A conflict is found before the log.
 func TestCopyOfAPushThatTheLogNeverSawDoesNotApply(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	remote := c.Servers[0].Remote("acme/web")
 	r := c.Init(t)
 	r.Commit(files{"f": "1"})
-	setLimit(t, c, "bytes=1")
-	path, body := refusedPost(t, c, r, "main")
-	setLimit(t, c, "bytes=default")
-	checkSays(t, postAgain(c, 0, path, body), "ng refs/heads/main another copy")
 	r.Git("push", remote, "main")
-
-	setLimit(t, c, "refs=1")
-	path, body = refusedPost(t, c, r, "main:second")
-	setLimit(t, c, "refs=default")
-	checkSays(t, postAgain(c, 0, path, body), "ng refs/heads/second another copy")
-	checkRef(t, r, remote, "refs/heads/second", "")
-	r.Git("push", remote, "main:second")
-
 	source := r.Commit(files{"f": "mine"})
 	r.Git("reset", "--hard", "main~")
 	r.Commit(files{"f": "theirs"})
 	r.Git("push", remote, "main")
-	path, body = refusedPost(t, c, r, source.String()+":refs/for/main")
+	path, body := refusedPost(t, c, r, source.String()+":refs/for/main")
 	r.Commit(files{"f": "1"})
 	r.Git("push", remote, "main")
 	checkSays(t, postAgain(c, 0, path, body), "ng refs/for/main another copy")
@@ -220,18 +208,20 @@ func TestCopyThatIsCutShortIsNotRefused(t *testing.T) {
 }
 
 func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
-	t.Run("no room for a log to refuse it in", func(t *testing.T) {
-		c := start(t, config{Servers: 1})
-		r := seed(t, c, c.Servers[0].Remote("acme/first"), files{"f": "1"})
-		setLimit(t, c, "repositories=1")
-		path, body := refusedPost(t, c, r, "main")
-		setLimit(t, c, "repositories=default")
-		var wrong error
-		if strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/main") {
-			wrong = errors.New("the later copy has applied")
-		}
-		knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
-	})
+	for resource, seeded := range map[string]string{"repositories": "acme/first", "bytes": "acme/web", "refs": "acme/web"} {
+		t.Run("refused for a limit on "+resource, func(t *testing.T) {
+			c := start(t, config{Servers: 1})
+			r := seed(t, c, c.Servers[0].Remote(seeded), files{"f": "1"})
+			setLimit(t, c, resource+"=1")
+			path, body := refusedPost(t, c, r, "main:second")
+			setLimit(t, c, resource+"=default")
+			var wrong error
+			if strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/second") {
+				wrong = errors.New("the later copy has applied")
+			}
+			knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+		})
+	}
 	t.Run("no label without a redirect", func(t *testing.T) {
 		c := start(t, config{Servers: 1})
 		remote := c.Servers[0].Remote("acme/web")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
@@ -24,11 +25,16 @@ import (
 // ErrCopy takes the place of a refusal, if another copy of the request has been applied, or may have been.
 var ErrCopy = fmt.Errorf("%w: another copy of the request may have been applied", replica.ErrUnknown)
 
-// failedPatience is how long a server that has failed may put off saying so.
-const failedPatience = time.Second
+const (
+	// failedPatience is how long a server that has failed may put off saying so, and how long any refusal waits to be logged.
+	failedPatience = time.Second
+	// crossingTime is how long a copy that has left for the log is given to get there. No verdict depends on it.
+	crossingTime = 300 * time.Millisecond
+	// refusalBytes is about what the log stores of a label's refusal, besides its actor.
+	refusalBytes = 256
+)
 
 // neverApplies is the update with which a label is refused. No object has its old value, so every build refuses it.
-// Any writer could push it, and it meets the same limits: none, unless it would begin a log.
 var neverApplies = wal.Update{Name: "refs/refused", Old: git.ID{1}}
 
 // A sending is a request that may have copies.
@@ -60,7 +66,7 @@ func (c *Caller) sendingOfLanding(r land.Request) sending {
 
 // RefusePush is for a push that is refused before [Caller.Push]. It returns the refusal, or [ErrCopy].
 func (c *Caller) RefusePush(ctx context.Context, r push.Request, refusal error) error {
-	return c.unlessCopied(ctx, c.sendingOfPush(r), refusal)
+	return c.unlessCopiedPromptly(ctx, c.sendingOfPush(r), refusal)
 }
 
 // unlessCopied returns a request's error, or [ErrCopy] if that is a refusal which may not be true of all its copies.
@@ -77,7 +83,7 @@ func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
 	} else if denial, ok := errors.AsType[*Denial](err); !ok || denial.Status >= http.StatusInternalServerError {
 		return c.unlessCopiedPromptly(ctx, r, err)
 	}
-	copied, failure := c.settle(ctx, r)
+	copied, failure := c.settle(ctx, r, err)
 	mayBeByCopy := code == wal.Moved || code == wal.Outdated || code == wal.Conflict
 	if copied || (failure != nil && mayBeByCopy) {
 		return ErrCopy
@@ -87,14 +93,19 @@ func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
 	return err
 }
 
-// unlessCopiedPromptly is unlessCopied for the server's own failure.
+// unlessCopiedPromptly is unlessCopied for the server's own failure, and for a refusal that needed no storage.
 func (c *Caller) unlessCopiedPromptly(ctx context.Context, r sending, err error) error {
+	if r.label == (wal.Label{}) {
+		return err
+	}
+	reason := err
 	if errors.Is(context.Cause(ctx), cost.ErrBusy) {
 		ctx = context.WithoutCancel(ctx) // The request was cut off, but its client will be answered.
+		reason = errors.Join(err, cost.ErrBusy)
 	}
 	ctx, cancel := context.WithTimeout(ctx, failedPatience)
 	defer cancel()
-	copied, failure := c.settle(ctx, r)
+	copied, failure := c.settle(ctx, r, reason)
 	if failure != nil {
 		// Even a replica that cannot be confirmed may have the copy.
 		cancel()
@@ -111,35 +122,74 @@ func (c *Caller) unlessCopiedPromptly(ctx context.Context, r sending, err error)
 
 // settle reports whether a copy has been applied. If none has, it tries to have the label refused, and looks again.
 // A failure to write is no error, since the request is refused in any case.
-func (c *Caller) settle(ctx context.Context, r sending) (copied bool, err error) {
+func (c *Caller) settle(ctx context.Context, r sending, refusal error) (copied bool, err error) {
 	if err := c.door.bindToArrival(ctx); err != nil {
 		return false, err
 	}
-	logged := false
+	mayLog, stopped := c.mayLog(refusal), false
 	// The replica has reached the request's arrival, and whatever caused the refusal. It is not read through the door, which a deletion has shut.
 	err = c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
 		copied, err = r.wasApplied(ctx, s)
-		if copied || err != nil || logged || !r.needsRefusal(s) {
+		_, stopped = s.LabelRefused(r.label, r.listed)
+		// A refusal begins no log, and a deletion stops the copies anyway.
+		if copied || err != nil || stopped || !mayLog || s.Life != wal.Alive || s.Deleted > r.listed {
 			return err
 		}
-		entry := wal.Entry{Actor: c.Actor(), Since: s.Position, Label: r.label, Push: &wal.Push{Updates: []wal.Update{neverApplies}}}
-		verdict, err := c.door.ProposeAfter(ctx, s.State, entry, nil)
-		if err != nil {
-			return nil //nolint:nilerr // See above.
-		}
-		logged = verdict.Code != wal.Stale
+		mayLog = c.logRefusal(ctx, s.State, r.label) == wal.Stale
 		return replica.ErrOvertaken
 	})
 	if errors.Is(err, replica.ErrOvertaken) {
 		err = nil
 	}
+	if copied || err != nil || !stopped || !isMishap(refusal) {
+		return copied, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, failedPatience)
+	defer cancel()
+	clock.Sleep(ctx, crossingTime)
+	err = c.door.WithSnapshot(ctx, c.door.replica.Confirm, nil, func(s *replica.Snapshot) (err error) {
+		copied, err = r.wasApplied(ctx, s)
+		return err
+	})
 	return copied, err
 }
 
-// needsRefusal is false if the label has one, or if a deletion stops the copies anyway.
-func (r sending) needsRefusal(s *replica.Snapshot) bool {
-	_, refused := s.LabelRefused(r.label, r.listed)
-	return !refused && s.Deleted <= r.listed
+// mayLog is false for a request that is past a limit, since that must spare the bucket.
+func (c *Caller) mayLog(refusal error) bool {
+	denial, ok := errors.AsType[*Denial](refusal)
+	return c.overRate == nil && (!ok || denial.Limit == nil)
+}
+
+// logRefusal is charged as any other write is, so that a token's limit still protects its owner's room.
+// The code is [wal.Void] if there is no verdict.
+func (c *Caller) logRefusal(ctx context.Context, base *wal.State, label wal.Label) wal.Code {
+	ctx, cancel := context.WithTimeout(ctx, failedPatience)
+	defer cancel()
+	entry := wal.Entry{Actor: c.Actor(), Since: base.Position, Label: label, Push: &wal.Push{Updates: []wal.Update{neverApplies}}}
+	var verdict wal.Verdict
+	err := c.door.storeWithinLimits(ctx, refusalBytes+int64(len(entry.Actor)), func() (err error) {
+		verdict, err = c.door.ProposeAfter(ctx, base, entry, nil)
+		return err
+	})
+	if err != nil {
+		return wal.Void
+	}
+	return verdict.Code
+}
+
+// isMishap reports whether a refusal is for what befell one copy, and so may have spared another that came with it.
+// That of a busy server is left out, since the request must give up its memory.
+func isMishap(refusal error) bool {
+	if errors.Is(refusal, cost.ErrBusy) {
+		return false
+	} else if r, ok := errors.AsType[*push.Refusal](refusal); ok {
+		return r.BadPack
+	} else if _, ok := errors.AsType[*land.Refusal](refusal); ok {
+		return false
+	} else if denial, ok := errors.AsType[*Denial](refusal); ok {
+		return denial.Status >= http.StatusInternalServerError
+	}
+	return true
 }
 
 // wasApplied takes the same change for a copy, if its label has been forgotten.

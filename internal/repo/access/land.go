@@ -29,7 +29,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 		err = c.door.bindToArrival(ctx)
 	}
 	if err != nil {
-		return land.Result{}, c.unlessCopied(ctx, c.sendingOfLanding(r), err)
+		return land.Result{}, c.unlessCopiedPromptly(ctx, c.sendingOfLanding(r), err)
 	}
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,6 +24,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -34,6 +37,7 @@ type twins struct {
 	*testing.T
 	stores   [2]*buckettest.Memory
 	replicas [2]*replica.Replica
+	limits   *limit.Keeper
 	small    git.ID
 	pack     []byte
 	request  push.Request
@@ -63,8 +67,8 @@ func withTwins(t *testing.T, ref string, story func(*twins)) {
 }
 
 func (w *twins) caller(server int) *Caller {
-	grant := &auth.Grant{Subject: "ann", Repos: []string{"*"}, Access: auth.Write}
-	c := &Caller{Grant: grant, door: door{gate: new(Gate), replica: w.replicas[server]}}
+	grant := &auth.Grant{Subject: "ann", Repos: []string{"*"}, Access: auth.Write, Expires: time.Now().Add(time.Hour)}
+	c := &Caller{Grant: grant, door: door{gate: &Gate{Limits: w.limits, Keys: &auth.Keys{Now: time.Now}}, replica: w.replicas[server], token: grant}}
 	c.door.arrive()
 	return c
 }
@@ -154,6 +158,9 @@ func TestRefusalBeforeTheLogLooksForACopyAndStopsAnother(t *testing.T) {
 				}
 			})
 		})
+		if strings.HasPrefix(name, "rate") {
+			continue // It writes nothing, so it stops no copy. See TestNoCopyOfARefusedPushApplies.
+		}
 		t.Run(name+" before the copy", func(t *testing.T) {
 			withTwins(t, "refs/tags/v1", func(w *twins) {
 				for range 3 {
@@ -187,6 +194,125 @@ func TestPackThatCannotBeStoredStopsItsCopy(t *testing.T) {
 		w.mustRefuse(w.send(w.caller(1)))
 		w.mustRefuse(w.send(w.caller(0)))
 	})
+}
+
+// mishaps befall the first server's copy alone.
+var mishaps = map[string]func(*twins) error{
+	"failure":   func(w *twins) error { return w.caller(0).RefusePush(w.Context(), w.request, bucket.ErrUnavailable) },
+	"cut short": func(w *twins) error { return w.sendBadPack(w.caller(0)) },
+}
+
+func (w *twins) sendBadPack(c *Caller) error {
+	r := w.request
+	r.Pack = bytes.NewReader(w.pack[:100])
+	_, err := c.Push(w.Context(), r)
+	return err
+}
+
+// cross refuses one copy when the other has left for the log, which that reaches after a delay. It returns the refusal.
+func (w *twins) cross(refuse func(*twins) error, delay time.Duration) error {
+	refusal := make(chan error, 1)
+	w.before(buckettest.Swap, func() {
+		go func() { refusal <- refuse(w) }()
+		time.Sleep(delay)
+	})
+	if err := w.send(w.caller(1)); err != nil {
+		w.Error(err)
+	}
+	return <-refusal
+}
+
+func TestRefusalWaitsForACopyThatItHasCrossed(t *testing.T) {
+	for name, refuse := range mishaps {
+		withTwins(t, "refs/tags/v1", func(w *twins) {
+			if err := w.cross(refuse, crossingTime/2); !errors.Is(err, ErrCopy) {
+				w.Errorf("%s: got %v", name, err)
+			}
+		})
+	}
+}
+
+// limit gives the callers' subject a limit.
+func (w *twins) limit(r limit.Resource, most int64) {
+	w.limits = limit.New(limit.Config{Bucket: buckettest.NewMemory(), Log: slog.New(slog.DiscardHandler)})
+	w.Cleanup(w.limits.Close)
+	if err := w.limits.Set(w.Context(), "subject:ann", map[limit.Resource]*int64{r: &most}); err != nil {
+		w.Fatal(err)
+	}
+}
+
+// logged returns how many entries follow the listing.
+func (w *twins) logged() wal.Position {
+	end, err := w.caller(0).Position(w.Context())
+	if err != nil {
+		w.Fatal(err)
+	}
+	return end - *w.request.Listed
+}
+
+func TestRefusalForALimitIsNotLogged(t *testing.T) {
+	for name, refuse := range map[string]func(*twins) error{
+		"rate":              unloggedRefusals["rate"],
+		"rate of a landing": unloggedRefusals["rate of a landing"],
+		"rate, and unreadable": func(w *twins) error {
+			c := w.caller(1)
+			c.overRate = errOverRate
+			return c.RefusePush(w.Context(), w.request, io.ErrUnexpectedEOF)
+		},
+		"bytes": func(w *twins) error {
+			w.limit(limit.Bytes, wal.MaxInlinePackBytes)
+			return w.send(w.caller(1))
+		},
+	} {
+		withTwins(t, "refs/tags/v1", func(w *twins) {
+			w.mustRefuse(refuse(w))
+			if n := w.logged(); n != 0 {
+				w.Errorf("%s: %d entries were logged", name, n)
+			}
+		})
+	}
+}
+
+func TestLoggedRefusalsAreCharged(t *testing.T) {
+	withTwins(t, "refs/tags/v1", func(w *twins) {
+		w.limit(limit.Bytes, 4*refusalBytes-1)
+		for range 10 {
+			w.request.Label = wal.NewLabel()
+			w.mustRefuse(w.sendBadPack(w.caller(1)))
+		}
+		if n := w.logged(); n != 3 {
+			w.Errorf("%d refusals were logged; want the 3 that there is room for", n)
+		}
+	})
+}
+
+func TestRefusalBeginsNoLog(t *testing.T) {
+	withTwins(t, "refs/tags/v1", func(w *twins) {
+		w.replicas[0], w.request.Listed = openReplica(w.T), new(wal.Position)
+		for name, refuse := range mishaps {
+			w.mustRefuse(refuse(w))
+			if n := w.logged(); n != 0 {
+				w.Errorf("%s: %d entries were logged", name, n)
+			}
+		}
+	})
+}
+
+func TestRefusalIsPromptThoughStorageHangs(t *testing.T) {
+	prompt := func(name string, reads bool, refuse func(*twins) error) {
+		withTwins(t, "refs/tags/v1", func(w *twins) {
+			w.hang(reads)
+			begun := time.Now() // The clock is the test's own.
+			w.mustRefuse(refuse(w))
+			if took := time.Since(begun); took > failedPatience {
+				w.Errorf("%s took %v", name, took)
+			}
+		})
+	}
+	prompt("a bad pack", false, func(w *twins) error { return w.sendBadPack(w.caller(1)) })
+	for name, refuse := range unloggedRefusals {
+		prompt(name, true, refuse)
+	}
 }
 
 func TestFailedServerAnswersPromptlyFromWhatItKnows(t *testing.T) {
@@ -231,6 +357,14 @@ func TestNoCopyOfARefusedPushApplies(t *testing.T) {
 			w.refuseAndRelent()
 			forgetLabels(w.T, w.replicas[0])
 			return 0
+		}},
+		"the refusal is for a rate": {"refs/tags/v1", func(w *twins) int {
+			w.mustRefuse(unloggedRefusals["rate"](w))
+			return 0
+		}},
+		"it is slow to reach the log, and the other is cut short": {"refs/tags/v1", func(w *twins) int {
+			w.before(buckettest.Swap, func() { w.mustRefuse(mishaps["cut short"](w)) })
+			return 1
 		}},
 		"the server has no store": {"refs/tags/v1", func(w *twins) int {
 			w.hang(true)
