@@ -24,7 +24,7 @@ import (
 // requestedPasses bounds how often a requested collection looks again at what it had to rescue.
 const requestedPasses = 3
 
-// ErrNoRepository means that nothing was ever logged under a name.
+// ErrNoRepository means that a name has never had a repository.
 var ErrNoRepository = errors.New("repository not found")
 
 // ErrGarbageKept means that a collection did all else, but some objects that no retained ref reaches can still be fetched.

@@ -365,3 +365,15 @@ func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyFindsNoRepositoryInALogOfRefusals(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: git.ID{1}}}}}); code != wal.Moved {
+			w.Fatal(code)
+		}
+		if found, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrNoRepository) {
+			w.Errorf("got %+v, %v; want no repository", found, err)
+		}
+	})
+}

@@ -56,8 +56,8 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 	j := s.newJob(repo, requestedAttempts, progress)
 	defer j.close()
 	err = j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Position == 0 {
-			return ErrNoRepository
+		if snap.Life == wal.Unborn && snap.Deleted == 0 {
+			return ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
 		checker := &verifier{job: j, snap: snap}
 		err := checker.verify(ctx)
