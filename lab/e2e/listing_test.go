@@ -112,9 +112,12 @@ func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
 		t.Fatal(err)
 	}
 	response.Body.Close()
-	_, listing := s.Do(http.MethodGet, strings.TrimPrefix(response.Header.Get("Location"), s.URL), c.Token, nil)
-	if !strings.Contains(listing, "agent/4/x") || strings.Contains(listing, "agent/42/x") {
-		t.Errorf("another client is redirected to the listing %q", listing)
+	next := strings.TrimPrefix(response.Header.Get("Location"), s.URL)
+	for _, next := range []string{next, strings.ReplaceAll(next, "//", "/")} { // JGit makes one slash of two.
+		_, listing := s.Do(http.MethodGet, next, c.Token, nil)
+		if !strings.Contains(listing, "agent/4/x") || strings.Contains(listing, "agent/42/x") {
+			t.Errorf("another client is redirected to the listing %q", listing)
+		}
 	}
 	knownbug.Shows(t, "view-loses-its-slash", prunes("agent/4/"))
 }

@@ -55,6 +55,10 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
 	case otherClients.MatchString(agent) && knowsOwnURL(x.r):
 		to = ownURL(x.r).ResolveReference(to)
+		// JGit makes one slash of two, which would widen a view that ends in one. With a star after it, that view is the same.
+		starred := strings.NewReplacer("//~", "/*/~")
+		to.RawPath = starred.Replace(to.EscapedPath())
+		to.Path = starred.Replace(to.Path)
 	default:
 		return false
 	}
