@@ -124,6 +124,13 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 		}
 		return err
 	})
+	if isUnreadable(err) {
+		// The fork may not use what its ancestor has lost. If its holds cannot be shown, it must wait for the repair.
+		held, errHolds := lender{theirs}.survivingHolds(ctx, b.repo, keys)
+		if errHolds != nil || len(within(keys, held)) == len(keys) {
+			return nil, errHolds
+		}
+	}
 	return keys, err
 }
 

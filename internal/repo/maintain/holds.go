@@ -211,10 +211,22 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	if len(holds) == 0 {
 		return nil
 	}
-	// A fork that has just let go of a key may have been forked first.
-	return l.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+	// A fork that has just let go of a key may have been forked first, by a server that could store only the hold's copy.
+	return l.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		plan.spareHeld(snap.Holds...)
-		return nil
+		var (
+			known wal.State
+			asked wal.Share
+		)
+		for _, hold := range holds {
+			asked.Holders = append(asked.Holders, hold.Holder)
+		}
+		known.Holds = slices.Concat(plan.state.Holds, snap.Holds, []wal.Share{asked})
+		later, err := l.unloggedHolds(ctx, &known)
+		for _, hold := range later {
+			plan.spareHeld(wal.Share{Keys: hold.Keys, Latest: math.MaxUint64})
+		}
+		return err
 	})
 }
 

@@ -1,0 +1,77 @@
+package maintain
+
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// newRecord returns the key of a record that has nothing for a fork, and that a cold start needs.
+func (s *server) newRecord() string {
+	s.log(wal.Entry{Revoke: &wal.Revoke{}})
+	tail := must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index.Tail
+	s.log(wal.Entry{Revoke: &wal.Revoke{}})
+	return tail[len(tail)-1].Link(s.repo).Key
+}
+
+// spoil damages a file, and returns a function that puts it back.
+func (w *world) spoil(key string) (mend func()) {
+	data, _, err := w.bucket.Get(w.Context(), key, bucket.Absent)
+	must(0, err)
+	must(bucket.Write(w.Context(), w.bucket, key, []byte("rot")))
+	return func() { must(bucket.Write(w.Context(), w.bucket, key, data)) }
+}
+
+func TestForksOutlastDamageToAnAncestorsLog(t *testing.T) {
+	for name, choose := range map[string]func(*server) string{
+		"a record after the hold":       (*server).newRecord,
+		"a record after its checkpoint": func(s *server) string { s.gc(); return s.newRecord() },
+		"the index":                     func(s *server) string { return s.repo.IndexKey() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				root := w.start()
+				main := root.pushWithLFS(1)
+				root.fork(child)
+				mend := w.spoil(choose(root))
+				root.replicas.Close()
+
+				middle := w.start().on(child)
+				main = middle.push("main", main, adding(blob(2, 10), main))
+				last := middle.fork(grandchild)
+				middle.gc()
+				middle.log(wal.Entry{Delete: &wal.Delete{}})
+				must(0, middle.undelete(middle.state().Deleted, child))
+				w.checkForkWithLFS(child, main, 1)
+				main = last.push("main", main, adding(blob(3, 10), main))
+				w.checkForkWithLFS(grandchild, main, 1)
+
+				// The last fork's hold was never logged.
+				mend()
+				w.start().on(child).destroy()
+				w.start().destroy()
+				w.checkForkWithLFS(grandchild, main, 1)
+			})
+		})
+	}
+}
+
+// The hold's copy still has every key.
+func TestReleaseBindsAForkWhoseAncestorsLogIsDamaged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		root := w.start()
+		main := root.pushWithLFS(1)
+		root.fork(child)
+		state := root.state()
+		root.log(wal.Entry{Release: &wal.Release{Holder: state.Holds[0].Holders[0], Keep: []string{state.Incarnation().LFSPrefix()}}})
+		w.spoil(root.newRecord())
+		root.replicas.Close()
+		if err := w.start().on(child).tryPush("topic", git.ID{}, main); !loss.Is(err) {
+			t.Errorf("a push that rests on packs which are not held gives %v", err)
+		}
+	})
+}
