@@ -158,6 +158,10 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 			request = api.Revocation{Token: c.Which}
 		case strings.HasPrefix(c.Which, "eyJ"): // Every token starts so.
 			return errors.New("that looks like part of a token; give all of it")
+		default:
+			if err := auth.CheckID(c.Which); err != nil { // An earlier server would confirm it.
+				return err
+			}
 		}
 		done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)
 		if err != nil {

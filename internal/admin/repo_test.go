@@ -141,6 +141,7 @@ func TestNarrowAndRevoke(t *testing.T) {
 		holding(parent).fails("token", "token", "--repo", "*")
 
 		w.fails("part of a token", "token", "revoke", parent[:40])
+		w.fails("nothing before or after", "token", "revoke", "Bearer "+parent)
 		w.run("token", "revoke", parent)
 		// A server that was not told looks by itself now and then, and when it starts.
 		c.Servers[0].Kill()

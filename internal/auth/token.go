@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -154,6 +155,17 @@ func IDOf(text string) (string, bool) {
 		return "", false
 	}
 	return cmp.Or(c.ID, impliedID(text)), true
+}
+
+// pasted matches a part of a token, since each has "eyJ" before a dot, and the spaces and quotes that come with copied text.
+var pasted = regexp.MustCompile(`eyJ[\w-]*\.|[\s\p{Z}"']`)
+
+// CheckID refuses what is more likely a badly copied token or id than an id. To revoke that would do nothing.
+func CheckID(id string) error {
+	if pasted.MatchString(id) {
+		return errors.New("that has part of a token, a space or a quote, so it is not taken for an id; give the whole token or its id, with nothing before or after it")
+	}
+	return nil
 }
 
 // keySet returns only keys that are meant for the token's algorithm. With none, the token is invalid.

@@ -160,6 +160,20 @@ func TestRevocationByIDSaysWhenItMayDoNothing(t *testing.T) {
 	mint("unmarked").fails("unauthenticated", "GET tokens/self", "")
 }
 
+func TestPastedTokenIsNotTakenForAnID(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	leaked := call[Token](a, "POST tokens", "")
+	for _, form := range []string{"%s", "Bearer %s", " %s", `"%s"`, "x:%s", "https://x:%s@git.example.com/acme/web.git", "x%%3A%s"} {
+		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, fmt.Sprintf(form, leaked.Token)))
+	}
+	for _, form := range []string{" %s", "%s\n", `"%s"`, "'%s'", "Basic %s"} {
+		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, fmt.Sprintf(form, leaked.ID)))
+	}
+	a.ok("POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, leaked.ID))
+	a.with(leaked.Token).fails("unauthenticated", "GET tokens/self", "")
+}
+
 func TestHeadOfAStreamEnds(t *testing.T) {
 	c, admins := start(t, 1)
 	admins[0].ok("PUT "+web, `{"settings": {"public_read": true}}`)

@@ -109,6 +109,9 @@ func (x *exchange) revokeToken() error {
 	case request.ID == x.grant.ID:
 		r.Under = parentOf(x.grant)
 	case revocation.Unlimited(x.grant):
+		if err := auth.CheckID(request.ID); err != nil {
+			return invalid("%v", err)
+		}
 		r.Until = never
 	default:
 		r.Under = x.grant.ID
