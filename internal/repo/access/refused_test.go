@@ -286,6 +286,22 @@ func TestLoggedRefusalsAreCharged(t *testing.T) {
 	})
 }
 
+func TestDeletionThatDeletesNothingIsLimited(t *testing.T) {
+	for _, old := range []git.ID{{}, {1}} {
+		var wrong error
+		withTwins(t, "refs/tags/v1", func(w *twins) {
+			w.limit(limit.Bytes, 1)
+			c := w.caller(1)
+			c.overRate = errOverRate
+			_, _ = c.Push(w.Context(), push.Request{Updates: []wal.Update{{Name: "refs/tags/absent", Old: old}}})
+			if w.logged() > 0 {
+				wrong = errors.New("it was logged")
+			}
+		})
+		knownbug.Shows(t, "empty-deletions-pass-limits", wrong)
+	}
+}
+
 func TestRefusalBeginsNoLog(t *testing.T) {
 	withTwins(t, "refs/tags/v1", func(w *twins) {
 		w.replicas[0], w.request.Listed = openReplica(w.T), new(wal.Position)
