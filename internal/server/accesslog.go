@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/server/console"
 )
 
@@ -20,7 +18,7 @@ const maxLoggedBytes = 512
 func (s *server) logAccess(next http.Handler) http.Handler {
 	clip := func(text string) string { return text[:min(len(text), maxLoggedBytes)] }
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
+		if isPeersPath(r.URL.Path) {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -104,3 +104,13 @@ func TestRevocationIsNotInItsTokensAccount(t *testing.T) {
 		t.Errorf("want a sibling of %q that is never turned away, got %q at stage %d", usual, revoking, stage)
 	}
 }
+
+func TestRequestsOfTheOwnerPeerAreNotTakenForPeersCalls(t *testing.T) {
+	w := newWorld(t)
+	grant := auth.Grant{ID: "agent", Repos: []string{"peer/*"}, Access: auth.Read, Expires: w.now().Add(tokenLife)}
+	for path, want := range map[string]flow.Stage{"/peer/ping": flow.Urgent, "/peer/web.git/info/refs": flow.Starts} {
+		if _, stage := w.accountOf(grant, path); stage != want {
+			t.Errorf("%s is at stage %d, want %d", path, stage, want)
+		}
+	}
+}

@@ -48,6 +48,12 @@ func (s *server) routes() http.Handler {
 	}))
 }
 
+// isPeersPath tells the path of a peer's call from those of the repositories whose owner is named "peer".
+func isPeersPath(path string) bool {
+	name, ok := strings.CutPrefix(path, cluster.PathPrefix)
+	return ok && !strings.Contains(name, "/")
+}
+
 // Routes returns the method and pattern of every route that clients can reach. Tests that must
 // cover all routes are made from it.
 func Routes() []string {
@@ -60,7 +66,7 @@ func Routes() []string {
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.draining.Load() && !strings.HasPrefix(r.URL.Path, cluster.PathPrefix) {
+		if s.draining.Load() && !isPeersPath(r.URL.Path) {
 			w.Header().Set("Connection", "close")
 		}
 		// The API comes first, since a file's path in it may end as Git's paths do.
@@ -110,7 +116,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) {
 	path, token := r.URL.Path, auth.FromRequest(r)
 	switch {
-	case path == "/healthz" || path == "/readyz" || strings.HasPrefix(path, cluster.PathPrefix):
+	case path == "/healthz" || path == "/readyz" || isPeersPath(path):
 		stage = flow.Urgent
 	case strings.HasPrefix(path, console.Prefix):
 		token = console.TokenOf(r)

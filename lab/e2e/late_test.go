@@ -332,8 +332,8 @@ func runBalancer(t *testing.T, program, first, second string) (address string) {
 	dir, address := t.TempDir(), child.FreeAddress()
 	file := filepath.Join(dir, "settings")
 	args := []string{"-db", "-f", file}
-	settings := fmt.Sprintf("global\nmaxconn 100\ndefaults\n%sfrontend in\nbind %s\n%sdefault_backend kedge\nbackend kedge\nserver a %s\nserver b %s backup\n",
-		guide(t, "retry-on"), address, guide(t, "http-request"), first, second)
+	settings := fmt.Sprintf("global\nmaxconn 100\n%sdefaults\n%sfrontend in\nbind %s\n%sdefault_backend kedge\nbackend kedge\nserver a %s\nserver b %s backup\n",
+		guide(t, "tune.bufsize"), guide(t, "retry-on"), address, guide(t, "http-request"), first, second)
 	if program == "nginx" {
 		args = []string{"-p", dir, "-e", "log", "-c", file}
 		settings = fmt.Sprintf(`daemon off; master_process off; pid pid; error_log log; events {}
@@ -363,6 +363,25 @@ func TestTheGuidesBalancers(t *testing.T) {
 			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
 			remote := testcluster.WithToken("http://"+address+"/acme/"+program+".git", c.Token)
 			checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
+		})
+
+		t.Run(program+" carries Git for the owner peer", func(t *testing.T) {
+			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
+			remote := testcluster.WithToken("http://"+address+"/peer/"+program+".git", c.Token)
+			checkSame(t, c, seed(t, c, remote, files{"f": "1"}), remote)
+		})
+
+		t.Run(program+" carries the longest cursor", func(t *testing.T) {
+			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
+			cursor := strings.Repeat(strings.Repeat("1", 40)+".", 513)
+			response, err := http.Get("http://" + address + "/healthz?after=" + cursor) //nolint:noctx // The balancer ends with the test.
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				t.Errorf("got %d, want the server's answer", response.StatusCode)
+			}
 		})
 
 		t.Run(program+" hides what is not for clients", func(t *testing.T) {
