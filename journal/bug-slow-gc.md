@@ -13,6 +13,7 @@
 - **Left:** Nothing bounds a run's time, and a rewrite whose server dies begins again on the next. Its unfinished pack was on the dead server's disk, and the bucket has no part of it that the log names.
   The last wait cannot simply overlap the checkpoint. It counts from the state that no longer names a file, and the checkpoint itself replaces ref tables, as do folds and released holds meanwhile.
   A requested `gc` keeps upkeep's share of the processors, so that asking for many slows no tenant. The record does not show whether that share held it up.
+  Size is not needed. In a check of 5e7f5dc with seed 14103, on an overloaded machine, a `gc` of under 15 MB was in its last wait after 90 s. For 24 of them there was no storage, and four caches were wiped or damaged.
 - **Test:** `TestCollectionThatWasQueuedDoesNotWaitForMarksToo` and `TestLateCollectionIsCompleteAndSparesAnswersThatHaveJustBegun` in `maintain`;
   `TestCollectionThatOutlastsThePrimaryDoesNotWaitForMarksAgain` in `internal/server/api`. `TestCollectionWhoseServerDiesEndsInTime` in `maintain` is expected to fail.
 - **Cost:** A `gc` or a sweep may leave what expired after it was asked for, in the last 10 s before its run.
