@@ -110,3 +110,25 @@ Those figures were then multiplied by the test's slack, so the costs were allowe
 The p99 keeps its raised figures. After a restart of all it was between 328 and 463 ms for one seed, which is too near the 498 that it would have been given.
 
 Two ceilings that did not change are close. After a restart of all, the busiest sender sent 31 to 51 MB with seed 0, where 53 are allowed. And in that phase seed 6 failed, with a clone p90 of 66 ms where 61 are allowed.
+
+## Seed 0 failed now and then
+
+2027-01-06. In 44 more runs of seed 0, three failed: two on the busiest sender, with 51.4 MB in a collection and 55.8 after a restart of all, and one on the p99 after that restart. None was a ceiling that had been tightened.
+It was no regression: with dcdfa21 the busiest sender of a collection sent 47 MB in most of seven runs. No ceiling was changed.
+
+**The busiest sender is drawn by lot.** A pack's name changes with the order of goroutines, and decides who owns each MiB of it. A zone's owner sent a MiB eight times, to its own group and to the other groups' owners.
+In both failures one server had drawn three of those, and fed the tree too. Now its group has another owner, as the others do, so it sends four times. Each call still goes to a higher score, so servers of both builds can be mixed.
+That costs one more hop for the servers of one group, in zones of over 8. `TestZonesOwnerDoesNotServeItsGroupToo` in `blocks` fails without it.
+
+| the busiest sender, mean and most, MB | before, 44 runs | after, 65 runs | allowed |
+|---|---|---|---|
+| a collection | 39, 51 | 32, 40 | 50 |
+| all restart cold | 38, 56 | 34, 42 | 53 |
+
+All 65 passed. In a model of the draw alone, one in 45 exceeded a ceiling before, and one in 250 does now.
+
+**Left: the first second after a restart of all.** It decides both the p99 and the clones' p90.
+
+- A new committer knows no usual time yet, so it sends no slow write again. The failure's first push ended 160 ms later than usual, which is about one such write, and the pushes behind it waited again. That gave 529 ms where 520 are allowed,
+  once in over 140 runs. We did not change the committer for it.
+- The p90 is the fourth slowest of about 30 clones. Seed 6 has six or seven that meet a cold server, which takes 40 ms or more, so its figure is one of those: 37 to 45 ms with dcdfa21, 43 to 46 since, and once 66. Seed 0 has about three, and its most was 49.

@@ -21,7 +21,7 @@ const (
 	blocksCall = "chunk"
 
 	// A zone of more than smallZone servers is cut into as many groups as each has members. Each group has an
-	// owner of its own, which asks the zone's. So if 400 want a block at once, none sends it more than 40 times.
+	// owner of its own, which is not the zone's and asks that. So if 400 want a block at once, none sends it more than 20 times.
 	smallZone = 8
 	// A holder may keep a read waiting for holderPatience, and an owner for ownerPatience at each
 	// step. After that the bucket is asked, and so it is for all reads in the next backOffTime.
@@ -108,20 +108,20 @@ func (s *Store) nextOwner(c call, l lane) (cluster.Member, lane) {
 		stripe = c.File.Name() + "#" + strconv.FormatInt((c.Piece.Offset-c.File.Offset)/stripeBytes, 10)
 	}
 	seed := xxhash.Sum64String(stripe)
-	best := func(among []cluster.Member) cluster.Member {
+	best := func(among []cluster.Member, but cluster.Member) cluster.Member {
 		owner, most := self, cluster.Score(seed, self)
 		for _, m := range among {
-			if score := cluster.Score(seed, m); score > most && !s.wasSlow(m) {
+			if score := cluster.Score(seed, m); score > most && m != but && !s.wasSlow(m) {
 				owner, most = m, score
 			}
 		}
 		return owner
 	}
-	owner := best(zone)
+	owner := best(zone, self)
 	if groups := int(math.Sqrt(float64(len(zone)))); len(zone) > smallZone && l != forGroup {
 		group := max(0, slices.Index(zone, self)) * groups / len(zone)
 		first, end := (group*len(zone)+groups-1)/groups, ((group+1)*len(zone)+groups-1)/groups
-		if near := best(zone[first:end]); near != self && near != owner {
+		if near := best(zone[first:end], owner); near != self {
 			return near, forGroup
 		}
 	}

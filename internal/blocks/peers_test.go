@@ -152,6 +152,19 @@ func TestZoneReadsABlockOnceAndNoServerSendsItToAll(t *testing.T) {
 	}
 }
 
+// Owners are drawn by lot, so one server may own several stripes of a file. The less each costs it, the less that matters.
+func TestZonesOwnerDoesNotServeItsGroupToo(t *testing.T) {
+	const groups = 5
+	inWorld(t, groups*groups, func(t *testing.T, w *world, _ *server) {
+		w.readEverywhere(t, w.put(blockBytes, blockBytes))
+		for _, s := range w.servers {
+			if sent := s.served.Load(); sent > groups {
+				t.Errorf("%s sent a block %d times, want at most %d", s.self.Name, sent, groups)
+			}
+		}
+	})
+}
+
 // With room for one call in each lane, a circle of waits would end only by a timeout.
 func TestServersThatDisagreeOnTheZoneNeverWaitInACircle(t *testing.T) {
 	for seed := range uint64(3) {
