@@ -97,6 +97,23 @@ func (k *Keys) VerifyEarly(text string) (*Grant, error) {
 	return grant, err
 }
 
+// CheckSigner fails if the issuer's key that a verified grant rests on has been removed since. It does not judge expiry.
+func (k *Keys) CheckSigner(g *Grant) error {
+	if g.ancestor == "" {
+		return nil // The secrets do not change while a server runs.
+	}
+	trusted := k.trusted.Load()
+	if _, ok := trusted.verified.get(g.ancestor); ok {
+		return nil
+	}
+	ancestor, err := k.parse(g.ancestor, trusted.issuer, true)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	trusted.verified.put(g.ancestor, ancestor)
+	return nil
+}
+
 // parse judges a token now or, if early is set, at the last moment of its life.
 func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	var c token.Claims

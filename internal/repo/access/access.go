@@ -79,7 +79,7 @@ func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 	return grant, nil
 }
 
-// Recheck fails if a token that was identified has since expired or been revoked. It is
+// Recheck fails if a token that was identified has since expired, been revoked or lost its key. It is
 // for requests that concern no repository. A [Caller] does it by itself.
 func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 	if grant != nil && !g.Keys.Now().Before(grant.Expires) {
@@ -89,10 +89,18 @@ func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 }
 
 func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {
-	if grant == nil || g.Revoked == nil {
+	if grant == nil {
 		return nil
 	}
-	return g.Revoked(ctx, grant)
+	if g.Revoked != nil {
+		if err := g.Revoked(ctx, grant); err != nil {
+			return err
+		}
+	}
+	if err := g.Keys.CheckSigner(grant); err != nil {
+		return &Denial{Status: http.StatusUnauthorized, Reason: err.Error()}
+	}
+	return nil
 }
 
 // Authorize returns the caller of a request, who must be closed, or a [*Denial].

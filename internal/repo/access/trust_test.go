@@ -1,0 +1,62 @@
+package access
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/token"
+)
+
+func TestRequestThatIsOpenEndsWithItsTokensKey(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	public, private, err := ed25519.GenerateKey(nil)
+	check(err)
+	other, _, err := ed25519.GenerateKey(nil)
+	check(err)
+	der, err := x509.MarshalPKCS8PrivateKey(private)
+	check(err)
+	signer, err := token.ParsePrivateKey(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
+	check(err)
+	signer.Issuer, signer.Audience = "platform", "git"
+	keys, err := auth.ParseKeys(auth.NewSecret())
+	check(err)
+	trust := func(public ...auth.PublicKey) {
+		keys.Trust(&auth.Issuer{Name: signer.Issuer, Audience: signer.Audience, MaxLife: time.Hour, Keys: public})
+	}
+	trust(auth.PublicKey{Key: public})
+
+	text, err := signer.Mint("thief", token.Scope{Repos: []string{"*"}, Access: auth.Admin}, time.Hour)
+	check(err)
+	wide, err := keys.Verify(text)
+	check(err)
+	child, err := wide.Narrow(auth.Grant{Access: auth.Write})
+	check(err)
+	text, err = keys.Mint(child)
+	check(err)
+	narrow, err := keys.Verify(text)
+	check(err)
+
+	for _, d := range []door{{token: wide}, {token: narrow}, {token: narrow, uploading: true}} {
+		d.gate = &Gate{Keys: keys}
+		if d.uploading { // It may outlast its token.
+			keys.Now = func() time.Time { return wide.Expires.Add(time.Hour) }
+		}
+		trust(auth.PublicKey{Key: other}, auth.PublicKey{Key: public})
+		check(d.checkToken(t.Context()))
+		trust(auth.PublicKey{Key: other})
+		if denial, ok := errors.AsType[*Denial](d.checkToken(t.Context())); !ok || denial.Status != http.StatusUnauthorized {
+			t.Errorf("with its key removed, a token with %s access gets %v", d.token.Access, denial)
+		}
+	}
+}
