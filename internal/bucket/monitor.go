@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,11 @@ const (
 	steadySwaps = 64
 	silentSwaps = 6
 	minSilence  = 180 * time.Millisecond
+
+	// Reads are slow if each of the last timedReads, of up to maxTimedReadBytes, took slowRead.
+	timedReads        = 3
+	maxTimedReadBytes = 64 << 10
+	slowRead          = 200 * time.Millisecond
 
 	// A ping has the time that any call has, or a slow store would never be found to be back.
 	pingTimeout = giveUpAfter
@@ -64,6 +70,8 @@ type Monitor struct {
 	answered time.Time
 	// lastAnswer is the same, whatever has failed since.
 	lastAnswer time.Time
+	// readTimes has how long the last small reads took, the latest first.
+	readTimes [timedReads]time.Duration
 	// recovered is nil unless storage is down. The next answer closes it.
 	recovered chan struct{}
 	// pings is nil unless a ping has been sent since the ticks began. Pings outlast the waits, which may each be shorter.
@@ -267,18 +275,38 @@ func (m *Monitor) SinceOutage() time.Duration {
 	return time.Since(m.lastOutage)
 }
 
+// SlowRead returns how long a small read takes, or zero unless that is long.
+func (m *Monitor) SlowRead() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if least := slices.Min(m.readTimes[:]); least >= slowRead {
+		return least
+	}
+	return 0
+}
+
+func (m *Monitor) noteRead(begun time.Time, size int, err error) {
+	if !isAnswer(err) || size > maxTimedReadBytes {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	copy(m.readTimes[1:], m.readTimes[:])
+	m.readTimes[0] = time.Since(begun)
+}
+
 // Twins returns how many calls have been sent a second time. See [Hedge].
 func (m *Monitor) Twins() int64 { return m.inner.twins.Load() }
 
 // AfterSilence calls f if, before stop is called, storage answers nothing at all for many times as long as
-// a swap takes. It is for a caller who is waiting for writes. A server that has made few swaps cannot tell, and never calls f.
+// a swap or a slow read takes. It is for a caller who is waiting for writes. A server that has made few swaps cannot tell, and never calls f.
 func (m *Monitor) AfterSilence(f func()) (stop func()) {
 	usual, _, known := m.inner.swaps.times(steadySwaps)
 	if !known {
 		return func() {}
 	}
 	var (
-		limit   = max(minSilence, silentSwaps*usual)
+		limit   = max(minSilence, silentSwaps*max(usual, m.SlowRead()))
 		timer   *time.Timer
 		stopped bool
 	)
@@ -350,7 +378,9 @@ func noteProgress(ctx context.Context) {
 // Get implements Bucket.
 func (m *Monitor) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
 	err = m.call(ctx, func(ctx context.Context) (err error) {
+		begun := time.Now()
 		data, info, err = m.inner.Get(ctx, key, known)
+		m.noteRead(begun, len(data), err)
 		return err
 	})
 	return data, info, err

@@ -86,7 +86,8 @@ func (s *Service) giveUpAfter(ctx context.Context, timeout time.Duration, r rout
 	}
 }
 
-// serveSlow answers with the estimate of a write, or with nothing if the repository has no committer here.
+// serveSlow answers with the estimate of a write, or of a read if that is slower, since a commit waits for both.
+// It answers nothing if the repository has no committer here.
 func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([]byte, error) {
 	c := s.peek(wal.Repo(repo))
 	if c == nil {
@@ -94,5 +95,5 @@ func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return []byte(c.writeTime.String()), nil
+	return []byte(max(c.writeTime, s.storage.SlowRead()).String()), nil
 }

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -125,6 +126,50 @@ func TestCommitterIsWaitedForOnlyIfItsStoreIsSlow(t *testing.T) {
 			w.Errorf("want a stuck committer left after %v, got %v", forwardTimeout, time.Since(begun))
 		}
 	})
+}
+
+func TestCommitterWhoseReadsAreSlowIsWaitedFor(t *testing.T) {
+	for _, busyBefore := range []bool{false, true} {
+		inWorld(t, 2, func(w *world) {
+			a, b := w.servers[0], w.servers[1]
+			var slow atomic.Bool
+			a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if slow.Load() && call.Op != buckettest.Put && call.Op != buckettest.Swap {
+					time.Sleep(forwardTimeout + writeTime)
+				}
+				return apply()
+			}
+			if busyBefore { // It then knows how long a swap takes, and would find a read's silence odd.
+				stop := a.keepBusy()
+				time.Sleep(5 * time.Second)
+				stop()
+			}
+			time.Sleep(2 * linger)
+			slow.Store(true)
+			for range 3 {
+				must(ReadHead(w.Context(), a.storage, testRepo, Head{})) // As its replicas would.
+			}
+			if committer := b.submit(newProposal()); committer != "a" {
+				w.Errorf("slow reads moved the committing to %s", committer)
+			}
+		})
+	}
+}
+
+func TestCommitterIsWaitedForIfEveryWriteIsVerySlow(t *testing.T) {
+	var err error
+	inWorld(t, 2, func(w *world) {
+		log, b := watchLog(w), w.servers[1]
+		for _, s := range w.servers {
+			s.peerless.Store(false)
+		}
+		log.writeDelay.Store(int64(forwardTimeout))
+		log.submit(b)
+		if b.peek(testRepo) != nil {
+			err = errors.New("a second server has become the rival of a committer that was working")
+		}
+	})
+	knownbug.Shows(t, "slow-store-makes-rivals", err)
 }
 
 // The record is held up, so its server takes the store for slow when it loses the swap. Nobody adopts its marker.
