@@ -446,6 +446,15 @@ func TestNginxGoesRoundAStoppedServer(t *testing.T) {
 	checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
 }
 
+// Each of these is a minute unless it is set.
+func TestGuideGivesNginxNoShortTimeout(t *testing.T) {
+	for _, name := range []string{"client_body_timeout", "proxy_send_timeout", "proxy_read_timeout", "send_timeout"} {
+		if !strings.Contains(guide(t, "proxy_pass"), " "+name+" 6m;") {
+			t.Errorf("the guide does not set %s", name)
+		}
+	}
+}
+
 func TestNginxRepeatsNoPost(t *testing.T) {
 	var requests atomic.Int64
 	dying := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

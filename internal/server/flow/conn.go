@@ -23,6 +23,9 @@ const (
 	// A body of unknown length is being made as it is sent, and Git goes silent
 	// while it searches for deltas. Its sender may build up a credit of maxSavedTime.
 	maxSavedTime = 10 * time.Minute
+	// So may a reader, once over unsavedBytes are sent: what may wait in the server's socket, and a minute's worth
+	// at 5 KB/s. Its buffers, or a proxy's, may hold the rest, and show no progress until much of that has been read.
+	unsavedBytes = 600_000
 	// A client that falls behind honestBytesPerSecond counts as stalled when its account needs room.
 	// A reader shows progress only when its buffers have drained, so it may be maxLead ahead.
 	honestBytesPerSecond = 10 << 10
@@ -41,6 +44,16 @@ type pace struct {
 	debt, maxSaved time.Duration
 	// lag is how far it is behind the honest rate.
 	lag time.Duration
+	// sent counts the bytes of an answer that the kernel has taken.
+	sent int64
+}
+
+// noteSent comes before note.
+func (p *pace) noteSent(bytes int) {
+	p.sent += int64(bytes)
+	if p.sent > unsavedBytes {
+		p.maxSaved = maxSavedTime
+	}
 }
 
 func (p *pace) deadline() time.Time { return time.Now().Add(StallTime - p.debt) }
@@ -229,6 +242,7 @@ func (c *Conn) Send(length int, write func(socket uintptr, sent int) (int, error
 		for sent < length && err == nil {
 			n, errWrite := write(socket, sent)
 			sent += max(n, 0)
+			t.sending.noteSent(max(n, 0))
 			if resume != nil {
 				resume(max(n, 0))
 				resume = nil
