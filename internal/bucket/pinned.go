@@ -29,7 +29,7 @@ type Pinned struct {
 	last  atomic.Pointer[pinCheck]
 	// turn is held during a check, so that those who come meanwhile share the next.
 	turn chan struct{}
-	// running has the cancel function of each check that is in flight, by its number.
+	// running has each check that is in flight, as a [runningCheck], by its number.
 	running sync.Map
 }
 
@@ -39,6 +39,12 @@ type pinCheck struct {
 	number uint64
 	// err is nil if the check was passed.
 	err error
+}
+
+// A runningCheck is of no more use once one that was begun after before has been answered.
+type runningCheck struct {
+	before uint64
+	cancel context.CancelFunc
 }
 
 var _ Bucket = (*Pinned)(nil)
@@ -76,8 +82,11 @@ func (p *Pinned) check(ctx context.Context) error {
 	this := &pinCheck{number: p.begun.Add(1)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p.running.Store(this.number, cancel)
+	p.running.Store(this.number, runningCheck{before, cancel})
 	defer p.running.Delete(this.number)
+	if last := p.last.Load(); last.number > before { // It may have ended too soon to cancel this one.
+		return last.err
+	}
 	content, _, err := p.inner.Get(ctx, pin.key, Absent)
 	// A context can end because something else was not found, and a read that is cut off fails with that cause.
 	if err != nil && (!errors.Is(err, ErrNotFound) || ctx.Err() != nil) {
@@ -95,10 +104,11 @@ func (p *Pinned) check(ctx context.Context) error {
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
 		last = p.last.Load()
 	}
-	// This answers for the earlier ones. Their retries would only add to the load on the one key.
-	for number, cancel := range p.running.Range {
-		if number.(uint64) < this.number {
-			cancel.(context.CancelFunc)()
+	// This answers for all whose callers came before it. Their retries would only add to the load on the
+	// one key. And after a wait through an outage, a caller's old answer would pass for the store's return.
+	for _, value := range p.running.Range {
+		if other := value.(runningCheck); other.before < this.number {
+			other.cancel()
 		}
 	}
 	return this.err

@@ -125,6 +125,38 @@ func TestLaterCheckAnswersForOneThatIsStuck(t *testing.T) {
 }
 
 // The id is one key for all servers. A store that is slow to serve it must not be asked more often for that.
+// If it waited through an outage, its old answer would then pass for a sign that the store is back.
+func TestEarlierCheckAnswersForACallerWhoCameBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		put(t, store, "id", []byte("ours"))
+		b := bucket.NewPinned(store)
+		b.Pin("id", "ours")
+		var checks, ended atomic.Int64
+		store.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == "id" && checks.Add(1) > 2 {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			time.Sleep(time.Second)
+			return apply()
+		})
+		// The last two come during the first check, so the second will do for both.
+		for range 3 {
+			go func() {
+				if b.Delete(t.Context(), "k") == nil {
+					ended.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		if ended.Load() != 3 {
+			t.Errorf("%d of 3 calls have ended, after %d checks", ended.Load(), checks.Load())
+		}
+	})
+}
+
 func TestChecksAreSharedOnASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
