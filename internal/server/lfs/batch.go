@@ -1,10 +1,12 @@
 package lfs
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
 	"net/url"
@@ -102,6 +104,8 @@ func (x *exchange) batch() error {
 	objects, from, err := x.lookUp(request)
 	if err == nil && x.uploading {
 		err = x.verify(objects)
+	} else if err == nil {
+		err = x.checkMarked(objects)
 	}
 	if err != nil {
 		return err
@@ -154,6 +158,24 @@ func (x *exchange) verify(objects []*object) error {
 			chosen, left = append(chosen, o), left-o.size
 		}
 	}
+	return x.checkAll(chosen)
+}
+
+// checkMarked reads the marked objects again, each once. A client takes a link for proof that it may
+// delete its own copy, so a damaged one gets none, but a mark alone is only a hint.
+func (x *exchange) checkMarked(objects []*object) error {
+	marked := map[string]*object{}
+	for i, o := range objects {
+		if o != nil && o.marked {
+			objects[i] = cmp.Or(marked[o.key.OID], o)
+			marked[o.key.OID] = objects[i]
+		}
+	}
+	return x.checkAll(slices.Collect(maps.Values(marked)))
+}
+
+// checkAll leaves those objects marked that are damaged, and no others.
+func (x *exchange) checkAll(chosen []*object) error {
 	if len(chosen) == 0 {
 		return nil
 	}
@@ -187,6 +209,8 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 	case !upload && stored.size != p.Size:
 		return refused(http.StatusUnprocessableEntity,
 			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all origin", stored.size, p.Size)
+	case !upload && stored.marked:
+		return refused(http.StatusInternalServerError, "%v%s", errDamaged, repairAdvice)
 	}
 	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID, from.position)}}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -133,6 +134,29 @@ func TestDamagedObjectIsNeverServedWhole(t *testing.T) {
 	collectUntil(t, c, "acme/web", 3)
 	if wanted(t, s, c.Token, "acme/web", large) {
 		t.Error("a repaired object is wanted again")
+	}
+}
+
+// Git LFS prunes an object once a batch has offered it.
+func TestBatchOffersNoObjectThatIsKnownToBeDamaged(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, content := c.Servers[0], noise(1, 100)
+	ask := func() string {
+		object := fmt.Sprintf(`{"oid": "%x", "size": %d}`, sha256.Sum256([]byte(content)), len(content))
+		question := `{"operation": "download", "objects": [` + object + "," + object + "]}"
+		_, answer := s.Do("POST", "/acme/web.git/info/lfs/objects/batch", c.Token, strings.NewReader(question), "Content-Type", "application/vnd.git-lfs+json")
+		return answer
+	}
+	put(t, s, c.Token, "acme/web", content, http.StatusOK)
+	damage(t, c, content, "bad"+content[3:])
+	get(t, s, c.Token, "acme/web", content, http.StatusInternalServerError)
+	if answer := ask(); strings.Contains(answer, "href") || !strings.Contains(answer, "git lfs push") {
+		t.Errorf("want advice and no link, got %s", answer)
+	}
+	damage(t, c, content, content) // The bytes are right again, and the mark is still there.
+	if answer := ask(); strings.Count(answer, "href") != 2 {
+		t.Errorf("want links to the mended object, got %s", answer)
 	}
 }
 

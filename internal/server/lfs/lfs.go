@@ -187,8 +187,7 @@ func (x *exchange) fail(err error) {
 	case byClient:
 	case errors.Is(err, errDamaged):
 		x.warn(err)
-		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() +
-			"; anyone who has it can repair it with: git lfs push --all origin"}
+		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() + repairAdvice}
 	case busy:
 		denial = &access.Denial{Status: flow.BusyStatus(x.r), Reason: cost.ErrBusy.Error()}
 		x.w.Header().Set("Retry-After", "1")

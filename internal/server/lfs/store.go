@@ -36,6 +36,8 @@ const (
 // errDamaged means that a stored object does not have the hash in its key.
 var errDamaged = errors.New("the stored object is damaged")
 
+const repairAdvice = "; anyone who has it can repair it with: git lfs push --all origin"
+
 func validOID(oid string) bool {
 	return len(oid) == oidDigits && strings.Trim(oid, "0123456789abcdef") == ""
 }
