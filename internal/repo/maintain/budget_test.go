@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -266,6 +267,33 @@ func TestForkEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 		}
 		s.fork(child)
 		w.checkFork(child, main)
+	})
+}
+
+func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var storage *bucket.Monitor
+		s := w.startWith(func(s *server, c *replica.Config) {
+			storage = bucket.Monitored(s.client)
+			c.Bucket = storage
+		})
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		defer s.occupy(s.lanes.light, func(i int) string { return fmt.Sprint(testRepo, i) })()
+		born, out := s.state().Born, time.Now().Add(5*time.Second)
+		s.client.Intercept(func(ctx context.Context, _ buckettest.Call, apply func() error) error {
+			if time.Now().After(out) {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return apply()
+		})
+		defer s.client.Intercept(nil)
+		ctx, done := storage.Watch(w.Context())
+		defer done()
+		err := s.tryFork(ctx, child, born)
+		if took := time.Since(out); !errors.Is(err, bucket.ErrUnavailable) || took > 15*time.Second {
+			w.Errorf("%v into the outage, the fork ended with: %v", took, err)
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -200,12 +201,14 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 		return nil, routine{j}.roundOnceBegun(s.ctx, begin)
 	})
 	cost.Of(ctx).Pause()
+	ctx, stop := bucket.Wait(ctx) // In an outage, each round that is ahead takes seconds to fail.
+	defer stop()
 	for {
 		select {
 		case result := <-done:
 			return result.Err
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-time.After(maxQueueWait):
 		}
 		if _, queued := s.queuedRounds.Load(repo); queued {
