@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -76,7 +77,14 @@ func New(config Config) *Handler {
 	return h
 }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// The mux would redirect it, and the client would take its token to another repository than it named.
+	if strings.Contains(r.URL.Path+"/", "/../") {
+		h.newExchange(w, r).fail(invalid(`the path %.200q has ".." for a name`, r.URL.Path))
+		return
+	}
+	h.mux.ServeHTTP(w, r)
+}
 
 // StopWatching ends long polls and event streams, so that the server can drain.
 func (h *Handler) StopWatching() { h.stopWatching() }

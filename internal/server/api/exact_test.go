@@ -199,3 +199,16 @@ func TestHeadOfAStreamEnds(t *testing.T) {
 
 // patience only ends a test that has failed.
 const patience = 3 * time.Minute
+
+// Most clients would follow a redirect, and take their token along.
+func TestPathWithDotsLeadsToNoOtherRepository(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("main", "a..b", "x")
+	a.fails("invalid", "GET repos/acme/task/files/../../web/files/README", "")
+	a.fails("invalid", "GET repos/acme/task%2F..%2Fweb/tree", "")
+	a.fails("invalid", "DELETE repos/acme/task/../web", "")
+	a.fails("invalid", "DELETE repos/acme/web/hooks/..", "")
+	a.ok("GET "+web+"/files/a..b", "")
+}
