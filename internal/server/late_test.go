@@ -318,6 +318,76 @@ func TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition(t *testing.T) {
 	}
 }
 
+func TestLandingThatLayInItsServerForItsLifetimeIsRefused(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	for _, name := range []string{"push lands", "merge"} {
+		for where, lie := range map[string]func(*held) *bufio.Reader{
+			"unread": func(h *held) *bufio.Reader { return h.behindAnother(func() {}) },
+			"read":   (*held).afterItsArrival,
+		} {
+			t.Run(name+" "+where, func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				w.tested.gate.MaxUnread = 100 * time.Millisecond
+				w.tested.gate.Lander.MaxAge = w.tested.gate.MaxUnread
+				c := lateCases()[name]
+				c.moveOn = func(*scene) {}
+				h := c.hold(w)
+				h.from()
+				h.row.headers = append(h.row.headers, "Idempotency-Key: k")
+				h.happen(w.other)
+				if _, body := h.answer(lie(h)); h.facts() != h.before || !strings.Contains(body, "given it up") {
+					t.Fatalf("it is not refused for its age: %.600s", body)
+				}
+				h.tested = w.other
+				h.send(whole)
+				if succeeded, body := h.answer(bufio.NewReader(h.conn)); !succeeded {
+					t.Errorf("sent again with its key, it fails: %.600s", body)
+				}
+			})
+		}
+	}
+}
+
+// afterItsArrival sends the request, and holds the server once it has begun on it.
+func (h *held) afterItsArrival() *bufio.Reader {
+	trap := newTrap()
+	defer trap.release()
+	h.tested.wrapNext(func(r *http.Request) *http.Request {
+		trap.spring()
+		return r
+	})
+	head := h.head()
+	h.conn = must(net.Dial("tcp", h.tested.address))
+	h.Cleanup(func() { h.conn.Close() })
+	must(io.WriteString(h.conn, head+h.body))
+	<-trap.sprung
+	time.Sleep(2 * h.tested.gate.Lander.MaxAge)
+	return bufio.NewReader(h.conn)
+}
+
+// Its position is old, but so is that of a landing whose client has taken its time.
+func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long")
+	}
+	t.Parallel()
+	w := newWorld(t)
+	h := lateCases()["merge"].hold(w)
+	h.from()
+	for given := time.Now(); time.Since(given) < w.tested.gate.Lander.MaxAge+5*time.Second; time.Sleep(time.Second) {
+		h.post("/commits", `{"branch": "main", "message": "m", "files": [{"path": "other", "content": "x"}]}`)
+	}
+	var wrong error
+	h.send(whole)
+	if succeeded, _ := h.answer(bufio.NewReader(h.conn)); succeeded {
+		wrong = errors.New("it lands after its client could rule that out")
+	}
+	knownbug.Shows(t, "landing-outlives-its-lifetime", wrong)
+}
+
 // This request was held on its way, so no server can tell it from a new one.
 func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
 	for name, bug := range map[string]string{"refs": "unread-request", "commit": "late-landings"} {

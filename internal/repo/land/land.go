@@ -203,6 +203,8 @@ type Lander struct {
 	// LateAfter is how long edits may race others for the same files. Those that race must all land, even while the store
 	// is slow, and nothing but time tells them from those whose client has gone without a word. Tests may shorten it before any use.
 	LateAfter time.Duration
+	// MaxAge is how long a landing may lie in this server before it is sent on. Tests may shorten it too.
+	MaxAge time.Duration
 
 	peers    Peers
 	watchdog *cluster.Watchdog
@@ -228,7 +230,7 @@ func (b branch) owner() string { return path.Dir(string(b.repo)) }
 
 // New returns a Lander, which must be closed before its replicas are.
 func New(config Config) *Lander {
-	l := &Lander{Config: config, LateAfter: answerTimeout, stackers: make(map[branch]*stacker)}
+	l := &Lander{Config: config, LateAfter: answerTimeout, MaxAge: wal.LandingLifetime, stackers: make(map[branch]*stacker)}
 	l.peers, l.watchdog = config.Replicas.Peers()
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	metrics := promauto.With(config.Metrics)

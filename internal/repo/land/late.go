@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
@@ -32,6 +33,19 @@ func (l *Lander) CheckLate(ctx context.Context, s *replica.Snapshot, r Request) 
 		return err
 	}
 	return o.tooLate()
+}
+
+// checkAge refuses a landing that has lain in this server for its whole lifetime, as in a pause, whatever key or position it has.
+// The log counts only from the order's Since, so that must be set first. A large landing may take any time to check and upload.
+func (l *Lander) checkAge(ctx context.Context, o *order) error {
+	age := hangup.Unread(ctx)
+	if o.Upload == nil {
+		age = max(age, hangup.Silence(ctx))
+	}
+	if age < l.MaxAge {
+		return nil
+	}
+	return withdrawn("the landing was delayed for so long that you may have given it up; nothing was changed, so try again")
 }
 
 // catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once.

@@ -101,6 +101,9 @@ func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Recei
 		if refused {
 			return nil, push.ErrCopyRefused
 		}
+		if err := l.checkAge(ctx, o); err != nil {
+			return nil, err
+		}
 		rand.Read(o.Landing.ID[:])
 		o.label.Put(o.Landing.ID[:])
 		sent := time.Now()
