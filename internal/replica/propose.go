@@ -39,6 +39,9 @@ const (
 // may yet be. Whoever gets it must claim neither success nor failure.
 var ErrUnknown = errors.New("the outcome is unknown")
 
+// ErrForgotten comes with [ErrUnknown] if the log no longer has the entry's verdict, as after a purge.
+var ErrForgotten = errors.New("the log has moved too far to tell")
+
 // Propose puts an entry, which was prepared against base, into the log, and
 // returns its verdict. The entry applies only to the repository that base is of,
 // or, if base has none, to the next that is made.
@@ -209,7 +212,7 @@ func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict
 	decided := func() bool {
 		if r.current != nil && outcome == wal.Pending {
 			judge = r.current.state
-			outcome, verdict = judge.OutcomeSince(p.ID, known.Index.Position)
+			outcome, verdict = judge.OutcomeOf(p, known.Index.Position)
 		}
 		return outcome != wal.Pending
 	}
@@ -222,7 +225,7 @@ func (r *Replica) awaitVerdict(ctx context.Context, p wal.Proposal) (wal.Verdict
 		}
 	}
 	if outcome == wal.Forgotten {
-		return wal.Verdict{}, errors.New("the log has moved too far to tell")
+		return wal.Verdict{}, ErrForgotten
 	}
 	stopPolling()
 	r.mu.Unlock()

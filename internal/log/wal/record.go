@@ -62,6 +62,7 @@ type Proposal struct {
 	MayBeCarried bool
 
 	closes, publishes, hooksOrExpiry bool
+	leavesAlive                      bool
 	after                            Fingerprint
 	seen                             TimeMark
 }
@@ -72,6 +73,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil,
 		MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil && len(files) == 0,
 		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, seen: e.Seen,
+		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }
 

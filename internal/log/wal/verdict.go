@@ -148,6 +148,18 @@ func (s *State) OutcomeSince(id EntryID, sent Position) (Outcome, Verdict) {
 	return s.Outcome(id)
 }
 
+// OutcomeOf is OutcomeSince for a proposal, of which the state can sometimes tell more. A push, a creation or a fork
+// that is accepted leaves a repository, which must be deleted before it is purged. So with no deletion since, no purge has forgotten that.
+func (s *State) OutcomeOf(p Proposal, sent Position) (Outcome, Verdict) {
+	if !p.leavesAlive || s.Purged <= sent || s.Deleted > min(sent, p.after.Position) {
+		return s.OutcomeSince(p.ID, sent)
+	}
+	if p.ID.Stamp < s.Purged {
+		return Decided, Verdict{Code: Void, Position: s.Position}
+	}
+	return s.Outcome(p.ID)
+}
+
 // memoryFloor is the least stamp of which every verdict is remembered. Ids are
 // kept for a second window after they turn void, so that a proposer who is slow
 // to look can still tell "void" from "applied long ago".

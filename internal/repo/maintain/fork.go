@@ -279,6 +279,9 @@ func tellOwners(ctx context.Context, in *env, parent wal.Repo, keys []string, en
 			err := j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 				code, err := j.submit(ctx, snap.State, e)
 				switch {
+				case errors.Is(err, replica.ErrForgotten):
+					// A deleted owner is purged again and again. The next attempt has another holder, so this one's verdict does not matter.
+					return fmt.Errorf("%w (%s)", errOvertaken, replica.ErrForgotten.Error())
 				case err != nil:
 					return err
 				case code == wal.Accepted:
