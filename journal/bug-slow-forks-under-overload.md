@@ -11,6 +11,7 @@
   And one attempt is long: about 15 writes' time for a fold and a checkpoint, or the wait for the primary's, and 10 for the hold, its copy and the fork's own entry.
 - **Fix:** A replaced file no longer voids a fork if its generation is still open after the hold, in the same log. No sweep can have been planned for it, but [it must still be seen](bug-fork-across-a-restore.md).
   Those ten forks then each took one attempt, and 14 to 24 s. At 0.3 s a write they took 7 to 9 s, for 7 to 13.
+  [Its wait for the primary is shorter too](bug-fork-waits-for-the-primary.md).
 
   **Still open.** From about half a second a write, one attempt takes over 15 s. Most of its writes must come in turn, since [only what has been seen is linked](bug-restored-in-mid-push.md); the rest needs a fork that waits for no checkpoint, which was not tried.
   A collection closes the generation, so it still makes a fork begin again. The fault check collects every few seconds; with that, at 0.6 s a write, forks still needed up to 6 attempts and 55 s.

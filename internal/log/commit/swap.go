@@ -26,7 +26,11 @@ const (
 const minWriteTime = time.Millisecond
 
 // Added is what one swap has linked: records, and clients' packs that are stored apart from them.
-type Added struct{ RecordBytes, PackBytes int64 }
+type Added struct {
+	RecordBytes, PackBytes int64
+	// Hold says that one of the entries is a [wal.Hold].
+	Hold bool
+}
 
 // An attempt is the index that one swap would write, and the requests in it.
 type attempt struct {
@@ -198,6 +202,7 @@ func (c *committer) committedLocked(a attempt, head Head) {
 		added.RecordBytes += b.record.Size
 		for _, r := range b.requests {
 			added.PackBytes += r.proposal.PackBytes
+			added.Hold = added.Hold || r.proposal.IsHold
 		}
 	}
 	if !a.empty() || c.busyLocked() || c.pacingLocked() { // Else the swap that has the news comes next.

@@ -55,6 +55,8 @@ type Proposal struct {
 	PackBytes int64
 	// IsPush is true of a stack of landings too.
 	IsPush bool
+	// IsHold tells the committer, which is the primary, that the repository is being forked.
+	IsHold bool
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
 	// MayBeCarried is true of a push that has no files, no idempotency key and no landings. Only its proposer gives its verdict,
@@ -70,7 +72,7 @@ type Proposal struct {
 func newProposal(e *Entry, data []byte) Proposal {
 	files := e.files()
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
 		MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil && len(files) == 0,
 		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, seen: e.Seen,
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,

@@ -221,8 +221,14 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 // pushes, and reports whether one came. Its primary writes one in any case. Extra
 // ones would cost every replica a download, and keep replacing the files on which
 // other forks have just taken holds.
+//
+// A primary has its rounds sooner once it knows of a hold. So a first fork logs one, of nothing.
 func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced bool, err error) {
-	var seen wal.Position
+	var (
+		seen    wal.Position
+		changed time.Time
+		told    bool
+	)
 	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
 		snap, err := j.replica.Confirm(ctx)
 		if err != nil {
@@ -230,15 +236,31 @@ func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced b
 		}
 		snap.Release() // Only its facts are used.
 		replaced = snap.Head.Index.Checkpoint.Position > after
-		if replaced || snap.Changed == seen {
+		if replaced || (snap.Changed == seen && time.Since(changed) >= quietAfter(snap.State)) {
 			return replaced, nil
 		}
-		seen = snap.Changed
+		if snap.Changed != seen {
+			if seen > 0 && !told && len(snap.Holds) == 0 {
+				told = true
+				_, _ = j.submit(ctx, snap.State, wal.Entry{Hold: &wal.Hold{}}) // Without it, the wait is only longer.
+			}
+			seen = snap.Changed
+			changed = time.Now()
+		}
 		if !clock.Sleep(ctx, busyGap) {
 			return false, ctx.Err()
 		}
 	}
 	return false, nil
+}
+
+// quietAfter is how long a log must stand still to show that it is not busy. On a slow store a busy one
+// moves only once for each swap, and a fork's own checkpoint would wait behind those.
+func quietAfter(s *wal.State) time.Duration {
+	if s.Position-s.Timeline.Ago(forkedRoundGap/2) >= dueEntries/2 {
+		return urgentGap
+	}
+	return busyGap
 }
 
 func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {

@@ -77,6 +77,8 @@ type worker struct {
 	snapshotRunning atomic.Bool
 	// crowded says that the replica has too much unfolded for the next round to wait, whatever the backlog shows.
 	crowded atomic.Bool
+	// forked says that this server has committed a hold since its last round began.
+	forked atomic.Bool
 	// gap belongs to the goroutine.
 	gap time.Duration
 }
@@ -102,6 +104,9 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, added commit.Added) 
 		b.packBytes += t.backlog.packBytes
 	}
 	t.backlog = b
+	if added.Hold {
+		t.forked.Store(true)
+	}
 	s.notePaceLocked(repo, &t.pace, b.position())
 	select {
 	case t.committed <- struct{}{}:
@@ -200,6 +205,7 @@ func (s *Service) runRounds(repo wal.Repo, t *worker) {
 // startRound runs a round, and leaves the heavy work running.
 func (s *Service) startRound(repo wal.Repo, t *worker) {
 	var large bool
+	t.forked.Store(false)
 	defer t.crowded.Store(false)
 	s.inTurns(repo, true, func(r routine, ctx context.Context) error {
 		defer func() {
@@ -257,9 +263,15 @@ func (s *Service) awaitRound(repo wal.Repo, t *worker) (wanted bool) {
 	if _, hurried := s.hurried.Load(repo); !hurried && !clock.Sleep(s.ctx, urgentGap) {
 		return false
 	}
-	gap := time.After(t.gap - urgentGap)
+	gap, forkedGap := time.After(t.gap-urgentGap), time.After(forkedRoundGap-urgentGap)
 	for urgent := false; !urgent; {
+		var forkWaits <-chan time.Time
+		if wanted && t.forked.Load() {
+			forkWaits = forkedGap
+		}
 		select {
+		case <-forkWaits:
+			return true
 		case <-t.committed:
 			wanted, urgent = s.takeCommit(repo, t)
 		case <-gap:

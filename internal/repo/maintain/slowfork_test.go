@@ -72,6 +72,33 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 	})
 }
 
+// The primary has just had a round, and by the world's fake clock its next is a whole gap away.
+// On a slow store its pushes are logged in bursts, with the time of a swap between them.
+func TestFirstForkOfABusyRepositoryGetsThePrimarysCheckpointSoon(t *testing.T) {
+	for _, swap := range []time.Duration{busyGap / 3, 3 * busyGap} {
+		inWorld(t, func(w *world) {
+			primary := w.startTending()
+			tip := primary.pushMany(git.ID{}, 0, dueEntries)
+			time.Sleep(urgentGap / 2)
+			tip = primary.pushMany(tip, 100, 1)
+			born, forked := primary.state().Born, make(chan error, 1)
+			go func() { forked <- primary.tryFork(w.Context(), child, born) }()
+			begun, burst := time.Now(), int(6*swap/busyGap)
+			for seed := 200; len(forked) == 0; seed += burst {
+				tip = primary.pushMany(tip, seed, burst)
+				time.Sleep(swap)
+			}
+			if err, took := <-forked, time.Since(begun); err != nil || took < forkedRoundGap/2 || took > (forkedRoundGap+roundGap)/2 {
+				w.Fatalf("with a swap each %v the fork took %v: %v; want it at the next round of a repository that has forks", swap, took, err)
+			}
+			if holds := primary.state().Holds; len(holds) != 1 || len(holds[0].Holders) != 1 {
+				w.Errorf("the holds are %v; want only the fork's", holds)
+			}
+			w.check(tip)
+		})
+	}
+}
+
 // The wait is by the world's fake clock. A fork takes the time of 20 writes, most of it for a fold and a checkpoint.
 func TestForkOnASlowStoreEndsInTime(t *testing.T) {
 	const write, limit = time.Second, 15 * time.Second
