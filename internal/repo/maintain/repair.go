@@ -124,7 +124,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	defer j.close()
 	var links []bucket.Link
 	// One file of the log leads to the next, so their losses come to light in turn.
-	for tries := map[string]int{}; ; {
+	for tries, late := map[string]int{}, 0; ; {
 		err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 			state = snap.State
 			links, err = j.storedLinks(ctx, snap)
@@ -134,9 +134,15 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			break
 		}
 		lost, ok := errors.AsType[*loss.Error](err)
+		// Damage that was read before the file was put back, and looked into after, is reported as no loss.
+		if !ok && errors.Is(err, bucket.ErrMismatch) && late < maxPutsBack {
+			late++
+			continue
+		}
 		if !ok || tries[lost.Link.Name()] == maxPutsBack {
 			return nil, err
 		}
+		late = 0
 		tries[lost.Link.Name()]++
 		if found, err := r.linkedFile(ctx, j, []bucket.Link{lost.Link}); !found || err != nil {
 			return nil, err

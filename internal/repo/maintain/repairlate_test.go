@@ -115,3 +115,36 @@ func TestRepairOutlastsALateReportOfWhatItHasPutBack(t *testing.T) {
 		w.check(main)
 	})
 }
+
+// The replica reads the damaged bytes just before the file is put back, and looks into them just after.
+func TestRepairOutlastsALateReportOfDamageThatItHasMended(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.pushMany(git.ID{}, 0, 3)
+		good := w.backUp()
+		keys := slices.DeleteFunc(s.linkedKeys(), func(key string) bool { return wal.KindOf(key) != wal.KindRecord })
+		key := keys[0]
+		damaged := slices.Clone(good[key])
+		damaged[len(damaged)/2] ^= 1
+		must(bucket.Write(w.Context(), w.bucket, key, damaged))
+
+		repairer := w.start()
+		repairer.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Key == key && !isWrite(call) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return err
+		})
+		r := repairer.replicas.Open(testRepo)
+		defer r.Close()
+		done := repairer.repair(slowBackup{good, func() {
+			r.Preload()
+			time.Sleep(50 * time.Millisecond)
+		}})
+		if !slices.Equal(done.PutBack, []string{key}) {
+			t.Errorf("the repair gives %+v", done)
+		}
+		w.check(main)
+	})
+}
