@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // Each store takes one request on a connection. When the checks have shown that, the name next leads to an empty one.
@@ -129,4 +130,40 @@ func TestConnectionsThatEndTogetherLeaveNoRequestUnchecked(t *testing.T) {
 	if strayed.Load() > 0 {
 		t.Errorf("%d writes reached the other store", strayed.Load())
 	}
+}
+
+// The store closes every connection, and is so slow that each call gives up during its third check.
+func TestSlowStoreThatClosesEveryConnectionIsUsed(t *testing.T) {
+	var (
+		checks atomic.Int64
+		giveUp atomic.Pointer[context.CancelFunc]
+	)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/id") && checks.Add(1) == 3 {
+			(*giveUp.Load())()
+			<-r.Context().Done()
+			return
+		}
+		w.Header().Set("Connection", "close")
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Etag", `"1"`)
+		_, _ = io.WriteString(w, "ours")
+	}))
+	defer server.Close()
+	s3, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s3.Close()
+	for range 2 * maxUsedUp {
+		ctx, cancel := context.WithCancel(context.WithValue(t.Context(), pinKey{}, &pin{key: "id", content: "ours"}))
+		giveUp.Store(&cancel)
+		checks.Store(0)
+		_, _, err = s3.Get(ctx, "key", Absent)
+		cancel()
+		if err == nil {
+			return
+		}
+	}
+	t.Errorf("no call got past the checks: %v", err)
 }

@@ -21,7 +21,7 @@ import (
 type pinKey struct{}
 
 // A store that restarts may close a few new connections in a row, and any number at once. It is taken
-// to close them all only when one request has met maxUsedUp of them, one after another.
+// to close them all only after maxUsedUp, each of which was asked for after the one before had ended.
 const maxUsedUp = 8
 
 var errNoReply = errors.New("no reply")
@@ -66,19 +66,19 @@ func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
 	if req.Body != nil && req.Body != http.NoBody {
 		first.Body = io.NopCloser(req.Body) // The SDK closes it.
 	}
+	inTurn := t.usedUp.Load()
 	resp, err := t.checked.RoundTrip(first)
 	var usedUp usedUpError
-	for met := 1; errors.As(err, &usedUp); met++ {
-		if met == maxUsedUp {
-			t.closesAll.Store(true)
-		}
-		if met == maxUsedUp || t.closesAll.Load() {
+	for errors.As(err, &usedUp) {
+		t.usedUp.CompareAndSwap(inTurn, min(inTurn+1, maxUsedUp))
+		inTurn = t.usedUp.Load()
+		if inTurn == maxUsedUp {
 			return t.sendOnce(req, usedUp.address) // Nothing was sent.
 		}
 		resp, err = t.checked.RoundTrip(first)
 	}
 	if err == nil {
-		t.closesAll.Store(false)
+		t.usedUp.Store(0)
 	}
 	if err != nil && isNew && req.Context().Err() == nil {
 		t.mayCloseUnannounced.Store(true) // This request may have arrived, so it is not sent again.

@@ -43,8 +43,9 @@ type transport struct {
 	checked *http.Transport
 	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
 	mayCloseUnannounced atomic.Bool
-	// closesAll says that a request has met [maxUsedUp], and none has since been answered on a checked connection.
-	closesAll atomic.Bool
+	// usedUp counts the connections that their checks have used up in turn, since a request was last answered on a checked one.
+	// Those that were open together count once. It outlasts a request, which on a slow store has no time for [maxUsedUp].
+	usedUp atomic.Int64
 }
 
 func newTransport(settings aws.Config) *transport {
