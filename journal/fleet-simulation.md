@@ -125,10 +125,10 @@ That costs one more hop for the servers of one group, in zones of over 8. `TestZ
 | a collection | 39, 51 | 32, 40 | 50 |
 | all restart cold | 38, 56 | 34, 42 | 53 |
 
-All 65 passed. In a model of the draw alone, one in 45 exceeded a ceiling before, and one in 250 does now.
+All 65 passed, and so did 77 more, and 14 of seed 6. In a model of the draw alone, one in 45 exceeded a ceiling before, and one in 250 does now.
 
 **Left: the first second after a restart of all.** It decides both the p99 and the clones' p90.
 
 - A new committer knows no usual time yet, so it sends no slow write again. The failure's first push ended 160 ms later than usual, which is about one such write, and the pushes behind it waited again. That gave 529 ms where 520 are allowed,
-  once in over 140 runs. We did not change the committer for it.
-- The p90 is the fourth slowest of about 30 clones. Seed 6 has six or seven that meet a cold server, which takes 40 ms or more, so its figure is one of those: 37 to 45 ms with dcdfa21, 43 to 46 since, and once 66. Seed 0 has about three, and its most was 49.
+  once in over 200 runs. We did not change the committer for it.
+- The p90 is the fourth slowest of about 30 clones. Seed 6 has six or seven that meet a cold server, which takes 40 ms or more, so its figure is one of those: 37 to 45 ms with dcdfa21, 43 to 46 since, and once 66. Seed 0 has about three, and its most was 53.
