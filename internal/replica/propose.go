@@ -90,9 +90,8 @@ func (r *Replica) ProposeIf(
 	}
 	if e.Push != nil && len(e.Push.Updates) > fewUpdates {
 		weight := int64(min(len(e.Push.Updates), maxUpdatesInFlight))
-		cost.Of(ctx).Pause()
-		if r.updatesInFlight.Acquire(ctx, weight) != nil {
-			return wal.Verdict{}, context.Cause(ctx)
+		if err := r.awaitTurn(ctx, weight); err != nil {
+			return wal.Verdict{}, err
 		}
 		defer r.updatesInFlight.Release(weight)
 	}
@@ -125,6 +124,16 @@ func (r *Replica) ProposeIf(
 		proposal, err = r.stamp(base, e, seen)
 	}
 	return wal.Verdict{}, err
+}
+
+// awaitTurn ends if storage is down. Otherwise each push in the line would find that out in its turn.
+func (r *Replica) awaitTurn(ctx context.Context, weight int64) error {
+	ctx, stop := r.set.storage.Wait(ctx)
+	defer stop()
+	if r.updatesInFlight.Acquire(ctx, weight) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 func (r *Replica) checkRoom(ctx context.Context, e *wal.Entry) error {

@@ -195,8 +195,10 @@ func (k *Keeper) dueLocked(now time.Time) map[Account]Amounts {
 // sync reads the table. If tallies are due, or edit is not nil, it then swaps in a new one.
 func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
 	cost.Of(ctx).Pause()
-	if err := k.storing.Acquire(ctx, 1); err != nil {
-		return err
+	waiting, stop := bucket.Wait(ctx) // Or each in the line would find out in its turn that storage is down.
+	defer stop()
+	if k.storing.Acquire(waiting, 1) != nil {
+		return context.Cause(waiting)
 	}
 	defer k.storing.Release(1)
 	for {
