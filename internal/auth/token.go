@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -174,13 +175,18 @@ func IDOf(text string) (string, bool) {
 	return cmp.Or(c.ID, impliedID(text)), true
 }
 
-// pasted matches a part of a token, since each has "eyJ" before a dot, and the spaces and quotes that come with copied text.
-var pasted = regexp.MustCompile(`eyJ[\w-]*\.|[\s\p{Z}"']`)
+var (
+	// Every token has "eyJ" before a dot.
+	partOfToken = regexp.MustCompile(`eyJ[\w-]*\.`)
+	// strayText is what comes with copied text: spaces, quotes, the prefix of an account's name, and a sentence's punctuation.
+	strayText = regexp.MustCompile("[\\s\\p{Z}\"'`<>]|^token:|[.,;:]$")
+)
 
 // CheckID refuses what is more likely a badly copied token or id than an id. To revoke that would do nothing.
 func CheckID(id string) error {
-	if pasted.MatchString(id) {
-		return errors.New("that has part of a token, a space or a quote, so it is not taken for an id; give the whole token or its id, with nothing before or after it")
+	basic, _ := base64.StdEncoding.DecodeString(id) // As Git sends a token. What comes before an error will do.
+	if partOfToken.MatchString(id) || partOfToken.Match(basic) || strayText.MatchString(id) {
+		return errors.New("that has part of a token, or stray text, so it is not taken for an id; give the whole token or its id, with nothing before or after it")
 	}
 	return nil
 }

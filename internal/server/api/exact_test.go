@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
@@ -167,8 +168,11 @@ func TestPastedTokenIsNotTakenForAnID(t *testing.T) {
 	for _, form := range []string{"%s", "Bearer %s", " %s", `"%s"`, "x:%s", "https://x:%s@git.example.com/acme/web.git", "x%%3A%s"} {
 		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, fmt.Sprintf(form, leaked.Token)))
 	}
-	for _, form := range []string{" %s", "%s\n", `"%s"`, "'%s'", "Basic %s"} {
+	for _, form := range []string{" %s", "%s\n", `"%s"`, "'%s'", "Basic %s", "`%s`", "token:%s", "%s,", "%s.", "<%s>"} {
 		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, fmt.Sprintf(form, leaked.ID)))
+	}
+	for _, user := range []string{":", "x:", "me:"} {
+		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, base64.StdEncoding.EncodeToString([]byte(user+leaked.Token))))
 	}
 	a.ok("POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, leaked.ID))
 	a.with(leaked.Token).fails("unauthenticated", "GET tokens/self", "")
