@@ -190,6 +190,24 @@ func (l lender) unloggedHolds(ctx context.Context, s *wal.State) (holds []wal.Ho
 	return holds, nil
 }
 
+// allShares returns a state's shares, and then those that only copies show, as a sweep would honour them.
+func (l lender) allShares(ctx context.Context, s *wal.State) ([]wal.Share, error) {
+	holds, err := l.unloggedHolds(ctx, s)
+	if err != nil && !errors.Is(err, wal.ErrFormat) { // A damaged copy must not hide the log's holds.
+		return nil, err
+	}
+	var copied []wal.Share
+	for _, hold := range holds {
+		i := slices.IndexFunc(copied, func(share wal.Share) bool { return slices.Equal(share.Keys, hold.Keys) })
+		if i < 0 {
+			i = len(copied)
+			copied = append(copied, wal.Share{Keys: hold.Keys, Latest: math.MaxUint64})
+		}
+		copied[i].Holders = append(copied[i].Holders, hold.Holder)
+	}
+	return slices.Concat(s.Holds, copied), nil
+}
+
 // honourCopiedHolds spares what forks still use under holds that the plan's log does not have.
 func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	holds, err := l.unloggedHolds(ctx, plan.state)

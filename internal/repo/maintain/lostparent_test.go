@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -72,6 +73,31 @@ func TestReleaseBindsAForkWhoseAncestorsLogIsDamaged(t *testing.T) {
 		root.replicas.Close()
 		if err := w.start().on(child).tryPush("topic", git.ID{}, main); !loss.Is(err) {
 			t.Errorf("a push that rests on packs which are not held gives %v", err)
+		}
+	})
+}
+
+func TestHoldThatWasNeverLoggedCountsInUsageAndRepair(t *testing.T) {
+	const strangers wal.Repo = "zed/app"
+	inWorld(t, func(w *world) {
+		root := w.start()
+		root.pushWithLFS(1)
+		shared := root.fork(child).state().Packs[0].Link
+		mend := w.spoil(root.newRecord())
+		root.replicas.Close()
+		w.start().on(child).fork(strangers)
+		mend()
+		s := w.start()
+		s.on(child).destroy()
+		s.destroy()
+
+		if kept := s.KeptForOthers(w.Context(), testRepo); len(kept) != 1 || kept["zed"] < shared.Size {
+			t.Errorf("a fork needs %d bytes, and these are kept for others: %v", shared.Size, kept)
+		}
+		good := w.backUp()
+		must(0, w.bucket.Delete(w.Context(), shared.Key))
+		if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{shared.Key}) {
+			t.Errorf("without %s, a repair gives %+v", shared.Key, done)
 		}
 	})
 }

@@ -321,11 +321,17 @@ func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
 // heldFiles repairs what only forks use. A hold has only keys, and the hashes are in the fork's log.
 // If an LFS object is still lost it returns every fork, since any may be the only one that points to it.
 func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
+	j := r.newJob(state.Repo, requestedAttempts, r.progress)
+	defer j.close()
+	shares, err := lender{j}.allShares(ctx, state)
+	if err != nil {
+		return nil, err
+	}
 	unchecked := func(key string) bool {
 		own := slices.ContainsFunc(keptLineage(state), func(a wal.Ancestor) bool { return a.LFSPrefix() == key })
 		return !own && !r.checked[key]
 	}
-	for _, share := range state.Holds {
+	for _, share := range shares {
 		for _, holder := range share.Holders {
 			if !slices.ContainsFunc(share.Keys, unchecked) {
 				break
@@ -342,7 +348,7 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 	if !r.lacksLFS {
 		return nil, nil
 	}
-	for _, share := range state.Holds {
+	for _, share := range shares {
 		for _, holder := range share.Holders {
 			forks = append(forks, holder.Repo)
 		}
