@@ -205,7 +205,7 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 		}
 		// A deletion removes the folders that it empties, perhaps between these two steps.
 		for {
-			err := f.root.MkdirAll(path.Dir(name), 0o700)
+			err := f.mkdirAll(path.Dir(name))
 			if err == nil {
 				err = f.root.Rename(temp, name)
 			}
@@ -223,12 +223,38 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 func (f *Folder) create(name string, flags int) (*os.File, error) {
 	file, err := f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = f.root.MkdirAll(path.Dir(name), 0o700); err == nil {
+		if err = f.mkdirAll(path.Dir(name)); err == nil {
 			file, err = f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
 		}
 	}
+	if err == nil && f.isAnothers() {
+		f.giveToOwner(file)
+	}
 	return file, err
 }
+
+func (f *Folder) mkdirAll(dir string) error {
+	err := f.root.MkdirAll(dir, 0o700)
+	for ; dir != "." && f.isAnothers(); dir = path.Dir(dir) {
+		if made, err := f.root.Open(dir); err == nil {
+			f.giveToOwner(made)
+			_ = made.Close() // It was not written to.
+		}
+	}
+	return err
+}
+
+// isAnothers reports whether root is using another user's folder, whose server could not read root's files.
+func (f *Folder) isAnothers() bool { return os.Geteuid() == 0 && statOf(f.opened).Uid != 0 }
+
+// giveToOwner leaves alone a file with a second name, which may be anywhere.
+func (f *Folder) giveToOwner(file *os.File) {
+	if info, err := file.Stat(); err == nil && statOf(info).Uid == 0 && (info.IsDir() || statOf(info).Nlink == 1) {
+		_ = file.Chown(int(statOf(f.opened).Uid), int(statOf(f.opened).Gid)) // A container may forbid it, and its server is then root too.
+	}
+}
+
+func statOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
 
 // locked calls change while no other goroutine or process can change the key. A lock ends with its process.
 func (f *Folder) locked(ctx context.Context, key string, change func() error) error {
