@@ -56,6 +56,9 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
+	if err := r.derivedFiles(ctx); err != nil {
+		return r.done, err
+	}
 	users := append([]wal.Repo{repo}, forks...)
 	undeleted, err := r.undeleted(ctx, users)
 	if err != nil {
@@ -79,6 +82,39 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 		return nil, err
 	}
 	return r.heldFiles(ctx, state)
+}
+
+// derivedFiles puts back those of which the source has a copy, and drops the rest, to be made again.
+// A deleted repository can drop none, so there they stay lost.
+func (r *repair) derivedFiles(ctx context.Context) error {
+	j := r.newJob(r.done.Repo, requestedAttempts, r.progress)
+	defer j.close()
+	var bad []bucket.Link
+	var alive bool
+	err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+		bad = nil
+		alive = snap.Life == wal.Alive
+		for _, d := range snap.Derived {
+			if err := (deriver{job: j, snap: snap}).matches(ctx, d); isBadFile(err) {
+				bad = append(bad, d.Link)
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	lostBefore := len(r.done.Lost)
+	for _, link := range bad {
+		if err == nil {
+			_, err = r.linkedFile(ctx, j, []bucket.Link{link})
+		}
+	}
+	if err != nil || !alive || len(r.done.Lost) == lostBefore {
+		return err
+	}
+	r.done.Lost = r.done.Lost[:lostBefore]
+	r.progress("Dropping the derived files that have no good copy; they will be made again")
+	return dropBadDerived(ctx, j, deriver.matches)
 }
 
 // sharedRecord comes last, so that a copy is checked for every fork's packs before it replaces them.

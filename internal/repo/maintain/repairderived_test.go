@@ -1,0 +1,37 @@
+package maintain
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+func TestVerifyPassesAfterTheRepairOfADerivedFile(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		for _, copied := range []bool{false, true} {
+			inWorld(t, func(w *world) {
+				s := w.start()
+				main := s.litter().main
+				from := w.backUp()
+				must(0, s.tryDerive(s.state(), 0))
+				if copied {
+					from = w.backUp()
+				}
+				key := s.state().Derived[0].Link.Key
+				must(0, w.bucket.Delete(w.Context(), key))
+				if damaged {
+					must(bucket.Write(w.Context(), w.bucket, key, bytes.Repeat([]byte{1}, len(hint))))
+				}
+
+				done := w.start().repair(from)
+				_, err := w.start().Verify(w.Context(), testRepo, func(string) {})
+				if err != nil || len(done.Lost) > 0 || slices.Contains(done.PutBack, key) != copied {
+					w.Errorf("damaged %v, copied %v: the repair gave %+v, and verify %v; want it sound", damaged, copied, done, err)
+				}
+				w.check(main)
+			})
+		}
+	}
+}
