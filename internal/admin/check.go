@@ -38,6 +38,15 @@ func (m *importer) checkRefs(ctx context.Context) error {
 	return fmt.Errorf("%d refs were sent, but the server does not list them so now: %s; run the same command again", len(absent), nameSome(absent))
 }
 
+// checkUndamaged is for a run that had nothing to push. That the refs are there does not show that their objects are.
+func (m *importer) checkUndamaged(ctx context.Context) error {
+	described, err := m.remote.Describe(ctx, string(m.Repo))
+	if err != nil || described.Damage == "" {
+		return err
+	}
+	return fmt.Errorf("%s has the refs already, but is damaged, and an import cannot mend it: %s; or import under a new name", m.Repo, described.Damage)
+}
+
 // checkReplaced requires that the repository had exactly the source's refs at a position.
 func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
 	found, err := m.remote.listAll(ctx, m.Repo)

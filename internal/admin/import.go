@@ -268,9 +268,12 @@ func (m *importer) attempt(ctx context.Context) error {
 		return err
 	}
 	if m.done.Pushes > 0 {
-		if err := m.checkRefs(ctx); err != nil {
-			return err
-		}
+		err = m.checkRefs(ctx)
+	} else {
+		err = m.checkUndamaged(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if err := m.checkLFS(ctx); err != nil {
 		return err

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
@@ -23,6 +25,16 @@ func (r *Replica) ConfirmPacks(ctx context.Context) ([]bucket.Link, error) {
 	}
 	defer s.Release()
 	return s.PackLinks(), nil
+}
+
+// KnownLoss returns a loss for which a push to the snapshot would be refused, or nil. It looks only for files that are in question already.
+func (s *Snapshot) KnownLoss(ctx context.Context) *loss.Error {
+	if s.replica.set.losses.Empty() {
+		return nil
+	}
+	cost.Of(ctx).Pause()
+	lost, _ := errors.AsType[*loss.Error](s.replica.set.losses.AdmitPush(ctx, s.State))
+	return lost
 }
 
 // suspectLeftovers has the files of an earlier run looked for in the bucket, so that none

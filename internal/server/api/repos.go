@@ -27,6 +27,8 @@ type Repo struct {
 	Settings      Settings `json:"settings"`
 	// Advice says what an owner should do, if lists of refs have grown long.
 	Advice string `json:"advice,omitempty"`
+	// Damage names a lost file for which the server refuses pushes, if it knows of one.
+	Damage string `json:"damage,omitempty"`
 }
 
 // A NewRepo asks for an empty repository.
@@ -57,6 +59,9 @@ func (x *exchange) describe() error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
+		}
+		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
+			repo.Damage = lost.ForClient()
 		}
 		// The parent's name is shown only to those who may read the parent.
 		if parent, forked := r.Now.Parent(); forked && x.grant != nil && x.grant.Allows(string(parent), auth.Read) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -250,8 +251,8 @@ func (x *exchange) changeSettings() error {
 			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
 		}
 		// A push can choose a name that JSON cannot carry.
-		if next.DefaultBranch == Shown(s.Settings.DefaultBranch) {
-			next.DefaultBranch = s.Settings.DefaultBranch
+		if present := cmp.Or(s.Settings.DefaultBranch, s.DefaultBranch); next.DefaultBranch == Shown(present) {
+			next.DefaultBranch = present
 		}
 		settings, err = next.check()
 		if err == nil && vouches {
