@@ -278,8 +278,9 @@ func (m *importer) attempt(ctx context.Context) error {
 	if err := m.checkLFS(ctx); err != nil {
 		return err
 	}
+	leftOut := m.target[m.source.defaultBranch].IsZero() && slices.Contains(m.done.Diverged, m.source.defaultBranch)
 	// A follower must not undo an administrator's choice.
-	if m.source.defaultBranch == "" || (m.Following && *m.begun) {
+	if m.source.defaultBranch == "" || leftOut || (m.Following && *m.begun) {
 		return nil
 	}
 	m.done.DefaultBranch = m.source.defaultBranch
@@ -353,11 +354,6 @@ func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
 			return err
 		}
 		if size <= m.SliceBytes*3/2 || step <= 1 {
-			if size > m.SliceBytes*3/2 {
-				if err := m.sendAncestors(ctx, next.ID, known); err != nil {
-					return err
-				}
-			}
 			if step <= 1 {
 				err = m.sendOne(ctx, next.ID, known, func(c contents) error { return send(ctx, c, next) })
 			} else if err = send(ctx, slice, next); isTooLarge(err) {

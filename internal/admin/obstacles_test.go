@@ -93,3 +93,13 @@ func TestOneRepositorysLossHidesNoOtherFromTheList(t *testing.T) {
 		}
 	})
 }
+
+func TestImportDoesNotMakeABranchThatItLeftOutTheDefault(t *testing.T) {
+	c, w, source := oneCommit(t)
+	w.run("import", "acme/web", source.Dir)
+	source.Git("branch", "-m", "main", "main/2")
+	w.fails("left alone: refs/heads/main/2;", "import", "acme/web", source.Dir)
+	if listed := source.Git("ls-remote", "--symref", c.Servers[0].Remote("acme/web")); !strings.Contains(listed, "ref: refs/heads/main\tHEAD") {
+		t.Errorf("the listing is %q, want HEAD to be main still", listed)
+	}
+}

@@ -95,3 +95,29 @@ func TestImportResumesAmongTheParts(t *testing.T) {
 	w.run("export", "acme/web", dir)
 	checkExport(t, source, dir, refsOf(source, "."))
 }
+
+func TestImportOfAMergeThatFitsAPushMakesNoRefOfItsOwn(t *testing.T) {
+	c, w, source := oneCommit(t)
+	w.run("import", "acme/web", source.Dir)
+	w.run("repo", "set", "acme/web", `protections=[{"pattern": "refs/*", "no_delete": true}]`)
+	source.Git("switch", "-c", "side")
+	source.Commit(map[string]string{"large": noise(1, 100<<10)})
+	source.Git("switch", "main")
+	source.Git("merge", "--no-ff", "-m", "all", "side")
+	source.Git("branch", "-D", "side")
+	if got := result[admin.Imported](w, "import", "acme/web", source.Dir, "--slice-bytes", "32KiB"); got.Pushes != 1 {
+		t.Errorf("got %+v and the refs %v, want one push", got, source.Listed(c.Servers[0].Remote("acme/web")))
+	}
+}
+
+func TestImportOfACommitThatMakesADeepFolderTheRoot(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--max-push-bytes", "100KiB"}})
+	source, w := c.Init(t), viaServer(t, c)
+	for i := range 4 {
+		source.Commit(map[string]string{fmt.Sprint("x/y/z/", i): noise(byte(i), 40<<10)})
+	}
+	w.run("import", "acme/web", source.Dir)
+	source.Git("update-ref", "HEAD", source.Git("commit-tree", "-p", "HEAD", "-m", "up", "HEAD:x/y/z"))
+	w.run("import", "acme/web", source.Dir)
+}

@@ -234,7 +234,8 @@ func (s *source) firstParents(ctx context.Context, tip git.ID, known map[git.ID]
 func (s *source) writePack(ctx context.Context, w io.Writer, c contents) error {
 	args := []string{"pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet"}
 	if c.noDeltas {
-		args = append(args, "--depth=0", "--no-use-bitmap-index")
+		// A sparse walk packs a folder again if it has moved.
+		args = append(args, "--depth=0", "--no-use-bitmap-index", "--no-sparse")
 	}
 	return s.run(ctx, revisions(c.tips, c.known), w, args...)
 }
