@@ -149,8 +149,9 @@ func Expired(s *wal.State, oldest, at wal.Position) error {
 	err := fmt.Errorf("%w: the oldest is %d, not %d", ErrExpired, oldest, at)
 	for _, d := range s.Recoverable {
 		if d.Fork.Ancestors[0].Born <= at && at <= d.Position && d.Position < s.Born {
-			return fmt.Errorf("%w; that repository was deleted, and an administrator can bring it back with: "+
-				"kedge repo undelete %s --deletion %d --as OWNER/NEW", err, s.Repo, d.Position)
+			return fmt.Errorf("%w; that repository was deleted, and its earlier positions can no longer be read. "+
+				"An administrator can bring it back as it was at the deletion with: kedge repo undelete %s --deletion %d --as OWNER/NEW; "+
+				"git fetch from that, at once, still finds a replaced commit by its id", err, s.Repo, d.Position)
 		}
 	}
 	return err
