@@ -60,6 +60,8 @@ type doorRow struct {
 	headers []string
 	// topic gives the repository a branch of that name, which is ahead of main.
 	topic bool
+	// deletes says that the request ends the repository, and so may get there before the event.
+	deletes bool
 }
 
 func text(body string) func(*scene) string { return func(s *scene) string { return s.expand(body) } }
@@ -98,7 +100,7 @@ var doorRows = map[string]doorRow{
 	"POST /api/v1/repos":                             {effect: tokenOnly, target: "/api/v1/repos", body: text(`{"name": "{other}"}`)},
 	"PUT /api/v1/repos/{owner}/{name}":               {effect: creates, target: apiRepo, body: text(`{"settings": {"list_all_on_push": true}}`)},
 	"GET /api/v1/repos/{owner}/{name}":               {effect: reads, target: apiRepo},
-	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo},
+	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo, deletes: true},
 	"GET /api/v1/repos/{owner}/{name}/deletions":     {effect: maintains, target: apiRepo + "/deletions"},
 	"POST /api/v1/repos/{owner}/{name}/undelete":     {effect: undeletes, target: apiRepo + "/undelete", body: text(`{"name": "{other}"}`)},
 	"GET /api/v1/repos/{owner}/{name}/settings":      {effect: reads, target: apiRepo + "/settings"},
@@ -238,6 +240,9 @@ func TestDoor(t *testing.T) {
 				}
 				if row.effect == streams {
 					hold().betweenEvents()
+				}
+				if row.deletes {
+					hold().afterItsWrite()
 				}
 				for call := 0; hold().atStorageCall(call); call++ {
 				}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -66,6 +67,21 @@ func (s *scene) trap(n int) *trap {
 		return apply()
 	})
 	return t
+}
+
+// afterItsWrite holds the bucket's answer to the swap that commits the request's deletion.
+func (h *held) afterItsWrite() {
+	trap := newTrap()
+	var first atomic.Bool
+	h.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		err := apply()
+		if call.Op == buckettest.Swap && call.Key == h.repo.IndexKey() && err == nil && h.isAbsent() && first.CompareAndSwap(false, true) {
+			trap.call = call
+			trap.spring()
+		}
+		return err
+	})
+	h.inTrap(trap, func() string { return "after its write" })
 }
 
 // watchedPeers notes each repository for which an entry has left, since a committer is then chosen. The calls to the

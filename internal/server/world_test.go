@@ -171,6 +171,14 @@ func (s *testServer) awaitReads(repo wal.Repo) {
 
 func (w *world) do(on *testServer, method, path, body string) string {
 	w.Helper()
+	answer, err := w.try(on, method, path, body)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return answer
+}
+
+func (w *world) try(on *testServer, method, path, body string) (string, error) {
 	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
@@ -178,9 +186,9 @@ func (w *world) do(on *testServer, method, path, body string) string {
 	defer response.Body.Close()
 	answer := string(must(io.ReadAll(response.Body)))
 	if response.StatusCode >= http.StatusBadRequest {
-		w.Fatalf("%s %s: %s %s", method, path, response.Status, answer)
+		return "", fmt.Errorf("%s %s: %s %s", method, path, response.Status, answer)
 	}
-	return answer
+	return answer, nil
 }
 
 // A scene is the repositories and the token of one case.
@@ -196,12 +204,13 @@ type scene struct {
 	// secrets are texts that only what was written after the event contains.
 	secrets []string
 	topic   bool
+	deletes bool
 }
 
 func (w *world) newScene(row doorRow, event doorEvent) *scene {
 	w.tested.bucket.Intercept(nil)
 	w.scenes++
-	s := &scene{world: w, name: fmt.Sprint("case", w.scenes), topic: row.topic}
+	s := &scene{world: w, name: fmt.Sprint("case", w.scenes), topic: row.topic, deletes: row.deletes}
 	s.repo, s.otherRepo = wal.Repo(s.name+"/web"), wal.Repo(s.name+"/other")
 	if row.effect == undeletes {
 		s.fill(w.other)
@@ -244,9 +253,13 @@ func idIn(answer string) string {
 }
 
 func (s *scene) commit(on *testServer, word string) string {
-	return idIn(s.do(on, "POST", s.expand(apiRepo+"/commits"), fmt.Sprintf(`{"branch": "main", "message": %q,
+	return idIn(s.do(on, "POST", s.expand(apiRepo+"/commits"), commitOf(word)))
+}
+
+func commitOf(word string) string {
+	return fmt.Sprintf(`{"branch": "main", "message": %q,
 		"author": {"name": "a", "time": "2020-01-01T00:00:00Z"}, "options": [%[1]q],
-		"files": [{"path": "d/f", "content": %[1]q}, {"path": "d/%[1]s", "content": "x"}]}`, word)))
+		"files": [{"path": "d/f", "content": %[1]q}, {"path": "d/%[1]s", "content": "x"}]}`, word)
 }
 
 func (s *scene) change(on *testServer, e wal.Entry) {
@@ -258,10 +271,19 @@ func (s *scene) change(on *testServer, e wal.Entry) {
 		}
 		return e, nil
 	}))
-	if verdict.Code != wal.Accepted {
+	if verdict.Code != wal.Accepted && (e.Delete == nil || !s.deletedByRequest()) {
 		s.Fatalf("the scene's entry: %v", verdict.Code)
 	}
 }
+
+// deletedByRequest reports whether the held request has deleted the repository before the event was over. Once its entry has
+// left, a trap may hold a call that the entry does not wait for: the read of the index that is made when a verdict is slow.
+func (s *scene) deletedByRequest() bool {
+	_, left := s.submitted.Load(s.repo)
+	return s.deletes && left && s.isAbsent()
+}
+
+func (s *scene) isAbsent() bool { return strings.Contains(s.factsOf(s.repo), "is absent") }
 
 func (s *scene) configure(on *testServer, settings wal.Settings) {
 	s.change(on, wal.Entry{Configure: &wal.Configure{Settings: settings}})
@@ -276,7 +298,12 @@ func (s *scene) revoke() {
 func (s *scene) writeSecret(on *testServer) {
 	if strings.Contains(s.factsOf(s.repo), "refs/heads/main") {
 		word := "secret" + rand.Text()
-		s.secrets = []string{word, s.commit(on, word)[:7]}
+		answer, err := s.try(on, "POST", s.expand(apiRepo+"/commits"), commitOf(word))
+		if err == nil {
+			s.secrets = []string{word, idIn(answer)[:7]}
+		} else if !s.deletedByRequest() {
+			s.Fatal(err)
+		}
 	}
 }
 
