@@ -10,4 +10,4 @@
   An independent tester then found that such a hold counted against the ancestor's owner, and that the ancestor's repair passed over its files. Both now read the copies too.
   What cannot be seen is a release in the very file that is lost. That matters only if an older index of the fork has been put back too.
 - **Test:** `TestForksOutlastDamageToAnAncestorsLog`, `TestHoldThatWasNeverLoggedCountsInUsageAndRepair` and `TestReleaseBindsAForkWhoseAncestorsLogIsDamaged` in `maintain`.
-- **Cost:** Until the repair, each push to such a fork reads the ancestor's records since its checkpoint, and may read every copy of a hold. A sweep that finds a copy which is not logged lists them again, and a count of an owner's bytes or a repair lists them once.
+- **Cost:** Until the repair, each push to such a fork reads the ancestor's records since its checkpoint, and [the first may read every copy of a hold](bug-many-forks-hang-on-a-loss.md). A sweep that finds a copy which is not logged lists them again, and a count of an owner's bytes or a repair lists them once.

@@ -1,14 +1,25 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// A push waits while the copies of holds are searched, and there is one for each fork.
+	copyReads = 64
+	// maxFoundCopies bounds the forks whose copies a server remembers.
+	maxFoundCopies = 1 << 15
 )
 
 // isUnreadable reports whether a log cannot be read until someone repairs it.
@@ -24,9 +35,9 @@ func (l lender) survivingHolds(ctx context.Context, fork wal.Repo, keys []string
 	if err != nil {
 		return nil, err
 	}
-	var known wal.Share
+	judged := map[string]bool{}
 	for holder, keys := range logged {
-		known.Holders = append(known.Holders, holder)
+		judged[l.repo.HoldKey(holder)] = true
 		if holder.Repo != fork {
 			continue
 		}
@@ -36,18 +47,98 @@ func (l lender) survivingHolds(ctx context.Context, fork wal.Repo, keys []string
 			return nil, err
 		}
 	}
-	if len(within(keys, held)) == len(keys) {
-		return held, nil
-	}
-	var s wal.State
-	s.Holds = []wal.Share{known}
-	copies, err := l.unloggedHolds(ctx, &s)
-	for _, hold := range copies {
+	for _, key := range l.foundCopies.of(l.repo, fork) {
+		if judged[key] {
+			continue
+		}
+		judged[key] = true
+		hold, err := l.readCopy(ctx, key)
+		if err != nil {
+			return nil, err
+		}
 		if hold.Holder.Repo == fork {
 			held = append(held, hold.Keys...)
 		}
 	}
-	return held, err
+	missing := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return slices.Contains(held, key) })
+	found, err := l.searchCopies(ctx, fork, missing, judged)
+	return append(held, found...), err
+}
+
+// searchCopies returns what a fork holds by the copies that have not been judged. It stops once it has all the keys.
+func (l lender) searchCopies(ctx context.Context, fork wal.Repo, keys []string, judged map[string]bool) (held []string, _ error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	errEnough := errors.New("the fork's holds have been found")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copyReads)
+	for o, err := range bucket.Objects(ctx, l.config.Bucket, l.repo.HoldPrefix(), "") {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			group.Go(func() error { return err }) // Only the first error counts.
+			break
+		}
+		if judged[o.Key] || !wal.IsDataKey(o.Key) {
+			continue
+		}
+		group.Go(func() error {
+			hold, err := l.readCopy(ctx, o.Key)
+			if err != nil || hold.Holder.Repo != fork {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if held = append(held, hold.Keys...); len(within(keys, held)) == len(keys) {
+				return errEnough
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, errEnough) {
+		return nil, err
+	}
+	return held, nil
+}
+
+// readCopy returns nobody's hold for a copy that is gone or damaged. That can only make a fork wait for the repair.
+func (l lender) readCopy(ctx context.Context, key string) (hold wal.Hold, _ error) {
+	data, _, err := l.config.Bucket.Get(ctx, key, bucket.Absent)
+	if err == nil {
+		hold, err = wal.DecodeHold(data)
+	}
+	if errors.Is(err, bucket.ErrNotFound) || isUnreadable(err) {
+		return wal.Hold{}, nil
+	} else if err != nil {
+		return wal.Hold{}, err
+	}
+	l.foundCopies.note(l.repo, hold.Holder.Repo, key)
+	return hold, nil
+}
+
+// foundCopies has the keys at which searches have met each fork's holds. It says only where to look first.
+type foundCopies struct {
+	mu   sync.Mutex
+	keys map[loan][]string
+}
+
+type loan struct{ owner, fork wal.Repo }
+
+func (f *foundCopies) note(owner, fork wal.Repo, key string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.keys == nil || len(f.keys) >= maxFoundCopies {
+		f.keys = map[loan][]string{}
+	}
+	if l := (loan{owner, fork}); !slices.Contains(f.keys[l], key) {
+		f.keys[l] = append(f.keys[l], key)
+	}
+}
+
+func (f *foundCopies) of(owner, fork wal.Repo) []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.keys[loan{owner, fork}])
 }
 
 // readableHolds replays the holds and releases in those files of the log that can be read.

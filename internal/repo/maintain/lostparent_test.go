@@ -1,10 +1,16 @@
 package maintain
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
@@ -98,6 +104,44 @@ func TestHoldThatWasNeverLoggedCountsInUsageAndRepair(t *testing.T) {
 		must(0, w.bucket.Delete(w.Context(), shared.Key))
 		if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{shared.Key}) {
 			t.Errorf("without %s, a repair gives %+v", shared.Key, done)
+		}
+	})
+}
+
+// With no index, only the copies say whose each hold is.
+func TestForkAmongManyFindsItsHoldOnADamagedParentOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		root := w.start()
+		main := root.pushWithLFS(1)
+		root.fork(child)
+		share := root.state().Holds[0]
+		for i := range 2000 {
+			other := wal.Hold{Holder: wal.Holder{Repo: wal.Repo(fmt.Sprint("other/fork", i)), Nonce: wal.NewNonce()}, Keys: share.Keys}
+			must(bucket.Write(w.Context(), w.bucket, testRepo.HoldKey(other.Holder), other.Encode()))
+		}
+		must(bucket.Write(w.Context(), w.bucket, testRepo.HoldKey(wal.Holder{}), []byte("rot")))
+		w.spoil(testRepo.IndexKey())
+		root.replicas.Close()
+
+		s := w.start().on(child)
+		var reads atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if strings.HasPrefix(call.Key, testRepo.HoldPrefix()) {
+				reads.Add(1)
+				time.Sleep(50 * time.Millisecond)
+			}
+			return apply()
+		})
+		s.push("first", git.ID{}, change{id: main})
+		reads.Store(0)
+		s.push("second", git.ID{}, change{id: main})
+		if reads.Load() != 1 {
+			t.Errorf("the second push made %d calls for holds, want 1", reads.Load())
+		}
+
+		must(0, w.bucket.Delete(w.Context(), testRepo.HoldKey(share.Holders[0])))
+		if err := s.tryPush("third", git.ID{}, main); !isUnreadable(err) {
+			t.Errorf("with the copy of its hold gone, a push gives %v; want the parent's damage", err)
 		}
 	})
 }

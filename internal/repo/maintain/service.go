@@ -45,6 +45,8 @@ type env struct {
 	largeFold sync.Mutex
 	// hurried has, for each repository whose upkeep is in a hurry, the timer that will end it.
 	hurried sync.Map
+	// foundCopies is empty unless the log of a fork's ancestor has been unreadable.
+	foundCopies foundCopies
 }
 
 // A Service maintains repositories. It holds nothing for an idle one.
