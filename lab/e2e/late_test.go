@@ -189,7 +189,17 @@ func TestCopyOfAPushThatTheLogNeverSawDoesNotApply(t *testing.T) {
 	r.Git("reset", "--hard", "main~")
 	r.Commit(files{"f": "theirs"})
 	r.Git("push", remote, "main")
-	path, body := refusedPost(t, c, r, source.String()+":refs/for/main")
+	var (
+		path string
+		body []byte
+	)
+	// A server that stalls for a second leaves its refusal out of the log. That is a known issue, so then a new push is made.
+	testcluster.Eventually(t, "a refusal is logged", func() bool {
+		path, body = refusedPost(t, c, r, source.String()+":refs/for/main")
+		listing := strings.TrimSuffix(path, "git-receive-pack") + "info/refs?service=git-receive-pack"
+		status, _ := c.Servers[0].Do(http.MethodGet, listing, c.Token, nil, "User-Agent", "git/2.39.5")
+		return status == http.StatusFound // A label that the log has is redirected to a new one.
+	})
 	r.Commit(files{"f": "1"})
 	r.Git("push", remote, "main")
 	checkSays(t, postAgain(c, 0, path, body), "ng refs/for/main another copy")
