@@ -19,3 +19,22 @@
 a landing whose objects are collected twice under it; restores of random histories; and stores that close, reset or redirect their connections.
 
 **Seen, and since fixed:** during a sweep, [a second long job of upkeep got no processor](bug-sweep-starves-long-jobs.md).
+
+## Later changes
+
+Another reader, who had written none of these, checked every line of a test that was changed or removed from `895f9e3` to `56616e4`.
+
+| commit | test | verdict |
+|---|---|---|
+| `1483f67` | `TestCopyOfAPushThatTheLogNeverSawDoesNotApply`, `TestRefusalBeforeTheLogLooksForACopyAndStopsAnother` | **Weaker than at `b705513`, and not than at `dcdfa21`,** which had neither test. That a refusal for bytes, refs or a rate stops a copy is now an expected failure, since [that part of the fix was undone](bug-refusals-fill-the-owner.md). No case was dropped, and the README has the issue. |
+| `0122e5f` | `TestNameWithTwoAddressesLeadsToTheOneThatWasChecked` | Stricter. The other store is now met by the request that is sent unchecked, where a check had come to meet it. With the address left out of that request, it fails. |
+| `f39a3b1` | `TestCorruptTableAdmitsNoRevokedToken`, `TestRevocationOutlastsARestoreThoughATableIsDamaged` | As strict. Their server has little memory, so that it still reads the table that they damage. |
+| | `TestRevocationOutlastsARestoreThoughATablesRootIsDamaged`, now two tests | Stricter. It must now pass, also after a restart, and is expected to fail only for a table that is too large for memory. |
+| `683409c` | `TestLargeDeliveriesShareTheirRoomAndSmallOnesPass` | As strict. A call has one more argument. |
+| `32ca3ac` | `TestTheGuidesBalancers` | Stricter. HAProxy gets one more line of the guide, and there are two more cases. |
+| `1a76eb0`, `53a18d2` | `TestViewOfAFolderHasNoOtherAgentsBranch`, `TestPastedTokenIsNotTakenForAnID` | Stricter. They have the old cases, and more. |
+
+**Promises:** since `dcdfa21` no promise's words have changed in [the list](../docs/promises.md). Only the evidence has. `bystander`, `failover-time`, `once`, `undo`, the limits and a landing's lifetime are newly marked as broken, and `no-starvation`, `successor` and `refused-is-final` name more ways.
+
+**Flakes:** the tests that are new since `dcdfa21` were read for timings, and run 4 to 25 times each on a starved machine. None failed. One could be made to, by a store that takes 1.5 s:
+`TestCopyOfAPushThatTheLogNeverSawDoesNotApply` took for granted that a refusal is logged within its second. It now pushes anew until one has been, and then checks the same. That change, and [that of `TestDoor`](bug-door-test-races-its-deletion.md), are this reader's own.
