@@ -6,6 +6,6 @@
 - **Showed:** A stolen key was taken out of `--token-keys`, and new requests got 401. An event stream that its token had opened still delivered later pushes, and a push whose last bytes had been held back was applied.
 - **Cause:** An open request checked its token again only for expiry and revocation.
 - **Fix:** Wherever it does that, it also checks that the present keys accept the issuer's token that it is, or was narrowed from.
-  A landing that has already been sent to its stacker is not called back, and ends within 30 s.
+  [So does the stacker](bug-queued-landing-outlives-key.md) of a landing that waits for its turn.
 - **Test:** `TestRequestThatIsOpenEndsWithItsTokensKey` in `access`.
 - **Cost:** A look in the cache of tokens at each check, and one more signature to verify for each open request after the keys are read again.

@@ -115,6 +115,16 @@ func (k *Keys) CheckSigner(g *Grant) error {
 	return nil
 }
 
+// Signed returns the issuer's token that the grant rests on, if any. An encoded grant lacks it.
+func (g *Grant) Signed() string { return g.ancestor }
+
+// RestingOn returns a copy of a decoded grant that has its [Grant.Signed] again, for [Keys.CheckSigner].
+func (g *Grant) RestingOn(signed string) *Grant {
+	whole := *g
+	whole.ancestor = signed
+	return &whole
+}
+
 // parse judges a token now or, if early is set, at the last moment of its life.
 func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	var c token.Claims

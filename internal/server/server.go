@@ -15,6 +15,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -260,7 +261,10 @@ func (s *server) assemble(others peers) {
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
 	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
 	s.gate.Lander = land.New(land.Config{
-		Replicas: s.replicas, Revoked: s.revoked.Check, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		Replicas: s.replicas, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		Revoked: func(ctx context.Context, g *auth.Grant) error {
+			return cmp.Or(s.revoked.Check(ctx, g), s.Keys.CheckSigner(g))
+		},
 		MissingLFS: func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error) {
 			return lfs.FirstMissing(ctx, s.bucket, lineage, oids)
 		},

@@ -185,7 +185,7 @@ type Peers interface {
 // Config is what a Lander depends on.
 type Config struct {
 	Replicas *replica.Set
-	// Revoked fails for a token that is revoked, or may be.
+	// Revoked fails for a token that is revoked, or may be, or whose key has been removed.
 	Revoked func(context.Context, *auth.Grant) error
 	// MissingLFS returns the first of some LFS objects that a repository lacks, or "".
 	MissingLFS func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error)

@@ -43,6 +43,8 @@ type order struct {
 	Landing wal.Landing
 	Change
 	Grant *auth.Grant
+	// Signed is [auth.Grant.Signed].
+	Signed string `cbor:",omitempty"`
 	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
 	Pack []byte
 	file *pack.File
@@ -73,6 +75,9 @@ func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
 
 func (o *order) encode() ([]byte, error) {
 	o.Age, o.Waited = time.Since(o.began), time.Since(o.sent).Truncate(pollGap)
+	if o.Grant != nil {
+		o.Signed = o.Grant.Signed()
+	}
 	return cbor.Marshal(o)
 }
 
@@ -227,6 +232,9 @@ func (l *Lander) serve(ctx context.Context, _ cluster.Member, body []byte) ([]by
 		return nil, fmt.Errorf("malformed landing: %w", err)
 	}
 	o.began, o.sent, o.lateAfter = time.Now().Add(-o.Age), time.Now().Add(-o.Waited), l.LateAfter
+	if o.Signed != "" {
+		o.Grant = o.Grant.RestingOn(o.Signed)
+	}
 	call := ctx
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()
