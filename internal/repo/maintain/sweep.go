@@ -109,13 +109,13 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 		if err != nil {
 			return err
 		}
-		shares, err := lender{j}.allShares(ctx, snap.State)
+		holds, err := lender{j}.allShares(ctx, snap.State)
 		if err != nil {
 			return err
 		}
 		ownerOf := func(r wal.Repo) string { return path.Dir(string(r)) }
-		plans, bytes := make([]sweepPlan, len(shares)), make([]int64, len(shares))
-		for i, share := range shares {
+		plans, bytes := make([]sweepPlan, len(holds)), make([]int64, len(holds))
+		for i, share := range holds {
 			plans[i] = sweepPlan{job: j, open: own.open, born: own.born, named: map[string]bool{}, heldAt: map[string]wal.Position{}}
 			plans[i].spareHeld(share)
 			if slices.ContainsFunc(share.Holders, func(h wal.Holder) bool { return ownerOf(h.Repo) == ownerOf(repo) }) {
@@ -133,7 +133,7 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 				bytes[i] += o.Size
 			}
 		}
-		for i, share := range shares {
+		for i, share := range holds {
 			for _, h := range share.Holders {
 				kept[ownerOf(h.Repo)] += bytes[i] / int64(len(share.Holders))
 			}
