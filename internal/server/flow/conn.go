@@ -283,12 +283,18 @@ func (t *Ticket) awaitClient(p *pace, setDeadline func(time.Time) error) (resume
 	t.onClient++
 	begun := now()
 	t.waitingSince = begun - p.lag
+	if p == &t.sending {
+		t.unreadUntil = begun + StallTime
+	}
 	_ = setDeadline(p.deadline()) // It fails only if the connection is closed.
 	return func(bytes int) {
 		p.note(now()-begun, bytes)
 		t.c.mu.Lock()
 		defer t.c.mu.Unlock()
 		t.onClient--
+		if p == &t.sending {
+			t.unreadUntil = 0
+		}
 	}, nil
 }
 

@@ -33,7 +33,7 @@ const (
 // A pool is bytes that are reserved before they are used. When it is full, a request takes
 // them from an account that has over twice its own's, or more than its own and over half of
 // the pool, at any level of the tree. Failing that, it takes them from a stalled request of
-// its own account, and failing that it waits.
+// its own account, or a reader of its tenant's that has taken nothing for StallTime, and failing that it waits.
 // It is guarded by Controller.mu.
 type pool struct {
 	capacity int64
@@ -131,7 +131,11 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 	if victim != nil {
 		return victim
 	}
-	return tenant.mostWasteful(kind, func(other *Ticket) bool { return other != t && other.idle && other.waited() > patience })
+	return tenant.mostWasteful(kind, func(other *Ticket) bool {
+		longIdle := other.idle && other.waited() > patience
+		onCredit := other.unreadUntil != 0 && now() >= other.unreadUntil
+		return other != t && (longIdle || onCredit)
+	})
 }
 
 // heaviestLeaf follows whoever holds most, so that a token does not pay for another of its owner's.

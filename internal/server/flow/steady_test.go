@@ -27,3 +27,28 @@ func TestSteadyReaderBehindLargeBuffersIsNotCutOff(t *testing.T) {
 		s.expectOpen(0)
 	})
 }
+
+func TestReaderThatHasStoppedGivesWayToItsOwnersOtherTokens(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.pools[largeMemory].capacity = 30 * mib
+		stopped, slow, packing := r.hold("a/1", 1, 10*mib)[0], r.hold("a/2", 1, 10*mib)[0], r.hold("a/3", 1, 10*mib)[0]
+		block := func(t *Ticket) func(int) {
+			resume, _ := t.awaitClient(&t.sending, func(time.Time) error { return nil })
+			return resume
+		}
+		stall(packing)
+		resume := block(slow)
+		r.pass(time.Second)
+		block(stopped)
+		r.pass(StallTime / 2)
+		resume(1)
+		block(slow)
+		_, result := r.claim("a/4", 10*mib)
+		r.pass(StallTime / 4)
+		r.expectResult("the claim, at first", result(), errWaiting)
+		r.pass(StallTime/4 + 2*tickGap)
+		if result() != nil || !wasCut(stopped) || countCut(slow, packing) > 0 {
+			t.Errorf("want only the reader that has taken nothing for a minute to be cut; the claim got %v", result())
+		}
+	})
+}

@@ -58,6 +58,8 @@ type Ticket struct {
 	// which is taken to begin when the client falls behind the honest rate.
 	waitingSince time.Duration
 	onClient     int
+	// unreadUntil is zero unless a write is blocked. From then on only saved credit keeps the request.
+	unreadUntil time.Duration
 }
 
 type reservation struct {
