@@ -147,12 +147,16 @@ func (s *Session) connect(u *url.URL) error {
 
 // discover asks for a service's first answer, again if it is challenged or redirected.
 func (s *Session) discover(service string, header http.Header) error {
+	return s.discoverAt(s.remote.URL+"/info/refs?service="+service, service, header)
+}
+
+func (s *Session) discoverAt(target, service string, header http.Header) error {
 	header.Set("Accept", "*/*")
 	header.Set("Cache-Control", "no-cache")
 	header.Set("Pragma", "no-cache")
-	err := s.request(http.MethodGet, "/info/refs?service="+service, header, nil)
+	err := s.request(http.MethodGet, target, header, nil)
 	if s.takeChallenge(err) {
-		return s.discover(service, header)
+		return s.discoverAt(target, service, header)
 	}
 	if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusFound && s.redirects < maxRedirects {
 		// As Git does, the command stays with the new URL.
@@ -161,8 +165,9 @@ func (s *Session) discover(service string, header http.Header) error {
 			return err
 		}
 		s.redirects++
-		s.remote.URL = strings.TrimSuffix(to.String(), "/info/refs?service="+service)
-		return s.discover(service, header)
+		target = to.String()
+		s.remote.URL = strings.TrimSuffix(target, "/info/refs?service="+service)
+		return s.discoverAt(target, service, header)
 	}
 	return err
 }
@@ -181,19 +186,19 @@ func (s *Session) takeChallenge(err error) bool {
 func (s *Session) post(service string, header http.Header, body io.Reader) error {
 	header.Set("Content-Type", "application/x-"+service+"-request")
 	header.Set("Accept", "application/x-"+service+"-result")
-	err := s.request(http.MethodPost, "/"+service, header, body)
+	err := s.request(http.MethodPost, s.remote.URL+"/"+service, header, body)
 	if whole, ok := body.(io.Seeker); ok && s.takeChallenge(err) {
 		if _, err := whole.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		return s.request(http.MethodPost, "/"+service, header, body)
+		return s.request(http.MethodPost, s.remote.URL+"/"+service, header, body)
 	}
 	return err
 }
 
 // request sends a request, and leaves the answer's body in s.packets.
-func (s *Session) request(method, path string, header http.Header, body io.Reader) error {
-	req, err := http.NewRequestWithContext(s.ctx, method, s.remote.URL+path, body)
+func (s *Session) request(method, target string, header http.Header, body io.Reader) error {
+	req, err := http.NewRequestWithContext(s.ctx, method, target, body)
 	if err != nil {
 		return err
 	}
