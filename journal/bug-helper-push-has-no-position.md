@@ -1,15 +1,26 @@
-# Git with a credential helper posts with no position, so its push can apply twice, or to a later repository
+# Git with a credential helper posted with no position, so a push could apply twice
 
-2027-01-06. **Open.** Class: lost data.
+2027-01-06. **Partly fixed.** Class: lost data.
 
-- **Found by:** An independent tester of clients and proxies.
-- **Showed:** With a helper or a prompt, both cases of [the reposted push](bug-reposted-push.md) came back. A copy that lay a second in a paused server deleted a branch that had been made again.
-  And a repository that was deleted and made again during the LFS upload got the branch, without its objects. Such a push has no label either, so [its copy can be called rejected](bug-git-push-refused-as-a-copy.md).
-- **Cause:** Git takes a redirect for its new base only from its first request. Without a token that gets 401, and only the second is redirected.
-  The push is then [a request with no position](bug-unread-request.md). With the token in the URL, in `.netrc` or in a header, the first request ends at the redirect.
-- **Fix:** None has been kept. Git repeats nothing else of a listing, so the request that has no token must be redirected.
-  - **Tried, in a proxy:** that kept the position in Git 2.25, 2.39 and 2.55. But with `credential.useHttpPath` Git then asked its helper for the path with the mark, and every push failed.
-  - **Tried:** a mark that is spelled as trailing `/` and `%2F` is left out of what Git asks its helper, so that part can be mended.
-  - **What stands in the way:** a plain position would tell a stranger that a repository exists, and how busy it is, against `no-hint`. So the mark must be sealed, and a server of the present build refuses a URL that it cannot parse.
-    Beside such a server, pushes with a token in the URL would fail too, since their first request has none either. A fix takes two releases: one that reads the new mark, and one that gives it.
-- **Test:** `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed` in `lab/e2e`, expected to fail.
+- **Found by:** An independent tester of clients.
+- **Showed:** With its token from a helper, `GIT_ASKPASS` or a prompt, Git posted to the plain URL. So [both faults of a push with no position](bug-reposted-push.md) remained:
+  a copy that lay in a paused server deleted a branch that had been made again, and a push landed in a later repository than its LFS objects.
+- **Cause:** Git keeps a redirect only if it answers its first request. That one got a 401, and only the second was redirected. Our test used a helper, but never looked at where the POST went.
+- **Fix:** Git's push listing is redirected even if it has no token. The position and the label are then encrypted, with the cluster's data key and the repository's name, into a *seal* of 16 bytes.
+  - Git asks its helper by the new URL, whose path it decodes and rids of last slashes. So the seal is spelled as 128 of `%2F` and `%2f`, and `credential.useHttpPath` sees the same path as before.
+  - A first redirect, to `inf%6f/refs`, shows whether a proxy normalises paths. If one does, the seal is `/~` and hex. Under `/only/` it is `/~` and 128 of `0` and `%30`, [so that an older server sees the position 0](bug-label-taken-for-a-view.md).
+  - With the token, the listing is redirected on to `/~POSITION-LABEL`. So a Git that has its token in its URL posts where it did.
+  - In following a relative redirect, curl puts the password from `.netrc` in the URL, and Git then asks no helper. So a refused token is redirected once more, to a whole URL.
+- **Left:**
+  - *Lost data: under `/only/`, behind a proxy that undoes escapes,* the seal is lost, and such a Git still posts with no position. Any spelling that survives would be part of the view to an older server, which would then let `--prune` delete a neighbour's branch.
+    Nor is a redirect kept if a proxy answers the first request with its own 401. Kedge never sees that request.
+  - *`credential.useHttpPath` fails under `/only/`, and behind a proxy that normalises paths.* Git asks for a path that ends in the seal, and says "could not read Username", or prompts and stores an entry at each push. **This is new.**
+    Slashes would be the end of the view to an older server, and such a proxy merges or refuses them. The server cannot tell that Git from any other, and to redirect none would lose data.
+    Set `credential.URL.username` for each repository instead, and store the tokens by that name. In old versions such as 2.25, `credential.URL.*` with a path fails in the same two places.
+  - *A stale password in `.netrc` hides a helper's good one* behind a proxy that sets no `X-Forwarded-Proto`, since the whole URL is not known there. Git says "Authentication failed". **This is new.**
+- **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
+  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
+- **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/`, and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
+  Git's warning shows a URL that is up to 400 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
+  A proxy that passes `%6f` as it is and refuses `%2F` fails the push, unless the URL ends in `/~`. So does an older server that gets a later request of the push, except under `/only/`.
+  There it refuses the push only if the ref has ever left its old value, or the name has been deleted, and may refuse a landing.

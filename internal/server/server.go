@@ -280,7 +280,7 @@ func (s *server) assemble(others peers) {
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, NewPush: s.lfs.Resume,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: s.dataKey[0], NewPush: s.lfs.Resume,
 	}
 	s.api = api.New(api.Config{
 		Gate: s.gate, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,

@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
 	"testing"
-
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 // Git asks its helper only after a 401, and by then takes no redirect for its POST.
@@ -25,10 +22,6 @@ func TestPushWithACredentialHelperIsForTheRepositoryThatGitListed(t *testing.T) 
 	remote.User = nil
 	r.Fails("deleted", "-c", "http.extraHeader=Authorization: Bearer "+c.Token, "push", remote.String(), "main")
 
-	var wrong error
 	helper := fmt.Sprintf(`credential.helper=!f() { echo username=x; echo password=%s; }; f`, c.Token)
-	if _, err := r.Try(nil, "-c", helper, "push", remote.String(), "main"); err == nil {
-		wrong = errors.New("the push has gone to the next repository of the name")
-	}
-	knownbug.Shows(t, "helper-push-has-no-position", wrong)
+	r.Fails("deleted", "-c", helper, "push", remote.String(), "main")
 }

@@ -29,7 +29,7 @@ func versionOf(r *http.Request) int {
 	return 0
 }
 
-// IsKnock reports whether a request, if it has no token, gets only a refusal or a list of capabilities.
+// IsKnock reports whether a request, if it has no token, gets only a refusal, a redirect or a list of capabilities.
 func IsKnock(r *http.Request) bool {
 	route, ok := Match(r)
 	return ok && route.listing && (route.service == receivePack || versionOf(r) == 2)

@@ -46,6 +46,8 @@ type Handler struct {
 	UploadPack *upload.Server
 	Limits     ingest.Limits
 	Log        *slog.Logger
+	// SealKey is secret, and the same on every server.
+	SealKey []byte
 	// NewPush, unless nil, is told when a push lists a name of which a repository has been deleted.
 	NewPush func(*http.Request, wal.Repo)
 }
@@ -111,6 +113,10 @@ func (x *exchange) serve() error {
 		// No web page can send this type to another site, with its user's password.
 		return &access.Denial{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
 	}
+	if x.needsSeal() && !repo.Reserved() {
+		return x.redirectToSeal(repo)
+	}
+	x.openSeal(repo)
 	asked := *x.r
 	if x.service == receivePack {
 		asked = *access.MayDelete(x.r)
@@ -120,6 +126,9 @@ func (x *exchange) serve() error {
 		asked.Method = http.MethodGet
 	}
 	if x.caller, err = x.Gate.Authorize(&asked, repo, endpoints[i].need); err != nil {
+		if x.redirectBadToken(err) {
+			return nil
+		}
 		return err
 	}
 	defer x.caller.Close()

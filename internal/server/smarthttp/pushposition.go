@@ -30,7 +30,6 @@ var (
 
 // redirectListing sends a push's listing to a URL with the present position, unless this one has a usable one.
 func (x *exchange) redirectListing(s *replica.Snapshot) bool {
-	up := "../"
 	if x.listed != nil {
 		// Someone may have kept the URL from Git's warning.
 		kept := *x.listed > s.Position || *x.listed < max(s.Deleted, history.Oldest(s.State), s.Position-min(s.Position, maxListedLag))
@@ -40,11 +39,19 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		if !kept {
 			return false
 		}
+	}
+	return x.redirectTo(s.Position, wal.NewLabel())
+}
+
+// redirectTo reports whether the client could be sent to the URL with that position and label.
+func (x *exchange) redirectTo(position wal.Position, label wal.Label) bool {
+	up := "../"
+	if x.listed != nil || x.seal != nil {
 		up = "../../"
 	}
-	mark := fmt.Sprintf("%d-%s", s.Position, wal.NewLabel())
+	mark := fmt.Sprintf("%d-%s", position, label)
 	if x.Route.view != "" {
-		mark = fmt.Sprintf("%s%d", asZeros(wal.NewLabel()), s.Position)
+		mark = fmt.Sprintf("%s%d", asZeros(label), position)
 	}
 	to := &url.URL{RawPath: up + "~" + mark + "/info/refs", RawQuery: "service=" + receivePack}
 	to.Path = strings.ReplaceAll(to.RawPath, escapedZero, "0")
@@ -53,7 +60,7 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 		return false
 	case stockGit.MatchString(agent):
 		// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
-	case otherClients.MatchString(agent) && knowsOwnURL(x.r):
+	case otherClients.MatchString(agent) && knowsOwnURL(x.r) && x.seal == nil:
 		to = ownURL(x.r).ResolveReference(to)
 		// JGit makes one slash of two, which would widen a view that ends in one. With a star after it, that view is the same.
 		starred := strings.NewReplacer("//~", "/*/~")
@@ -62,10 +69,14 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 	default:
 		return false
 	}
-	x.w.Header().Set("Location", to.String())
+	x.redirect(to.String())
+	return true
+}
+
+func (x *exchange) redirect(location string) {
+	x.w.Header().Set("Location", location)
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.ResponseWriter.WriteHeader(http.StatusFound)
-	return true
 }
 
 // An earlier build would take "-LABEL" for the end of a view, and apply the push without that view's checks or a position.
@@ -73,25 +84,39 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 // Such a build sees only the position. So does this one, if a client or a proxy has undone the escapes.
 const escapedZero = "%30"
 
-func asZeros(label wal.Label) (zeros string) {
-	for i := range 8 * len(label) {
-		zeros += []string{"0", escapedZero}[label[i/8]>>(i%8)&1]
-	}
-	return zeros
-}
+var zeros = spelling{"0", escapedZero}
+
+func asZeros(label wal.Label) string { return zeros.spell(label[:]) }
 
 // labelInZeros returns the label that [asZeros] put in a path, or none.
 func labelInZeros(escapedPath string) (label wal.Label) {
 	_, rest, _ := strings.Cut(escapedPath, "/~")
-	for i := range 8 * len(label) {
+	zeros.read(label[:], rest)
+	return label
+}
+
+// A spelling is two ways to write one character in a URL: for a bit that is clear, and for one that is set.
+type spelling [2]string
+
+func (s spelling) spell(data []byte) string {
+	var text strings.Builder
+	for i := range 8 * len(data) {
+		text.WriteString(s[data[i/8]>>(i%8)&1])
+	}
+	return text.String()
+}
+
+// read fills data, which is clear, from the start of the text. It stays clear if the text spells too little.
+func (s spelling) read(data []byte, text string) {
+	for i := range 8 * len(data) {
 		var found bool
-		if rest, found = strings.CutPrefix(rest, escapedZero); found {
-			label[i/8] |= 1 << (i % 8)
-		} else if rest, found = strings.CutPrefix(rest, "0"); !found {
-			return wal.Label{}
+		if text, found = strings.CutPrefix(text, s[1]); found {
+			data[i/8] |= 1 << (i % 8)
+		} else if text, found = strings.CutPrefix(text, s[0]); !found {
+			clear(data)
+			return
 		}
 	}
-	return label
 }
 
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.

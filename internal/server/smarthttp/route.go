@@ -18,10 +18,13 @@ type Route struct {
 	direct bool
 	// label is the one that follows the position, if any.
 	label wal.Label
+	// seal, unless nil, stands for both. See pushseal.go.
+	seal   *seal
+	padded bool
 }
 
 // Match reports whether a request is for Git: whether its path is
-// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then perhaps /~, /~POSITION or /~POSITION-LABEL, then one of Git's endpoints.
+// /OWNER/NAME.git, then perhaps /only/PREFIX or /active, then perhaps /~, /~POSITION, /~POSITION-LABEL or a seal, then one of Git's endpoints.
 //
 // Any other path with such an ending may be that of a file, on some other route. It
 // matches only if the rest of the request shows that it is from Git, whose user may
@@ -37,7 +40,8 @@ func Match(r *http.Request) (route Route, ok bool) {
 	default:
 		return route, false
 	}
-	if rest, last, marked := strings.Cut(path, "/~"); marked {
+	path, route.seal, route.padded = cutSeal(r, path)
+	if rest, last, marked := strings.Cut(path, "/~"); marked && route.seal == nil {
 		position, text, labelled := strings.Cut(last, "-")
 		label, valid := wal.ParseLabel(text)
 		if n, err := strconv.ParseUint(position, 10, 64); err == nil && valid == labelled {

@@ -1,0 +1,283 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// A watched cluster has a repository acme/web, and a proxy that keeps the POST of a push.
+type watched struct {
+	*cluster
+	r *repo
+	// origin is the URL that Git is given, with no path and no token.
+	origin string
+	posted chan func() (path string, body []byte)
+	// home has the files of Git's credentials.
+	home string
+	// silent keeps the proxy from setting X-Forwarded-Proto.
+	silent atomic.Bool
+}
+
+func watch(t *testing.T, c *cluster, r *repo) *watched {
+	w := &watched{cluster: c, r: r, posted: make(chan func() (string, []byte), 1), home: t.TempDir()}
+	server, _ := url.Parse(c.Servers[0].URL)
+	next := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(server)
+		r.Out.Host = r.In.Host
+		if !w.silent.Load() {
+			r.SetXForwarded()
+		}
+	}}
+	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			path := r.URL.EscapedPath()
+			w.posted <- func() (string, []byte) { return path, body }
+		}
+		next.ServeHTTP(answer, r)
+	})))
+	t.Cleanup(proxy.Close)
+	w.origin = proxy.URL
+	return w
+}
+
+// normalise puts a proxy in front that undoes escapes and merges slashes. Like some, it refuses a slash that is escaped.
+func (w *watched) normalise(t *testing.T) {
+	next, _ := url.Parse(w.origin)
+	forward := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(next)
+		r.Out.Host = r.In.Host
+		r.Out.URL.Path, r.Out.URL.RawPath = path.Clean(r.In.URL.Path), ""
+	}}
+	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(strings.ToLower(r.RequestURI), "%2f") {
+			http.NotFound(w, r)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	})))
+	t.Cleanup(proxy.Close)
+	w.origin = proxy.URL
+}
+
+func (w *watched) write(t *testing.T, name, text string) string {
+	file := filepath.Join(w.home, name)
+	if err := os.WriteFile(file, []byte(text), 0o700); err != nil { //nolint:gosec // Some are scripts.
+		t.Fatal(err)
+	}
+	return file
+}
+
+// store returns the setting of a helper that has the token for a URL.
+func (w *watched) store(t *testing.T, remote string) string {
+	return "helper=store --file=" + w.write(t, "store", testcluster.WithToken(remote, w.Token)+"\n")
+}
+
+// deletesOnce has Git delete a branch, makes that again, and sends a copy of Git's POST. It fails if that applies.
+func (w *watched) deletesOnce(t *testing.T, remote string, settings ...string) error {
+	t.Helper()
+	const branch = "refs/heads/agent/4/x"
+	direct := w.Servers[0].Remote("acme/web")
+	w.r.Git("push", direct, "main:"+branch)
+	var args []string
+	for _, setting := range settings {
+		args = append(args, "-c", setting)
+	}
+	if _, err := w.r.Try(nil, append(args, "push", remote, ":"+branch)...); err != nil {
+		return err
+	}
+	checkRef(t, w.r, direct, branch, "")
+	w.r.Git("push", direct, "main:"+branch)
+	path, body := (<-w.posted)()
+	answer := postAgain(w.cluster, 1, path, body)
+	if w.r.Listed(direct)[branch] == "" || !strings.Contains(answer, saysCopy) {
+		return fmt.Errorf("a copy of the POST to %s was not taken for one: %q", path, answer)
+	}
+	return nil
+}
+
+func TestPushAppliesOnceHoweverGitGetsItsToken(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	for _, view := range []string{"", "/", "/active", "/only/agent/4", "/only/agent/4/*", "/only/agent/4%2F"} {
+		for _, way := range []string{"URL", "header", "helper", "helper for the URL", "user and helper", "askpass", "netrc", "stale netrc", "path"} {
+			if way == "path" && strings.HasPrefix(view, "/only/") {
+				continue // See TestTokenThatIsStoredByPathWorksAtEveryURL.
+			}
+			t.Run(way+view, func(t *testing.T) {
+				w := watch(t, c, r)
+				remote := w.origin + "/acme/web.git" + view
+				helper := w.store(t, strings.TrimSuffix(remote, "/"))
+				if way != "path" {
+					helper = w.store(t, w.origin)
+				}
+				settings := []string{"credential." + helper}
+				switch way {
+				case "URL":
+					remote, settings = testcluster.WithToken(remote, c.Token), nil
+				case "header":
+					settings = []string{"http." + w.origin + "/acme/web.git.extraHeader=Authorization: Bearer " + c.Token}
+				case "helper for the URL":
+					settings = []string{"credential." + w.origin + "/acme/web.git." + helper}
+				case "user and helper":
+					remote = strings.Replace(testcluster.WithToken(remote, "none"), ":none@", "@", 1)
+				case "askpass":
+					settings = []string{"core.askPass=" + w.write(t, "ask", "#!/bin/sh\necho "+c.Token+"\n")}
+				case "netrc":
+					w.write(t, ".netrc", "machine 127.0.0.1 login x password "+c.Token+"\n")
+					settings = nil
+				case "stale netrc":
+					w.write(t, ".netrc", "machine 127.0.0.1 login former password stale\n")
+				case "path":
+					settings = append(settings, "credential.useHttpPath=true")
+				}
+				r.Env = append(r.Env, "HOME="+w.home)
+				if err := w.deletesOnce(t, remote, settings...); err != nil {
+					t.Fatal(err)
+				}
+				if stored, _ := os.ReadFile(filepath.Join(w.home, "store")); strings.Count(string(stored), "\n") != 1 {
+					t.Errorf("the helper has %q; want one entry", stored)
+				}
+			})
+		}
+	}
+}
+
+func TestPushWithAHelperAppliesOnceBehindProxies(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	for _, program := range []string{"nginx", "haproxy", "normalising"} {
+		t.Run(program, func(t *testing.T) {
+			w := watch(t, c, r)
+			if address := strings.TrimPrefix(w.origin, "http://"); program != "normalising" {
+				w.origin = "http://" + runBalancer(t, program, address, address)
+				remote := w.origin + "/acme/web.git"
+				if err := errors.Join(
+					w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"),
+					w.deletesOnce(t, remote+"/only/agent/4%2F", "credential."+w.store(t, w.origin)),
+				); err != nil {
+					t.Fatal(err)
+				}
+				return
+			}
+			w.normalise(t)
+			remote := w.origin + "/acme/web.git"
+			if err := w.deletesOnce(t, remote, "credential."+w.store(t, w.origin)); err != nil {
+				t.Fatal(err)
+			}
+			r.Git("-c", "credential."+w.store(t, w.origin), "push", remote+"/only/agent", "main:agent/new")
+			<-w.posted
+			knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote+"/only/agent", "credential."+w.store(t, w.origin)))
+		})
+	}
+}
+
+func TestTokenThatIsStoredByPathWorksAtEveryURL(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	for name, view := range map[string]string{"under a view": "/only/agent", "behind a proxy that normalises": ""} {
+		t.Run(name, func(t *testing.T) {
+			w := watch(t, c, r)
+			if view == "" {
+				w.normalise(t)
+			}
+			remote := w.origin + "/acme/web.git" + view
+			// The way round: the helper tells the repositories' tokens apart by the user's name.
+			helper := "helper=store --file=" + w.write(t, "store", strings.Replace(w.origin+"\n", "//", "//other:wrong@", 1)+strings.Replace(w.origin+"\n", "//", "//web:"+c.Token+"@", 1))
+			if err := w.deletesOnce(t, remote, "credential."+helper, "credential."+w.origin+"/acme/web.git.username=web"); err != nil {
+				t.Fatal(err)
+			}
+			knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"))
+		})
+	}
+}
+
+func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	t.Run("in a helper", func(t *testing.T) {
+		w := watch(t, c, r)
+		remote := w.origin + "/acme/web.git"
+		helper := "credential.helper=store --file=" + w.write(t, "store", testcluster.WithToken(remote, "stale")+"\n")
+		r.Fails("Authentication failed", "-c", helper, "-c", "credential.useHttpPath=true", "push", remote, "main")
+		ask := "core.askPass=" + w.write(t, "ask", "#!/bin/sh\necho "+c.Token+"\n")
+		if err := errors.Join(
+			w.deletesOnce(t, remote, helper, "credential.useHttpPath=true", ask), w.deletesOnce(t, remote, helper, "credential.useHttpPath=true"),
+		); err != nil {
+			t.Fatal(err)
+		}
+	})
+	t.Run("in .netrc", func(t *testing.T) {
+		w := watch(t, c, r)
+		w.normalise(t)
+		w.write(t, ".netrc", "default login anonymous password stale\n")
+		r.Env = append(r.Env, "HOME="+w.home)
+		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
+		if err := w.deletesOnce(t, remote, helper); err != nil {
+			t.Fatal(err)
+		}
+		w.silent.Store(true)
+		knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, helper))
+	})
+}
+
+// The position that is sealed must be the present one, and not one of a moment ago.
+func TestNothingBeforeAPushWithAHelperCountsAgainstIt(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	r := c.Init(t)
+	r.Commit(files{"f": "1"})
+	s.Do(http.MethodPut, "/api/v1/repos/acme/web", c.Token, nil)
+	helper := fmt.Sprintf(`credential.helper=!f() { echo username=x && echo password=%s; }; f`, c.Token)
+	for range 3 {
+		s.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
+		for _, refspec := range []string{"main", "main:x", ":x", "main:x"} {
+			r.Git("-c", helper, "push", s.URL+"/acme/web.git", refspec)
+		}
+	}
+}
+
+func TestRedirectWithNoTokenHintsAtNothing(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	r.Git("push", s.Remote("acme/old"), "main")
+	s.Do(http.MethodDelete, "/api/v1/repos/acme/old", c.Token, nil)
+	seen := map[string]bool{}
+	// Under a view, an earlier build must find a position, and none of the seal in the view.
+	for view, shape := range map[string]string{"": `(%2[Ff]){128}`, "/only/agent": `/only/agent/~(0|%30){128}`} {
+		for _, name := range []string{"web", "web", "old", "new"} {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/acme/"+name+".git"+view+"/info/refs?service=git-receive-pack", nil)
+			request.Header.Set("User-Agent", "git/2.39.5")
+			client := *c.Client()
+			client.CheckRedirect = nil
+			response, err := client.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			last := response.Request.URL.EscapedPath()
+			if response.StatusCode != http.StatusUnauthorized || seen[last] || !regexp.MustCompile(`\.git/?`+shape+`/info/refs$`).MatchString(last) {
+				t.Errorf("got %d at %s; want 401 at a new URL of the usual shape", response.StatusCode, last)
+			}
+			seen[last] = true
+		}
+	}
+}
