@@ -4,6 +4,7 @@ package compose
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"errors"
 	"fmt"
@@ -216,9 +217,21 @@ func (p *Pack) readTree(objects Reader, tree git.ID) (map[string]git.TreeEntry, 
 	return entries, it.Err()
 }
 
+// notInIdent has the characters that would end a name or an address.
+const notInIdent = "<>\n\x00"
+
+// DefaultName returns the name for a commit whose request gives none: a token's
+// subject, less what Git too would drop from a name.
+func DefaultName(subject string) string {
+	for _, c := range notInIdent {
+		subject = strings.ReplaceAll(subject, string(c), "")
+	}
+	return cmp.Or(strings.TrimSpace(subject), "Kedge")
+}
+
 // Ident returns who and when, as a commit has it.
 func Ident(name, email string, when time.Time) (git.Ident, error) {
-	if strings.ContainsAny(name+email, "<>\n\x00") || when.Unix() < 0 {
+	if strings.ContainsAny(name+email, notInIdent) || when.Unix() < 0 {
 		return nil, fmt.Errorf("%w: a name or address holds <, > or a control character, or a time is before 1970", ErrEdit)
 	}
 	return fmt.Appendf(nil, "%s <%s> %d %s", name, email, when.Unix(), when.Format("-0700")), nil

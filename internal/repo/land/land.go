@@ -321,7 +321,7 @@ func (l *Lander) complete(r *Request) (err error) {
 		return unlandable("%.200q is not the name of a branch", r.Branch)
 	}
 	if r.Committer == nil {
-		r.Committer, err = compose.Ident(cmp.Or(r.Grant.Subject, "Kedge"), "", l.Now().UTC())
+		r.Committer, err = compose.Ident(compose.DefaultName(r.Grant.Subject), "", l.Now().UTC())
 	}
 	return explain(err)
 }

@@ -246,5 +246,5 @@ func (x *exchange) ident(p *browse.Person) (git.Ident, error) {
 	if when.IsZero() {
 		when = x.Now().UTC()
 	}
-	return compose.Ident(cmp.Or(p.Name, x.caller.Actor(), "Kedge"), p.Email, when)
+	return compose.Ident(cmp.Or(p.Name, compose.DefaultName(x.caller.Actor())), p.Email, when)
 }

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 const merges = "POST " + web + "/merges"
@@ -197,4 +198,23 @@ func TestLandingIsAnsweredUnderAnyLimitOnPushes(t *testing.T) {
 	a.ok("PATCH "+web+"/settings", `{"max_push_bytes": 1}`)
 	a.fails("refused", merges, `{"source": "topic", "target": "main"}`)
 	equal(t, "a landing that adds no object", call[Committed](a, merges, `{"source": "ahead", "target": "main"}`).ID, ahead.ID)
+}
+
+func TestAnySubjectCanBeTheDefaultAuthor(t *testing.T) {
+	c, admins := start(t, 1)
+	admins[0].create()
+	for subject, name := range map[string]string{"Ann <ann@example.com>": "Ann ann@example.com", "<\n>": "Kedge"} {
+		a := admins[0].with(c.Mint(auth.Grant{Subject: subject, Repos: []string{"*"}, Access: auth.Write}))
+		topic := fmt.Sprint("topic", len(name))
+		a.commit(topic, topic, "x")
+		equal(t, "the author", get[CommitAt](a, "%s/commits/%s", web, topic).Author.Name, name)
+		a.commit("main", "README", name)
+		a.ok(merges, fmt.Sprintf(`{"source": %q, "target": "main"}`, topic))
+		equal(t, "the committer", get[CommitAt](a, "%s/commits/main", web).Committer.Name, name)
+
+		clone := c.Clone(t, testcluster.WithToken(a.server.Remote("acme/web"), a.token))
+		clone.Commit(map[string]string{"pushed": name})
+		clone.Git("push", "origin", "HEAD:refs/for/main")
+		clone.Git("fsck", "--strict")
+	}
 }
