@@ -161,31 +161,46 @@ func (l lender) copyHold(ctx context.Context, hold *wal.Hold) error {
 
 // unloggedHolds reads the copies of holds that a state does not have. Usually they have
 // been released, but the log may have been restored to before a fork.
+//
+// Another sweep may delete a copy before it is read, or before its page is listed. That
+// fork may have been forked first, so the copies are then listed again.
 func (l lender) unloggedHolds(ctx context.Context, s *wal.State) (holds []wal.Hold, err error) {
-	logged := make(map[string]bool)
+	seen := make(map[string]bool)
 	for _, share := range s.Holds {
 		for _, holder := range share.Holders {
-			logged[l.repo.HoldKey(holder)] = true
+			seen[l.repo.HoldKey(holder)] = true
 		}
 	}
-	for o, err := range bucket.Objects(ctx, l.config.Bucket, l.repo.HoldPrefix(), "") {
-		if err != nil {
-			return nil, err
+	for first, again := true, true; again; first = false {
+		again = false
+		var keys []string
+		for page, err := range bucket.Pages(ctx, l.config.Bucket, l.repo.HoldPrefix(), "") {
+			if err != nil {
+				return nil, err
+			}
+			again = first && len(keys) > 0
+			for _, o := range page {
+				keys = append(keys, o.Key)
+			}
 		}
-		if logged[o.Key] || !wal.IsDataKey(o.Key) {
-			continue
+		for _, key := range keys {
+			if seen[key] || !wal.IsDataKey(key) {
+				continue
+			}
+			seen[key] = true
+			data, _, err := l.config.Bucket.Get(ctx, key, bucket.Absent)
+			if errors.Is(err, bucket.ErrNotFound) {
+				again = true
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			hold, err := wal.DecodeHold(data)
+			if err != nil {
+				return nil, err
+			}
+			holds = append(holds, hold)
 		}
-		data, _, err := l.config.Bucket.Get(ctx, o.Key, bucket.Absent)
-		if errors.Is(err, bucket.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		hold, err := wal.DecodeHold(data)
-		if err != nil {
-			return nil, err
-		}
-		holds = append(holds, hold)
 	}
 	return holds, nil
 }

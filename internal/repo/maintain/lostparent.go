@@ -3,6 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -139,6 +140,29 @@ func (f *foundCopies) of(owner, fork wal.Repo) []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Clone(f.keys[loan{owner, fork}])
+}
+
+// renewHold stores the copy of a new hold for a fork, unless that is nil. What is lost may have released some
+// of the keys, and the fork been put back since. The nonce comes from the fork and the keys, so there is one such copy.
+func (l lender) renewHold(ctx context.Context, fork *wal.State, keys []string) error {
+	// A fork never lets go of an LFS prefix alone, and a copy of a hold on that would also keep all later uploads.
+	files := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !wal.IsDataKey(key) })
+	if fork == nil || len(files) == 0 {
+		return nil
+	}
+	hold := wal.Hold{Holder: wal.Holder{Repo: fork.Repo}, Keys: files}
+	sum := sha256.Sum256(hold.Encode())
+	copy(hold.Holder.Nonce[:], sum[:])
+	// A replica that is rebuilt, as after another restore, has a new origin, and stores it again.
+	done := l.repo.HoldKey(hold.Holder) + fork.Origin().String()
+	if slices.Contains(l.renewedCopies.of(l.repo, fork.Repo), done) {
+		return nil
+	}
+	if err := l.copyHold(ctx, &hold); err != nil {
+		return err
+	}
+	l.renewedCopies.note(l.repo, fork.Repo, done)
+	return nil
 }
 
 // readableHolds replays the holds and releases in those files of the log that can be read.

@@ -145,3 +145,92 @@ func TestForkAmongManyFindsItsHoldOnADamagedParentOnce(t *testing.T) {
 		}
 	})
 }
+
+// forkDuringLoss makes a fork whose hold on the first repository is only a copy.
+func (w *world) forkDuringLoss(parent, name wal.Repo) {
+	mend := w.spoil(testRepo.IndexKey())
+	w.start().on(parent).fork(name)
+	mend()
+}
+
+// The sweep knows only of a fork that is forked and purged before it is asked.
+func TestForkOfAForkIsMadeAtEveryStepOfASweepThatGoesByCopies(t *testing.T) {
+	const last wal.Repo = "zed/app"
+	for _, secondSweep := range []bool{false, true} {
+		atEveryStep(t, func(w *world, n int) bool {
+			root := w.start()
+			main := root.push("main", git.ID{}, adding(blob(1, 10)))
+			root.fork(child)
+			w.forkDuringLoss(child, grandchild)
+			root.on(child).destroy()
+			root.delete("main", main)
+			w.outliveRetention()
+			root.gc()
+
+			sweeper := w.start()
+			looksAtForks := func(c buckettest.Call) bool {
+				return strings.HasPrefix(c.Key, testRepo.HoldPrefix()) || c.Key == grandchild.IndexKey()
+			}
+			reached := sweeper.pauseAt(n, looksAtForks, func() {
+				w.forkDuringLoss(grandchild, last)
+				w.start().on(grandchild).destroy()
+				if secondSweep {
+					w.start().gc()
+				}
+			})
+			// A pause may fail the collection. It must only delete nothing that is needed.
+			_, _ = sweeper.GC(w.Context(), testRepo, Options{}, func(string) {})
+			if !reached() {
+				return false
+			}
+			w.checkFork(last, main)
+			return true
+		})
+	}
+}
+
+func TestCopyOfAHoldIsNotMissedBetweenPages(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		j := s.newJob(testRepo, 1, nil)
+		defer j.close()
+		for i := range 1000 {
+			must(bucket.Write(w.Context(), w.bucket, fmt.Sprint(testRepo.HoldPrefix(), "8-", i), nil))
+		}
+		early, late := wal.Holder{Repo: grandchild}, wal.Holder{Repo: child, Nonce: wal.Nonce{0xff}}
+		must(0, lender{j}.copyHold(w.Context(), &wal.Hold{Holder: late}))
+		s.pauseAt(1, func(c buckettest.Call) bool { return c.Op == buckettest.List }, func() {
+			must(bucket.Write(w.Context(), w.bucket, testRepo.HoldKey(early), (&wal.Hold{Holder: early}).Encode()))
+			must(0, w.bucket.Delete(w.Context(), testRepo.HoldKey(late)))
+		})
+		if holds := must(lender{j}.unloggedHolds(w.Context(), &wal.State{})); len(holds) != 1 {
+			t.Errorf("got %v; want the hold that was stored before the other was deleted", holds)
+		}
+	})
+}
+
+// The hold's copy still has every key, and the damage hides the release.
+func TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork := parent.fork(child)
+		restore := fork.backUp()
+		fork.push("other", git.ID{}, adding(blob(2, 10)))
+		fork.gc() // It no longer uses its parent's ref table.
+		parent.gc()
+		restore()
+		fork.checkUnheld()
+
+		mend := w.spoil(testRepo.IndexKey())
+		for i := range 2 {
+			main = w.start().on(child).push("main", main, adding(blob(3+i, 10), main))
+		}
+		if copies, _ := w.usage(testRepo.HoldPrefix()); copies > 2 {
+			t.Errorf("there are %d copies of holds; want at most one more than the fork's own", copies)
+		}
+		mend()
+		w.start().destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}

@@ -47,6 +47,8 @@ type env struct {
 	hurried sync.Map
 	// foundCopies is empty unless the log of a fork's ancestor has been unreadable.
 	foundCopies foundCopies
+	// renewedCopies has those that this server has stored: see renewHold.
+	renewedCopies foundCopies
 }
 
 // A Service maintains repositories. It holds nothing for an idle one.
