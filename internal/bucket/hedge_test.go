@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -87,6 +88,21 @@ func TestOverdueCallIsSentAgainOnlyIfItAsks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This is what now and then fails the p99 of TestFleet, in lab/sim, after a restart of all.
+func TestFirstWriteOfANewServerIsSentAgainIfItIsSlow(t *testing.T) {
+	var wrong error
+	withTardyStore(t, func(t *testing.T, s *tardyStore) {
+		for range 40 {
+			hedgedCalls["get"](t.Context(), s)
+		}
+		s.slow.Store(1)
+		if !hedgedCalls["swap"](bucket.Hedge(t.Context()), s) {
+			wrong = errors.New("the first swap was waited for until it failed")
+		}
+	})
+	knownbug.Shows(t, "fleet-test-fails-now-and-then", wrong)
 }
 
 func TestHedgingAddsLittleToAnOverload(t *testing.T) {
