@@ -15,7 +15,8 @@ import (
 // at most maxLargeBytes while they wait for their endpoints. Small ones wait for neither.
 //
 // One owner's slow endpoints may fill all that. So there is as much spare room again, for owners that
-// keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there.
+// keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there,
+// and such bodies together keep at most maxLargeBytes, unless there is only one.
 const (
 	smallBytes    = 128 << 10
 	maxBuilding   = 2
@@ -28,7 +29,7 @@ var errNoRoom = errors.New("other large deliveries are under way")
 
 // memory is the room for large deliveries.
 type memory struct {
-	building, bodies, spare *semaphore.Weighted
+	building, bodies, spare, oversized *semaphore.Weighted
 
 	mu sync.Mutex
 	// byOwner has what each keeps, in either room.
@@ -38,7 +39,7 @@ type memory struct {
 func newMemory() *memory {
 	return &memory{
 		building: semaphore.NewWeighted(maxBuilding), bodies: semaphore.NewWeighted(maxLargeBytes),
-		spare: semaphore.NewWeighted(maxLargeBytes), byOwner: map[string]int64{},
+		spare: semaphore.NewWeighted(maxLargeBytes), oversized: semaphore.NewWeighted(maxLargeBytes), byOwner: map[string]int64{},
 	}
 }
 
@@ -65,13 +66,21 @@ func (m *memory) keep(owner string, bytes int64) (release func(), err error) {
 	defer m.mu.Unlock()
 	room := m.bodies
 	bytes = min(bytes, maxLargeBytes)
+	var oversized int64
 	if !room.TryAcquire(bytes) {
 		room = m.spare
+		if bytes > maxOwnerSpareBytes {
+			oversized = bytes
+		}
 		bytes = min(bytes, maxOwnerSpareBytes)
 		if m.byOwner[owner]+bytes > maxOwnerSpareBytes {
 			return nil, errNoRoom
 		}
 		if !room.TryAcquire(bytes) {
+			return nil, errNoRoom
+		}
+		if !m.oversized.TryAcquire(oversized) {
+			room.Release(bytes)
 			return nil, errNoRoom
 		}
 	}
@@ -80,6 +89,7 @@ func (m *memory) keep(owner string, bytes int64) (release func(), err error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		room.Release(bytes)
+		m.oversized.Release(oversized)
 		m.byOwner[owner] -= bytes
 		if m.byOwner[owner] == 0 {
 			delete(m.byOwner, owner)

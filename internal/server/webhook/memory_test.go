@@ -63,3 +63,23 @@ func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.
 		}
 	}
 }
+
+func TestManyOwnersKeepAtMostTwoOfTheLargestBodies(t *testing.T) {
+	m := newMemory()
+	var releases []func()
+	for _, owner := range []string{"a", "b", "c", "d", "e"} {
+		if release, err := m.keep(owner, 2*maxLargeBytes); err == nil {
+			releases = append(releases, release)
+		}
+	}
+	if len(releases) != 2 {
+		t.Fatalf("%d are kept, want 2", len(releases))
+	}
+	if _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
+		t.Errorf("they leave no room for a smaller one: %v", err)
+	}
+	releases[1]()
+	if _, err := m.keep("e", 2*maxLargeBytes); err != nil {
+		t.Errorf("once the second has been sent: %v", err)
+	}
+}
