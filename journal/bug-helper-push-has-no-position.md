@@ -9,18 +9,25 @@
 - **Fix:** Git's push listing is redirected even if it has no token. The position and the label are then encrypted, with the cluster's data key and the repository's name, into a *seal* of 16 bytes.
   - Git asks its helper by the new URL, whose path it decodes and rids of last slashes. So the seal is spelled as 128 of `%2F` and `%2f`, and `credential.useHttpPath` sees the same path as before.
   - A first redirect, to `inf%6f/refs`, shows whether a proxy normalises paths. If one does, the seal is `/~` and hex. Under `/only/` it is `/~` and 128 of `0` and `%30`, [so that an older server sees the position 0](bug-label-taken-for-a-view.md).
+  - If those zeros arrive with their escapes undone, Git is sent on to `/~0/info/refs`, with the seal in the query. Git adds its endpoint to the query's end, and so posts to that same path. An older server lists the same view there, and answers the POST with 405.
+    A POST whose seal is lost all the same is judged from the position 0, as an older server does. A seal in 64 decimal bits was dropped: `dcdfa21` and `37349c4` do not refuse a position in the future, but apply the push with none.
   - With the token, the listing is redirected on to `/~POSITION-LABEL`. So a Git that has its token in its URL posts where it did.
   - In following a relative redirect, curl puts the password from `.netrc` in the URL, and Git then asks no helper. So a refused token is redirected once more, to a whole URL.
 - **Left:**
-  - *Lost data: under `/only/`, behind a proxy that undoes escapes,* the seal is lost, and such a Git still posts with no position. Any spelling that survives would be part of the view to an older server, which would then let `--prune` delete a neighbour's branch.
-    Nor is a redirect kept if a proxy answers the first request with its own 401. Kedge never sees that request.
+  - *Lost data: behind a proxy that answers the first request with its own 401,* such a Git still posts with no position. No fix is possible: Git keeps no later redirect, and Kedge never sees that request.
+    To refuse its POST would stop every such user for good, and every push that an older server has listed.
   - *`credential.useHttpPath` fails under `/only/`, and behind a proxy that normalises paths.* Git asks for a path that ends in the seal, and says "could not read Username", or prompts and stores an entry at each push. **This is new.**
-    Slashes would be the end of the view to an older server, and such a proxy merges or refuses them. The server cannot tell that Git from any other, and to redirect none would lose data.
+    Git's path for its helper is the whole rest of the URL, with any query, decoded and rid of slashes at its ends. So only two things vanish from it: more slashes, and the escaping of characters that are there anyway. Such a proxy undoes both.
+    Under `/only/`, both older builds took the slashes for the end of the view, and deleted a neighbour's branch. Escapes would give a bit or so for each character of the view, too few to hide a position, and older builds would apply that push with none.
+    The server cannot tell that Git from any other, and to redirect none would lose data.
     Set `credential.URL.username` for each repository instead, and store the tokens by that name. In old versions such as 2.25, `credential.URL.*` with a path fails in the same two places.
-  - *A stale password in `.netrc` hides a helper's good one* behind a proxy that sets no `X-Forwarded-Proto`, since the whole URL is not known there. Git says "Authentication failed". **This is new.**
-- **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
-  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
-- **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/`, and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
+  - *A stale password in `.netrc` hides a helper's good one* behind a proxy that sets no `X-Forwarded-Proto`, or by a host's name with neither TLS nor a proxy, since the whole URL is not known there. Git says "Authentication failed". **This is new.**
+    Only a redirect that names the host rids curl's URL of the password. We tried `//HOST/…`, which needs no scheme, and it mended this where `Host` is passed on.
+    But nginx by default sends its upstream's name. There, every refused token ended in "Could not resolve host", and Git never dropped an expired one from its helper. That is more common, and the server can tell neither the proxies nor the tokens apart.
+- **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
+  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
+  `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
+- **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/` (two, and a read, if a proxy undoes escapes), and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
   Git's warning shows a URL that is up to 400 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
   A proxy that passes `%6f` as it is and refuses `%2F` fails the push, unless the URL ends in `/~`. So does an older server that gets a later request of the push, except under `/only/`.
-  There it refuses the push only if the ref has ever left its old value, or the name has been deleted, and may refuse a landing.
+  There it refuses the push only if the ref has ever left its old value, or the name has been deleted, and may refuse a landing. But behind a proxy that undoes escapes it refuses every POST of a helper's Git, and so does a proxy that allows no POST to `info/refs`.

@@ -105,6 +105,16 @@ func TestRevocationIsNotInItsTokensAccount(t *testing.T) {
 	}
 }
 
+func TestPushListingIsKnownWhateverElseItsQueryHas(t *testing.T) {
+	w := newWorld(t)
+	grant := auth.Grant{ID: "agent", Repos: []string{"acme/*"}, Access: auth.Write, Expires: w.now().Add(tokenLife)}
+	for _, more := range []string{"", "&seal=00"} {
+		if _, stage := w.accountOf(grant, "/acme/web.git/info/refs?service=git-receive-pack"+more); stage != flow.StartsPush {
+			t.Errorf("with %q a listing is at stage %d, want %d", more, stage, flow.StartsPush)
+		}
+	}
+}
+
 func TestRequestsOfTheOwnerPeerAreNotTakenForPeersCalls(t *testing.T) {
 	w := newWorld(t)
 	grant := auth.Grant{ID: "agent", Repos: []string{"peer/*"}, Access: auth.Read, Expires: w.now().Add(tokenLife)}

@@ -125,7 +125,7 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		stage = flow.Continues
 	case token == "" && smarthttp.IsKnock(r):
 		stage = flow.Knocks
-	case r.URL.RawQuery == "service=git-receive-pack":
+	case r.URL.Query().Get("service") == "git-receive-pack":
 		stage = flow.StartsPush
 	}
 	grant, err := s.Keys.Verify(token)

@@ -32,6 +32,8 @@ type watched struct {
 	home string
 	// silent keeps the proxy from setting X-Forwarded-Proto.
 	silent atomic.Bool
+	// asks has the proxy itself answer a request that has no token.
+	asks atomic.Bool
 }
 
 func watch(t *testing.T, c *cluster, r *repo) *watched {
@@ -45,10 +47,15 @@ func watch(t *testing.T, c *cluster, r *repo) *watched {
 		}
 	}}
 	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		if w.asks.Load() && r.Header.Get("Authorization") == "" {
+			answer.Header().Set("WWW-Authenticate", `Basic realm="proxy"`)
+			answer.WriteHeader(http.StatusUnauthorized)
+			return
+		}
 		if r.Method == http.MethodPost {
 			body, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(body))
-			path := r.URL.EscapedPath()
+			path := r.URL.RequestURI()
 			w.posted <- func() (string, []byte) { return path, body }
 		}
 		next.ServeHTTP(answer, r)
@@ -184,9 +191,27 @@ func TestPushWithAHelperAppliesOnceBehindProxies(t *testing.T) {
 			}
 			r.Git("-c", "credential."+w.store(t, w.origin), "push", remote+"/only/agent", "main:agent/new")
 			<-w.posted
-			knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote+"/only/agent", "credential."+w.store(t, w.origin)))
+			for _, view := range []string{"/only/agent", "/only/agent/4/*"} {
+				if err := errors.Join(
+					w.deletesOnce(t, remote+view, "credential."+w.store(t, w.origin)),
+					w.deletesOnce(t, remote+view, "credential."+remote+"."+w.store(t, w.origin)),
+				); err != nil {
+					t.Fatal(err)
+				}
+			}
 		})
 	}
+}
+
+func TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	w := watch(t, c, seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"}))
+	w.asks.Store(true)
+	remote := w.origin + "/acme/web.git"
+	if err := w.deletesOnce(t, testcluster.WithToken(remote, c.Token)); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, "credential."+w.store(t, w.origin)))
 }
 
 func TestTokenThatIsStoredByPathWorksAtEveryURL(t *testing.T) {
@@ -230,7 +255,7 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 		w.write(t, ".netrc", "default login anonymous password stale\n")
 		r.Env = append(r.Env, "HOME="+w.home)
 		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
-		if err := w.deletesOnce(t, remote, helper); err != nil {
+		if err := errors.Join(w.deletesOnce(t, remote, helper), w.deletesOnce(t, remote+"/only/agent", helper)); err != nil {
 			t.Fatal(err)
 		}
 		w.silent.Store(true)
@@ -280,4 +305,19 @@ func TestRedirectWithNoTokenHintsAtNothing(t *testing.T) {
 			seen[last] = true
 		}
 	}
+}
+
+// An earlier build answers a listing whose seal is lost, so Git can post to that URL.
+func TestPushWhoseSealIsLostAppliesOnce(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	direct := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, direct, files{"f": "1"})
+	r.Git("push", direct, "main:agent/x")
+	w := watch(t, c, r)
+	r.Git("push", testcluster.WithToken(w.origin, c.Token)+"/acme/web.git", ":agent/x")
+	_, body := (<-w.posted)()
+	r.Git("push", direct, "main:agent/x", "main:agent/y")
+	lost := "/acme/web.git/only/agent/~" + strings.Repeat("0", 128) + "/git-receive-pack"
+	checkSays(t, postAgain(c, 1, lost, body), "changed back")
+	checkSays(t, postAgain(c, 1, lost, bytes.Replace(body, []byte("agent/x"), []byte("agent/y"), 1)), "ok refs/heads/agent/y")
 }

@@ -28,7 +28,9 @@ import (
 // URL with one needless escape. If that does not arrive as it was sent, the seal is spelled in hex.
 //
 // Under a view, an earlier build would take either for the end of the view. So there it is spelled as zeros,
-// which such a build reads as the position 0.
+// which such a build reads as the position 0. If a proxy undoes those escapes, Git is sent on to a URL with the
+// seal in its query. Git adds its endpoint to the end of that, and so posts to the path of the listing,
+// which an earlier build refuses.
 
 // A seal is a position and 8 random bytes, of which the label is the start. It is encrypted as one block.
 type seal [aes.BlockSize]byte
@@ -38,7 +40,13 @@ const (
 	maxSealedPosition = 1 << 48
 
 	probePath, probeParameter = "inf%6f/refs", "probe"
+	sealParameter             = "seal"
 )
+
+// query returns the query that carries a seal. Git requires the URL to end as the one that it asked for.
+func (s *seal) query() string {
+	return "service=" + receivePack + "&" + sealParameter + "=" + hex.EncodeToString(s[:]) + "&for=/info/refs?service=" + receivePack
+}
 
 var slashes = spelling{"%2F", "%2f"}
 
@@ -51,13 +59,16 @@ func (x *exchange) cipherFor(repo wal.Repo) cipher.Block {
 
 // needsSeal reports whether the request may be the first of a push by Git, which has yet to find its token.
 func (x *exchange) needsSeal() bool {
-	marked := x.seal != nil || x.listed != nil || x.direct
+	marked := (x.seal != nil && !x.sealIsLost()) || x.listed != nil || x.direct
 	return x.listing && x.service == receivePack && !marked && auth.FromRequest(x.r) == "" && stockGit.MatchString(x.r.UserAgent())
 }
 
+// sealIsLost reports whether the path has a seal whose escapes have been undone.
+func (x *exchange) sealIsLost() bool { return x.seal != nil && *x.seal == seal{} && !x.sealInQuery }
+
 // redirectToSeal answers such a request, in the same way whether or not the repository exists.
 func (x *exchange) redirectToSeal(repo wal.Repo) error {
-	if x.Route.view == "" && !x.r.URL.Query().Has(probeParameter) {
+	if x.Route.view == "" && x.seal == nil && !x.r.URL.Query().Has(probeParameter) {
 		x.redirect("../" + probePath + "?service=" + receivePack + "&" + probeParameter + "=1")
 		return nil
 	}
@@ -69,6 +80,10 @@ func (x *exchange) redirectToSeal(repo wal.Repo) error {
 	binary.BigEndian.PutUint64(s[:], uint64(position))
 	_, _ = rand.Read(s[8:]) // It cannot fail.
 	x.cipherFor(repo).Encrypt(s[:], s[:])
+	if x.sealIsLost() {
+		x.redirect("../../~0/info/refs?" + s.query())
+		return nil
+	}
 	mark := "~" + hex.EncodeToString(s[:])
 	if x.Route.view != "" {
 		mark = "~" + zeros.spell(s[:])
@@ -92,11 +107,28 @@ func (x *exchange) redirectBadToken(err error) bool {
 	if strings.HasSuffix(x.r.URL.Path, "//info/refs") {
 		pad = slashes[0]
 	}
+	query := "service=" + x.service
+	if x.sealInQuery {
+		query = x.seal.query()
+	}
 	to := ownURL(x.r)
 	prefix := &url.URL{Path: strings.TrimSuffix(to.Path, x.r.URL.Path)}
 	base := strings.TrimSuffix(x.r.URL.EscapedPath(), "/info/refs")
-	x.redirect(to.Scheme + "://" + to.Host + prefix.EscapedPath() + base + pad + "/info/refs?service=" + x.service)
+	x.redirect(to.Scheme + "://" + to.Host + prefix.EscapedPath() + base + pad + "/info/refs?" + query)
 	return true
+}
+
+// cutSealInQuery is [cutSeal] for the path "/~0/info/refs", with a seal in the query.
+func cutSealInQuery(r *http.Request, path string) (rest string, _ *seal, padded bool) {
+	rest, mark, _ := strings.Cut(path, "/~")
+	if mark != "0" && mark != "00" {
+		return path, nil, false
+	}
+	data, err := hex.DecodeString(r.URL.Query().Get(sealParameter))
+	if err != nil || len(data) != len(seal{}) {
+		return path, nil, false
+	}
+	return rest, (*seal)(data), mark == "00"
 }
 
 // cutSeal removes a seal from the end of a path that has lost its endpoint. The seal is nil if there is none.
@@ -125,6 +157,10 @@ func cutSeal(r *http.Request, path string) (rest string, _ *seal, padded bool) {
 
 // openSeal takes the position and the label from the URL's seal, if it has one that opens.
 func (x *exchange) openSeal(repo wal.Repo) {
+	if x.sealIsLost() && !x.listing {
+		// An earlier build has answered the listing, and not sent it on. The push is judged as it would be there.
+		x.listed = new(wal.Position(0))
+	}
 	if x.seal == nil || *x.seal == (seal{}) {
 		return
 	}

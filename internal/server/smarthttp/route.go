@@ -19,8 +19,8 @@ type Route struct {
 	// label is the one that follows the position, if any.
 	label wal.Label
 	// seal, unless nil, stands for both. See pushseal.go.
-	seal   *seal
-	padded bool
+	seal                *seal
+	padded, sealInQuery bool
 }
 
 // Match reports whether a request is for Git: whether its path is
@@ -40,7 +40,15 @@ func Match(r *http.Request) (route Route, ok bool) {
 	default:
 		return route, false
 	}
-	path, route.seal, route.padded = cutSeal(r, path)
+	if listing && route.service == receivePack {
+		path, route.seal, route.padded = cutSealInQuery(r, path)
+		route.sealInQuery = route.seal != nil
+	}
+	if route.sealInQuery {
+		route.listing = r.Method != http.MethodPost
+	} else {
+		path, route.seal, route.padded = cutSeal(r, path)
+	}
 	if rest, last, marked := strings.Cut(path, "/~"); marked && route.seal == nil {
 		position, text, labelled := strings.Cut(last, "-")
 		label, valid := wal.ParseLabel(text)
