@@ -9,10 +9,10 @@
 - **Fix:** Git's push listing is redirected even if it has no token. The position and the label are then encrypted, with the cluster's data key and the repository's name, into a *seal* of 16 bytes.
   - Git asks its helper by the new URL, whose path it decodes and rids of last slashes. So the seal is spelled as 128 of `%2F` and `%2f`, and `credential.useHttpPath` sees the same path as before.
   - A first redirect, to `inf%6f/refs`, shows whether a proxy normalises paths. If one does, the seal is `/~` and hex. Under `/only/` it is `/~` and 128 of `0` and `%30`, [so that an older server sees the position 0](bug-label-taken-for-a-view.md).
-  - If those zeros arrive with their escapes undone, Git is sent on to `/~0/info/refs`, with the seal in the query. Git adds its endpoint to the query's end, and so posts to that same path. An older server lists the same view there, and answers the POST with 405.
+  - From 8.20 on, curl puts escapes in upper case, as an independent tester found. If the probe shows only that, the bits are `%2F` and `/%2F`, which vanish from the helper's path too.
+  - If the zeros arrive with their escapes undone, Git is sent on to `/~0/info/refs`, with the seal in the query. Git adds its endpoint to the query's end, and so posts to that same path. An older server lists the same view there, and answers the POST with 405.
     A POST whose seal is lost all the same is judged from the position 0, as an older server does. A seal in 64 decimal bits was dropped: `dcdfa21` and `37349c4` do not refuse a position in the future, but apply the push with none.
   - With the token, the listing is redirected on to `/~POSITION-LABEL`. So a Git that has its token in its URL posts where it did.
-  - In following a relative redirect, curl puts the password from `.netrc` in the URL, and Git then asks no helper. So a refused token is redirected once more, to a whole URL.
 - **Left:**
   - *Lost data: behind a proxy that answers the first request with its own 401,* such a Git still posts with no position. No fix is possible: Git keeps no later redirect, and Kedge never sees that request.
     To refuse its POST would stop every such user for good, and every push that an older server has listed.
@@ -21,13 +21,14 @@
     Under `/only/`, both older builds took the slashes for the end of the view, and deleted a neighbour's branch. Escapes would give a bit or so for each character of the view, too few to hide a position, and older builds would apply that push with none.
     The server cannot tell that Git from any other, and to redirect none would lose data.
     Set `credential.URL.username` for each repository instead, and store the tokens by that name. In old versions such as 2.25, `credential.URL.*` with a path fails in the same two places.
-  - *A stale password in `.netrc` hides a helper's good one* behind a proxy that sets no `X-Forwarded-Proto`, or by a host's name with neither TLS nor a proxy, since the whole URL is not known there. Git says "Authentication failed". **This is new.**
-    Only a redirect that names the host rids curl's URL of the password. We tried `//HOST/…`, which needs no scheme, and it mended this where `Host` is passed on.
-    But nginx by default sends its upstream's name. There, every refused token ended in "Could not resolve host", and Git never dropped an expired one from its helper. That is more common, and the server can tell neither the proxies nor the tokens apart.
+  - *An entry in `.netrc` whose password is stale or missing hides a helper's good token.* In following a relative redirect, curl puts that entry in the URL, and Git takes it for its user's choice. Git says "Authentication failed", or asks for that login's password. **This is new.**
+    Only a redirect that names the host rids the URL of it. At first a refused token got one. An independent tester showed two worse faults, so that was undone.
+    It lost the remote's user name too, so a push to `bot@HOST` was made with another account's token. And behind a proxy that changes the host, port, scheme or prefix, Git never saw the 401, and so never dropped an expired token from its helper.
+    We also tried `//HOST/…`, which needs no scheme, with that same result behind nginx. The server can tell neither such a proxy from none, nor a token of `.netrc` from a helper's.
 - **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
-  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
+  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
   `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
 - **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/` (two, and a read, if a proxy undoes escapes), and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
-  Git's warning shows a URL that is up to 400 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
+  Git's warning shows a URL that is up to about 500 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
   A proxy that passes `%6f` as it is and refuses `%2F` fails the push, unless the URL ends in `/~`. So does an older server that gets a later request of the push, except under `/only/`.
   There it refuses the push only if the ref has ever left its old value, or the name has been deleted, and may refuse a landing. But behind a proxy that undoes escapes it refuses every POST of a helper's Git, and so does a proxy that allows no POST to `info/refs`.

@@ -30,8 +30,6 @@ type watched struct {
 	posted chan func() (path string, body []byte)
 	// home has the files of Git's credentials.
 	home string
-	// silent keeps the proxy from setting X-Forwarded-Proto.
-	silent atomic.Bool
 	// asks has the proxy itself answer a request that has no token.
 	asks atomic.Bool
 }
@@ -42,9 +40,7 @@ func watch(t *testing.T, c *cluster, r *repo) *watched {
 	next := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(server)
 		r.Out.Host = r.In.Host
-		if !w.silent.Load() {
-			r.SetXForwarded()
-		}
+		r.SetXForwarded()
 	}}
 	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
 		if w.asks.Load() && r.Header.Get("Authorization") == "" {
@@ -80,6 +76,18 @@ func (w *watched) normalise(t *testing.T) {
 		}
 		forward.ServeHTTP(w, r)
 	})))
+	t.Cleanup(proxy.Close)
+	w.origin = proxy.URL
+}
+
+// rewrite puts a proxy in front that changes each request.
+func (w *watched) rewrite(t *testing.T, change func(*httputil.ProxyRequest)) {
+	next, _ := url.Parse(w.origin)
+	proxy := httptest.NewServer(fullDuplex(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(next)
+		r.Out.Host = r.In.Host
+		change(r)
+	}}))
 	t.Cleanup(proxy.Close)
 	w.origin = proxy.URL
 }
@@ -124,7 +132,7 @@ func TestPushAppliesOnceHoweverGitGetsItsToken(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	for _, view := range []string{"", "/", "/active", "/only/agent/4", "/only/agent/4/*", "/only/agent/4%2F"} {
-		for _, way := range []string{"URL", "header", "helper", "helper for the URL", "user and helper", "askpass", "netrc", "stale netrc", "path"} {
+		for _, way := range []string{"URL", "header", "helper", "helper for the URL", "user and helper", "askpass", "netrc", "path"} {
 			if way == "path" && strings.HasPrefix(view, "/only/") {
 				continue // See TestTokenThatIsStoredByPathWorksAtEveryURL.
 			}
@@ -150,8 +158,6 @@ func TestPushAppliesOnceHoweverGitGetsItsToken(t *testing.T) {
 				case "netrc":
 					w.write(t, ".netrc", "machine 127.0.0.1 login x password "+c.Token+"\n")
 					settings = nil
-				case "stale netrc":
-					w.write(t, ".netrc", "machine 127.0.0.1 login former password stale\n")
 				case "path":
 					settings = append(settings, "credential.useHttpPath=true")
 				}
@@ -249,18 +255,46 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	t.Run("in .netrc", func(t *testing.T) {
+	t.Run("in a helper, behind a proxy that misnames the host", func(t *testing.T) {
 		w := watch(t, c, r)
-		w.normalise(t)
-		w.write(t, ".netrc", "default login anonymous password stale\n")
-		r.Env = append(r.Env, "HOME="+w.home)
-		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
-		if err := errors.Join(w.deletesOnce(t, remote, helper), w.deletesOnce(t, remote+"/only/agent", helper)); err != nil {
+		w.rewrite(t, func(r *httputil.ProxyRequest) { r.Out.Host = "127.0.0.1:1" })
+		remote := w.origin + "/acme/web.git"
+		helper := "credential.helper=store --file=" + w.write(t, "store", testcluster.WithToken(w.origin, "stale")+"\n")
+		r.Fails("Authentication failed", "-c", helper, "push", remote, "main")
+		if err := w.deletesOnce(t, remote, helper, "core.askPass="+w.write(t, "ask", "#!/bin/sh\necho "+c.Token+"\n")); err != nil {
 			t.Fatal(err)
 		}
-		w.silent.Store(true)
+	})
+	t.Run("in .netrc", func(t *testing.T) {
+		w := watch(t, c, r)
+		w.write(t, ".netrc", "machine 127.0.0.1 login former password stale\n")
+		r.Env = append(r.Env, "HOME="+w.home)
+		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
+		// The helper has only another user's token.
+		if _, err := r.Try(nil, "-c", helper, "push", strings.Replace(remote, "//", "//former@", 1), "main"); err == nil {
+			t.Error("a push in one user's name was made with another's token")
+		}
+		r.Git("-c", helper, "push", remote+"/~", "main")
 		knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, helper))
 	})
+}
+
+// The proxy does as curl does from 8.20 on.
+func TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	w := watch(t, c, seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"}))
+	w.rewrite(t, func(r *httputil.ProxyRequest) {
+		r.Out.URL.RawPath = regexp.MustCompile(`%..`).ReplaceAllStringFunc(r.In.URL.RawPath, strings.ToUpper)
+	})
+	for _, view := range []string{"", "/active"} {
+		remote := w.origin + "/acme/web.git" + view
+		if err := errors.Join(
+			w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"),
+			w.deletesOnce(t, testcluster.WithToken(remote, c.Token)),
+		); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // The position that is sealed must be the present one, and not one of a moment ago.

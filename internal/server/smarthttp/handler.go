@@ -126,9 +126,6 @@ func (x *exchange) serve() error {
 		asked.Method = http.MethodGet
 	}
 	if x.caller, err = x.Gate.Authorize(&asked, repo, endpoints[i].need); err != nil {
-		if x.redirectBadToken(err) {
-			return nil
-		}
 		return err
 	}
 	defer x.caller.Close()

@@ -43,17 +43,21 @@ func (x *exchange) redirectListing(s *replica.Snapshot) bool {
 	return x.redirectTo(s.Position, wal.NewLabel())
 }
 
+// up returns the relative URL from a listing to its repository or view.
+func (x *exchange) up() string {
+	if x.listed == nil && x.seal == nil {
+		return "../"
+	}
+	return strings.Repeat("../", 2+x.sealDepth)
+}
+
 // redirectTo reports whether the client could be sent to the URL with that position and label.
 func (x *exchange) redirectTo(position wal.Position, label wal.Label) bool {
-	up := "../"
-	if x.listed != nil || x.seal != nil {
-		up = "../../"
-	}
 	mark := fmt.Sprintf("%d-%s", position, label)
 	if x.Route.view != "" {
 		mark = fmt.Sprintf("%s%d", asZeros(label), position)
 	}
-	to := &url.URL{RawPath: up + "~" + mark + "/info/refs", RawQuery: "service=" + receivePack}
+	to := &url.URL{RawPath: x.up() + "~" + mark + "/info/refs", RawQuery: "service=" + receivePack}
 	to.Path = strings.ReplaceAll(to.RawPath, escapedZero, "0")
 	switch agent := x.r.UserAgent(); {
 	case x.direct:

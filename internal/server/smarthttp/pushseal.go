@@ -8,14 +8,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
 )
 
 // Git keeps a redirect only if it answers its first request. If that gets a 401, and Git asks a helper or its user
@@ -26,6 +23,7 @@ import (
 // drops the slashes at its end. So the seal is spelled as escaped slashes, with a bit in the case of each.
 // A proxy that normalises paths would lose or refuse those. So Git is first sent to a probe, which is the same
 // URL with one needless escape. If that does not arrive as it was sent, the seal is spelled in hex.
+// But curl 8.20 puts every escape in upper case. If only that has happened, a plain slash marks each bit that is set.
 //
 // Under a view, an earlier build would take either for the end of the view. So there it is spelled as zeros,
 // which such a build reads as the position 0. If a proxy undoes those escapes, Git is sent on to a URL with the
@@ -40,6 +38,7 @@ const (
 	maxSealedPosition = 1 << 48
 
 	probePath, probeParameter = "inf%6f/refs", "probe"
+	probePathInUpperCase      = "inf%6F/refs"
 	sealParameter             = "seal"
 )
 
@@ -48,7 +47,11 @@ func (s *seal) query() string {
 	return "service=" + receivePack + "&" + sealParameter + "=" + hex.EncodeToString(s[:]) + "&for=/info/refs?service=" + receivePack
 }
 
-var slashes = spelling{"%2F", "%2f"}
+var (
+	slashes = spelling{"%2F", "%2f"}
+	// These follow one escaped slash, so that no two plain ones meet for a proxy to merge.
+	segments = spelling{"%2F", "/%2F"}
+)
 
 func (x *exchange) cipherFor(repo wal.Repo) cipher.Block {
 	mac := hmac.New(sha256.New, x.SealKey)
@@ -81,7 +84,7 @@ func (x *exchange) redirectToSeal(repo wal.Repo) error {
 	_, _ = rand.Read(s[8:]) // It cannot fail.
 	x.cipherFor(repo).Encrypt(s[:], s[:])
 	if x.sealIsLost() {
-		x.redirect("../../~0/info/refs?" + s.query())
+		x.redirect(x.up() + "~0/info/refs?" + s.query())
 		return nil
 	}
 	mark := "~" + hex.EncodeToString(s[:])
@@ -89,50 +92,26 @@ func (x *exchange) redirectToSeal(repo wal.Repo) error {
 		mark = "~" + zeros.spell(s[:])
 	} else if strings.HasSuffix(x.r.URL.RawPath, probePath) {
 		mark = slashes.spell(s[:])
+	} else if strings.HasSuffix(x.r.URL.RawPath, probePathInUpperCase) {
+		mark = segments[0] + segments.spell(s[:])
 	}
 	x.redirect("../" + mark + "/info/refs?service=" + receivePack)
 	return nil
 }
 
-// redirectBadToken reports whether it has sent a listing whose token is refused to the same seal, at a whole URL.
-// In following a relative one, curl puts the password from .netrc in its URL. Git would take that for its user's
-// choice, and ask no helper for a better one. The seal is padded with one more character, so that this happens once.
-func (x *exchange) redirectBadToken(err error) bool {
-	denial, _ := errors.AsType[*access.Denial](err)
-	badToken := denial != nil && denial.Status == http.StatusUnauthorized && auth.FromRequest(x.r) != ""
-	if !badToken || !x.listing || x.seal == nil || x.padded || !stockGit.MatchString(x.r.UserAgent()) || !knowsOwnURL(x.r) {
-		return false
-	}
-	pad := "0"
-	if strings.HasSuffix(x.r.URL.Path, "//info/refs") {
-		pad = slashes[0]
-	}
-	query := "service=" + x.service
-	if x.sealInQuery {
-		query = x.seal.query()
-	}
-	to := ownURL(x.r)
-	prefix := &url.URL{Path: strings.TrimSuffix(to.Path, x.r.URL.Path)}
-	base := strings.TrimSuffix(x.r.URL.EscapedPath(), "/info/refs")
-	x.redirect(to.Scheme + "://" + to.Host + prefix.EscapedPath() + base + pad + "/info/refs?" + query)
-	return true
-}
-
 // cutSealInQuery is [cutSeal] for the path "/~0/info/refs", with a seal in the query.
-func cutSealInQuery(r *http.Request, path string) (rest string, _ *seal, padded bool) {
-	rest, mark, _ := strings.Cut(path, "/~")
-	if mark != "0" && mark != "00" {
-		return path, nil, false
-	}
+func cutSealInQuery(r *http.Request, path string) (rest string, _ *seal) {
+	rest, marked := strings.CutSuffix(path, "/~0")
 	data, err := hex.DecodeString(r.URL.Query().Get(sealParameter))
-	if err != nil || len(data) != len(seal{}) {
-		return path, nil, false
+	if !marked || err != nil || len(data) != len(seal{}) {
+		return path, nil
 	}
-	return rest, (*seal)(data), mark == "00"
+	return rest, (*seal)(data)
 }
 
 // cutSeal removes a seal from the end of a path that has lost its endpoint. The seal is nil if there is none.
-func cutSeal(r *http.Request, path string) (rest string, _ *seal, padded bool) {
+// It also returns how many plain slashes are inside the seal.
+func cutSeal(r *http.Request, path string) (rest string, _ *seal, depth int) {
 	var s seal
 	const bits, digits = 8 * len(s), 2 * len(s)
 	// If a proxy has undone the escapes, the seal does not open.
@@ -140,19 +119,23 @@ func cutSeal(r *http.Request, path string) (rest string, _ *seal, padded bool) {
 	spelled := raw[strings.LastIndexByte(raw, '/')+1:]
 	rest, mark, _ := strings.Cut(path, "/~")
 	switch {
-	case len(mark) == digits || len(mark) == digits+1:
-		if _, err := hex.Decode(s[:], []byte(mark[:digits])); err == nil {
-			return rest, &s, len(mark) > digits
+	case len(mark) == digits:
+		if _, err := hex.Decode(s[:], []byte(mark)); err == nil {
+			return rest, &s, 0
 		}
 	case len(mark) >= bits && strings.Trim(mark, "0") == "":
 		zeros.read(s[:], strings.TrimPrefix(spelled, "~"))
-		return rest, &s, len(mark) > bits
+		return rest, &s, 0
 	case strings.HasSuffix(path, strings.Repeat("/", 1+bits)):
-		slashes.read(s[:], spelled)
-		rest = strings.TrimRight(path, "/")
-		return rest, &s, len(path)-len(rest) > 1+bits
+		if _, steps, _ := strings.Cut(raw, segments[1]); strings.Contains(steps, "/") {
+			segments.read(s[:], steps)
+			depth = strings.Count(steps, "/")
+		} else {
+			slashes.read(s[:], spelled)
+		}
+		return strings.TrimRight(path, "/"), &s, depth
 	}
-	return path, nil, false
+	return path, nil, 0
 }
 
 // openSeal takes the position and the label from the URL's seal, if it has one that opens.

@@ -19,8 +19,9 @@ type Route struct {
 	// label is the one that follows the position, if any.
 	label wal.Label
 	// seal, unless nil, stands for both. See pushseal.go.
-	seal                *seal
-	padded, sealInQuery bool
+	seal        *seal
+	sealDepth   int
+	sealInQuery bool
 }
 
 // Match reports whether a request is for Git: whether its path is
@@ -41,13 +42,13 @@ func Match(r *http.Request) (route Route, ok bool) {
 		return route, false
 	}
 	if listing && route.service == receivePack {
-		path, route.seal, route.padded = cutSealInQuery(r, path)
+		path, route.seal = cutSealInQuery(r, path)
 		route.sealInQuery = route.seal != nil
 	}
 	if route.sealInQuery {
 		route.listing = r.Method != http.MethodPost
 	} else {
-		path, route.seal, route.padded = cutSeal(r, path)
+		path, route.seal, route.sealDepth = cutSeal(r, path)
 	}
 	if rest, last, marked := strings.Cut(path, "/~"); marked && route.seal == nil {
 		position, text, labelled := strings.Cut(last, "-")
