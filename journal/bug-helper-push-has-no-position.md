@@ -12,6 +12,7 @@
   - From 8.20 on, curl puts escapes in upper case, as an independent tester found. If the probe shows only that, the bits are `%2F` and `/%2F`, which vanish from the helper's path too.
   - If the zeros arrive with their escapes undone, Git is sent on to `/~0/info/refs`, with the seal in the query. Git adds its endpoint to the query's end, and so posts to that same path. An older server lists the same view there, and answers the POST with 405.
     A POST whose seal is lost all the same is judged from the position 0, as an older server does. A seal in 64 decimal bits was dropped: `dcdfa21` and `37349c4` do not refuse a position in the future, but apply the push with none.
+  - If the index is read damaged, the seal says so, and the listing with the token gets a 503. At first it held the position 0, and an independent tester's push was refused for a change long past.
   - With the token, the listing is redirected on to `/~POSITION-LABEL`. So a Git that has its token in its URL posts where it did.
 - **Left:**
   - *Lost data: behind a proxy that answers the first request with its own 401,* such a Git still posts with no position. No fix is possible: Git keeps no later redirect, and Kedge never sees that request.
@@ -26,7 +27,8 @@
     It lost the remote's user name too, so a push to `bot@HOST` was made with another account's token. And behind a proxy that changes the host, port, scheme or prefix, Git never saw the 401, and so never dropped an expired token from its helper.
     We also tried `//HOST/…`, which needs no scheme, with that same result behind nginx. The server can tell neither such a proxy from none, nor a token of `.netrc` from a helper's.
 - **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
-  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
+  `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestDamagedReadBeforeTheTokenRefusesNoRef`,
+  `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
   `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
 - **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/` (two, and a read, if a proxy undoes escapes), and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
   Git's warning shows a URL that is up to about 500 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.

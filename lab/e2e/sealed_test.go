@@ -18,6 +18,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -354,4 +357,40 @@ func TestPushWhoseSealIsLostAppliesOnce(t *testing.T) {
 	lost := "/acme/web.git/only/agent/~" + strings.Repeat("0", 128) + "/git-receive-pack"
 	checkSays(t, postAgain(c, 1, lost, body), "changed back")
 	checkSays(t, postAgain(c, 1, lost, bytes.Replace(body, []byte("agent/x"), []byte("agent/y"), 1)), "ok refs/heads/agent/y")
+}
+
+func TestDamagedReadBeforeTheTokenRefusesNoRef(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s, store := c.Servers[0], buckettest.Open(t, c.Bucket, "test")
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	r.Git("push", s.Remote("acme/web"), "main:x")
+	r.Git("push", s.Remote("acme/web"), ":x")
+	s.Stop()
+	s.Start()
+	indexes, err := bucket.ListAll(t.Context(), store, wal.IndexPrefix+"acme/")
+	if err != nil || len(indexes) != 1 {
+		t.Fatalf("got %v, %v; want one index", indexes, err)
+	}
+	// flip damages the index, or mends it.
+	flip := func() {
+		data, info, err := store.Get(t.Context(), indexes[0].Key, "")
+		if err == nil {
+			data[len(data)-1] ^= 1
+			_, err = store.Swap(t.Context(), indexes[0].Key, info.Version, data)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	var mended atomic.Bool
+	w := watch(t, c, r)
+	w.rewrite(t, func(r *httputil.ProxyRequest) {
+		if r.In.Header.Get("Authorization") != "" && !mended.Swap(true) {
+			flip()
+		}
+	})
+	flip()
+	push := []string{"-c", "credential." + w.store(t, w.origin), "push", w.origin + "/acme/web.git", "main:x"}
+	r.Fails("error: 503", push...)
+	r.Git(push...)
 }

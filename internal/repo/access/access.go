@@ -138,7 +138,7 @@ func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Cal
 
 // PositionToSeal returns the present end of a log to a request that has no token, whose client must not learn it.
 // A recent one would not do: the client's own last change would count against its next.
-// As in checkPublic, no error shows that the repository exists. The position is then zero, which permits the least.
+// As in checkPublic, no error shows that the repository exists. The position is then [UnknownPosition].
 func (g *Gate) PositionToSeal(ctx context.Context, repo wal.Repo) (wal.Position, error) {
 	r := g.Replicas.Open(repo)
 	defer r.Close()
@@ -149,8 +149,11 @@ func (g *Gate) PositionToSeal(ctx context.Context, repo wal.Repo) (wal.Position,
 	case errors.Is(err, replica.ErrUnconfirmed), ctx.Err() != nil:
 		return 0, err
 	}
-	return 0, nil
+	return UnknownPosition, nil
 }
+
+// UnknownPosition is more than any log reaches.
+const UnknownPosition wal.Position = 1<<48 - 1
 
 // AlsoRead returns the same request's caller of a second repository, who must be closed.
 // One of the two snapshots must wait for the other, so both callers are bound now.

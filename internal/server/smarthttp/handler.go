@@ -61,6 +61,8 @@ type exchange struct {
 	w      *answer
 	caller *access.Caller
 	view   view
+	// sealFailed says that the seal was made when the position could not be read.
+	sealFailed bool
 }
 
 // Serve answers a request.

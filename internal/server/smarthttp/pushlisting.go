@@ -48,6 +48,10 @@ func (x *exchange) listForPush() error {
 	}
 	x.w.nameService()
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
+		// This comes after the read, so that damage which lasts is reported as what it is.
+		if x.sealFailed {
+			return errSealFailed
+		}
 		if x.redirectListing(s) {
 			return nil
 		}

@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // Git keeps a redirect only if it answers its first request. If that gets a 401, and Git asks a helper or its user
@@ -34,9 +35,6 @@ import (
 type seal [aes.BlockSize]byte
 
 const (
-	// maxSealedPosition is more than any log reaches. A seal that opens to more was not made by this cluster.
-	maxSealedPosition = 1 << 48
-
 	probePath, probeParameter = "inf%6f/refs", "probe"
 	probePathInUpperCase      = "inf%6F/refs"
 	sealParameter             = "seal"
@@ -52,6 +50,8 @@ var (
 	// These follow one escaped slash, so that no two plain ones meet for a proxy to merge.
 	segments = spelling{"%2F", "/%2F"}
 )
+
+var errSealFailed = &access.Denial{Status: http.StatusServiceUnavailable, Reason: "the server could not read the repository when this push began; push again"}
 
 func (x *exchange) cipherFor(repo wal.Repo) cipher.Block {
 	mac := hmac.New(sha256.New, x.SealKey)
@@ -149,8 +149,14 @@ func (x *exchange) openSeal(repo wal.Repo) {
 	}
 	var plain seal
 	x.cipherFor(repo).Decrypt(plain[:], x.seal[:])
-	if position := binary.BigEndian.Uint64(plain[:]); position < maxSealedPosition {
-		x.listed = new(wal.Position(position))
+	// A seal that opens to any larger position was not made by this cluster.
+	switch position := wal.Position(binary.BigEndian.Uint64(plain[:])); {
+	case position < access.UnknownPosition:
+		x.listed = &position
 		x.label = wal.Label(plain[8:])
+	case position == access.UnknownPosition && x.listing:
+		x.sealFailed = true
+	case position == access.UnknownPosition:
+		x.listed = new(wal.Position(0)) // It permits the least.
 	}
 }
