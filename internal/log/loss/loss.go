@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -31,20 +32,28 @@ type Error struct {
 	Damaged bool
 }
 
-func (e *Error) Error() string {
+func (e *Error) Error() string { return e.naming(e.Link.Key) }
+
+func (e *Error) naming(file string) string {
 	what := "is missing from"
 	if e.Damaged {
 		what = "is damaged in"
 	}
 	return fmt.Sprintf("the file %s %s the bucket; an administrator must put it back with: kedge repair %s --bucket URL --from COPY",
-		e.Link.Key, what, e.Repo)
+		file, what, e.Repo)
 }
 
 // Is makes a damaged file match [bucket.ErrMismatch].
 func (e *Error) Is(target error) bool { return e.Damaged && target == bucket.ErrMismatch }
 
-// ForClient returns words that any client of the repository may be shown.
-func (e *Error) ForClient() string { return e.Error() }
+// ForClient returns words that any client of the repository may be shown. The key of a file
+// that a fork shares has an ancestor's name in it, which the fork's clients may not know.
+func (e *Error) ForClient() string {
+	if wal.OwnerOf(e.Link.Key) != e.Repo {
+		return e.naming(path.Base(e.Link.Key))
+	}
+	return e.Error()
+}
 
 // Is reports whether err is or wraps an [Error].
 func Is(err error) bool {
