@@ -66,7 +66,8 @@ func (c *committer) giveWayLocked(before Head) {
 }
 
 // giveUpAfter calls giveUp once a committer has had its time, unless stop is called first. Just before, it
-// asks whether the committer's store is slow. Only the committer knows, since this server may write nothing.
+// asks whether the committer's writes are slow. Only the committer knows, since this server may write nothing.
+// A commit waits for reads too, but those are judged here: if only the committer's are slow, the next will do better.
 func (s *Service) giveUpAfter(ctx context.Context, timeout time.Duration, r route, giveUp func()) (stop func()) {
 	deadline := time.Now().Add(timeout)
 	late := time.AfterFunc(timeout, giveUp)
@@ -75,8 +76,9 @@ func (s *Service) giveUpAfter(ctx context.Context, timeout time.Duration, r rout
 		if err != nil {
 			return
 		}
-		if write, err := time.ParseDuration(string(reply)); err == nil && write >= slowWrite && late.Stop() {
-			extra := min(slowForwardWrites*min(write, maxLeap), max(0, maxForwardTimeout-timeout))
+		write, err := time.ParseDuration(string(reply))
+		if call := max(write, s.storage.SlowRead()); err == nil && call >= slowWrite && late.Stop() {
+			extra := min(slowForwardWrites*min(call, maxLeap), max(0, maxForwardTimeout-timeout))
 			late.Reset(time.Until(deadline) + extra)
 		}
 	})
@@ -86,8 +88,7 @@ func (s *Service) giveUpAfter(ctx context.Context, timeout time.Duration, r rout
 	}
 }
 
-// serveSlow answers with the estimate of a write, or of a read if that is slower, since a commit waits for both.
-// It answers nothing if the repository has no committer here.
+// serveSlow answers with the estimate of a write, or with nothing if the repository has no committer here.
 func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([]byte, error) {
 	c := s.peek(wal.Repo(repo))
 	if c == nil {
@@ -95,5 +96,5 @@ func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return []byte(max(c.writeTime, s.storage.SlowRead()).String()), nil
+	return []byte(c.writeTime.String()), nil
 }

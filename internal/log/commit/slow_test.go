@@ -128,7 +128,35 @@ func TestCommitterIsWaitedForOnlyIfItsStoreIsSlow(t *testing.T) {
 	})
 }
 
-func TestCommitterWhoseReadsAreSlowIsWaitedFor(t *testing.T) {
+func (s *server) readAsReplicasDo() {
+	for range 3 {
+		must(ReadHead(s.w.Context(), s.storage, testRepo, Head{}))
+	}
+}
+
+// The first two in rank have a slow link to the store. Given 6 s each, they would use up a push's time.
+func TestCommittersWhoseOwnReadsAreSlowAreLeftInTime(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		healthy := w.servers[2]
+		for _, s := range w.servers[:2] {
+			s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Op != buckettest.Put && call.Op != buckettest.Swap {
+					time.Sleep(4 * forwardTimeout)
+				}
+				return apply()
+			}
+			s.readAsReplicasDo()
+		}
+		healthy.readAsReplicasDo()
+		begun := time.Now()
+		healthy.submit(newProposal())
+		if took := time.Since(begun); took > 3*forwardTimeout {
+			w.Errorf("want each slow committer left after %v, but the commit took %v", forwardTimeout, took)
+		}
+	})
+}
+
+func TestCommitterIsWaitedForIfEveryonesReadsAreSlow(t *testing.T) {
 	for _, busyBefore := range []bool{false, true} {
 		inWorld(t, 2, func(w *world) {
 			a, b := w.servers[0], w.servers[1]
@@ -139,6 +167,7 @@ func TestCommitterWhoseReadsAreSlowIsWaitedFor(t *testing.T) {
 				}
 				return apply()
 			}
+			b.fault = a.fault
 			if busyBefore { // It then knows how long a swap takes, and would find a read's silence odd.
 				stop := a.keepBusy()
 				time.Sleep(5 * time.Second)
@@ -146,9 +175,8 @@ func TestCommitterWhoseReadsAreSlowIsWaitedFor(t *testing.T) {
 			}
 			time.Sleep(2 * linger)
 			slow.Store(true)
-			for range 3 {
-				must(ReadHead(w.Context(), a.storage, testRepo, Head{})) // As its replicas would.
-			}
+			a.readAsReplicasDo()
+			b.readAsReplicasDo()
 			if committer := b.submit(newProposal()); committer != "a" {
 				w.Errorf("slow reads moved the committing to %s", committer)
 			}
