@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -238,6 +239,8 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 		}
 		own = verdict.Position
 		switch {
+		case errors.Is(err, replica.ErrForgotten):
+			return replica.ErrOvertaken // A receipt outlasts a purge, so the next snapshot tells.
 		case err != nil:
 			return err
 		case verdict.Code == wal.NoRoomForKey:

@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -60,6 +61,33 @@ func TestPurgeDoesNotBreakOffWhatUsesTheNameAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The first purge makes the push stale, so that it logs an intent, as one of 32 MiB does at once. The second meets that.
+func TestPurgeDoesNotBreakOffAPushThatLogsAnIntent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, collector := w.start(), w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		swaps, purgedAgain := swapsIndexOf(testRepo), false
+		s.hasty.Add(1)
+		var first sync.Once
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if swaps(call) {
+				first.Do(collector.purge)
+				if !purgedAgain && collector.state().Position > collector.state().Purged+1 {
+					purgedAgain = true
+					collector.purge()
+				}
+			}
+			return apply()
+		})
+		c := adding(blob(2, 2*wal.MaxInlinePackBytes))
+		if err := s.tryPush("main", git.ID{}, c.id, c.objects...); err != nil || !purgedAgain {
+			w.Fatalf("got %v, with a second purge: %v; want a repository", err, purgedAgain)
+		}
+		w.check()
+	})
 }
 
 // The push has made a repository, which is gone again before its server hears of it.

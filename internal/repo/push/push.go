@@ -246,6 +246,9 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 	p.intended = append(p.intended, key)
 	intent := wal.Entry{Actor: p.Actor, Since: p.snapshot.Position, Intend: &wal.Intend{Key: key}}
 	verdict, err := p.replica.ProposeAfter(ctx, p.snapshot.State, intent, nil)
+	if errors.Is(err, replica.ErrForgotten) {
+		return true, nil // The next attempt has another key, so this one's verdict does not matter.
+	}
 	if errors.Is(err, replica.ErrUnknown) {
 		// Only the intent's outcome is unknown, so this must not wrap.
 		return false, replica.ErrUnconfirmed
