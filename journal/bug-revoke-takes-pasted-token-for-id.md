@@ -7,4 +7,4 @@
 - **Cause:** Whatever did not start as a token does was taken for an id, and an unlimited caller may revoke any id.
 - **Fix:** The command and the API refuse an id that has part of a token, even in base64 as Git sends it, a space, a quote, the prefix `token:`, or punctuation at its end. An independent tester found the forms that a first fix missed. Other callers were [refused already](bug-revocation-that-did-nothing.md). A mistyped id, or a token's signature alone, still cannot be told from one that was minted elsewhere.
 - **Test:** `TestPastedTokenIsNotTakenForAnID` in `api`.
-- **Cost:** A token whose issuer gave it such an id must be revoked by its text, through a server.
+- **Cost:** A token whose issuer gave it such an id must be revoked by its text, or [with `--exact`](bug-odd-id-cannot-be-revoked.md).

@@ -139,6 +139,7 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 
 type revokeCommand struct {
 	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
+	Exact bool   `help:"Take the id as it is, even if it looks badly copied."`
 	remoteFlags
 }
 
@@ -150,12 +151,13 @@ func (*revokeCommand) Help() string {
 
 func (c *revokeCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		request := api.Revocation{ID: c.Which}
+		request := api.Revocation{ID: c.Which, Exact: c.Exact}
 		switch id, isToken := auth.IDOf(c.Which); {
 		case isToken && c.Server == "":
-			request.ID = id // There is no secret here to check the token with.
+			request = api.Revocation{ID: id, Exact: true} // There is no secret here to check the token with.
 		case isToken:
 			request = api.Revocation{Token: c.Which}
+		case c.Exact:
 		case strings.HasPrefix(c.Which, "eyJ"): // Every token starts so.
 			return errors.New("that looks like part of a token; give all of it")
 		default:

@@ -196,7 +196,8 @@ var (
 func CheckID(id string) error {
 	basic, _ := base64.StdEncoding.DecodeString(id) // As Git sends a token. What comes before an error will do.
 	if partOfToken.MatchString(id) || partOfToken.Match(basic) || strayText.MatchString(id) {
-		return errors.New("that has part of a token, or stray text, so it is not taken for an id; give the whole token or its id, with nothing before or after it")
+		return errors.New("that has part of a token, or stray text, so it is not taken for an id; give the whole token or its id, with nothing before or after it, " +
+			"or add --exact (\"exact\" in the API) if the issuer chose such an id")
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type Token struct {
 type Revocation struct {
 	Token string `json:"token,omitempty"`
 	ID    string `json:"id,omitempty"`
+	// Exact says that ID is meant as it is, even if it looks badly copied.
+	Exact bool `json:"exact,omitempty"`
 }
 
 // Revoked says that a revocation is durable, and when it takes effect.
@@ -109,7 +111,7 @@ func (x *exchange) revokeToken() error {
 	case request.ID == x.grant.ID:
 		r.Under = parentOf(x.grant)
 	case revocation.Unlimited(x.grant):
-		if err := auth.CheckID(request.ID); err != nil {
+		if err := auth.CheckID(request.ID); err != nil && !request.Exact {
 			return invalid("%v", err)
 		}
 		r.Until = never
