@@ -8,4 +8,4 @@
 - **Fix:** A download batch reads each marked object again. One that is still damaged gets an error, with the advice to repair it. One that is whole loses its mark.
   Damage that nobody has met still passes, since a batch cannot read all that it names. `kedge verify` reads everything.
 - **Test:** `TestBatchOffersNoObjectThatIsKnownToBeDamaged` in `lfs`.
-- **Cost:** The batch waits for those reads, as the download did.
+- **Cost:** The batch waits for those reads, as the download did, but [at most 15 s](bug-batch-waits-for-damaged.md).

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +34,8 @@ const (
 	batchLookups = 16
 	// batchChecks bounds the objects that one batch reads at once.
 	batchChecks = 4
+	// recheckTimeout bounds the reading of marked objects, since a client gives the whole batch up after 30 s.
+	recheckTimeout = 15 * time.Second
 )
 
 type batchRequest struct {
@@ -158,11 +162,12 @@ func (x *exchange) verify(objects []*object) error {
 			chosen, left = append(chosen, o), left-o.size
 		}
 	}
-	return x.checkAll(chosen)
+	return checkAll(x.r.Context(), chosen)
 }
 
 // checkMarked reads the marked objects again, each once. A client takes a link for proof that it may
 // delete its own copy, so a damaged one gets none, but a mark alone is only a hint.
+// The smallest go first, and those for which there is no time stay marked.
 func (x *exchange) checkMarked(objects []*object) error {
 	marked := map[string]*object{}
 	for i, o := range objects {
@@ -171,15 +176,21 @@ func (x *exchange) checkMarked(objects []*object) error {
 			marked[o.key.OID] = objects[i]
 		}
 	}
-	return x.checkAll(slices.Collect(maps.Values(marked)))
+	ctx, cancel := context.WithTimeout(x.r.Context(), recheckTimeout)
+	defer cancel()
+	err := checkAll(ctx, slices.SortedFunc(maps.Values(marked), func(a, b *object) int { return cmp.Compare(a.size, b.size) }))
+	if ctx.Err() != nil && x.r.Context().Err() == nil {
+		return nil
+	}
+	return err
 }
 
 // checkAll leaves those objects marked that are damaged, and no others.
-func (x *exchange) checkAll(chosen []*object) error {
+func checkAll(ctx context.Context, chosen []*object) error {
 	if len(chosen) == 0 {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(x.r.Context())
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchChecks)
 	for _, o := range chosen {
 		group.Go(func() error {
