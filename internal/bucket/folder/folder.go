@@ -221,27 +221,48 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 }
 
 func (f *Folder) create(name string, flags int) (*os.File, error) {
-	file, err := f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
+	file, err := f.openToWrite(name, flags)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = f.mkdirAll(path.Dir(name)); err == nil {
-			file, err = f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o600)
+			file, err = f.openToWrite(name, flags)
 		}
-	}
-	if err == nil && f.isAnothers() {
-		f.giveToOwner(file)
 	}
 	return file, err
 }
 
-func (f *Folder) mkdirAll(dir string) error {
-	err := f.root.MkdirAll(dir, 0o700)
-	for ; dir != "." && f.isAnothers(); dir = path.Dir(dir) {
-		if made, err := f.root.Open(dir); err == nil {
-			f.giveToOwner(made)
-			_ = made.Close() // It was not written to.
+// openToWrite gives away only a file that it has made. One that was there may be a link to a file of root's.
+func (f *Folder) openToWrite(name string, flags int) (*os.File, error) {
+	flags |= os.O_WRONLY | os.O_CREATE
+	if f.isAnothers() {
+		file, err := f.root.OpenFile(name, flags|os.O_EXCL, 0o600)
+		if err == nil {
+			f.giveToOwner(file)
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return file, err
 		}
 	}
-	return err
+	return f.root.OpenFile(name, flags, 0o600)
+}
+
+// mkdirAll, too, gives away only what it has made.
+func (f *Folder) mkdirAll(dir string) error {
+	if dir == "." || !f.isAnothers() {
+		return f.root.MkdirAll(dir, 0o700)
+	}
+	if err := f.mkdirAll(path.Dir(dir)); err != nil {
+		return err
+	}
+	if err := f.root.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if made, err := f.root.Open(dir); err == nil {
+		f.giveToOwner(made)
+		_ = made.Close() // It was not written to.
+	}
+	return nil
 }
 
 // isAnothers reports whether root is using another user's folder, whose server could not read root's files.

@@ -1,9 +1,11 @@
 package folder
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -32,5 +34,34 @@ func TestRootLeavesNoFileOfItsOwnInAnothersFolder(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestRootGivesAwayNothingThatItDidNotMake(t *testing.T) {
+	const owner = 999
+	dir := t.TempDir()
+	if os.Geteuid() != 0 || os.Chown(dir, owner, owner) != nil {
+		t.Skip("only root can use another's folder")
+	}
+	file, folder, locks := filepath.Join(dir, "private"), filepath.Join(dir, "lost+found"), filepath.Join(dir, lockDir)
+	err := errors.Join(os.WriteFile(file, nil, 0o600), os.Mkdir(folder, 0o700), os.MkdirAll(locks, 0o700), os.Symlink("lost+found", filepath.Join(dir, "data")))
+	for i := range lockFiles {
+		err = errors.Join(err, os.Symlink("../../private", filepath.Join(locks, strconv.Itoa(i))))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if _, err := bucket.Write(t.Context(), f, "data/acme/web/answers/mark", []byte("mark")); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{file, folder} {
+		if info, err := os.Stat(name); err != nil || statOf(info).Uid != 0 {
+			t.Errorf("%s was given away through a link (%v)", name, err)
+		}
 	}
 }
