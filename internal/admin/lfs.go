@@ -139,7 +139,7 @@ func (r *Remote) absentLFSObjects(ctx context.Context, repo wal.Repo, needed poi
 			return nil, err
 		}
 		for _, o := range objects {
-			if o.Error.Code == http.StatusNotFound {
+			if o.Error.Code == http.StatusNotFound || o.Error.Code == http.StatusInternalServerError { // Lost, or known to be damaged.
 				absent = append(absent, o.OID)
 			}
 		}
