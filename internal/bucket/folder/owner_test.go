@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -64,4 +65,33 @@ func TestRootGivesAwayNothingThatItDidNotMake(t *testing.T) {
 			t.Errorf("%s was given away through a link (%v)", name, err)
 		}
 	}
+}
+
+// The folder is as root leaves it if it is killed between making it and giving it away.
+func TestFolderThatAKilledRootHasLeftIsMended(t *testing.T) {
+	const owner = 999
+	dir := t.TempDir()
+	if os.Geteuid() != 0 || os.Chown(dir, owner, owner) != nil {
+		t.Skip("only root can use another's folder")
+	}
+	left := filepath.Join(dir, "data")
+	if err := os.Mkdir(left, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if _, err := bucket.Write(t.Context(), f, "data/acme/web/answers/mark", []byte("mark")); err != nil {
+		t.Fatal(err)
+	}
+	info, err := os.Stat(left)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if statOf(info).Uid != owner {
+		err = errors.New("the folder is still root's, so the server cannot use it")
+	}
+	knownbug.Shows(t, "killed-root-leaves-a-folder", err)
 }
