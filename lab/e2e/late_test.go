@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/base/knownbug"
@@ -195,10 +196,16 @@ func TestCopyOfAPushThatTheLogNeverSawDoesNotApply(t *testing.T) {
 	)
 	// A server that stalls for a second leaves its refusal out of the log. That is a known issue, so then a new push is made.
 	testcluster.Eventually(t, "a refusal is logged", func() bool {
+		begun := time.Now()
 		path, body = refusedPost(t, c, r, source.String()+":refs/for/main")
+		mayHaveStalled := time.Since(begun) >= time.Second
 		listing := strings.TrimSuffix(path, "git-receive-pack") + "info/refs?service=git-receive-pack"
 		status, _ := c.Servers[0].Do(http.MethodGet, listing, c.Token, nil, "User-Agent", "git/2.39.5")
-		return status == http.StatusFound // A label that the log has is redirected to a new one.
+		logged := status == http.StatusFound // A label that the log has is redirected to a new one.
+		if !logged && !mayHaveStalled {
+			t.Fatalf("a prompt refusal was not logged: its listing got %d", status)
+		}
+		return logged
 	})
 	r.Commit(files{"f": "1"})
 	r.Git("push", remote, "main")
