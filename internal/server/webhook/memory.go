@@ -16,7 +16,7 @@ import (
 //
 // One owner's slow endpoints may fill all that. So there is as much spare room again, for owners that
 // keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there,
-// and such bodies together keep at most maxLargeBytes, unless there is only one.
+// and such bodies together keep at most maxLargeBytes. So the largest get no spare room.
 const (
 	smallBytes    = 128 << 10
 	maxBuilding   = 2
@@ -61,16 +61,16 @@ func (m *memory) build(ctx context.Context, owner string, write func(context.Con
 }
 
 // keep takes room for a body, if there is any now.
-func (m *memory) keep(owner string, bytes int64) (release func(), err error) {
+func (m *memory) keep(owner string, size int64) (release func(), err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	room := m.bodies
-	bytes = min(bytes, maxLargeBytes)
+	bytes := min(size, maxLargeBytes)
 	var oversized int64
 	if !room.TryAcquire(bytes) {
 		room = m.spare
-		if bytes > maxOwnerSpareBytes {
-			oversized = bytes
+		if size > maxOwnerSpareBytes {
+			oversized = size
 		}
 		bytes = min(bytes, maxOwnerSpareBytes)
 		if m.byOwner[owner]+bytes > maxOwnerSpareBytes {

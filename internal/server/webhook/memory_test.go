@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestLargeDeliveriesShareTheirRoomAndSmallOnesPass(t *testing.T) {
@@ -64,22 +65,33 @@ func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.
 	}
 }
 
-func TestManyOwnersKeepAtMostTwoOfTheLargestBodies(t *testing.T) {
-	m := newMemory()
-	var releases []func()
-	for _, owner := range []string{"a", "b", "c", "d", "e"} {
-		if release, err := m.keep(owner, 2*maxLargeBytes); err == nil {
-			releases = append(releases, release)
+func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
+	for size, want := range map[int64]int{maxLargeBytes: 2, maxLargeBytes + 1: 1} {
+		m := newMemory()
+		var releases []func()
+		for _, owner := range []string{"a", "b", "c", "d", "e"} {
+			if release, err := m.keep(owner, size); err == nil {
+				releases = append(releases, release)
+			}
+		}
+		if len(releases) != want {
+			t.Fatalf("%d bodies of %d bytes are kept, want %d", len(releases), size, want)
+		}
+		if _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
+			t.Errorf("they leave no room for a smaller one: %v", err)
+		}
+		releases[want-1]()
+		if _, err := m.keep("e", size); err != nil {
+			t.Errorf("once the last has been sent: %v", err)
 		}
 	}
-	if len(releases) != 2 {
-		t.Fatalf("%d are kept, want 2", len(releases))
+}
+
+func TestOneOwnersSlowReceiverLeavesRoomForAnothersLargestDelivery(t *testing.T) {
+	m := newMemory()
+	if _, err := m.keep("slow", smallBytes+1); err != nil {
+		t.Fatal(err)
 	}
-	if _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
-		t.Errorf("they leave no room for a smaller one: %v", err)
-	}
-	releases[1]()
-	if _, err := m.keep("e", 2*maxLargeBytes); err != nil {
-		t.Errorf("once the second has been sent: %v", err)
-	}
+	_, wrong := m.keep("other", maxLargeBytes+1)
+	knownbug.Shows(t, "slow-hooks-take-the-room", wrong)
 }
