@@ -6,7 +6,7 @@
 - **Showed:** A fork gave up part of its hold, and its older index was then put back. While its parent's index was damaged, it acknowledged a push.
   After the repair the parent's sweep deleted its ref table, and it could not be read. With no damage, the push made it safe.
 - **Cause:** The copy of a hold keeps all its keys. With the release unreadable, the fork took that copy for a whole hold.
-- **Fix:** A fork that cannot read an ancestor's log stores the copy of a new hold, on the packs and tables that it borrows, before it relies on them. The sweeps of earlier builds honour that too.
-  As after [any index that is put back](../docs/backup.md#limits-an-index-that-is-put-back-by-hand), a sweep that was already under way can still delete them.
+- **Fix:** It was ended by [undoing the fix that caused it](bug-parents-loss-stops-forks.md). The push is refused until the repair, and the first one after that makes the fork safe.
+  A first fix stored the copy of a new hold. That [lost data too](bug-renewed-copy-vouches-for-swept.md), and went with it.
 - **Test:** `TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe` in `maintain`.
-- **Cost:** Until the repair, each server makes one more write for each replica of such a fork that it uses. After the repair each sweep of the ancestor asks that fork what it uses, for as long as it uses one of those files.
+- **Cost:** The older bug is open again.

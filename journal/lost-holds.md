@@ -37,4 +37,4 @@ forks copy everything. So the sweep now asks the fork again after it has deleted
   [looks again](bug-restored-fork-swept.md) after each push is in the log, and before it answers. That is the first option after all: no other is free of clocks.
 - A deletion, or the release of part of a hold, that is on its way when the index is put back cannot be called back.
 - LFS objects that were swept before the copy are gone, and nothing names them.
-- A server that cannot read a fork's ancestor takes no push to the fork, unless that is [because of a loss](bug-parents-loss-stops-forks.md).
+- A server that cannot read a fork's ancestor takes no push to the fork. [An attempt to allow it](bug-parents-loss-stops-forks.md) was undone.

@@ -34,7 +34,7 @@ func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error 
 	if snap.Life != wal.Alive {
 		return nil
 	}
-	unheld, err := b.unheldKeys(ctx, snap, snap.State)
+	unheld, err := b.unheldKeys(ctx, snap)
 	if err != nil || len(unheld) == 0 {
 		return err
 	}
@@ -59,14 +59,14 @@ func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error 
 	return cmp.Or(checkpoint(ctx, b.job, unheld...), errOvertaken)
 }
 
-// unheldKeys returns what a repository uses of others' files with no hold. If renewFor is nil, it writes nothing.
-func (b borrower) unheldKeys(ctx context.Context, snap *replica.Snapshot, renewFor *wal.State) (unheld []string, err error) {
+// unheldKeys returns what a repository uses of others' files with no hold. It writes nothing.
+func (b borrower) unheldKeys(ctx context.Context, snap *replica.Snapshot) (unheld []string, err error) {
 	borrowed, err := b.borrowedKeys(ctx, snap)
 	if err != nil {
 		return nil, err
 	}
 	for owner, keys := range byOwner(borrowed) {
-		keys, err := b.unheldIn(ctx, owner, keys, renewFor)
+		keys, err := b.unheldIn(ctx, owner, keys)
 		if err != nil {
 			return nil, fmt.Errorf("read the holds of %s: %w", owner, err)
 		}
@@ -101,7 +101,7 @@ func (b borrower) borrowedKeys(ctx context.Context, snap *replica.Snapshot) ([]s
 }
 
 // unheldIn returns those of an owner's keys that its sweep would not keep for this repository.
-func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string, renewFor *wal.State) ([]string, error) {
+func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) ([]string, error) {
 	strikeOff := func(holder wal.Holder, held []string) {
 		if holder.Repo == b.repo {
 			keys = slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(held, key) })
@@ -124,16 +124,6 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string, r
 		}
 		return err
 	})
-	if isUnreadable(err) {
-		// The fork may not use what its ancestor has lost. If its holds cannot be shown, it must wait for the repair.
-		held, errHolds := lender{theirs}.survivingHolds(ctx, b.repo, keys)
-		if errHolds != nil {
-			return nil, errHolds
-		}
-		if len(within(keys, held)) == len(keys) {
-			return nil, lender{theirs}.renewHold(ctx, renewFor, keys)
-		}
-	}
 	return keys, err
 }
 

@@ -128,7 +128,7 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.
-		_ = tellOwners(ctx, f.parent.env, f.parent.repo, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
+		_ = tellOwners(ctx, f.parent.env, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
 	}
 	if err == nil && result.Verdict.Code == wal.Accepted && len(unheld) > 0 {
 		if err := f.service.guardFork(ctx, holder.Repo); err != nil {
@@ -267,7 +267,7 @@ func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancest
 	if err := markForked(ctx, in.config.Bucket, ancestors[0]); err != nil {
 		return err
 	}
-	err := tellOwners(ctx, in, ancestors[0].Repo, keys, func(owned []string) wal.Entry {
+	err := tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
 		hold, owner := &wal.Hold{Holder: holder, Keys: owned}, wal.OwnerOf(owned[0])
 		for _, a := range ancestors {
 			if a.Repo == owner {
@@ -289,16 +289,15 @@ func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancest
 	return markForked(ctx, in.config.Bucket, ancestors[0])
 }
 
-// tellOwners logs an entry with each repository that owns some of the keys. A hold
-// must be in the parent's log, which orders it against uploads. For an earlier ancestor its copy will do.
-func tellOwners(ctx context.Context, in *env, parent wal.Repo, keys []string, entry func(owned []string) wal.Entry) error {
+// tellOwners logs an entry with each repository that owns some of the keys.
+func tellOwners(ctx context.Context, in *env, keys []string, entry func(owned []string) wal.Entry) error {
 	var group errgroup.Group
 	for owner, owned := range byOwner(keys) {
 		group.Go(func() error {
 			j := in.newJob(owner, 1, nil)
 			defer j.close()
-			e := entry(owned)
-			err := j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+				e := entry(owned)
 				code, err := j.submit(ctx, snap.State, e)
 				switch {
 				case errors.Is(err, replica.ErrForgotten):
@@ -313,10 +312,6 @@ func tellOwners(ctx context.Context, in *env, parent wal.Repo, keys []string, en
 				}
 				return fmt.Errorf("%w (%v)", errOvertaken, code)
 			})
-			if isUnreadable(err) && e.Hold != nil && owner != parent {
-				return lender{j}.copyHold(ctx, e.Hold) // Every sweep honours that, as after a restore of the owner's index.
-			}
-			return err
 		})
 	}
 	return group.Wait()

@@ -244,7 +244,7 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	if len(holds) == 0 {
 		return nil
 	}
-	// A fork that has just let go of a key may have been forked first, by a server that could store only the hold's copy.
+	// A fork that has just let go of a key may have been forked first. If the index was then put back, only a copy shows that.
 	return l.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		plan.spareHeld(snap.Holds...)
 		var (

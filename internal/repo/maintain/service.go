@@ -45,10 +45,6 @@ type env struct {
 	largeFold sync.Mutex
 	// hurried has, for each repository whose upkeep is in a hurry, the timer that will end it.
 	hurried sync.Map
-	// foundCopies is empty unless the log of a fork's ancestor has been unreadable.
-	foundCopies foundCopies
-	// renewedCopies has those that this server has stored: see renewHold.
-	renewedCopies foundCopies
 }
 
 // A Service maintains repositories. It holds nothing for an idle one.

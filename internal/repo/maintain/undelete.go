@@ -74,7 +74,7 @@ func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []
 		if owner == f.parent.repo {
 			continue
 		}
-		keys, err := borrower{f.parent}.unheldIn(ctx, owner, keys, nil)
+		keys, err := borrower{f.parent}.unheldIn(ctx, owner, keys)
 		if err != nil {
 			return nil, fmt.Errorf("read the holds of %s: %w", owner, err)
 		}

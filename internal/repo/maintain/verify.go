@@ -147,7 +147,7 @@ func verifyChunk(ctx context.Context, j *job, link bucket.Link, i int) error {
 }
 
 func (v *verifier) verifyHolds(ctx context.Context) error {
-	unheld, err := borrower{v.job}.unheldKeys(ctx, v.snap, nil)
+	unheld, err := borrower{v.job}.unheldKeys(ctx, v.snap)
 	if err != nil || len(unheld) == 0 {
 		return err
 	}
