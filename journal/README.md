@@ -149,13 +149,15 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 238, 23 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 322, 36 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
+- **Partly fixed:** [Git with a credential helper posted with no position, so a push could apply twice](bug-helper-push-has-no-position.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
+- **Partly fixed:** [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
 - **Partly fixed:** [An address that leads now to one store and now to another is not always noticed](bug-store-changes-and-changes-back.md)
 - **Partly fixed:** [A store whose clock was wrong ended the retention window early](bug-stores-clock-is-believed.md)
 - **Partly fixed:** [A request with no key and no position, unread and never closed, can apply late](bug-unread-request.md)
@@ -165,14 +167,19 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bug-balancer-repeats-delete.md)
 - [A command with `--bucket` wrote through a gateway that ignores conditions](bug-bucket-command-skips-the-probe.md)
 - [A flag that repeated its variable was ignored, and the command went to another cluster](bug-bucket-flag-ignored.md)
+- [The loop for upgrades lost a fork's default branch that is not UTF-8](bug-carried-default-branch-not-utf8.md)
+- [Eight connections that ended together let a write go unchecked](bug-connections-closed-together-end-the-check.md)
 - [A server on a copy of the bucket joined the live cluster](bug-copied-bucket-joins.md)
 - [A page of another file's records passed in an LFS upload](bug-crc-of-a-clients-records.md)
 - [A page of another pack's buckets passed every check, and a collection dropped live objects](bug-crc-of-sealed-bytes.md)
+- [Damage to a parent's log hid a release from a fork that was put back](bug-damage-hides-a-release.md)
 - [A disk that gave a wrong byte once could make a push store it](bug-damage-that-comes-and-goes.md)
 - [One push made a mistaken deletion permanent](bug-delete-then-push.md)
 - [The empty file, pushed as a delta, made a repository that nobody could clone](bug-empty-file-as-delta.md)
+- [An export rescued nothing if it met a loss after its bundle had begun](bug-export-breaks-off-unrescued.md)
 - [A failed export erased whatever else had been put into its folder](bug-export-erases-what-it-did-not-write.md)
 - [An export said that it had succeeded, and lacked data](bug-export-leaves-data-out.md)
+- [One or two connections that ended let a write go unchecked](bug-few-closed-connections-end-the-check.md)
 - [A fork was acknowledged on a file that a restore of the bucket had removed](bug-fork-across-a-restore.md)
 - [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bug-forms-of-lfs-pointers.md)
 - [An import left out a source's `refs/kedge/import` without a word](bug-import-drops-its-own-ref.md)
@@ -186,9 +193,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
 - [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
 - [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
+- [A push dropped the only good copy of a damaged record](bug-push-drops-a-good-record.md)
+- [A renewed copy of a hold vouched for a file that had been swept](bug-renewed-copy-vouches-for-swept.md)
 - [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bug-repair-spoils-a-shared-record.md)
+- [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bug-repair-writes-back-stale-bytes.md)
 - [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bug-replay-changes-verdicts.md)
-- [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
+- [A restore took refs from another table on its disk](bug-restore-reads-another-table.md)
 - [A fork that was put back was destroyed by its parent's sweep](bug-restored-fork-swept.md)
 - [A push was acknowledged on top of a file that a restore of the bucket had removed](bug-restored-in-mid-push.md)
 - [One server with a shorter `--retain` shortened everyone's window](bug-shorter-retain-destroys-history.md)
@@ -196,6 +206,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A sweep aborted a live upload after a restore of the bucket](bug-sweep-aborts-a-live-upload.md)
 - [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bug-sweep-across-a-restore.md)
 - [The sweep deleted keys that Kedge had not written](bug-sweep-deletes-foreign-keys.md)
+- [A sweep that was paused missed a fork of a fork](bug-sweep-misses-a-fork-of-a-fork.md)
 - [The documented way from an older bucket lost settings and LFS objects](bug-way-across-formats.md)
 
 ### Wrong answers
@@ -206,6 +217,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [A view in a URL lost its last slash, and showed other agents' branches](bug-view-loses-its-slash.md)
 - [Another pack's index made a lookup find an object that was not there](bug-another-index-invents-an-object.md)
 - [A clone that had begun still broke in three ways](bug-answer-gaps.md)
+- [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bug-batch-vouches-for-damaged.md)
 - [A block of another ref table, at the same offset, was served as good](bug-block-of-another-table.md)
 - [`git fetch --deepen` shortened the branches that it fetched](bug-deepen-shortens-branches.md)
 - [A command could deny a change that had been made](bug-denied-though-made.md)
@@ -215,7 +227,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [On versitygw, a repository named `.sgwtmp` worked and was never listed](bug-hidden-repository-name.md)
 - [The API ignored some bodies, and let a field in another case replace the first](bug-ignored-fields.md)
 - [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bug-import-checks-refuse-too-much.md)
+- [An import made a branch that it had left out the default one](bug-import-clash-takes-default-branch.md)
+- [`import` succeeded onto a repository that was known to be damaged](bug-import-onto-damage.md)
+- [An import said that all was there, though an LFS object was known to be damaged](bug-import-passes-damaged-lfs.md)
 - [An import made a branch that did not exist the default of a live repository](bug-import-unborn-head.md)
+- [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bug-jgit-loses-a-views-slash.md)
 - [A server that started from a checkpoint remembered a key that the others had forgotten](bug-keys-of-a-stack-forgotten-apart.md)
 - [The Go client said `over_limit` of a commit that was made](bug-limit-refuses-a-copy.md)
 - [`gc` of a new repository failed while it was being cloned](bug-new-repository-held-back.md)
@@ -224,14 +240,26 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Another derived file's bytes were read as good](bug-part-of-another-derived-file.md)
 - [Part of another pack's index, at the same offset, hid objects](bug-part-of-another-index.md)
 - [A patch could join two lines, or overwrite a file that it did not match](bug-patch-joins-lines.md)
+- [Behind a redirect, the commands and the Go client reported changes that were never sent](bug-redirect-acknowledges.md)
 - [A ref's name that is not UTF-8 was silently changed](bug-ref-name-not-utf8.md)
 - [The limit on refs was judged by a count that was out of date](bug-refs-counted-too-early.md)
+- [`kedge repair` failed for an LFS object that was another repository's, or had been uploaded again](bug-repair-fails-for-other-lfs.md)
+- [`kedge repair` said that a file was missing which it had just put back](bug-repair-fails-on-a-late-report.md)
+- [`kedge repair` stopped at damage that it had just mended](bug-repair-fails-on-mended-damage.md)
+- [`kedge repair` found nothing in a copy of a folder store, if the name had a capital or a leading dot](bug-repair-from-folder-copy.md)
 - [`kedge repair` of a parent succeeded while an LFS object that only a fork points to was lost](bug-repair-misses-a-forks-lfs.md)
+- [`kedge repair` succeeded while an LFS object of a repository that can be undeleted was lost](bug-repair-misses-deleted-lfs.md)
 - [`kedge repair` of a parent succeeded while a second fork's pack in one record was damaged](bug-repair-skips-a-second-pack.md)
+- [`repair` succeeded while `verify` failed on a derived file](bug-repair-skips-derived-files.md)
+- [`kedge repair` succeeded while an LFS object was listed and could not be read](bug-repair-skips-listed-lfs.md)
 - [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bug-repair-skips-what-forks-hold.md)
 - [`kedge repair` succeeded while an LFS object was still lost](bug-repair-succeeds-without-lfs.md)
+- [An interrupted `kedge repo restore` advised a second run, which undid the first](bug-restore-again-undoes-it.md)
+- [`kedge repo restore` of a ref under `refs/for/` landed its commit](bug-restore-lands.md)
 - [A read that began after a restore was served from the abandoned log](bug-restore-missed.md)
+- [A clone that was cut by date or by a ref could not be deepened](bug-shallow-commit-never-sent.md)
 - [A refused push's copy applied if its label was shared](bug-shared-label-hides-a-refusal.md)
+- [The start of a record of the commit graph passed for all of it](bug-shorter-record-of-another-layer.md)
 - [Collection broke a clone that outlasted the retention window](bug-slow-clone-collected.md)
 - [A token's view that ended in a star showed only the default branch](bug-star-in-a-tokens-view.md)
 - [Calls no longer shared connections with the pings and checks that guarded them](bug-two-pools-of-connections.md)
@@ -239,15 +267,19 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bug-unlisted-refs-skipped.md)
 - [`verify` could call a right commit graph damaged](bug-verify-false-graph-damage.md)
 - [`verify` called a repository sound that had lost an LFS object](bug-verify-misses-lost-lfs.md)
+- [`verify` took the purge of a deleted repository for a loss of its LFS objects](bug-verify-overtaken-by-purge.md)
 - [`verify` passed a damaged record whose bytes the index still had](bug-verify-skips-kept-record.md)
+- [One refused push made `verify` call a lost repository sound](bug-verify-sound-after-refused-push.md)
 - [`verify` called a fork sound whose inherited ref table was lost](bug-verify-young-fork.md)
 
 ### Security
 
+- **Partly fixed:** [One damaged spot on a disk still made a running server forget revocations](bug-damaged-root-forgets-revocations.md)
 - **Partly fixed:** [The LFS uploads of a push went on after its repository was deleted](bug-lfs-push-outlives-repository.md)
 - **Partly fixed:** [A revoked token worked again after the whole bucket was put back](bug-revocation-lost-with-bucket.md)
 - [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
 - [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
+- [A path with `..` took the Go client to another repository](bug-client-path-leaves-repository.md)
 - [A server with a damaged disk forgot revocations in a restore of the bucket](bug-damaged-list-forgets-revocations.md)
 - [A writer could take the default branch from a protected main](bug-default-branch-late.md)
 - [A ref that had a protected ref's short name before the protection was still taken for it](bug-earlier-namesake.md)
@@ -262,15 +294,21 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Given a folder that is no repository, an import published the one around it](bug-import-enclosing-repo.md)
 - [A landing moved a branch that had a protected tag's name](bug-landing-on-a-namesake.md)
 - [A late undelete, fork or creation brought back a repository that had been deleted](bug-late-creations.md)
+- [A lost file named a fork's hidden parent to the fork's readers](bug-loss-names-the-parent.md)
 - [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bug-merge-hides-forks-garbage.md)
 - [`kedge token` printed a token for every repository when it was asked for a narrow one](bug-mint-wider-than-asked.md)
+- [A token with an id such as `token:7` could not be revoked by that id](bug-odd-id-cannot-be-revoked.md)
 - [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bug-older-index-opens-doors.md)
 - [One repository decided the bytes of another's answers](bug-other-tenants-bytes.md)
 - [Any writer could move a protected tag to a descendant](bug-protected-tag-moved.md)
+- [A landing that waited for its turn was applied after its token's key had been removed](bug-queued-landing-outlives-key.md)
 - [A slow reader could keep a secret from being purged](bug-reader-delays-purge.md)
+- [A token whose key had been removed went on working in the requests that it held open](bug-removed-key-keeps-working.md)
 - [A sweep deleted a stop of LFS uploads that had just been renewed](bug-renewed-stop-swept.md)
 - [Calls between servers could be recorded and replayed](bug-replayed-call.md)
 - [A revocation was confirmed and did nothing, and an early token could not be revoked](bug-revocation-that-did-nothing.md)
+- [`kedge token revoke` said "Revoked" of a token with something before it](bug-revoke-takes-pasted-token-for-id.md)
+- [Root gave a folder store's owner a file that it had not made](bug-root-gives-away-through-links.md)
 - [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
 - [A tag could take the place of a protected branch](bug-shadowed-branch.md)
 - [A token that an older build had narrowed to the view `refs*` listed more than its parent](bug-star-widens-an-older-token.md)
@@ -311,70 +349,113 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - **Partly fixed:** [Collection can break a clone whose server can read the bucket but not write to it](bug-answer-that-cannot-be-marked.md)
 - **Partly fixed:** [The backlog of a brief outage was turned away as an overload](bug-backlog-after-an-outage.md)
 - **Open:** [A cache that cannot hold the indexes in use refuses requests](bug-cache-smaller-than-an-index.md)
+- **Open:** [A busy server's drain closes, with no answer, requests that it had not yet read](bug-drain-drops-unread.md)
+- **Open:** [Deletions that delete nothing are logged past every limit](bug-empty-deletions-pass-limits.md)
 - **Open:** [`gc` can return while expired objects are still served](bug-gc-returns-with-garbage.md)
+- **Open:** [A command of root's that is killed can leave a folder that the server cannot use](bug-killed-root-leaves-a-folder.md)
+- **Partly fixed:** [An unanswered landing could apply long after the promised 30 s](bug-landing-outlives-its-lifetime.md)
 - **Partly fixed:** [On a slow store, a server that reaches no peer can fail pushes](bug-no-peers-on-a-slow-store.md)
+- **Open:** [A file that only the parent has lost stops all its forks](bug-parents-loss-stops-forks.md)
+- **Open:** [On a folder store, a paused server can stop the other servers' pushes](bug-paused-writer-holds-folder-lock.md)
 - **Partly fixed:** [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bug-redirect-behind-proxy.md)
 - **Partly fixed:** [A server's wrong clock kept a secret, and nothing could overrule it](bug-servers-clock-puts-off-collection.md)
 - **Partly fixed:** [On an overloaded machine, a fork of a busy repository can take over 15 s](bug-slow-forks-under-overload.md)
 - **Partly fixed:** [A requested gc can take over 90 s amid faults](bug-slow-gc.md)
+- **Partly fixed:** [One owner's slow receivers stopped another's large deliveries](bug-slow-hooks-take-the-room.md)
+- **Partly fixed:** [On a slow store, healthy servers gave up on each other and broke off pushes](bug-slow-store-makes-rivals.md)
 - **Partly fixed:** [A requested sweep takes seconds for each repository that has garbage](bug-slow-sweep.md)
 - **Open:** [A writer can push a tree that no client can check out](bug-tree-that-cannot-be-checked-out.md)
+- **Open:** [A force-push cannot be undone once its repository has been deleted and the name used again](bug-undo-after-undelete.md)
 - [A link with a NUL in it kept a commit from being archived](bug-archive-of-a-link-with-nul.md)
+- [One large damaged LFS object kept the sound ones of its batch from being fetched](bug-batch-waits-for-damaged.md)
 - [An overloaded server answered the API in plain text, and the commands blamed `--server`](bug-busy-is-not-json.md)
+- [A page of another file's records passed in the cache](bug-cache-crc-of-a-clients-records.md)
+- [Damage that came and went stayed in the cache, and no repair found it](bug-cache-keeps-passing-damage.md)
 - [No server started on Ceph](bug-ceph-if-match.md)
 - [The check of a new connection failed on stores that had worked, and hid a refusal](bug-check-of-a-connection-misreads-the-store.md)
 - [An upgraded server with no clients shut the earlier ones out of repositories](bug-checkpoint-shuts-out-earlier-build.md)
+- [The checksums of mapped files were in no budget](bug-checksums-in-no-budget.md)
 - [A repository with a million distinct tips could not be cloned](bug-clone-of-many-tips.md)
 - [A cold server answered a fetch with a whole clone](bug-cold-haves.md)
 - [A server whose disk refused its copy read the bucket for as long as it was in demand](bug-copy-on-a-refusing-disk.md)
+- [A history of many landings could not be paged through the guide's proxies](bug-cursor-too-long-for-proxies.md)
 - [A server took its own store for another, and broke off a clone](bug-cut-off-check-finds-another-store.md)
 - [A clone failed if the disk damaged the index of a pack that had been swept](bug-damaged-index-of-swept-pack.md)
+- [A gateway's timeout failed every deletion of many keys](bug-deletion-behind-a-gateway.md)
 - [SIGTERM failed a running `gc`, `verify` or `sweep`](bug-drain-ends-jobs.md)
 - [A peer said that it had written an earlier build's list of files in use, and had not](bug-earlier-builds-list-not-written.md)
 - [Every server that was in demand copied the large blobs](bug-every-server-copies-large-blobs.md)
 - [Branches did not expire in a repository that was pushed to seldom but steadily](bug-expiry-never-due.md)
 - [An interrupted request began the retention window of an idle repository again](bug-failed-read-begins-a-window-again.md)
 - [When a paused committer woke, pushes through other servers could take over a second](bug-failover-over-a-second.md)
+- [A busy repository's first fork took over 15 s once writes were 200 ms late](bug-fork-waits-for-the-primary.md)
+- [A cache that was full for a moment stopped copying for ten minutes](bug-full-cache-pauses-the-copy.md)
 - [Very small and very busy repositories kept their garbage for ever](bug-garbage-never-collected.md)
 - [A `gc` through a healthy server failed if the primary could not write to the bucket](bug-gc-fails-with-its-primary.md)
+- [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bug-gc-notes-only-the-living.md)
 - [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bug-held-blob-damaged.md)
 - [The history of a branch with many landings could not be listed](bug-history-of-many-landings.md)
+- [A backup with one large merge could not be imported](bug-import-large-merge.md)
+- [An import made parts that it did not need, and gave up on a folder that had moved](bug-import-parts-needless-or-missing.md)
 - [Any writer could make a repository's backups fail to import](bug-import-ref-clashes.md)
+- [One ref that was in another's way stopped every later import](bug-import-stuck-on-a-clash.md)
+- [Under a limit of a few bytes on pushes, a landing got no answer](bug-landing-under-a-tiny-limit.md)
 - [A slow store could never delete a thousand keys](bug-large-deletion-on-a-slow-store.md)
 - [A late write replaced a newer list of the files that clones were reading](bug-late-list-of-files.md)
 - [Git LFS did not work through `URL/active`](bug-lfs-through-the-active-view.md)
+- [After a loss in a parent with many forks, pushes to them got no answer](bug-many-forks-hang-on-a-loss.md)
 - [Pushes timed out if only some reads of the store had an object's metadata](bug-metadata-on-some-reads.md)
 - [Large requests were cut off in a line for memory that was moving](bug-moving-line-for-memory-refused.md)
 - [A cold server that was in demand built no copy](bug-never-warms.md)
 - [With the guide's settings, nginx failed pushes and clones in every rolling restart](bug-nginx-fails-rolling-restart.md)
 - [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bug-no-thin-advice.md)
+- [An answer from before an outage passed for the store's return, and requests took 18 s](bug-old-answer-restarts-the-outage.md)
 - [Refs could not be listed at a position after 250,000 had changed](bug-old-positions.md)
+- [One repository's lost file failed the list of all, and so the backup of all](bug-one-loss-stops-the-list.md)
+- [After a brief outage, one tenant's jam had the others' requests refused](bug-one-tenants-jam.md)
+- [Git's requests for the owner `peer` were taken for calls between servers](bug-owner-named-peer.md)
 - [A restore's pause could fail a landing](bug-pause-fails-landings.md)
 - [A server took its own pause for an outage of storage](bug-pause-taken-for-outage.md)
 - [A server with no peers never landed a push, and a committer could pause for too long](bug-peerless-server-starves.md)
 - [A primary could take its own swap for another server's](bug-primary-replaced-by-itself.md)
 - [A repository that had just been made public was refused](bug-public-but-refused.md)
 - [A purge broke off an LFS download that had begun](bug-purge-breaks-lfs-download.md)
+- [A purge broke off a push, a fork or an undelete that used the name again](bug-purge-breaks-off-a-push.md)
 - [A push from a clone with over 100,000 shallow commits was called malformed](bug-push-limits.md)
+- [Forks that waited for a checkpoint outlasted an outage of storage by up to 30 s](bug-queued-forks-outlast-an-outage.md)
+- [Large pushes, and reads of the limits, ended one by one in an outage](bug-queued-pushes-outlast-an-outage.md)
+- [A server that started on a full store blamed its credentials](bug-quota-taken-for-wrong-credentials.md)
+- [A limit on requests made a repository with many LFS objects impossible to back up](bug-rate-limit-ends-export.md)
 - [The read before an acknowledgement could starve, and had no bound](bug-reads-before-acknowledging.md)
+- [Pushes that a limit refused were logged, and used up the owner's room](bug-refusals-fill-the-owner.md)
 - [The objects of a refused landing were served, if they were over 1 MiB](bug-refused-landing-served.md)
 - [A clone from a healthy server failed when another server died](bug-relayed-clone-breaks.md)
 - [A `gc` failed when another server died](bug-relayed-gc.md)
+- [A fork that was made during its ancestor's damage acknowledged no push after the repair](bug-renewed-copies-hang-a-fork.md)
 - [Repeated uploads of one LFS object held up other clients' pushes](bug-repeated-lfs-uploads-hold-up-pushes.md)
 - [A repository that was larger than one push could not be restored](bug-restore-sends-all-history.md)
 - [After an upgrade, a server that was given `--full-copies` did not start](bug-retired-flag-stops-server.md)
+- [An export by root left files in a folder store that its server could not open](bug-root-owns-files-in-folder.md)
 - [A push to unlisted refs did not always work the second time](bug-second-try-refused.md)
 - [A push was taken for a copy of another at the same URL](bug-shared-label-stops-a-push.md)
 - [Slow clones were cut off for memory that they could do without](bug-slow-clones-fill-memory.md)
+- [On a slow store that closes each connection, a server never got past its checks](bug-slow-closing-store.md)
 - [Any writer could keep a restore from being made, by sending landings slowly](bug-slow-landing-voids-a-restore.md)
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
 - [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
+- [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bug-spare-room-fills-the-heap.md)
 - [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
 - [A server that could not start did not say why](bug-start-hides-its-cause.md)
 - [In a long outage, an overloaded server took 20 s to refuse a request](bug-start-waits-out-a-long-outage.md)
+- [A clone that was read steadily at 5 to 20 KB/s was cut off](bug-steady-reader-cut.md)
+- [A few readers that had stopped kept their owner's other agents out for 11 minutes](bug-stopped-readers-keep-others-out.md)
 - [Stops of LFS uploads could stay in the bucket for ever](bug-stops-never-swept.md)
 - [A request failed with its check of `cluster/id`, though later checks had passed](bug-stuck-check-of-the-store.md)
+- [A token whose subject has `<` could not commit or land](bug-subject-is-no-name.md)
 - [A requested sweep went on for minutes in a long outage](bug-sweep-outlasts-an-outage.md)
+- [During a sweep, a second long job of upkeep got no processor](bug-sweep-starves-long-jobs.md)
+- [Two servers with slow reads broke off pushes to the healthy ones](bug-two-slow-committers.md)
+- [A record that no write could mend made every push hang, and nothing named it](bug-unmended-record-hangs-pushes.md)
 - [Requests that waited for memory from the first second of an outage were refused](bug-wait-before-an-outage-is-noticed.md)
 - [Using a deleted repository's name again dropped its undelivered events](bug-webhook-name-reuse.md)
 - [An event was never delivered if its commit woke no sender](bug-webhook-not-woken.md)
@@ -382,9 +463,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 
 ### Tests
 
+- **Partly fixed:** [The simulated fleet exceeded a ceiling now and then](bug-fleet-test-fails-now-and-then.md)
+- [A new alert had no advice, so a test failed](bug-alert-without-advice.md)
 - [Tests of the benchmark offered more than a starved server can do](bug-bench-tests-overloaded-servers.md)
 - [A cold clone read some blocks twice, which failed a test now and then](bug-blocks-read-twice.md)
 - [`TestDoor` could not tell when an entry had left](bug-door-test-misses-an-entry-that-left.md)
+- [`TestDoor` raced the deletion that it held](bug-door-test-races-its-deletion.md)
 - [A test of draining failed when the machine stalled for a second](bug-drain-test-met-a-stall.md)
 - [A drill's faults killed the only collection that it had time for](bug-drill-lost-its-only-collection.md)
 - [A test expected an export to fail that could still succeed](bug-export-test-expected-a-loss.md)
@@ -419,10 +503,12 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of forks, and of what holds a file against a sweep](checked-forks.md)
 - [An independent check of fourteen fixes that had not been staged](checked-fourth-fixes.md)
 - [An independent check of the last fixes to LFS, revocation, views and the client](checked-fronts.md)
+- [An independent check of the rest of the operator's guide](checked-guide-rest.md)
 - [An independent check of the fixes to packs' indexes, copies, stops, lists of files, `verify` and restores](checked-indexes-and-kept-records.md)
 - [An independent check of forgotten keys and of checked connections](checked-keys-and-pools.md)
 - [An independent check of the label in a push's URL](checked-labels.md)
 - [An independent check of the last fixes](checked-last-fixes.md)
+- [The testers' last leads](checked-last-leads.md)
 - [An independent check of late requests and of a push's listing](checked-late-requests.md)
 - [An independent check of the later fixes to committing](checked-later-commit-fixes.md)
 - [An independent check of the later fixes to upkeep](checked-later-upkeep-fixes.md)
@@ -433,9 +519,11 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of three fixes for outages, and two for labels](checked-outages-and-labels.md)
 - [An independent check of the fixes to peers and to the store's answers](checked-peers-and-bucket.md)
 - [An independent check of a restore's consent](checked-restore-consent.md)
+- [An independent check of the checksums of temporary files, and of what earlier checks suspected](checked-sealed-bytes-again.md)
 - [An independent check of the fixes for sealed bytes, and of four others](checked-sealed-bytes.md)
 - [An independent check of the fixes that earlier checks made](checked-second-fixes.md)
 - [An independent check of tests that were changed for a starved machine](checked-starved-tests.md)
+- [An independent check of changed tests](checked-strictness.md)
 - [An independent check of the quicker sweep and the longer backlog](checked-sweep-and-backlog.md)
 - [An independent check of changed and removed tests](checked-tests.md)
 - [An independent check of the fixes that nobody else had read](checked-third-fixes.md)
