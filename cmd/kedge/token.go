@@ -139,7 +139,10 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 
 type revokeCommand struct {
 	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
-	Exact bool   `help:"Take the id as it is, even if it looks badly copied."`
+	// Exact lets a token be revoked by an id that looks badly copied, such as token:7. The gain was not measured. It is
+	// off because an id that really is badly copied would be confirmed, and its token would go on working. Turn it on
+	// if the refused id is just what the issuer chose. See journal/bug-odd-id-cannot-be-revoked.md.
+	Exact bool `help:"Take the id as it is, even if it looks badly copied."`
 	remoteFlags
 }
 
