@@ -6,6 +6,7 @@
 - **Showed:** In a staged test, a server's disk gave 8 KiB of an earlier table in place of the present one's. Its refs were then read with their old values, and no error.
 - **Cause:** A block's CRC lies in the block, and is seeded only with its offset. Bytes from a peer, the bucket or an earlier run are hashed, so only damage to a file in use could do this.
 - **Fix:** The cache keeps in memory a CRC for each KiB of a mapped table, which it checks against what it put there. Each block that is read must match those too. The format has not changed.
+  Those sums [are xxHash now](bug-cache-crc-of-a-clients-records.md).
 
   [A pack's index](bug-part-of-another-index.md) had the same fault.
 - **Test:** `TestBlockOfAnotherRefTableIsNotServed` in `internal/replica`.

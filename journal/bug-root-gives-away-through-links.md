@@ -7,4 +7,4 @@
 - **Cause:** Root gave away whatever it had opened, and each folder on the way to it.
 - **Fix:** It gives away only a file or a folder that the same call has made.
 - **Test:** `TestRootGivesAwayNothingThatItDidNotMake` in `bucket/folder`, which needs root.
-- **Cost:** A later command of root's no longer mends what a killed one has left. The guide gives the `chown` for that.
+- **Cost:** A later command of root's no longer mends [what a killed one has left](bug-killed-root-leaves-a-folder.md). The guide gives the `chown` for that.

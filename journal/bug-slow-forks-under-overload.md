@@ -16,4 +16,7 @@
   **Still open.** From about half a second a write, one attempt takes over 15 s. Most of its writes must come in turn, since [only what has been seen is linked](bug-restored-in-mid-push.md); the rest needs a fork that waits for no checkpoint, which was not tried.
   A collection closes the generation, so it still makes a fork begin again. The fault check collects every few seconds; with that, at 0.6 s a write, forks still needed up to 6 attempts and 55 s.
   The pushes that ended as unknown were not traced.
+
+  Nothing bounds a fork. At a machine load of 240 to 600, an independent check of b09f18e saw forks take 16 to 39 s. One behind three `gc`s of 842 MB had no answer in 90 s, and its cause was not shown.
+  At the highest load, 30 requests, pushes among them, also failed in or after a brief outage. At a load of 150 that drill passed, with another seed.
 - **Test:** `TestForkDoesNotBeginAgainForEachRoundOfItsParent` and `TestForkSharesNothingThatARestoreHasRemoved` in `maintain`. `TestForkOnASlowStoreEndsInTime` is expected to fail.
