@@ -23,11 +23,14 @@
     The server cannot tell that Git from any other, and to redirect none would lose data.
     Set `credential.URL.username` for each repository instead, and store the tokens by that name. In old versions such as 2.25, `credential.URL.*` with a path fails in the same two places.
   - *An entry in `.netrc` whose password is stale or missing hides a helper's good token.* In following a relative redirect, curl puts that entry in the URL, and Git takes it for its user's choice. Git says "Authentication failed", or asks for that login's password. **This is new.**
+    Git 2.39 then also erases the helper's token for that login, so it must be stored again. Git 2.55 keeps it.
     Only a redirect that names the host rids the URL of it. At first a refused token got one. An independent tester showed two worse faults, so that was undone.
     It lost the remote's user name too, so a push to `bot@HOST` was made with another account's token. And behind a proxy that changes the host, port, scheme or prefix, Git never saw the 401, and so never dropped an expired token from its helper.
     We also tried `//HOST/…`, which needs no scheme, with that same result behind nginx. The server can tell neither such a proxy from none, nor a token of `.netrc` from a helper's.
   - *A proxy that passes `%6f` as it is and refuses `%2F` fails Git's push,* even with the token in the URL. Apache does so with `nocanon` and its default `AllowEncodedSlashes`, and Git says "repository not found". **This is new.**
     An independent tester found it. The probe has no escaped slash, so it does not show such a proxy. `AllowEncodedSlashes NoDecode` avoids it, as does a URL that has `/only/` or ends in `/~`. No fix was tried, and no test shows this case.
+    Hand-written rules fail too. A proxy that decodes only `%2F` gives a 400 with curl 8.21, and a loop of redirects if it also merges slashes. So does one that passes on no query but `service`.
+    Behind one that puts escapes in lower case, the seal does not open, and a helper's push has no position. Of 23 settings of real proxies, only that of Apache failed in one of these ways.
 - **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
   `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestDamagedReadBeforeTheTokenRefusesNoRef`,
   `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
