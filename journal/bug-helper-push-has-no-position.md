@@ -28,13 +28,14 @@
     It lost the remote's user name too, so a push to `bot@HOST` was made with another account's token. And behind a proxy that changes the host, port, scheme or prefix, Git never saw the 401, and so never dropped an expired token from its helper.
     We also tried `//HOST/…`, which needs no scheme, with that same result behind nginx. The server can tell neither such a proxy from none, nor a token of `.netrc` from a helper's.
   - *A proxy that passes `%6f` as it is and refuses `%2F` fails Git's push,* even with the token in the URL. Apache does so with `nocanon` and its default `AllowEncodedSlashes`, and Git says "repository not found". **This is new.**
-    An independent tester found it. The probe has no escaped slash, so it does not show such a proxy. `AllowEncodedSlashes NoDecode` avoids it, as does a URL that has `/only/` or ends in `/~`. No fix was tried, and no test shows this case.
+    An independent tester found it. The probe has no escaped slash, so it does not show such a proxy. `AllowEncodedSlashes NoDecode` avoids it, as does a URL that has `/only/` or ends in `/~`.
+    A probe that had one would fail the push in the same way, since Git cannot go back from a 404. Hex for everyone would avoid it, and break `useHttpPath` everywhere.
     Hand-written rules fail too. A proxy that decodes only `%2F` gives a 400 with curl 8.21, and a loop of redirects if it also merges slashes. So does one that passes on no query but `service`.
     Behind one that puts escapes in lower case, the seal does not open, and a helper's push has no position. Of 23 settings of real proxies, only that of Apache failed in one of these ways.
 - **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
   `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestDamagedReadBeforeTheTokenRefusesNoRef`,
   `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
-  `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
+  `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL`, `TestPushPassesAProxyThatRefusesOnlyEscapedSlashes` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
 - **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/` (two, and a read, if a proxy undoes escapes), and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
   Git's warning shows a URL that is up to about 500 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
   An older server that gets a later request of the push fails it, except under `/only/`.

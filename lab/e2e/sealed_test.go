@@ -394,3 +394,23 @@ func TestDamagedReadBeforeTheTokenRefusesNoRef(t *testing.T) {
 	r.Fails("error: 503", push...)
 	r.Git(push...)
 }
+
+func TestPushPassesAProxyThatRefusesOnlyEscapedSlashes(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	next, _ := url.Parse(c.Servers[0].URL)
+	forward := httputil.NewSingleHostReverseProxy(next)
+	proxy := httptest.NewServer(fullDuplex(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(strings.ToLower(r.RequestURI), "%2f") {
+			http.NotFound(w, r)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	})))
+	defer proxy.Close()
+	remote := testcluster.WithToken(proxy.URL+"/acme/web.git", c.Token)
+	r.Git("push", remote+"/~", "main:direct")
+	r.Git("push", remote+"/only/agent", "main:agent/a")
+	_, wrong := r.Try(nil, "push", remote, "main:plain")
+	knownbug.Shows(t, "helper-push-has-no-position", wrong)
+}

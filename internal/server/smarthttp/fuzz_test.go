@@ -106,3 +106,12 @@ func TestLabelInZeros(t *testing.T) {
 		}
 	}
 }
+
+// Git sends such a character as it is, and package url would escape the whole path anew for it.
+func TestLabelInZerosOutlastsAnOddCharacterInTheView(t *testing.T) {
+	label := wal.Label{0x01, 0x23, 0x45, 0x67, 0x89, 0xff}
+	target, _ := url.ParseRequestURI("/acme/web.git/only/a|b/~" + asZeros(label) + "70/git-receive-pack")
+	if got, _ := Match(&http.Request{URL: target}); got.label != label {
+		t.Errorf("%s: got %+v, want the label %v", target, got, label)
+	}
+}

@@ -55,7 +55,7 @@ func Match(r *http.Request) (route Route, ok bool) {
 		label, valid := wal.ParseLabel(text)
 		if n, err := strconv.ParseUint(position, 10, 64); err == nil && valid == labelled {
 			if !labelled {
-				label = labelInZeros(r.URL.EscapedPath())
+				label = labelInZeros(r.URL.RawPath)
 			}
 			path, route.listed, route.label = rest, new(wal.Position(n)), label
 		} else if last == "" {
