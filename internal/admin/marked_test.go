@@ -10,6 +10,14 @@ import (
 )
 
 func TestImportNamesAnLFSObjectThatIsKnownToBeDamaged(t *testing.T) {
+	importOntoDamagedLogo(t, "LOGO")
+}
+
+func TestImportNamesAnLFSObjectThatIsKnownToBeCutShort(t *testing.T) {
+	importOntoDamagedLogo(t, "lo")
+}
+
+func importOntoDamagedLogo(t *testing.T, damaged string) {
 	c, w, source := oneCommit(t)
 	shared := t.TempDir()
 	source.Git("config", "lfs.storage", shared)
@@ -20,7 +28,7 @@ func TestImportNamesAnLFSObjectThatIsKnownToBeDamaged(t *testing.T) {
 	listed, err := bucket.ListAll(t.Context(), store, wal.DataPrefix)
 	for _, o := range listed {
 		if err == nil && o.Size > 0 && strings.Contains(o.Key, oidOf("logo")) {
-			_, err = bucket.Write(t.Context(), store, o.Key, []byte("LOGO"))
+			_, err = bucket.Write(t.Context(), store, o.Key, []byte(damaged))
 		}
 	}
 	if err != nil || w.hasLFS("acme/art", "logo") {

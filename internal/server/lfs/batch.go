@@ -217,11 +217,11 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:
 		return refused(http.StatusNotFound, "the object was never uploaded; its owner can run: git lfs push --all origin")
+	case !upload && stored.marked:
+		return refused(http.StatusInternalServerError, "%v%s", errDamaged, repairAdvice)
 	case !upload && stored.size != p.Size:
 		return refused(http.StatusUnprocessableEntity,
 			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all origin", stored.size, p.Size)
-	case !upload && stored.marked:
-		return refused(http.StatusInternalServerError, "%v%s", errDamaged, repairAdvice)
 	}
 	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID, from.position)}}
 }
