@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
+	"regexp"
+	"strings"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/history"
@@ -123,7 +127,7 @@ func (x *exchange) explain(err error) *Error {
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
 	case errors.Is(err, maintain.ErrDamaged):
-		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: err.Error()}
+		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(err.Error())}
 	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):
 		return problem(http.StatusServiceUnavailable, "%v", cost.ErrBusy)
 	}
@@ -139,6 +143,23 @@ func (x *exchange) explain(err error) *Error {
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: replica.Explain(err)}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
+}
+
+var keyInText = regexp.MustCompile(wal.DataPrefix + `[\w.-]+/[\w.-]+/[\w./-]*\w`)
+
+// hideAncestors cuts other repositories' keys in a text to their last part, and takes out those repositories'
+// names. Whoever can read a fork can administer a fork of it, so only an administrator of all gets them whole.
+// So does a peer, which has no caller here, and hides them as it relays the text.
+func (x *exchange) hideAncestors(text string) string {
+	if x.caller == nil || (x.grant != nil && x.grant.Allows("*", auth.Admin)) {
+		return text
+	}
+	for _, key := range keyInText.FindAllString(text, -1) {
+		if owner := wal.OwnerOf(key); owner != x.caller.Repo() && wal.IsDataKey(key) {
+			text = strings.NewReplacer(key, path.Base(key), " "+string(owner)+" ", " ANCESTOR ").Replace(text)
+		}
+	}
+	return text
 }
 
 func (x *exchange) fail(err error) {

@@ -70,7 +70,7 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 	defer cancel()
 	var report Report
 	err := guard.Run(func() (err error) { // The ticks must stop, or they would write to a request that has ended.
-		report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: text}) })
+		report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: x.hideAncestors(text)}) })
 		return err
 	})
 	if err != nil && x.working.Err() != nil {

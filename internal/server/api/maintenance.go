@@ -140,7 +140,7 @@ func (x *exchange) relayToPrimary(c collection) (bool, error) {
 		if json.Unmarshal(lines.Bytes(), &line) != nil || isServersOwn(line.Error) {
 			break
 		}
-		if err := x.w.Send([]byte(lines.Text() + "\n")); err != nil || line.Report != nil || line.Error != nil {
+		if err := x.w.Send([]byte(x.hideAncestors(lines.Text()) + "\n")); err != nil || line.Report != nil || line.Error != nil {
 			return true, err
 		}
 	}
@@ -170,7 +170,7 @@ func (x *exchange) verify() error {
 	runJob(x, func(ctx context.Context, progress func(string)) (maintain.Verification, error) {
 		v, err := x.Maintain.Verify(ctx, x.caller.Repo(), progress)
 		if errors.Is(err, maintain.ErrDamaged) {
-			err = &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: err.Error()}
+			err = &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(err.Error())}
 		}
 		return v, err
 	})
