@@ -253,16 +253,32 @@ func (f *Folder) mkdirAll(dir string) error {
 	if err := f.mkdirAll(path.Dir(dir)); err != nil {
 		return err
 	}
+	began := time.Now()
 	if err := f.root.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if made, err := f.root.Open(dir); err == nil {
-		f.giveToOwner(made)
-		_ = made.Close() // It was not written to.
-	}
+	f.giveNewFolder(dir, began)
 	return nil
+}
+
+// giveNewFolder must open the name again, and the owner may have put something else of root's there by now.
+// It cannot ask that the folder be empty, since another of root's writes may already be using it.
+func (f *Folder) giveNewFolder(dir string, began time.Time) {
+	const slack = 5 * time.Second // The times of files are coarse.
+	made, err := f.root.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	defer made.Close()
+	opened, err := made.Stat()
+	if err != nil || opened.ModTime().Before(began.Add(-slack)) {
+		return
+	}
+	if named, err := f.root.Lstat(dir); err == nil && os.SameFile(named, opened) {
+		f.giveToOwner(made)
+	}
 }
 
 // isAnothers reports whether root is using another user's folder, whose server could not read root's files.

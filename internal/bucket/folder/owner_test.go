@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
@@ -94,4 +95,31 @@ func TestFolderThatAKilledRootHasLeftIsMended(t *testing.T) {
 		err = errors.New("the folder is still root's, so the server cannot use it")
 	}
 	knownbug.Shows(t, "killed-root-leaves-a-folder", err)
+}
+
+// Each name is as the owner can leave it between root's making a folder and giving it away.
+func TestRootGivesAwayNothingThatTookItsNewFoldersPlace(t *testing.T) {
+	const owner = 999
+	dir, began := t.TempDir(), time.Now()
+	if os.Geteuid() != 0 || os.Chown(dir, owner, owner) != nil {
+		t.Skip("only root can use another's folder")
+	}
+	in := func(name string) string { return filepath.Join(dir, name) }
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	err = errors.Join(os.WriteFile(in("file"), nil, 0o600), os.Symlink("file", in("to-file")),
+		os.Mkdir(in("folder"), 0o700), os.Symlink("folder", in("to-folder")),
+		os.Mkdir(in("old"), 0o700), os.Chtimes(in("old"), began, began.Add(-time.Hour)), os.MkdirAll(in("new/in-use"), 0o700))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]uint32{"file": 0, "to-file": 0, "to-folder": 0, "old": 0, "new": owner} {
+		f.giveNewFolder(name, began)
+		if info, err := os.Stat(in(name)); err != nil || statOf(info).Uid != want {
+			t.Errorf("%s does not belong to user %d (%v)", name, want, err)
+		}
+	}
 }
