@@ -38,3 +38,15 @@ Another reader, who had written none of these, checked every line of a test that
 
 **Flakes:** the tests that are new since `dcdfa21` were read for timings, and run 4 to 25 times each on a starved machine. None failed. One could be made to, by a store that takes 1.5 s:
 `TestCopyOfAPushThatTheLogNeverSawDoesNotApply` took for granted that a refusal is logged within its second. It now pushes anew until one has been, and then checks the same. Another independent check found that weaker: it passed a planted bug that logs one refusal in ten. So the test now pushes anew only after a refusal that took a second, as that check proposed. The same check found [the change to `TestDoor`](bug-door-test-races-its-deletion.md) as strict.
+
+## The last changes
+
+An independent check read these later changes. `dcdfa21` had none of these tests.
+
+| commit | test | verdict |
+|---|---|---|
+| `e4276b5` | `TestCopyOfAPushThatTheLogNeverSawDoesNotApply` | Stricter. |
+| `6f7163d` | `TestCommitterWhoseReadsAreSlowIsWaitedFor`, now `TestCommittersWhoseOwnReadsAreSlowAreLeftInTime` | **Reversed on purpose,** since it asserted [the regression](bug-two-slow-committers.md). |
+| `d6ab5af` | `TestManyOwnersKeepAtMostTwoOfTheLargestBodies`, now `TestManyOwnersKeepBoundedBytesOfHugeBodies`, and `TestOneOwnersSlowReceiverLeavesRoomForAnothersLargestDelivery` | Stricter on memory. **Weaker on fairness,** which is now an expected failure. |
+| `27a5983` | `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestStaleTokenGivesWayToAGoodOne` | Seven passing cases of a stale `.netrc` became one expected failure. |
+| `4f4431d` | Its case of `/only/` | Stricter. |
