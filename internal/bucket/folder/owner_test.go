@@ -123,3 +123,31 @@ func TestRootGivesAwayNothingThatTookItsNewFoldersPlace(t *testing.T) {
 		}
 	}
 }
+
+// Root has just changed a folder of its own, which the owner then puts in the new folder's place.
+func TestRootGivesAwayNoFolderThatItHasJustChanged(t *testing.T) {
+	const owner = 999
+	dir, began := t.TempDir(), time.Now()
+	if os.Geteuid() != 0 || os.Chown(dir, owner, owner) != nil {
+		t.Skip("only root can use another's folder")
+	}
+	f, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	private, made := filepath.Join(dir, "private"), filepath.Join(dir, "made")
+	if err := errors.Join(os.Mkdir(private, 0o700), os.Rename(private, made)); err != nil {
+		t.Fatal(err)
+	}
+	f.giveNewFolder("made", began)
+	info, err := os.Stat(made)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if statOf(info).Uid != 0 {
+		wrong = errors.New("root's own folder is now the owner's")
+	}
+	knownbug.Shows(t, "root-gives-away-through-links", wrong)
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"os/exec"
 	"path"
 	"strings"
 	"testing"
@@ -16,6 +17,9 @@ import (
 )
 
 func TestVerifyNamesAnAncestorOnlyToAnAdministratorOfAll(t *testing.T) {
+	if _, err := exec.LookPath("git-lfs"); err != nil {
+		t.Skip("git-lfs is not installed")
+	}
 	c, admins := start(t, 1)
 	root := admins[0]
 	root.create()
