@@ -3,9 +3,13 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -110,21 +114,50 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 	theirs := b.newJob(owner, 1, nil)
 	defer theirs.close()
 	err := theirs.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		logged := false
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
+				logged = logged || holder.Repo == b.repo
 				strikeOff(holder, share.Keys)
 			}
 		}
-		if len(keys) == 0 {
+		// A copy is never narrowed. So it counts only if the log knows nothing of the fork, and only for files that are still there.
+		if len(keys) == 0 || logged {
 			return nil
+		}
+		gone, err := b.goneOf(ctx, keys)
+		if err != nil {
+			return err
 		}
 		copies, err := lender{theirs}.unloggedHolds(ctx, snap.State)
 		for _, hold := range copies {
-			strikeOff(hold.Holder, hold.Keys)
+			strikeOff(hold.Holder, slices.DeleteFunc(hold.Keys, func(key string) bool { return slices.Contains(gone, key) }))
 		}
 		return err
 	})
 	return keys, err
+}
+
+// goneOf returns those of the keys that name a file which is not in the bucket.
+func (b borrower) goneOf(ctx context.Context, keys []string) ([]string, error) {
+	const atOnce = 32
+	gone := make([]string, len(keys))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i, key := range keys {
+		if strings.HasSuffix(key, "/") {
+			continue // A prefix of LFS objects.
+		}
+		group.Go(func() error {
+			err := bucket.Look(ctx, b.config.Bucket, key)
+			if errors.Is(err, bucket.ErrNotFound) {
+				gone[i], err = key, nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(gone, func(key string) bool { return key == "" }), err
 }
 
 // copyLFS gives a fork its own copy of each LFS object that it finds under an unheld prefix.

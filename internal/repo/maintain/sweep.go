@@ -118,7 +118,8 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 		for i, share := range holds {
 			plans[i] = sweepPlan{job: j, open: own.open, born: own.born, named: map[string]bool{}, heldAt: map[string]wal.Position{}}
 			plans[i].spareHeld(share)
-			if slices.ContainsFunc(share.Holders, func(h wal.Holder) bool { return ownerOf(h.Repo) == ownerOf(repo) }) {
+			// A copy may name files that its fork has given up, so it comes after every logged share.
+			if i < len(snap.Holds) && slices.ContainsFunc(share.Holders, func(h wal.Holder) bool { return ownerOf(h.Repo) == ownerOf(repo) }) {
 				own.spareHeld(share)
 			}
 		}
@@ -138,6 +139,7 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 				kept[ownerOf(h.Repo)] += bytes[i] / int64(len(share.Holders))
 			}
 		}
+		delete(kept, ownerOf(repo))
 		return nil
 	})
 	if err != nil {

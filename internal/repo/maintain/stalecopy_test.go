@@ -1,0 +1,121 @@
+package maintain
+
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// forkTwice makes a fork, and leaves what a second attempt does that loses the race: the copy of a released hold.
+func (s *server) forkTwice(name wal.Repo) *server {
+	fork := s.fork(name)
+	j := s.newJob(s.repo, 1, nil)
+	defer j.close()
+	loser := wal.Holder{Repo: name, Nonce: wal.NewNonce()}
+	must(0, lender{j}.copyHold(s.Context(), &wal.Hold{Holder: loser, Keys: s.state().Holds[0].Keys}))
+	return fork
+}
+
+// forkThatGaveUpATable has the copy of a hold that still names its parent's ref table. Putting it back makes it use that again.
+func (w *world) forkThatGaveUpATable(twice bool) (fork *server, main git.ID, table string, restore func()) {
+	parent := w.start()
+	main = parent.pushWithLFS(1)
+	parent.gc()
+	if twice {
+		fork = parent.forkTwice(child)
+	} else {
+		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		fork = parent.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+	}
+	table, restore = fork.state().Tables[0].Key, fork.backUp()
+	fork.push("other", git.ID{}, adding(blob(2, 10)))
+	fork.gc()
+	w.start().push("more", git.ID{}, adding(blob(3, 10)))
+	return fork, main, table, restore
+}
+
+func TestCopyOfAHoldDoesNotVouchForASweptFile(t *testing.T) {
+	for _, twice := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			fork, main, table, restore := w.forkThatGaveUpATable(twice)
+			w.start().gc()
+			if bucket.Look(w.Context(), w.bucket, table) == nil {
+				t.Fatal("the table was not swept")
+			}
+			restore()
+			main = fork.push("main", main, adding(blob(4, 10), main)) // It has the table on its disk.
+			w.checkForkWithLFS(child, main, 1)
+		})
+	}
+}
+
+func TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept(t *testing.T) {
+	for name, twice := range map[string]bool{"forked twice": true, "parent put back": false} {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			inWorld(t, func(w *world) {
+				fork, main, _, restore := w.forkThatGaveUpATable(twice)
+				sweeper := w.start()
+				paused := sweeper.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Delete }, func() {
+					restore()
+					fork.push("main", main, adding(blob(4, 10), main))
+				})
+				sweeper.gc()
+				if !paused() {
+					t.Fatal("nothing was swept")
+				}
+				_, err = w.start().Verify(w.Context(), child, func(string) {})
+			})
+			if !twice {
+				knownbug.Shows(t, "copy-vouches-for-swept", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestReleasedCopyOfAHoldChargesTheOwnerNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		parent.push("main", git.ID{}, adding(blob(1, 10)))
+		large := parent.push("large", git.ID{}, adding(blob(2, litterBytes)))
+		own := parent.forkTwice("acme/copy")
+		parent.fork(child)
+		own.delete("large", large)
+		for range 2 {
+			w.outliveRetention()
+			own.gc()
+		}
+		parent.destroy()
+		var kept int64
+		for owner, bytes := range parent.KeptForOthers(w.Context(), testRepo) {
+			if owner != "acme" {
+				kept += bytes
+			}
+		}
+		if kept < litterBytes {
+			t.Errorf("only a stranger needs %d bytes, and is charged %d", litterBytes, kept)
+		}
+	})
+}
+
+func TestOwnForkWhoseHoldIsOnlyACopyStaysCounted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		parent.pushWithLFS(1)
+		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		parent.fork("acme/copy")
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+		parent.gc()
+		parent.destroy()
+		if kept := parent.KeptForOthers(w.Context(), testRepo); len(kept) > 0 {
+			t.Errorf("with no other owner, these are kept for others: %v", kept)
+		}
+	})
+}
