@@ -7,5 +7,5 @@
 - **Cause:** Both had the file's key, which begins with the name of the repository that wrote it.
 - **Fix:** A client is told only the last part of a key that is another repository's. The server's log has all of it.
   At first so had the report of a `verify` or other upkeep, as it is for the fork's administrators. An independent tester of this fix found that any reader can become one, by forking the fork.
-  Now only an administrator of all repositories, or a command with `--bucket`, gets whole keys there. Others get the last part, and `ANCESTOR` for the name.
-- **Test:** `TestLossOfASharedFileNamesNoAncestorToAForksClients` in `log/loss`. `TestVerifyNamesAnAncestorOnlyToAnAdministratorOfAll` and `TestDamageNamesNoOtherRepository` in `api`.
+  Now only an administrator of all repositories, or a command with `--bucket`, gets whole keys there. Others get the last part, and `ANCESTOR` for the name. A further tester found two messages that still had it, of a loss in the ancestor's own log. They are covered too.
+- **Test:** `TestLossOfASharedFileNamesNoAncestorToAForksClients` in `log/loss`. `TestVerifyNamesAnAncestorOnlyToAnAdministratorOfAll`, `TestLossInAnAncestorsLogNamesNoAncestor` and `TestDamageNamesNoOtherRepository` in `api`.

@@ -114,15 +114,17 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 	theirs := b.newJob(owner, 1, nil)
 	defer theirs.close()
 	err := theirs.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		logged := false
+		logged := map[wal.Generation]bool{}
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
-				logged = logged || holder.Repo == b.repo
+				if holder.Repo == b.repo {
+					logged[holder.Generation] = true
+				}
 				strikeOff(holder, share.Keys)
 			}
 		}
-		// A copy is never narrowed. So it counts only if the log knows nothing of the fork, and only for files that are still there.
-		if len(keys) == 0 || logged {
+		// A copy is never narrowed. So it counts only if the log has no hold for that generation of the name, and only for files that are still there.
+		if len(keys) == 0 {
 			return nil
 		}
 		gone, err := b.goneOf(ctx, keys)
@@ -131,6 +133,9 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 		}
 		copies, err := lender{theirs}.unloggedHolds(ctx, snap.State)
 		for _, hold := range copies {
+			if logged[hold.Holder.Generation] {
+				continue
+			}
 			strikeOff(hold.Holder, slices.DeleteFunc(hold.Keys, func(key string) bool { return slices.Contains(gone, key) }))
 		}
 		return err

@@ -119,3 +119,20 @@ func TestOwnForkWhoseHoldIsOnlyACopyStaysCounted(t *testing.T) {
 		}
 	})
 }
+
+// The parent's log has only the hold of an earlier repository of the name.
+func TestHoldOfANamesakeHidesNoCopy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		parent.fork(child).log(wal.Entry{Delete: &wal.Delete{}})
+		parent.push("main", main, adding(blob(2, 10), main))
+		parent.gc()
+		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		parent.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+		if _, err := w.start().Verify(w.Context(), child, func(string) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}

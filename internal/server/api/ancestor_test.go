@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -60,5 +62,22 @@ func TestDamageNamesNoOtherRepository(t *testing.T) {
 		const form = "%w: %s is there; it has lost its hold on %s, which a sweep of %s may delete; run: kedge repo gc acme/web"
 		told := x.explain(fmt.Errorf(form, maintain.ErrDamaged, own, shared, "acme/we")).Message
 		equal(t, "the message", told, fmt.Errorf(form, maintain.ErrDamaged, own, path.Base(shared), "ANCESTOR").Error())
+	})
+}
+
+func TestLossInAnAncestorsLogNamesNoAncestor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hidden = wal.Repo("hidden/zebra")
+		lost := &loss.Error{Repo: hidden, Link: bucket.Link{Key: hidden.NewKey(0, wal.KindPack)}}
+		_, web := newUpkeep(t, time.Hour)
+		x := &exchange{caller: web}
+		var cancel context.CancelFunc
+		x.ctx, cancel = context.WithCancel(t.Context())
+		cancel() // So nothing is logged.
+		for _, err := range []error{lost, fmt.Errorf("%w: read the holds of %s: %w", maintain.ErrDamaged, hidden, lost)} {
+			if told := x.explain(err).Message; strings.Contains(told, "zebra") || !strings.Contains(told, path.Base(lost.Link.Key)) {
+				t.Errorf("a fork's client is told %q, want only the last part of the key", told)
+			}
+		}
 	})
 }

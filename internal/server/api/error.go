@@ -140,7 +140,7 @@ func (x *exchange) explain(err error) *Error {
 			"is answered. A read that does not show the change proves nothing")
 	}
 	if loss.Is(err) {
-		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: replica.Explain(err)}
+		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(replica.Explain(err))}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
 }
@@ -156,7 +156,8 @@ func (x *exchange) hideAncestors(text string) string {
 	}
 	for _, key := range keyInText.FindAllString(text, -1) {
 		if owner := wal.OwnerOf(key); owner != x.caller.Repo() && wal.IsDataKey(key) {
-			text = strings.NewReplacer(key, path.Base(key), " "+string(owner)+" ", " ANCESTOR ").Replace(text)
+			name := " " + string(owner)
+			text = strings.NewReplacer(key, path.Base(key), name+" ", " ANCESTOR ", name+":", " ANCESTOR:").Replace(text)
 		}
 	}
 	return text
