@@ -149,12 +149,13 @@ blobs, *skeleton* for partial pack, *haul* for range read, *marks* for bitmaps, 
 
 ## Bugs
 
-Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 322, 36 are open or only partly
+Every known bug, the worst class first. Each file says how it showed, its cause, its fix and its test. Of these 326, 38 are open or only partly
 fixed: they come first in their class, and are the README's [known issues](../README.md#known-issues).
 
 ### Lost data
 
 - **Open:** [A running server whose address for the bucket comes to lead to a copy works on the copy](bug-address-moves-to-a-copy.md)
+- **Partly fixed:** [A stale copy of a hold vouched for a swept file](bug-copy-vouches-for-swept.md)
 - **Partly fixed:** [Git with a credential helper posted with no position, so a push could apply twice](bug-helper-push-has-no-position.md)
 - **Partly fixed:** [A landing or a commit that its client had given up was merged onto a newer branch](bug-late-landings.md)
 - **Partly fixed:** [One `git push` applied twice, or to a later repository than its LFS objects](bug-reposted-push.md)
@@ -191,6 +192,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [A restore that its client had given up wiped the pushes that came after](bug-late-restore.md)
 - [Rows of another pack's index made a merge drop a push](bug-merge-trusts-another-index.md)
 - [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bug-moved-folder-loses-pushes.md)
+- [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bug-namesakes-hold-hides-a-copy.md)
 - [A server whose address for the bucket led to an empty store went on working](bug-one-server-on-another-store.md)
 - [One wrong date from the store ended the retention window](bug-one-wrong-date.md)
 - [A push dropped the only good copy of a damaged record](bug-push-drops-a-good-record.md)
@@ -271,12 +273,14 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [`verify` passed a damaged record whose bytes the index still had](bug-verify-skips-kept-record.md)
 - [One refused push made `verify` call a lost repository sound](bug-verify-sound-after-refused-push.md)
 - [`verify` called a fork sound whose inherited ref table was lost](bug-verify-young-fork.md)
+- [Under a view with `|` or `{`, Git said "rejected" of a push that was made](bug-view-loses-its-label.md)
 
 ### Security
 
 - **Partly fixed:** [One damaged spot on a disk still made a running server forget revocations](bug-damaged-root-forgets-revocations.md)
 - **Partly fixed:** [The LFS uploads of a push went on after its repository was deleted](bug-lfs-push-outlives-repository.md)
 - **Partly fixed:** [A revoked token worked again after the whole bucket was put back](bug-revocation-lost-with-bucket.md)
+- **Partly fixed:** [Root gave a folder store's owner a file that it had not made](bug-root-gives-away-through-links.md)
 - [A repository's administrator could waive a check that protects the server](bug-admit-expansion.md)
 - [Access was checked when a request arrived, and acted on later](bug-checked-early-used-late.md)
 - [A path with `..` took the Go client to another repository](bug-client-path-leaves-repository.md)
@@ -308,7 +312,6 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [Calls between servers could be recorded and replayed](bug-replayed-call.md)
 - [A revocation was confirmed and did nothing, and an early token could not be revoked](bug-revocation-that-did-nothing.md)
 - [`kedge token revoke` said "Revoked" of a token with something before it](bug-revoke-takes-pasted-token-for-id.md)
-- [Root gave a folder store's owner a file that it had not made](bug-root-gives-away-through-links.md)
 - [`kedge repo gc` left a secret in a fork that had inherited it](bug-secret-stays-in-fork.md)
 - [A tag could take the place of a protected branch](bug-shadowed-branch.md)
 - [A token that an older build had narrowed to the view `refs*` listed more than its parent](bug-star-widens-an-older-token.md)
@@ -444,6 +447,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An upload to the store over a slow link was cut off as stalled](bug-slow-link-to-store.md)
 - [After an outage, a slow store was never used again](bug-slow-store-never-recovers.md)
 - [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bug-spare-room-fills-the-heap.md)
+- [A released copy of a hold charged an owner for a stranger's fork](bug-stale-copy-charges-owner.md)
 - [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bug-stand-in-rewrites-a-busy-repository.md)
 - [A server that could not start did not say why](bug-start-hides-its-cause.md)
 - [In a long outage, an overloaded server took 20 s to refuse a request](bug-start-waits-out-a-long-outage.md)
@@ -497,6 +501,7 @@ fixed: they come first in their class, and are the README's [known issues](../RE
 - [An independent check of import, export and the commands](checked-admin.md)
 - [An independent check of the fixes for another file's bytes](checked-another-files-bytes.md)
 - [An independent check of the fixes to the API, protections, revocation and webhooks](checked-api.md)
+- [Independent testers of the whole system, and of each of the last fixes](checked-by-testers.md)
 - [An independent check of seven fixes: clocks, revocations, unread requests and others](checked-clocks-and-unread.md)
 - [An independent check of the copy that demand builds, and of seven other fixes](checked-copies-and-marks.md)
 - [An independent check of the door's test, three late fixes, and the tests that promises name](checked-door-and-named-tests.md)

@@ -6,6 +6,6 @@
 - **Showed:** A parent's index was put back to before a fork. The fork was deleted, and its name forked again. The first was undeleted under another name, and its server killed just then.
   After the window the parent's sweep deleted its files. With no kill, `verify` called such a fork damaged, and it copied all that it borrowed.
 - **Cause:** Any logged hold in the fork's name made it ignore all copies, though that hold was another repository's.
-- **Fix:** Only a hold of the same generation does, as an attempt that lost the race has. A deletion closes the generation. This is the tester's own proposal.
-  By reading, a killed attempt's hold of the same generation can still hide a good copy, if the parent is put back to between it and the next attempt. Nobody has staged that.
-- **Test:** `TestHoldOfANamesakeHidesNoCopy` in `maintain`.
+- **Fix:** At first only a hold of the same generation did. A further tester then lost a repository in the same way by the hold of an attempt that was killed.
+  So that part of the fix is undone: a logged hold hides no copy, as on dcdfa21.
+- **Test:** `TestHoldOfANamesakeHidesNoCopy` and `TestHoldOfAKilledAttemptHidesNoCopy` in `maintain`.

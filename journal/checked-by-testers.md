@@ -20,12 +20,15 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | Later fixes to the seal | d6ab5af | 3 | Two runs held. Beside dcdfa21, behind one balancer, 18 of 80 pushes failed, [as the guide warns](../docs/operations.md#upgrades-and-keys). |
 | The last small fixes | d6ab5af | 4 | Up to 21 of 180 pushes ended as unknown with [three slow servers](bug-slow-store-makes-rivals.md). |
 | That undoing | ba36569 | 2 | Two runs held. One find lost data, on dcdfa21 too. |
+| The fix for that | 878a1b6 | 2 | No load was run. One find [lost data, by that fix](bug-namesakes-hold-hides-a-copy.md). |
+| The fix for that in turn | d0dd6be | 2 | [Five runs](../docs/torture.md#results) held. Both finds lost data. The new one was ended by an undoing, and [the older](bug-copy-vouches-for-swept.md) is open. |
 
 **Seen and not traced:** a damaged copy of a hold was once said to be of a newer Kedge. With one server's writes slowed, at a load of 360, 5% of the pushes to another ended as unknown, and a `gc` took 159 s.
 After a slow spell, reads of 2 s twice gave mostly 503, where one run of dcdfa21 gave none. On a fleet of both builds, two forks ended as unknown.
 
 **Leads that nobody tried:**
 
+- An undelete that is cut off, of a fork whose hold is lost with its copy, may take no hold.
 - Two imports at once may delete each other's refs for parts.
 - Stale copies of holds are read one by one, so many could slow an owner's count or a repair. One that is damaged makes both pass over all.
 - One bad read may mark a sound LFS object. If it takes over 15 s to read, batches then refuse it until it is pushed again.

@@ -114,16 +114,12 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 	theirs := b.newJob(owner, 1, nil)
 	defer theirs.close()
 	err := theirs.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		logged := map[wal.Generation]bool{}
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
-				if holder.Repo == b.repo {
-					logged[holder.Generation] = true
-				}
 				strikeOff(holder, share.Keys)
 			}
 		}
-		// A copy is never narrowed. So it counts only if the log has no hold for that generation of the name, and only for files that are still there.
+		// A copy is never narrowed. So it counts only for files that are still there.
 		if len(keys) == 0 {
 			return nil
 		}
@@ -133,9 +129,6 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 		}
 		copies, err := lender{theirs}.unloggedHolds(ctx, snap.State)
 		for _, hold := range copies {
-			if logged[hold.Holder.Generation] {
-				continue
-			}
 			strikeOff(hold.Holder, slices.DeleteFunc(hold.Keys, func(key string) bool { return slices.Contains(gone, key) }))
 		}
 		return err

@@ -71,11 +71,7 @@ func TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept(t *testing.T) {
 				}
 				_, err = w.start().Verify(w.Context(), child, func(string) {})
 			})
-			if !twice {
-				knownbug.Shows(t, "copy-vouches-for-swept", err)
-			} else if err != nil {
-				t.Error(err)
-			}
+			knownbug.Shows(t, "copy-vouches-for-swept", err)
 		})
 	}
 }
@@ -128,6 +124,23 @@ func TestHoldOfANamesakeHidesNoCopy(t *testing.T) {
 		parent.fork(child).log(wal.Entry{Delete: &wal.Delete{}})
 		parent.push("main", main, adding(blob(2, 10), main))
 		parent.gc()
+		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
+		parent.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
+		if _, err := w.start().Verify(w.Context(), child, func(string) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The parent's log has only the hold of an attempt that was killed.
+func TestHoldOfAKilledAttemptHidesNoCopy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		parent.gc()
+		parent.log(wal.Entry{Hold: &wal.Hold{Holder: wal.Holder{Repo: child, Nonce: wal.NewNonce()}, Keys: []string{parent.state().Tables[0].Key}}})
+		parent.push("main", main, adding(blob(2, 10), main))
 		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		parent.fork(child)
 		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
