@@ -106,7 +106,7 @@ type Commit struct {
 	Branch string `json:"branch"`
 	// Base is the commit that the files were read from. If it is empty, they overwrite whatever the branch has.
 	// Giving it keeps the commit from overwriting another's change. The gain was not measured. It is off because only
-	// the caller knows what it read. Give it whenever others write the branch. See journal/bug-late-landings.md for
+	// the caller knows what it read. Give it whenever others write the branch. See journal/bugs/open/late-landings.md for
 	// what can happen to a commit that names nothing.
 	Base    string `json:"base,omitempty"`
 	Message string `json:"message"`
@@ -137,7 +137,7 @@ type Landing struct {
 	// Old, unless empty, is the commit that the target must be at.
 	// Giving it ensures that nothing has landed since the caller looked. The gain was not measured. It is off because
 	// on a busy branch the landing would mostly be refused. Give it if the change was tested against just that commit.
-	// See journal/landing.md for what it costs to name a busy branch's value.
+	// See journal/decisions/landing.md for what it costs to name a busy branch's value.
 	Old     string `json:"old,omitempty"`
 	Message string `json:"message,omitempty"`
 	// Key is as for a [Commit].

@@ -30,12 +30,12 @@ type Scope struct {
 	// RefPrefixes, unless nil, limits writes to the refs that start with one of them. An empty list is refused.
 	// It keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off because
 	// only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry covers
-	// the choice; journal/public-keys.md says how it is narrowed.
+	// the choice; journal/decisions/public-keys.md says how it is narrowed.
 	RefPrefixes []string `json:"ref_prefixes,omitzero"`
 	// View, unless empty, trims listings as the URL /only/VIEW does, or is "active".
 	// On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view of its own, 74 with the
 	// active view, and 1,219 with none. It is off because a short list leaves out refs that exist. Set it for agents
-	// and CI jobs of a repository with very many refs. See journal/active-view.md.
+	// and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
 	View string `json:"view,omitempty"`
 }
 

@@ -37,7 +37,7 @@ type abuseCommand struct {
 	As   []string `default:"tenant,agent" help:"Who attacks, in turn: tenant (stranger, reader, writer and admin together), agent (agent-reader and agent-writer together), or any of those six alone."`
 	// From lets servers tell the attacker from the innocent by address. The gain was not measured. It is off because
 	// sharing an address, as behind a load balancer, is the harder case. Set it to judge servers that clients reach
-	// directly. No journal entry covers the flag; journal/abuse.md has the attacks.
+	// directly. No journal entry covers the flag; journal/decisions/abuse.md has the attacks.
 	From     net.IP        `help:"Attack from this address of the machine, such as 127.0.0.2. Default: the innocent's, as behind a load balancer." placeholder:"IP"`
 	Duration time.Duration `default:"2s" help:"How long each attack lasts."`
 	Patience time.Duration `default:"10s" help:"How long an innocent request may take before it has failed."`

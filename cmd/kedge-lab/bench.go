@@ -24,15 +24,15 @@ type clientFlags struct {
 	Branches uint `group:"Load" help:"Live branches (500 or 5,000)."`
 	// Plain measures clients that have no view. It is off because whole lists then dominate: on an earlier build the
 	// small loops' p50 was 696 to 1,497 ms, against about 123 with views (docs/performance.md). Turn it on to measure
-	// listings. See journal/long-listings.md.
+	// listings. See journal/decisions/long-listings.md.
 	Plain bool `group:"Load" help:"Use the repository's plain URL, not each agent's view."`
 	// Active measures CI systems that have one URL and one token. On an earlier build the small loops' p50 was 153 to
 	// 156 ms, against 696 to 1,497 with --plain (docs/performance.md). It is off because the reference load gives each
-	// agent a view. Turn it on to measure such systems. See journal/active-view.md.
+	// agent a view. Turn it on to measure such systems. See journal/decisions/active-view.md.
 	Active bool `group:"Load" help:"Use the plain URL, and one shared token that carries the active view."`
 	// NoTags spares a fetch the list of tags. In the first version, that took the loop's p99 with --plain from
 	// infinite to 3 s. It is off because Git asks for tags by default. Turn it on to tell the cost of tags from the
-	// rest. See journal/long-listings.md.
+	// rest. See journal/decisions/long-listings.md.
 	NoTags bool `group:"Load" help:"Fetch and clone with --no-tags."`
 }
 
@@ -46,7 +46,7 @@ type fieldFlags struct {
 	PerRef   time.Duration `group:"Load" default:"4us" help:"The generator waits so long for each listed ref, as git works on it."`
 	ReadRate float64       `group:"Field" default:"35" help:"The most that one of the generator's commands reads, in MB a second; 0 for no limit."`
 	// RoundTrip imitates distant clients. The gain was not measured. It is off because it adds time that is not the
-	// servers'. Set it to see what round trips cost. No journal entry covers the flag; journal/real-git.md has real
+	// servers'. Set it to see what round trips cost. No journal entry covers the flag; journal/measurements/real-git.md has real
 	// Git from 30 ms away.
 	RoundTrip      time.Duration `group:"Field" help:"Add this to each of the generator's round trips."`
 	Fan            int           `group:"Field" default:"20" help:"The most CI jobs that one push starts."`
@@ -87,18 +87,18 @@ type benchCommand struct {
 	FullCloneEvery time.Duration `group:"Load" default:"1m" help:"Time between full clones; 0 for none."`
 	GitLoops       float64       `group:"Load" default:"2" help:"Loops a second run by the real git program."`
 	// EvenServers loads all servers alike. The gain was not measured. It is off because the reference load is uneven.
-	// Turn it on to measure what a fleet can carry. See journal/spreading.md for runs with it.
+	// Turn it on to measure what a fleet can carry. See journal/decisions/spreading.md for runs with it.
 	EvenServers bool `group:"Load" help:"Draw servers evenly, not by Zipf."`
 	// Followers shows what a server costs that only follows. The gain was not measured. It is off because those
-	// servers take none of the load. Set it to measure that cost. See journal/skeletons.md for a run with it.
+	// servers take none of the load. Set it to measure that cost. See journal/decisions/skeletons.md for a run with it.
 	Followers int `group:"Load" help:"So many of the servers get a copy but no requests, to see what following costs."`
 	// Steady gives one rate, so that a limit is easier to find. The gain was not measured. It is off because the
-	// reference load has bursts. Turn it on to measure the highest rate. See journal/flow-under-load.md for runs with
+	// reference load has bursts. Turn it on to measure the highest rate. See journal/measurements/flow-under-load.md for runs with
 	// it.
 	Steady bool `group:"Load" help:"Send no bursts."`
 	// Quiet gives the small loops' latency with no large reads beside them, and VersusQuiet compares the two. They
 	// only measure, and no gain was measured. They are off because the reference load has those reads. Turn them on to
-	// see what large reads cost the small. See journal/flow-under-load.md.
+	// see what large reads cost the small. See journal/measurements/flow-under-load.md.
 	Quiet        bool          `group:"Load" xor:"quiet" help:"Leave out the clones and the unusual reads."`
 	VersusQuiet  int           `group:"Load" xor:"quiet" placeholder:"N" help:"Run with --quiet and without, N times each in turn, and compare the small loops' p99."`
 	CompareShare float64       `group:"Load" default:"0.02" help:"Share of the listings that are compared whole."`
@@ -107,14 +107,14 @@ type benchCommand struct {
 	Shard  int `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
 	Shards int `group:"Several load machines" default:"1" help:"How many parts there are."`
 	// EventShards keeps an event's clones from slowing the machines that time the rest. The gain was not measured. It
-	// is off because it needs spare machines. Set it for the events slow and link. See journal/flow-under-load.md for
+	// is off because it needs spare machines. Set it for the events slow and link. See journal/measurements/flow-under-load.md for
 	// runs with it.
 	EventShards int    `group:"Several load machines" help:"So many shards, the last ones, send only the slow or link-filling clones. Default: all shards share those."`
 	StartAt     int64  `group:"Several load machines" xor:"begin" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
 	Meet        string `group:"Several load machines" xor:"begin" help:"Or begin once all have set up. Give them the same name, new for each run." placeholder:"NAME"`
 
 	// Fault shows what clients suffer when servers fail. It only measures, and no gain was measured. It is off because
-	// it disturbs the other figures. Set it to time a failover. See journal/faults-without-a-script.md for a run with
+	// it disturbs the other figures. Set it to time a failover. See journal/reviews/faults-without-a-script.md for a run with
 	// it.
 	Fault    bench.Action  `group:"Fault" enum:",kill,pause,external" default:"" help:"Take servers out: kill, pause, or external if someone else does it."`
 	Victim   []string      `group:"Fault" default:"committer" help:"Which: numbers from 0, and 'committer'."`
@@ -122,8 +122,8 @@ type benchCommand struct {
 	FaultFor time.Duration `group:"Fault" default:"20s" help:"How long they are paused, or get no new requests."`
 
 	// Event shows what clients suffer from a mishap at peak. It only measures, and no gain was measured. It is off
-	// because it disturbs the other figures. Set it to measure one such mishap. See journal/field-before.md and
-	// journal/flow-under-load.md.
+	// because it disturbs the other figures. Set it to measure one such mishap. See journal/measurements/field-before.md and
+	// journal/measurements/flow-under-load.md.
 	Event      bench.EventKind `group:"Event" enum:",restart,wipe,repack,link,slow,overload" default:"" help:"What happens at peak: restart (rolling), wipe (every cache), repack, link (full), slow (clones) or overload."`
 	EventAfter time.Duration   `group:"Event" default:"10s" help:"It comes with the first burst after so much measuring."`
 	EventFor   time.Duration   `group:"Event" default:"20s" help:"How long each of its phases lasts: the full link; the slow clones' arrival, and then their reading; each multiple of the load."`

@@ -13,7 +13,7 @@ import (
 type cephCommand struct {
 	MiB int64 `name:"mib" default:"4096" help:"How much it can hold."`
 	// OnDisk lets the data outlast a killed OSD. The gain was not measured. It is off because most tests kill none,
-	// and need no disk. Turn it on for those that do. No journal entry covers the flag; journal/ceph.md has what was
+	// and need no disk. Turn it on for those that do. No journal entry covers the flag; journal/measurements/ceph.md has what was
 	// tried on Ceph.
 	OnDisk  bool     `help:"Keep the data in sparse files, so that an OSD may be killed. Default: in memory."`
 	Command []string `arg:"" optional:"" passthrough:"partial" help:"Run this, and then stop. Default: print the environment, and serve until interrupted."`

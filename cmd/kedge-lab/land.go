@@ -20,7 +20,7 @@ type landCommand struct {
 	By       []string     `group:"Landing" default:"merge,retry" enum:"merge,rebase,squash,retry" help:"How, in a run each: merge, rebase or squash on the server, or retry: rebase, push, and try again."`
 	// Beside shows what landings cost other clients. It only measures, and no gain was measured. It is off because it
 	// runs the benchmark's load twice more. Turn it on after a change to landing. No journal entry covers the flag;
-	// journal/landing.md has the design.
+	// journal/decisions/landing.md has the design.
 	Beside bool `group:"Landing" help:"Run the benchmark's load, without landings and then beside them, and compare its loop's p99."`
 }
 

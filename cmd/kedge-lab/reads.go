@@ -28,7 +28,7 @@ type readsCommand struct {
 	Firsts int           `group:"Load" default:"3" help:"How many restarts each kind's first read is the median of."`
 	Settle time.Duration `group:"Load" default:"10s" help:"How long Kedge must be idle after loading."`
 	// LoadFor bounds a load that would take very long. The gain was not measured. It is off because only a part of the
-	// history is then measured. Set it for a long history that arrives commit by commit. See journal/upkeep-costs.md
+	// history is then measured. Set it for a long history that arrives commit by commit. See journal/measurements/upkeep-costs.md
 	// for runs with it.
 	LoadFor time.Duration `group:"Load" help:"Stop pushing singly, or committing through the API, after so long, and measure what has arrived."`
 	JSON    string        `group:"Output" type:"path" help:"Write the results to this file." placeholder:"FILE"`

@@ -30,7 +30,7 @@ var scales = map[string]scale{
 type dataFlags struct {
 	Scale string `group:"Data" enum:"small,reference" default:"small" help:"Preset for the sizes and rates: small or reference."`
 	// History measures on real trees and deltas. The gain was not measured. It is off because it needs a repository at
-	// hand. Give it for figures that should hold in real use. See journal/real-histories.md.
+	// hand. Give it for figures that should hold in real use. See journal/decisions/real-histories.md.
 	History string `group:"Data" type:"existingdir" help:"Use the branches and tags of this real repository, and generate only the old refs." placeholder:"PATH"`
 	Shape   string `group:"Data" enum:",linear,real" default:"" help:"What to generate: linear, or real, with merges, renames and new files. Default: real for --field, reads and stats."`
 	Seed    uint64 `group:"Data" help:"Seed of the repository. With the same seed and sizes, one that is loaded already is used again. Default: new."`
@@ -38,7 +38,7 @@ type dataFlags struct {
 	Commits uint   `group:"Data" help:"Commits of history (500; 20,000, or 500,000 of real shape)."`
 	Refs    *uint  `group:"Data" help:"Old refs, besides the history's own and the live branches (1,000 or 2,000,000)."`
 	// BulkMiB makes a repository large without a long history. The gain was not measured. It is off because it takes
-	// time and disk. Set it to measure what size costs. See journal/real-histories.md for runs with it.
+	// time and disk. Set it to measure what size costs. See journal/decisions/real-histories.md for runs with it.
 	BulkMiB uint `group:"Data" name:"bulk-mib" help:"MiB of history that does not compress."`
 }
 

@@ -25,7 +25,7 @@ type tailCommand struct {
 	Rate    float64 `group:"Load" help:"Repositories created a second. Default: as fast as the clients can."`
 	Clients int     `group:"Load" default:"512" help:"The most requests under way at once."`
 	// Idle makes the clones cold. The gain was not measured. It is off because it lengthens the run. Set it to measure
-	// idle repositories. No journal entry covers the flag; journal/long-tail.md has what they cost.
+	// idle repositories. No journal entry covers the flag; journal/measurements/long-tail.md has what they cost.
 	Idle      time.Duration `group:"Load" help:"Wait so long before cloning. The clones are cold if this exceeds the servers' --idle-after."`
 	Sample    uint          `group:"Load" default:"500" help:"How many to clone."`
 	CloneRate float64       `group:"Load" default:"100" help:"Clones a second."`

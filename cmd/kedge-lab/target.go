@@ -33,7 +33,7 @@ type targetFlags struct {
 
 	// Field gives figures that are closer to real use. It only measures, and no gain was measured. It is off because
 	// it takes longer, and needs more of the machine. Turn it on for figures that you will publish. See
-	// journal/field-before.md.
+	// journal/measurements/field-before.md.
 	Field       bool   `group:"Field" help:"Field conditions: TLS, S3's limits, history of real shape, and clients as they are in real life."`
 	StoreBinary string `group:"Field" help:"The kedge that runs the store for --start. Default: the one beside this program." placeholder:"BINARY"`
 }

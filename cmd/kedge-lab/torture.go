@@ -39,14 +39,14 @@ type tortureCluster struct {
 	Dir     string `help:"A new folder for histories, logs and data. Default: a temporary one."`
 	Servers int    `default:"8"`
 	// Bucket checks the promises on a real store. The gain was not measured. It is off because it needs a bucket and
-	// credentials, and leaves data there. Give it before you rely on a new kind of store. See journal/ceph.md for what
+	// credentials, and leaves data there. Give it before you rely on a new kind of store. See journal/measurements/ceph.md for what
 	// one did differently.
 	Bucket string `placeholder:"URL" help:"Keep the objects in this real bucket, behind the store's faults. Each run leaves a prefix there."`
 	Tier   string `default:"standard" help:"The store's latency tier."`
 	Port   int    `help:"The first port for the store and the servers. Default: any."`
 	// DirectReads makes a few servers share reads, as only a large fleet otherwise does. With 1, an earlier build had
 	// no violation in 146,917 operations under 91 faults; no gain was measured. It is off so that the servers' default
-	// is what is checked. Set it after a change to shared reads. See journal/shared-reads.md.
+	// is what is checked. Set it after a change to shared reads. See journal/decisions/shared-reads.md.
 	DirectReads int `help:"The servers' --direct-reads. With 1, every read of an index goes through a peer. Default: theirs."`
 }
 
@@ -62,7 +62,7 @@ type tortureLoad struct {
 	Rate  float64 `default:"2000" help:"The most operations a second."`
 	Bulk  float64 `default:"3" help:"Pushes of megabytes a second, at most. Any at all also adds wide trees and a long listing."`
 	// Assets reaches the code for large blobs and slow readers. The gain was not measured. It is off because it needs
-	// much more disk and time. Set it after a change to that code. See journal/fault-check.md.
+	// much more disk and time. Set it after a change to that code. See journal/decisions/fault-check.md.
 	Assets float64 `help:"Large files added or edited a second, at most. Any at all also adds a large repository, and slow readers."`
 }
 
@@ -104,7 +104,7 @@ type tortureRun struct {
 	tortureLoad
 	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
 	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
-	// No journal entry covers the choice; journal/simulation.md has a run with it.
+	// No journal entry covers the choice; journal/decisions/simulation.md has a run with it.
 	SafetyOnly bool `help:"Leave out the rules about speed and availability."`
 }
 
@@ -145,11 +145,11 @@ type tortureDrill struct {
 	Teams    int           `default:"8" help:"Teams of five clients in the mixed load."`
 	Rate     float64       `default:"800" help:"The most operations a second."`
 	// GitOnly lets a build whose API differs be checked. The gain was not measured. It is off because it checks less.
-	// Turn it on for an older build. See journal/drills.md.
+	// Turn it on for an older build. See journal/decisions/drills.md.
 	GitOnly bool `help:"Leave the API out of the mixed load, as for a build whose API is older."`
 	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
 	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
-	// No journal entry covers the choice; journal/simulation.md has a run with it.
+	// No journal entry covers the choice; journal/decisions/simulation.md has a run with it.
 	SafetyOnly bool `help:"Leave out the rules about speed and availability."`
 }
 
@@ -209,7 +209,7 @@ type tortureRecord struct {
 	tortureLoad
 	Duration time.Duration `default:"2m"`
 	// GitOnly lets a build whose API differs be checked. The gain was not measured. It is off because it checks less.
-	// Turn it on for an older build. See journal/drills.md.
+	// Turn it on for an older build. See journal/decisions/drills.md.
 	GitOnly bool `help:"Leave out the API, forks, policy, the feed, tokens and LFS."`
 	// Hook checks the promises of webhooks too. The gain was not measured. It is off because the servers must be able,
 	// and allowed, to reach this machine. Set it if they are. No journal entry covers the flag; see docs/torture.md.
@@ -247,7 +247,7 @@ type tortureCheck struct {
 	MaxWait    time.Duration `default:"15s" help:"The limit for a request to a healthy server."`
 	// SafetyOnly spares false alarms where timings mean nothing. The gain was not measured. It is off because speed
 	// and availability are promised too. Turn it on for an overloaded machine, or for histories that lack some faults.
-	// No journal entry covers the choice; journal/simulation.md has a run with it.
+	// No journal entry covers the choice; journal/decisions/simulation.md has a run with it.
 	SafetyOnly bool `help:"Leave out the rules about speed and availability, which need every fault to be in a history."`
 }
 

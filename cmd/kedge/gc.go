@@ -16,12 +16,12 @@ type gcCommand struct {
 	DryRun bool `help:"Show what there is to collect, and change nothing."`
 	// BreakClones keeps a slow reader from putting a collection off. The gain was not measured. It is off because
 	// running clones may then fail. Turn it on when a secret must go now, and gc says that a clone holds it back. See
-	// journal/bug-reader-delays-purge.md.
+	// journal/bugs/fixed/reader-delays-purge.md.
 	BreakClones bool `help:"Keep nothing for clones that are being sent. They may then fail."`
 	// TrustStoreClock ends the delay that a server's wrong clock causes, which is at most twice the window. The gain
 	// was not otherwise measured. It is off because a wrong clock at the store would then destroy history early. Turn
 	// it on when gc names it, and you know that the store's clock is right. See
-	// journal/bug-servers-clock-puts-off-collection.md.
+	// journal/bugs/open/servers-clock-puts-off-collection.md.
 	TrustStoreClock bool `help:"Count the window by the store's clock alone, though the servers' clocks disagree. If the store's is wrong, younger history is lost."`
 	remoteFlags
 }

@@ -24,15 +24,15 @@ type importCommand struct {
 	// entry covers it.
 	Force bool `xor:"how" help:"Replace refs that exist with other values."`
 	// Replace puts a backup back as one change. The gain was not measured. It is off because it undoes every push
-	// since the backup, and may pause pushes. Turn it on only to restore. See journal/bug-late-restore.md.
+	// since the backup, and may pause pushes. Turn it on only to restore. See journal/bugs/fixed/late-restore.md.
 	Replace bool `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
 	// Follow keeps a copy up to date while the source is still in use. The gain was not measured. It is off because
 	// the command then never ends. Turn it on during a move to Kedge. No journal entry covers the choice;
-	// journal/checked-admin.md tried it.
+	// journal/reviews/checked-admin.md tried it.
 	Follow time.Duration `xor:"how" placeholder:"GAP" help:"Keep running, and import again this long after each time, such as 1m."`
 	// Admit lets in an old history with objects that the checks refuse. The gain was not measured. It is off because
 	// such objects may harm clients. Turn it on for an object that a refusal names, once you have looked at it. See
-	// journal/waivers.md.
+	// journal/decisions/waivers.md.
 	Admit []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
 	remoteFlags
 }

@@ -123,7 +123,7 @@ type setCommand struct {
 	// KeepNamesakes protects a ref without first deleting another of the same short name. The gain was not measured.
 	// It is off because Git may take that other ref for the protected one. Turn it on if such pairs are meant, as with
 	// a release's branch and tag, or if a writer keeps pushing the namesake again. See
-	// journal/bug-earlier-namesake.md.
+	// journal/bugs/fixed/earlier-namesake.md.
 	KeepNamesakes bool `help:"Set protections even if Git would take another ref, such as a tag main, for a protected one."`
 	remoteFlags
 }

@@ -44,11 +44,11 @@ type serveCommand struct {
 
 	// PreviousSecret lets a server start, and keep the webhooks' secrets, when the secret is changed in one step. The
 	// gain was not measured. It is off so that a wrong secret stops the server. Give it when the old secret has
-	// leaked. See journal/public-keys.md for that check, and docs/security.md for the steps.
+	// leaked. See journal/decisions/public-keys.md for that check, and docs/security.md for the steps.
 	PreviousSecret string `help:"The secret before --secret, if that changed in one step. It is trusted for nothing."`
 	// TokenKeys, with the next two, takes from the servers the power to mint tokens. That is a gain in safety, and was
 	// not measured. It is off because it needs a private key that is kept elsewhere. Turn it on if a break-in at a
-	// server must not yield new tokens. See journal/public-keys.md.
+	// server must not yield new tokens. See journal/decisions/public-keys.md.
 	TokenKeys     string        `placeholder:"FILE-OR-URL" help:"Public keys, in PEM or as a JSON Web Key Set. Only tokens that they verify are then valid, and those narrowed from them."`
 	TokenIssuer   string        `placeholder:"NAME" help:"The iss that such tokens must have."`
 	TokenAudience string        `placeholder:"NAME" help:"The aud that they must have, such as this cluster's URL."`
@@ -60,11 +60,11 @@ type serveCommand struct {
 	// Zone keeps cached bytes and records from crossing between zones many times. In a simulation of an earlier build,
 	// with 64 servers in three zones, the busiest zone took in 27 MB in 10 s, and 153 before the redesign that brought
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
-	// every server if they are in several. See journal/one-cache.md.
+	// every server if they are in several. See journal/decisions/one-cache.md.
 	Zone string `placeholder:"NAME" help:"The availability zone, such as us-east-1a. Servers with none form one zone."`
 	// TLSCert, with TLSKey, keeps tokens and code from being read on the way. That is a gain in safety, and was not
 	// measured. It is off because it needs a certificate. Turn it on unless a proxy ends TLS and the network behind it
-	// is trusted. No journal entry covers the choice; journal/flow-under-load.md has runs with TLS and without.
+	// is trusted. No journal entry covers the choice; journal/measurements/flow-under-load.md has runs with TLS and without.
 	TLSCert string `name:"tls-cert" type:"existingfile" help:"Certificate chain, in PEM. Turns TLS on."`
 	TLSKey  string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
 	TLSCA   string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
@@ -72,14 +72,14 @@ type serveCommand struct {
 	Memory byteSize `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
 	// CacheLimit leaves the rest of the disk to others. The gain was not measured. It is off because only the operator
 	// knows what else needs the disk, and too small a cache can refuse requests. Set it if the disk is shared. See
-	// journal/bug-cache-smaller-than-an-index.md for that risk.
+	// journal/bugs/open/cache-smaller-than-an-index.md for that risk.
 	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
 	IdleAfter   time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
 	DirectReads int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
 	Retain      time.Duration `default:"24h" help:"How long old positions, and their objects, are kept. The longest that any server was given holds."`
 	// ShortenRetainFrom lets a shorter --retain take effect, so that garbage goes sooner. The gain was not measured.
 	// It is off because one server with a mistaken value would destroy history that the others had promised to keep.
-	// Give it only while you shorten the window on purpose. See journal/bug-shorter-retain-destroys-history.md.
+	// Give it only while you shorten the window on purpose. See journal/bugs/fixed/shorter-retain-destroys-history.md.
 	ShortenRetainFrom time.Duration `placeholder:"DURATION" help:"The bucket's present retention, to say that a shorter --retain is meant."`
 	SweepEvery        time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
 	SweepRate         int           `default:"50" help:"How many repositories a second that sweep visits."`
@@ -93,7 +93,7 @@ type serveCommand struct {
 	// measured. It also spares those that a busy server has not yet read: after a pause of 2 s, all of 800 failed
 	// without it, and none with 2 s. It is off because it delays every stop, and the right time depends on the
 	// balancer. Behind one, make it longer than the balancer takes to notice: 15 s for two checks 5 s apart. Otherwise
-	// give a few seconds if the server may be behind. See journal/bug-drain-drops-unread.md.
+	// give a few seconds if the server may be behind. See journal/bugs/open/drain-drops-unread.md.
 	DrainGrace   time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
 	DrainTimeout time.Duration `default:"10m" help:"Then wait this long for running requests."`
 
@@ -101,18 +101,18 @@ type serveCommand struct {
 	GossipAdvertise string `placeholder:"HOST:PORT" help:"Where peers reach that address."`
 	// GossipLoss shows how a cluster does with poor gossip. It gains a real cluster nothing, so it is off: on an
 	// earlier build, 400 servers all ranked each other after 2.4 s with 1% lost, and after 34.6 s with no gossip. Turn
-	// it on only in tests. See journal/membership.md.
+	// it on only in tests. See journal/decisions/membership.md.
 	GossipLoss float64 `group:"Testing" help:"Fraction of gossip to drop."`
 	// GossipDuplicate and GossipDelay show whether repeated or late gossip does harm. The gain was not measured. They
 	// are faults, so they are off. Turn them on only in tests. No journal entry covers them.
 	GossipDuplicate float64       `group:"Testing" help:"Fraction of gossip to send twice."`
 	GossipDelay     time.Duration `group:"Testing" help:"Delay gossip by up to this long."`
 	// ClockSkew stages a wrong clock without changing the machine's. The gain was not measured. It is a fault, so it
-	// is off. Turn it on only in tests, as the drill skewed-clocks does. See journal/drills.md.
+	// is off. Turn it on only in tests, as the drill skewed-clocks does. See journal/decisions/drills.md.
 	ClockSkew time.Duration `group:"Testing" help:"Set the server's clock wrong by this much. Needs --dev."`
 	// AnySecret lets a benchmark use a bucket again under a new secret, or keep a server from its peers. The gain was
 	// not measured. It is off because a server with a wrong secret would say that it is ready, and refuse every token.
-	// Turn it on only in benchmarks and tests. See journal/public-keys.md for the check that it lifts.
+	// Turn it on only in benchmarks and tests. See journal/decisions/public-keys.md for the check that it lifts.
 	AnySecret bool `group:"Testing" help:"Start even if the secret is not the cluster's. Webhooks then fail. Needs --dev."`
 	// Dev allows a short --retain, --clock-skew, --any-secret and token keys over plain HTTP, so that tests are quick
 	// and can stage faults. The gain was not measured. It is off because those can lose history or let strangers in.
@@ -125,7 +125,7 @@ type serveCommand struct {
 	LogLevel slog.Level `default:"info" help:"One of debug, which logs every request, info, warn and error."`
 	// AccessLog records who asked for what, reads included. Neither the gain nor the cost was measured. It is off
 	// because it writes a line for every request, which someone must rotate. Turn it on if you must audit access. No
-	// journal entry covers the choice; journal/checked-operations.md tried the rotation.
+	// journal entry covers the choice; journal/reviews/checked-operations.md tried the rotation.
 	AccessLog string `placeholder:"FILE" help:"Write a line of JSON for each request here, or with - to standard output."`
 	LogFormat string `default:"text" enum:"text,json" help:"One of text and json."`
 }

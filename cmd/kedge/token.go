@@ -30,7 +30,7 @@ func (*tokenCommand) Help() string {
 type mintCommand struct {
 	Secret string `help:"The cluster's secret. Of a comma-separated list, the first signs."`
 	// PrivateKey mints tokens that no server could have minted. That is a gain in safety, and was not measured. It is
-	// off because only servers with --token-keys take such tokens. Turn it on for those. See journal/public-keys.md.
+	// off because only servers with --token-keys take such tokens. Turn it on for those. See journal/decisions/public-keys.md.
 	PrivateKey    string      `type:"existingfile" placeholder:"FILE" help:"Sign with this key in PEM, for servers that have --token-keys."`
 	TokenIssuer   string      `placeholder:"NAME" help:"With --private-key: the servers' --token-issuer."`
 	TokenAudience string      `placeholder:"NAME" help:"With --private-key: the servers' --token-audience."`
@@ -40,11 +40,11 @@ type mintCommand struct {
 	Access        auth.Access `default:"write" help:"One of read, write and admin."`
 	// RefPrefix keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off
 	// because only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry
-	// covers the choice; journal/public-keys.md says how it is narrowed.
+	// covers the choice; journal/decisions/public-keys.md says how it is narrowed.
 	RefPrefix []string `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
 	// View shortens listings. On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view
 	// of its own, 74 with the active view, and 1,219 with none. It is off because a short list leaves out refs that
-	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/active-view.md.
+	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
 	View string        `placeholder:"PREFIX" help:"List only the default branch and the branches with this prefix. Or 'active', which shortens long lists to the refs that were used last."`
 	TTL  time.Duration `default:"1h" help:"How long the token lasts."`
 	remoteFlags
@@ -141,7 +141,7 @@ type revokeCommand struct {
 	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
 	// Exact lets a token be revoked by an id that looks badly copied, such as token:7. The gain was not measured. It is
 	// off because an id that really is badly copied would be confirmed, and its token would go on working. Turn it on
-	// if the refused id is just what the issuer chose. See journal/bug-odd-id-cannot-be-revoked.md.
+	// if the refused id is just what the issuer chose. See journal/bugs/fixed/odd-id-cannot-be-revoked.md.
 	Exact bool `help:"Take the id as it is, even if it looks badly copied."`
 	remoteFlags
 }

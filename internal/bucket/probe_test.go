@@ -66,7 +66,7 @@ func TestProbeCatchesUnsafeStores(t *testing.T) {
 //	KEDGE_TEST_RACY_VERSITY=/tmp/racy/versitygw go test ./internal/bucket -run Racy
 //
 // That shows that the probe catches a real store's flaw, as an earlier build's did 200 times of 200. It is off
-// because it needs that release. Set it after a change to the probe. See journal/storage-client.md.
+// because it needs that release. Set it after a change to the probe. See journal/decisions/storage-client.md.
 func TestProbeCatchesRacyVersity(t *testing.T) {
 	program := os.Getenv("KEDGE_TEST_RACY_VERSITY")
 	if program == "" {

@@ -149,7 +149,7 @@ func TestPushThroughAViewHarmsNoNeighbour(t *testing.T) {
 	}
 }
 
-// TestUploadsAfterMainMoved prints the sizes that journal/push-listing.md quotes.
+// TestUploadsAfterMainMoved prints the sizes that journal/decisions/push-listing.md quotes.
 func TestUploadsAfterMainMoved(t *testing.T) {
 	const treeBytes, smallBytes = 2 << 20, 8 << 10
 	c := start(t, config{Servers: 2})

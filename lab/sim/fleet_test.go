@@ -139,7 +139,7 @@ func (m *meter) bill(follower cluster.Member) bill {
 }
 
 // TestFleet holds 64 servers to what they use today: each figure, with its cost, is about the worst of nine seeds.
-// When a change moves one for a good reason, put the new one here and in journal/fleet-simulation.md.
+// When a change moves one for a good reason, put the new one here and in journal/measurements/fleet-simulation.md.
 func TestFleet(t *testing.T) {
 	const (
 		servers, loopsPerSecond, clonesPerSecond = 64, 100, 4
@@ -161,7 +161,7 @@ func TestFleet(t *testing.T) {
 		for some := range slices.Chunk(f.members, 10) {
 			tenth = append(tenth, some[0]) // The committer is among them.
 		}
-		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/fleet-simulation.md).
+		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
 		// The receiver of each push reads the index once more, and a committer links only what it has seen.
 		fixes := func(readMB, zoneMB float64) bill {
 			return bill{

@@ -14,7 +14,7 @@ import (
 )
 
 // overlays lets a planted bug be built into real servers, to see whether the fault check catches it. The gain was
-// not measured. It is off because it leaves files behind. Set it to test that check. See journal/simulation.md.
+// not measured. It is off because it leaves files behind. Set it to test that check. See journal/decisions/simulation.md.
 var overlays = flag.String("overlays", "", "keep each planted bug in this folder, for go build -overlay BUG.json")
 
 // maxSeedsToCatch is how many schedules a planted bug may survive.

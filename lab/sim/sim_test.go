@@ -28,9 +28,9 @@ var (
 	seed  = flag.Int64("seed", -1, "the schedule for TestReplay")
 	first = flag.Int("first", 0, "the first seed of TestSchedules")
 	seeds = flag.Int("seeds", 0, "how many seeds to try (default: by the number of cores)")
-	// thorough finds rare faults, such as one that showed in about one schedule in 1,000 (journal/landing.md), and
+	// thorough finds rare faults, such as one that showed in about one schedule in 1,000 (journal/decisions/landing.md), and
 	// checks that planted bugs are caught. The gain was not otherwise measured. It is off because it is slow. CI turns
-	// it on; do so too after a change to the log or to upkeep. See journal/simulation.md.
+	// it on; do so too after a change to the log or to upkeep. See journal/decisions/simulation.md.
 	thorough = flag.Bool("thorough", false, "try many more seeds, and the planted bugs")
 )
 

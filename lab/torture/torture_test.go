@@ -28,7 +28,7 @@ var (
 	mishapDrills = []string{"other-buckets", "false-answers", "given-up", "ways-back", "odd-requests"}
 	// longDrills checks the drills that the other tests leave out. The gain was not measured. It is off because they
 	// take minutes, or many cores. CI turns it on; do so too before a release. No journal entry covers the flag;
-	// journal/drills.md has the drills.
+	// journal/decisions/drills.md has the drills.
 	longDrills = flag.Bool("long-drills", false, "run the drills that take minutes, or many cores")
 )
 
@@ -59,7 +59,7 @@ func TestLongDrills(t *testing.T) {
 
 // timed checks the promised time of a failover. The gain was not measured. It is off, in CI too, because it judges
 // speed, which depends on the machine. Turn it on, on a quiet machine, after a change to committing. See
-// journal/bug-failover-over-a-second.md.
+// journal/bugs/fixed/failover-over-a-second.md.
 var timed = flag.Bool("timed", false, "run the tests that judge speed")
 
 // TestFailoverTakesUnderASecond is "kedge-lab torture failover".

@@ -27,7 +27,7 @@ func StartStandin(t testing.TB) (string, *control.Client) {
 //
 // Setting it runs tests on a real store, which may differ from ours: an earlier build did not even start on Ceph.
 // The gain was not otherwise measured. It is off because it needs a bucket and credentials. Set it to try a new
-// kind of store, or after a change to package bucket. See journal/ceph.md.
+// kind of store, or after a change to package bucket. See journal/measurements/ceph.md.
 func Given(t testing.TB) string {
 	t.Helper()
 	url := os.Getenv("KEDGE_TEST_BUCKET")

@@ -86,7 +86,7 @@ func BenchmarkOneCommit(b *testing.B) {
 func BenchmarkImport(b *testing.B) {
 	repo := gittest.New(b)
 	// A real pack gives figures that hold in real use. The gain was not measured. It is off because it needs a pack at
-	// hand. Set it after a change to ingest. See journal/ingest.md.
+	// hand. Set it after a change to ingest. See journal/decisions/ingest.md.
 	data, err := os.ReadFile(os.Getenv("KEDGE_TEST_PACK"))
 	if err != nil {
 		repo.Grow(1, 30_000, 20_000)

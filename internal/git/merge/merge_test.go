@@ -21,7 +21,7 @@ import (
 
 var (
 	// history compares merges with Git's on a real project. The gain was not measured. It is off because it needs a
-	// repository at hand. Give it after a change to merging. See journal/merging.md.
+	// repository at hand. Give it after a change to merging. See journal/decisions/merging.md.
 	history = flag.String("history", "", "a repository whose merges TestRealHistory makes again")
 	cases   = flag.Int("cases", 600, "how many merges of each kind TestRandomMerges makes")
 	seed    = flag.Uint64("seed", 1, "the seed of TestRandomMerges")

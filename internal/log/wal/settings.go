@@ -20,33 +20,33 @@ type Settings struct {
 	// Only the active view trims it, so this makes git push --prune and --mirror see every ref in that view too. The
 	// gain was not measured. It is off because each push is then sent every ref: for 2 million, 150 MB before
 	// compression. Turn it on if clients with the active view need those options. See
-	// journal/bug-unlisted-refs-skipped.md.
+	// journal/bugs/fixed/unlisted-refs-skipped.md.
 	ListAllOnPush bool `cbor:"4,keyasint,omitempty"`
 	// MaxPushBytes and MaxObjectBytes lower the server's limits, unless zero.
 	// They bound what one push can store or cost. The gain was not measured. They are off because the server's limits
 	// apply anyway, and lower ones may refuse honest pushes. Set them if untrusted writers need no large files. See
-	// journal/object-checks.md.
+	// journal/decisions/object-checks.md.
 	MaxPushBytes   int64 `cbor:"5,keyasint,omitempty"`
 	MaxObjectBytes int64 `cbor:"6,keyasint,omitempty"`
 	// Protections keep writers from forcing, deleting or changing some refs, as their fields say. That is a gain in
 	// safety, and was not measured. There are none by default, since they bind administrators too, and only the owner
 	// knows which refs matter. Set them for branches and tags that others rely on. No journal entry covers the choice;
-	// journal/security-review.md looked for ways past them.
+	// journal/reviews/security-review.md looked for ways past them.
 	Protections []Protection `cbor:"7,keyasint,omitempty"`
 	// Expiries keep abandoned branches from piling up. The gain was not measured. There are none by default, since
 	// they delete branches. Set one for a prefix under which agents leave branches behind. No journal entry covers the
-	// choice; journal/bug-expiry-never-due.md says how a quiet repository's are found.
+	// choice; journal/bugs/fixed/expiry-never-due.md says how a quiet repository's are found.
 	Expiries []Expiry `cbor:"8,keyasint,omitempty"`
 	// ActiveByDefault gives the active view to clients that have chosen no view.
 	// On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 74 ms with it and 1,219 without, and made
 	// a depth-1 clone in 261 ms and 4,974. It is off because a list that can leave out an acknowledged push must be
 	// someone's choice. Turn it on beyond 10,000 branches and tags, if clients cannot be given views. See
-	// journal/active-view.md.
+	// journal/decisions/active-view.md.
 	ActiveByDefault bool `cbor:"9,keyasint,omitempty"`
 	// Pinned is patterns, as in a [Protection], of refs that no shortened list leaves out.
 	// It keeps idle refs, such as releases, in the active view. The gain was not measured. It is empty because each
 	// ref lengthens those lists. Set it for refs that clients must see without naming them. See
-	// journal/active-view.md.
+	// journal/decisions/active-view.md.
 	Pinned []string `cbor:"10,keyasint,omitempty"`
 }
 
@@ -61,7 +61,7 @@ type Protection struct {
 	// LandingsOnly refuses every change to a ref that exists, but a [Landing].
 	// So no push can undo the work of a stack that is on its way. The gain of this setting was not measured. It is off
 	// because it refuses pushes, deletions and restores. Turn it on for a branch on which many agents land. See
-	// journal/landing.md for landings.
+	// journal/decisions/landing.md for landings.
 	LandingsOnly bool `cbor:"5,keyasint,omitempty"`
 }
 

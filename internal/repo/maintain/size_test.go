@@ -22,7 +22,7 @@ func TestBucketHoldsLittleMoreThanStockGit(t *testing.T) {
 	long(t)
 	repo := gittest.New(t)
 	// A real history gives sizes that hold in real use: 1.10 times stock Git's for Litestream's, on an earlier build.
-	// It is off because it needs a repository at hand. Set it after a change to repacking. See journal/collection.md.
+	// It is off because it needs a repository at hand. Set it after a change to repacking. See journal/decisions/collection.md.
 	if source := os.Getenv("KEDGE_TEST_HISTORY"); source != "" {
 		repo.Git("fetch", "--update-head-ok", "--no-tags", source, "+HEAD:refs/heads/main")
 	} else {

@@ -62,7 +62,7 @@ func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ct
 //
 // It lets in an old history that the checks refuse. The gain was not measured. No check is waived by default,
 // since such objects may harm clients. Give it for an object that a refusal names, once you have looked at it. See
-// journal/waivers.md.
+// journal/decisions/waivers.md.
 const AdmitOption = "admit="
 
 func (r Request) admission() (admitted git.Admission, err error) {

@@ -24,7 +24,7 @@ type NewMerge struct {
 	Author    *browse.Person `json:"author,omitempty"`
 	Committer *browse.Person `json:"committer,omitempty"`
 	// DryRun tells whether a change would land, and lands nothing. The gain was not measured. It is off because
-	// callers mostly mean to land. Turn it on to look for conflicts first. See journal/landing.md.
+	// callers mostly mean to land. Turn it on to look for conflicts first. See journal/decisions/landing.md.
 	DryRun         bool     `json:"dry_run,omitempty"`
 	Options        []string `json:"options,omitempty"`
 	IdempotencyKey string   `json:"idempotency_key,omitempty"`

@@ -24,7 +24,7 @@ type RefUpdate struct {
 	Delete bool `json:"delete,omitempty"`
 	// Force allows a New that does not descend from Old, and moving a tag. The gain was not measured. It is off
 	// because it can drop others' commits. Turn it on only when that is meant. No journal entry covers the choice;
-	// journal/bug-protected-tag-moved.md says why a tag's move needs it.
+	// journal/bugs/fixed/protected-tag-moved.md says why a tag's move needs it.
 	Force bool `json:"force,omitempty"`
 }
 

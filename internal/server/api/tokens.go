@@ -47,7 +47,7 @@ type Revocation struct {
 	// Exact says that ID is meant as it is, even if it looks badly copied.
 	// So a token can be revoked by an id such as token:7. The gain was not measured. It is off because an id that
 	// really is badly copied would be confirmed, and its token would go on working. Turn it on for an id that was read
-	// out of the token, or is just what the issuer chose. See journal/bug-odd-id-cannot-be-revoked.md.
+	// out of the token, or is just what the issuer chose. See journal/bugs/fixed/odd-id-cannot-be-revoked.md.
 	Exact bool `json:"exact,omitempty"`
 }
 

@@ -1,22 +1,0 @@
-# A requested sweep takes seconds for each repository that has garbage
-
-2027-01-05. **Partly fixed.** Class: broken promise.
-
-- **Found by:** The project's fault check, `kedge-lab torture`.
-- **Showed:** `kedge-lab torture drill odd-requests --seed 9415`, with the full load, broke `no-starvation` twice on 87568c5. One `kedge repo sweep` took 95 s.
-  The next had visited 61 repositories after 160 s, and was still reporting progress. No rule of safety broke.
-- **Cause:** A sweep collected one repository after another. Even the smallest collection is some sixty calls to the store in a row, or 2 s at 30 ms a call.
-  One whose window had just ended also waited up to 10 s for the marks of clones, in its turn. That wait is newer than 8fbd709.
-- **Fix:** The sweep waits for no collection. Up to 64 small repositories are collected at once, in a lane that has a sixteenth of `--memory`, at 16 MiB each.
-  Small means 512 KiB stored, 2 MiB once expanded, and no history of 256 commits. Every step checks that again, so a repository that grows meanwhile moves to the heavy lane.
-  The sweep sends two at a time there. Its cursor stays before a running visit for up to 10 minutes.
-  The wait for marks [counts from the start of the sweep](bug-slow-gc.md), so it comes once.
-  In six runs of the drill on an overloaded machine, the longest sweep then took 11.8 to 15.5 s, so **one still failed.** Of that time, 5 s are the wait before a large file is deleted.
-  With a first version, which still waited for each larger repository, it passed once and failed once.
-- **Left:** A sweep still takes longer the more there is. Larger repositories take over a second each, since [three collections at once](../docs/upkeep.md) is what memory allows.
-  They also wait for their owner's other collections, and one keeps its place while it waits for marks.
-  And at the default `--rate` it cannot visit over 750 of any kind in the 15 s that the rule allows a request. Neither the rule nor the drill was changed.
-- **Test:** In `maintain`: `TestSweepOfManyIdleRepositoriesEndsInTime`, `TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane`, `TestSweepCollectsAsManyAtOnceAsMemoryAllows`,
-  `TestInterruptedSweepResumesBeforeWhatItWasCollecting` and `TestRequestDoesNotWaitBehindAllOfASweep`. `TestSweepOfManyLargerRepositoriesEndsInTime` is expected to fail.
-- **Cost:** A sweep that finds garbage everywhere makes up to about 2,000 calls to the store a second, where it made 30. A lower rate bounds that.
-  Its work now has upkeep's share of the processors. Up to 128 collections that each take over 10 s can be queued ahead of a `gc`, where there were 64.

@@ -1,19 +1,0 @@
-# An independent check of the checksums of temporary files, and of what earlier checks suspected
-
-2027-01-05. It had written none of that code. Nobody else has read its own fixes.
-
-**[The fix to temporary files](bug-crc-of-a-clients-records.md) holds** for all that is read through their checksums. Its test fails with it taken out, and it changed no other test.
-Two users went round them, by the mapping: [a restore](bug-restore-reads-another-table.md), and [the filling of the cache](bug-cache-keeps-passing-damage.md). Both are fixed.
-
-| suspicion | verdict |
-|---|---|
-| The cache's CRC against a client's records | [Shown and fixed](bug-cache-crc-of-a-clients-records.md), with remembered answers. With real processes, a cache passed from the earlier build to this one and back. Clones were right, and no damage was reported. |
-| The commit graph's record | [Shown and fixed.](bug-shorter-record-of-another-layer.md) |
-| Two connections that break in a row | [Shown and fixed.](bug-few-closed-connections-end-the-check.md) One announced close did the same. |
-| Checksums in no budget | [Small for an honest repository, and counted now.](bug-checksums-in-no-budget.md) |
-| A race for the cache's last room | [Shown and fixed.](bug-full-cache-pauses-the-copy.md) |
-| A push drops a kept record's good copy | [Shown and fixed.](bug-push-drops-a-good-record.md) |
-
-**Suspected, and not staged:** a push or a restore reads its own new pack by its mapping, to tell whether an update is forced. Another pack's rows would pass there, if they were gone again when that file is checked.
-
-**Changed tests:** two in `blocks` give `Fill` a reader in place of bytes, and one in `cache` follows a field's new name. All are as strict.

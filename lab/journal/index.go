@@ -1,0 +1,102 @@
+package main
+
+import (
+	_ "embed"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+//go:embed head.txt
+var head string
+
+var (
+	topics  = []string{"the log", "refs and objects", "upkeep", "storage and the cluster", "around Git", "the code", "checking", "other"}
+	classes = []string{"lost data", "wrong answer", "security", "crash or hang", "broken promise", "test"}
+
+	topicLine  = regexp.MustCompile(`(?m)^Topic: ([^.(\n]+?)( \(.*\))?\.`)
+	statusLine = regexp.MustCompile(`\*\*(Open|Partly fixed|Fixed)\.\*\* Class: ([a-z ]+)\.`)
+)
+
+// A section of the index lists one folder, by group.
+type section struct {
+	heading, folder string
+	groups          []string
+	statuses        []string // that a bug in this folder may have
+}
+
+var sections = []section{
+	{"## Decisions", "decisions", topics, nil},
+	{"## Measurements", "measurements", topics, nil},
+	{"## Reviews", "reviews", nil, nil},
+	{"## Bugs\n\n### Open", "bugs/open", classes, []string{"Open", "Partly fixed"}},
+	{"### Fixed", "bugs/fixed", classes, []string{"Fixed"}},
+}
+
+// index returns the text of the index. It holds no counts, and Markdown numbers its lists,
+// so that two changes which each add an entry merge.
+func index() (string, error) {
+	var out strings.Builder
+	out.WriteString(head)
+	for _, s := range sections {
+		files, err := filepath.Glob("journal/" + s.folder + "/*.md")
+		if err != nil {
+			return "", err
+		}
+		lists := map[string]string{}
+		for _, file := range files {
+			group, item, err := s.read(file)
+			if err != nil {
+				return "", fmt.Errorf("%s: %w", file, err)
+			}
+			lists[group] += "1. " + item + "\n"
+		}
+		fmt.Fprintf(&out, "\n%s\n", s.heading)
+		if s.groups == nil {
+			out.WriteString("\n" + lists[""])
+		}
+		for _, group := range s.groups {
+			if lists[group] != "" {
+				fmt.Fprintf(&out, "\n#### %s%s\n\n%s", strings.ToUpper(group[:1]), group[1:], lists[group])
+			}
+		}
+	}
+	return out.String(), nil
+}
+
+// read returns an entry's group, and its item in that group's list.
+func (s section) read(file string) (group, item string, err error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return "", "", err
+	}
+	first, body, _ := strings.Cut(string(data), "\n")
+	title, ok := strings.CutPrefix(first, "# ")
+	if !ok {
+		return "", "", fmt.Errorf("the first line, %q, is not a title", first)
+	}
+	note := ""
+	switch {
+	case s.statuses != nil:
+		m := statusLine.FindStringSubmatch(body)
+		if m == nil || !slices.Contains(s.statuses, m[1]) {
+			return "", "", fmt.Errorf("a bug in this folder needs a line like `**%s.** Class: lost data.`", s.statuses[0])
+		}
+		group = m[2]
+		if m[1] == "Partly fixed" {
+			note = " (partly fixed)"
+		}
+	case s.groups != nil:
+		group = "other"
+		if m := topicLine.FindStringSubmatch(body); m != nil {
+			group, note = m[1], strings.ReplaceAll(m[2], "](", "]("+s.folder+"/")
+		}
+	}
+	if s.groups != nil && !slices.Contains(s.groups, group) {
+		return "", "", fmt.Errorf("%q is not one of %q", group, s.groups)
+	}
+	return group, fmt.Sprintf("[%s](%s/%s)%s", title, s.folder, filepath.Base(file), note), nil
+}
