@@ -124,7 +124,7 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, er
 			return nil, fmt.Errorf("read manifest: %w", err)
 		}
 	}
-	if err := unseal(magicManifest, data, m); err != nil {
+	if err := unsealAny(magicManifest, data, m, (*manifest4).translate); err != nil {
 		return nil, err
 	}
 	if m.Position != c.Position || !m.valid() {
@@ -143,7 +143,7 @@ func (m *Manifest) valid() bool {
 func Load(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*State, error) {
 	var mem memory
 	if !m.Memory.IsZero() {
-		if err := unseal(magicMemory, memoryBytes, &mem); err != nil {
+		if err := unsealAny(magicMemory, memoryBytes, &mem, (*memory4).translate); err != nil {
 			return nil, err
 		}
 	}

@@ -56,6 +56,8 @@ type Entry struct {
 	// Since is the position of the log when the change was requested. The entry does not
 	// apply if the repository has been deleted since, or one of its refs has changed.
 	Since Position `cbor:"8,keyasint,omitempty"`
+	// Format is that of the rules by which the entry is judged. [Propose] sets it.
+	Format Format `cbor:"9,keyasint,omitempty"`
 	// Needs is the keys that must be seen before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`
 

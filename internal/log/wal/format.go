@@ -5,17 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Every object of the log starts with four bytes that say what it is and one
-// that gives its version. Most go on with CBOR and end with a CRC-32C.
+// A Format is a version of what is stored, and of the rules by which [State.Apply] judges it.
+// Verdicts are not stored, but worked out by whoever replays the log. So each entry names
+// its format, and is judged by that format's rules for good.
+type Format uint8
+
 const (
-	// Verdicts are not stored, but worked out by whoever replays the log. So the version must also rise
-	// when [State.Apply] would judge an entry that is already in some log differently.
-	formatVersion = 4
-	headerBytes   = 5
+	// Format4 is the oldest that is read. format4.go translates it.
+	Format4 Format = 4
+	// Format5 is the oldest that is written.
+	Format5 Format = 5
+	// NewestFormat is the newest that this build can read and write.
+	NewestFormat = Format5
+)
+
+// Every object of the log starts with four bytes that say what it is and one
+// that gives its format. Most go on with CBOR and end with a CRC-32C.
+const (
+	headerBytes = 5
 
 	magicIndex    = "KIDX"
 	magicRecord   = "KREC"
@@ -62,25 +74,30 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func header(magic string) []byte { return append([]byte(magic), formatVersion) }
+func header(magic string) []byte { return append([]byte(magic), byte(Format5)) }
+
+// formatOf is for an object whose header has been checked.
+func formatOf(object []byte) Format { return Format(object[headerBytes-1]) }
 
 func cutHeader(magic string, data []byte) ([]byte, error) {
 	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: no %s header", ErrFormat, magic)
 	}
-	switch version := data[len(magic)]; {
-	case version < formatVersion:
-		return nil, fmt.Errorf("%w (version %d, not %d): run kedge export on each repository, through a server of that build; "+
-			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades and keys\" in docs/operations.md shows", ErrOldVersion, version, formatVersion)
-	case version > formatVersion:
+	switch version := formatOf(data); {
+	case version < Format4:
+		return nil, fmt.Errorf("%w (version %d, and the oldest that opens is %d): run kedge export on each repository, through a server of that build; "+
+			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades and keys\" in docs/operations.md shows", ErrOldVersion, version, Format4)
+	case version > NewestFormat:
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
-			ErrVersion, magic, version, formatVersion)
+			ErrVersion, magic, version, NewestFormat)
 	}
 	return data[headerBytes:], nil
 }
 
-func seal(magic string, v any) []byte {
-	data := append(header(magic), must(encoding.Marshal(v))...)
+func seal(magic string, v any) []byte { return sealAs(Format5, magic, v) }
+
+func sealAs(format Format, magic string, v any) []byte {
+	data := slices.Concat([]byte(magic), []byte{byte(format)}, must(encoding.Marshal(v)))
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 

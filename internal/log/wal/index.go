@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -25,6 +26,10 @@ const (
 // An Index is a log's one mutable object. A value is never changed in place once it is
 // stored: [Index.Next] returns the next version.
 type Index struct {
+	// Format is in the header. A server that cannot read it must leave the whole log alone.
+	// It is [Format4] until the log's first write by a later build.
+	Format Format `cbor:"-"`
+
 	Position   Position   `cbor:"1,keyasint"`
 	Generation Generation `cbor:"2,keyasint"`
 	// Swaps counts the index's versions, and so orders any two of them.
@@ -60,12 +65,16 @@ type Page struct {
 }
 
 // Encode returns the index as it is stored.
-func (ix *Index) Encode() []byte { return seal(magicIndex, ix) }
+func (ix *Index) Encode() []byte { return sealAs(cmp.Or(ix.Format, Format5), magicIndex, ix) }
 
 // DecodeIndex is the inverse of [Index.Encode].
 func DecodeIndex(data []byte) (*Index, error) {
 	ix := new(Index)
-	return ix, unseal(magicIndex, data, ix)
+	if err := unsealAny(magicIndex, data, ix, (*index4).translate); err != nil {
+		return ix, err
+	}
+	ix.Format = formatOf(data)
+	return ix, nil
 }
 
 // Encode returns the page as it is stored.
@@ -76,6 +85,7 @@ func (p *Page) Encode() []byte { return seal(magicPage, p) }
 func (ix *Index) Next() *Index {
 	next := *ix
 	next.LastKept = len(ix.Tail) > 0 && ix.Tail[len(ix.Tail)-1].inIndex()
+	next.Format = max(ix.Format, Format5)
 	next.Swaps++
 	next.Nonce = NewNonce()
 	next.Tail = slices.Clip(next.Tail)

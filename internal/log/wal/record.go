@@ -84,6 +84,7 @@ func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
+	e.Format = Format5
 	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
@@ -180,20 +181,38 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 }
 
 func cutEntry(data []byte) (*Entry, []byte, error) {
-	e := new(Entry)
 	body, rest, err := CutField(data)
 	if err != nil {
 		return nil, nil, err
 	}
-	e.Inline, rest, err = CutField(rest)
+	inline, rest, err := CutField(rest)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = decoding.Unmarshal(body, e); err == nil {
+	e, err := decodeEntry(body)
+	if err == nil {
+		e.Inline = inline
 		err = e.validate()
 	}
 	if err != nil {
 		return nil, nil, undecodable("entry", err)
 	}
+	if e.Format > NewestFormat {
+		return nil, nil, fmt.Errorf("%w: an entry has format %d", ErrVersion, e.Format)
+	}
 	return e, rest, nil
+}
+
+// decodeEntry goes by the entry's own format and not by its record's, since a committer
+// copies into its records whatever another server has announced.
+func decodeEntry(body []byte) (*Entry, error) {
+	e := new(Entry)
+	err := decoding.Unmarshal(body, e)
+	if err == nil && e.Format != 0 {
+		return e, nil
+	}
+	if namesFormat(body) {
+		return nil, err
+	}
+	return decodeEntry4(body)
 }

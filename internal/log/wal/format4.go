@@ -1,0 +1,73 @@
+package wal
+
+import "github.com/fxamacker/cbor/v2"
+
+// Format 4 is read in place, and a log moves on to format 5 at its first write. Each type here is
+// today's, with the fields that format 4 had besides, or had in another shape. An outer field
+// hides an embedded one with the same key.
+
+// unsealAny is [unseal] for an object that format 4 stored as an Old.
+func unsealAny[T, Old any](magic string, data []byte, v *T, translate func(*Old) T) error {
+	if len(data) < headerBytes || formatOf(data) != Format4 {
+		return unseal(magic, data, v)
+	}
+	old := new(Old)
+	if err := unseal(magic, data, old); err != nil {
+		return err
+	}
+	*v = translate(old)
+	return nil
+}
+
+// namesFormat reports whether an encoded entry has an [Entry.Format], as none of format 4 has.
+func namesFormat(entry []byte) bool {
+	const formatKey = 9
+	var fields map[int]cbor.RawMessage
+	var format Format
+	return decoding.Unmarshal(entry, &fields) == nil && decoding.Unmarshal(fields[formatKey], &format) == nil && format != 0
+}
+
+type index4 struct {
+	Index
+}
+
+func (old *index4) translate() Index {
+	return old.Index
+}
+
+type manifest4 struct {
+	Manifest
+	Facts facts4 `cbor:"2,keyasint"`
+}
+
+type facts4 struct {
+	Facts
+}
+
+func (old *manifest4) translate() Manifest {
+	m := old.Manifest
+	m.Facts = old.Facts.Facts
+	return m
+}
+
+type memory4 struct {
+	memory
+}
+
+func (old *memory4) translate() memory {
+	return old.memory
+}
+
+type entry4 struct {
+	Entry
+}
+
+func decodeEntry4(body []byte) (*Entry, error) {
+	var old entry4
+	if err := decoding.Unmarshal(body, &old); err != nil {
+		return nil, err
+	}
+	e := &old.Entry
+	e.Format = Format4
+	return e, nil
+}
