@@ -27,6 +27,7 @@ var layers = [][]string{
 	{"internal/repo/access"},
 	{"internal/repo/land"},
 	{"internal/repo/push", "internal/repo/limit"},
+	{"internal/propose"},
 	{"internal/replica"},
 	{"internal/log/loss", "internal/log/confirm"},
 	{"internal/log/commit", "internal/blocks"},

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -27,9 +28,12 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from maintain.S
 		return maintain.Repaired{}, err
 	}
 	defer disk.Close()
-	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	var service *maintain.Service
+	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return service.GuardFork(ctx, repo) },
+	})
 	defer replicas.Close()
-	service := maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
+	service = maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
 	defer service.Close()
 	return service.Repair(ctx, repo, from, disk.TempDir(), progress)
 }

@@ -35,6 +35,9 @@ func MarkedWithin(retain time.Duration) time.Duration {
 // in the bucket that says when the oldest began, and collection counts the window back from then.
 // It also lists the files that they read, which sweeps then spare.
 type answers struct {
+	repo  wal.Repo
+	marks *markWriter
+
 	mu    sync.Mutex
 	began map[*Snapshot]time.Time
 	// These say that a goroutine is keeping the mark, and the marks of files.
@@ -43,7 +46,7 @@ type answers struct {
 
 // KeepObjects keeps collection from what the snapshot retains, until it is released.
 func (s *Snapshot) KeepObjects() {
-	a := &s.replica.answers
+	a := s.replica.answers
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.began == nil {
@@ -89,8 +92,9 @@ func (a *answers) end(s *Snapshot) {
 }
 
 // LongestAnswer returns for how long the oldest snapshot that keeps its objects has done so.
-func (r *Replica) LongestAnswer() (age time.Duration) {
-	a := &r.answers
+func (r *Replica) LongestAnswer() time.Duration { return r.answers.longest() }
+
+func (a *answers) longest() (age time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, began := range a.began {
@@ -129,74 +133,68 @@ func (a *answers) filesInUse() map[wal.Repo][]string {
 // IsReadFromDisk reports whether an answer may have to read a file of that size again, because the disk has damaged it.
 func IsReadFromDisk(size int64) bool { return size > smallFileBytes }
 
-func (s *Set) unmarkedTime() time.Duration { return min(s.config.Retain/markShare, maxUnmarkedTime) }
-
-func (s *Set) markGap() time.Duration {
-	return max(tickInterval, min(s.config.Retain/markShare, maxMarkGap))
-}
-
-func (r *Replica) hasLongAnswer() bool {
-	return r.LongestAnswer() >= max(tickInterval/2, r.set.unmarkedTime())
+func (a *answers) hasLongAnswer() bool {
+	return a.longest() >= max(tickInterval/2, a.marks.unmarkedTime())
 }
 
 // markIfDue is called at each tick.
-func (r *Replica) markIfDue() {
-	if !r.hasLongAnswer() {
+func (a *answers) markIfDue() {
+	if !a.hasLongAnswer() {
 		return
 	}
-	if !r.answers.marking.Swap(true) {
-		r.set.work.Go(r.keepMark)
+	if !a.marking.Swap(true) {
+		a.marks.work.Go(a.keepMark)
 	}
-	if !r.answers.markingFiles.Swap(true) {
-		r.set.work.Go(r.keepFileMarks)
+	if !a.markingFiles.Swap(true) {
+		a.marks.work.Go(a.keepFileMarks)
 	}
 }
 
 // keepMark returns once no answer is long. A write that fails is tried again, and the mark before it lasts for the retention.
-func (r *Replica) keepMark() {
-	defer r.answers.marking.Store(false)
-	ctx := r.set.ctx
+func (a *answers) keepMark() {
+	defer a.marking.Store(false)
+	ctx := a.marks.ctx
 	var mark string
 	var written time.Time
-	defer func() { r.set.unmark(mark) }()
-	for more := true; more && r.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
-		if time.Since(written) < r.set.markGap() {
+	defer func() { a.marks.unmark(mark) }()
+	for more := true; more && a.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
+		if time.Since(written) < a.marks.markGap() {
 			continue
 		}
-		key := r.repo.NewAnswerMark(r.LongestAnswer())
-		if !r.set.mark(key, "") {
+		key := a.repo.NewAnswerMark(a.longest())
+		if !a.marks.mark(key, "") {
 			clock.Sleep(ctx, tickInterval)
 			continue
 		}
 		written = time.Now()
-		r.set.unmark(mark)
+		a.marks.unmark(mark)
 		mark = key
 	}
 }
 
 // keepFileMarks returns once no answer is long. A file is listed under its owner, whose sweep is the one that deletes it.
 // Each list keeps its key, so a sweep that finds the key gone knows that those answers have ended.
-func (r *Replica) keepFileMarks() {
-	defer r.answers.markingFiles.Store(false)
+func (a *answers) keepFileMarks() {
+	defer a.markingFiles.Store(false)
 	type fileMark struct {
 		key, list string
 		written   time.Time
 	}
-	ctx, marks := r.set.ctx, map[wal.Repo]*fileMark{}
+	ctx, marks := a.marks.ctx, map[wal.Repo]*fileMark{}
 	defer func() {
 		for _, m := range marks {
-			r.set.unmark(m.key)
+			a.marks.unmark(m.key)
 		}
 	}()
 	var due time.Time
 	var round int64
-	for more := true; more && r.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
+	for more := true; more && a.hasLongAnswer(); more = clock.Sleep(ctx, tickInterval/4) {
 		if time.Now().Before(due) {
 			continue
 		}
 		round++
-		due = time.Now().Add(max(tickInterval, r.set.unmarkedTime())) // So an answer is listed by the time that it is long.
-		inUse := r.answers.filesInUse()
+		due = time.Now().Add(max(tickInterval, a.marks.unmarkedTime())) // So an answer is listed by the time that it is long.
+		inUse := a.filesInUse()
 		for owner := range inUse {
 			if marks[owner] == nil {
 				marks[owner] = &fileMark{key: owner.NewFileMark()}
@@ -205,8 +203,8 @@ func (r *Replica) keepFileMarks() {
 		for owner, m := range marks {
 			list := strings.Join(inUse[owner], "\n")
 			switch {
-			case list == m.list && time.Since(m.written) < r.set.markGap():
-			case r.set.mark(m.key, numbered(round, list)):
+			case list == m.list && time.Since(m.written) < a.marks.markGap():
+			case a.marks.mark(m.key, numbered(round, list)):
 				m.list, m.written = list, time.Now()
 			default:
 				m.written, due = time.Time{}, time.Now().Add(tickInterval)

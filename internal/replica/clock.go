@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -33,8 +37,8 @@ func (c *wallClock) note(reading time.Time) {
 	}
 }
 
-// now returns the time by the clock that dates this server's entries.
-func (s *Set) now() time.Time {
+// Now returns the time by the clock that dates this server's entries.
+func (s *Set) Now() time.Time {
 	now := s.config.Now()
 	s.clock.note(now)
 	return now
@@ -43,7 +47,7 @@ func (s *Set) now() time.Time {
 // LeastAge returns how far a date lies from now, before or after, by the clock that dates this server's entries. If that
 // has been set within some time, it is also asked as it stood before, and the least answer counts.
 func (s *Set) LeastAge(date time.Time, within time.Duration) time.Duration {
-	least, c := s.now().Sub(date).Abs(), &s.clock
+	least, c := s.Now().Sub(date).Abs(), &s.clock
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, next := range c.settings[1:] {
@@ -52,4 +56,9 @@ func (s *Set) LeastAge(date time.Time, within time.Duration) time.Duration {
 		}
 	}
 	return least
+}
+
+// DatedHead is [confirm.Reader.SurelyDated].
+func (r *Replica) DatedHead(ctx context.Context, marked wal.Position) (commit.Head, error) {
+	return r.log.index.SurelyDated(ctx, marked)
 }

@@ -29,10 +29,7 @@ type Confirmation struct {
 
 // BeginConfirm starts a read of the index, for a caller who has other work to do meanwhile.
 func (r *Replica) BeginConfirm() *Confirmation {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c := &Confirmation{replica: r, read: r.index.Next(), begun: time.Now()}
-	return c
+	return &Confirmation{replica: r, read: r.log.index.Next(), begun: time.Now()}
 }
 
 // Age returns the time since the confirmation was begun.
@@ -82,8 +79,8 @@ func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 // newer than the bucket's. Another read shows that they are not there.
 func (r *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 	for {
-		snapshot, err := r.await(ctx, func(v *readState) bool {
-			caughtUp, rolledBack := !head.After(v.head), head.After(r.head)
+		snapshot, err := r.await(ctx, func(p progress) bool {
+			caughtUp, rolledBack := !head.After(p.current.head), head.After(p.head)
 			return caughtUp || rolledBack
 		})
 		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
@@ -109,11 +106,9 @@ func (r *Replica) Recent(ctx context.Context) (*Snapshot, error) {
 
 // RecentHead is Recent for a caller that needs only the index.
 func (r *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
-	r.mu.Lock()
-	head, recent := r.head, r.index.SinceAnswered() < RecentAge || time.Since(r.lastActivity) < RecentAge
-	r.mu.Unlock()
-	if recent {
-		return head, nil
+	answered := r.log.index.SinceAnswered() < RecentAge // It is asked first, so that the head has what that read found.
+	if p := r.log.observe(); answered || time.Since(p.lastActivity) < RecentAge {
+		return p.head, nil
 	}
 	return r.ConfirmHead(ctx)
 }
@@ -121,8 +116,8 @@ func (r *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 // LatelyConfirmedHead returns a head that has every change that is older than [RecentAge]. It is for
 // an answer, which nothing will judge again. RecentHead also trusts slow reads and news, which can be older.
 func (r *Replica) LatelyConfirmedHead(ctx context.Context) (commit.Head, error) {
-	if r.index.SinceConfirmed() < RecentAge {
-		return follower{r}.Latest(), nil
+	if r.log.index.SinceConfirmed() < RecentAge {
+		return r.log.Latest(), nil
 	}
 	return r.ConfirmHead(ctx)
 }
@@ -143,15 +138,12 @@ func (r *Replica) ConfirmOptimistically(ctx context.Context) (*Snapshot, Pending
 // confirmed. The caller must Release each.
 func (c *Confirmation) Optimistically(ctx context.Context) (s *Snapshot, _ Pending, err error) {
 	r := c.replica
-	r.mu.Lock()
-	if !r.busyLocked() {
-		r.mu.Unlock()
+	v := r.log.presentIfBusy()
+	if v == nil {
 		s, err = c.Snapshot(ctx)
 		return s, nil, err
 	}
-	defer r.mu.Unlock()
-	s = r.snapshotLocked()
-	return s, func(sure bool) (*Snapshot, wal.Position, error) {
+	return r.snapshotOf(v), func(sure bool) (*Snapshot, wal.Position, error) {
 		head, err := c.Head(ctx)
 		if err != nil {
 			return nil, 0, err
@@ -171,69 +163,6 @@ func (c *Confirmation) Optimistically(ctx context.Context) (s *Snapshot, _ Pendi
 // Unless sure is set, it may have late entries of a log that a restore has abandoned, and no refusal may rest on it.
 type Pending func(sure bool) (s *Snapshot, began wal.Position, err error)
 
-// busyLocked reports whether the replica is following a stream of commits.
-func (r *Replica) busyLocked() bool {
-	return r.current != nil && !r.resting && r.heads >= busyHeads && time.Since(r.lastActivity) < RecentAge
-}
-
-// follower is a replica as the reader of its index sees it.
-type follower struct{ replica *Replica }
-
-func (f follower) Latest() commit.Head {
-	f.replica.mu.Lock()
-	defer f.replica.mu.Unlock()
-	return f.replica.head
-}
-
-func (f follower) Confirmed(known, head commit.Head) {
-	r := f.replica
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.doubted.Version == head.Version && r.doubted.After(head) {
-		head = r.doubted // Nothing else will say that its carried record is durable.
-	}
-	if head.Version != known.Version && !head.After(known) {
-		// Someone has put an older index back, or a peer has told of another store's. The bucket is the truth.
-		r.set.watchdog.Challenge()
-		r.head, r.rolledBack = head, true
-		r.restartDivergedLocked()
-		return
-	}
-	r.rolledBack = r.rolledBack && head.Index.Position <= known.Index.Position
-	r.setHeadLocked(head)
-}
-
-// learnLocked takes in a head that comes from a swap or a peer, and so may be late.
-func (r *Replica) learnLocked(head commit.Head) {
-	switch {
-	case r.rolledBack:
-		r.doubted = head
-	case r.head.Known() && head.After(r.head) && head.Index.Contradicts(r.head.Index):
-		r.doubted = head
-		r.index.Next() // One of the two logs is abandoned, and only the bucket can say which.
-	default:
-		r.setHeadLocked(head)
-	}
-}
-
-// setHeadLocked has the replica advance to a head, if that is news.
-func (r *Replica) setHeadLocked(head commit.Head) {
-	// A head that is no news starts an advance too: the last one may have failed, or
-	// no state was wanted when the head first came.
-	defer r.startAdvanceLocked()
-	if !head.After(r.head) {
-		return
-	}
-	if r.head.Known() {
-		r.noteActivityLocked()
-	}
-	r.head = head
-	// Until it has a state, a replica cannot tell that the log is busy by watching it.
-	if r.current == nil && head.Index.Position >= head.Index.Checkpoint.Position+sharedReplayPositions {
-		r.busy.Store(true)
-	}
-}
-
 // Hinted takes gossip that a repository has reached a position. It can cause a read of the
 // index, and nothing else.
 func (s *Set) Hinted(repo string, position uint64) {
@@ -241,10 +170,9 @@ func (s *Set) Hinted(repo string, position uint64) {
 	if r == nil {
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	behind := r.current != nil && uint64(r.head.Index.Position) < position
-	if behind && r.index.SinceSent() > RecentAge && time.Since(r.lastActivity) > RecentAge {
-		r.index.Next()
+	p := r.log.observe()
+	behind := p.current != nil && uint64(p.head.Index.Position) < position
+	if behind && r.log.index.SinceSent() > RecentAge && time.Since(p.lastActivity) > RecentAge {
+		r.log.index.Next()
 	}
 }

@@ -58,7 +58,7 @@ type localDerived struct {
 // is asked, and then keeps it for as long as the log does. On any error, do without the file.
 func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile, error) {
 	r := s.replica
-	file, err := r.derived.load(ctx, r.Files, d.Link)
+	file, err := r.log.derived.load(ctx, r.Files, d.Link)
 	if err != nil {
 		if s.FailedToRead(d) {
 			s.tellUnprepared()
@@ -76,7 +76,7 @@ func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile,
 
 // FailedToRead reports whether the last [Snapshot.ReadDerived] of a file found it missing or damaged.
 func (s *Snapshot) FailedToRead(d wal.Derived) bool {
-	files := &s.replica.derived
+	files := &s.replica.log.derived
 	files.mu.Lock()
 	defer files.mu.Unlock()
 	err := files.byKey[d.Link.Key].err
@@ -117,7 +117,7 @@ func bytesBeyond(layers []wal.Derived, packs []*wal.Pack) (total int64) {
 // tellUnprepared makes up for a primary that died before it had derived the files, and for a
 // file that has gone missing. With no more pushes, nothing else would notice for a long time.
 func (s *Snapshot) tellUnprepared() {
-	files, config := &s.replica.derived, s.replica.set.config
+	files, config := &s.replica.log.derived, s.replica.set.config
 	files.mu.Lock()
 	due := config.OnUnprepared != nil && time.Since(files.toldUnprepared) >= unpreparedGap
 	if due {

@@ -2,9 +2,9 @@
 // [Set.Open] and [Replica.Confirm].
 //
 // A replica is a cache of the log, and is never assumed to be current. Every request first
-// waits for a read of the index (confirm.go), brings the replica up to it (advance.go),
-// and then works on an immutable [Snapshot] with no lock held. A write is proposed to the
-// log, and its verdict is read back from the replica (propose.go). Every byte of a replica
+// waits for a read of the index (confirm.go), brings the replica up to it (follower.go),
+// and then works on an immutable [Snapshot] with no lock held. This package only reads
+// logs. Package propose writes to them, and reads its verdicts back from here. Every byte of a replica
 // is checked against a hash that chains from the index, so it may come from a peer, an old
 // disk or the bucket (files.go, and package blocks).
 //

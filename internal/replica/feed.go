@@ -127,8 +127,8 @@ func (f *feeds) keepIfLocked(repo wal.Repo, keep func(chan []byte) bool) {
 	}
 }
 
-// spreadRecord passes on a record that may soon be committed.
-func (s *Set) spreadRecord(repo wal.Repo, key string, data []byte) {
+// SpreadRecord passes on a record that may soon be committed.
+func (s *Set) SpreadRecord(repo wal.Repo, key string, data []byte) {
 	if s.blocks.Remember(key, data) {
 		s.feeds.send(repo, func() []byte {
 			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
@@ -142,22 +142,20 @@ func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
 	s.learn(repo, head)
 }
 
-// spreadOwnHead is spreadHead for a head that this server has committed.
-func (s *Set) spreadOwnHead(repo wal.Repo, head commit.Head) {
-	s.noteSwap(repo, head.Index)
+// SpreadOwnHead tells the replica and the peers of a head that this server has written.
+func (s *Set) SpreadOwnHead(repo wal.Repo, head commit.Head) {
 	if s.feeds.fed(repo) && len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas {
 		s.feeds.withhold(repo, head)
 	} else {
 		s.feeds.sendHead(repo, head)
 	}
 	s.learn(repo, head)
+	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
 }
 
 func (s *Set) learn(repo wal.Repo, head commit.Head) {
 	if r := s.peek(repo); r != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.learnLocked(head)
+		r.log.learn(head)
 	}
 }
 
@@ -218,7 +216,7 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 	case messageRecord:
 		key, data, err := wal.CutField(body)
 		if err == nil {
-			s.spreadRecord(repo, string(key), data)
+			s.SpreadRecord(repo, string(key), data)
 		}
 		return err
 	case messageHead:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/tasks"
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
@@ -32,6 +33,8 @@ const reservedTableShare = 8
 type Files struct {
 	set  *Set
 	repo wal.Repo
+	// tasks is stopped when the replica is dropped.
+	tasks *tasks.Group
 	// busy says that other servers are reading the same files at about the same time.
 	busy atomic.Bool
 	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.

@@ -27,13 +27,18 @@ func (r *Replica) ConfirmPacks(ctx context.Context) ([]bucket.Link, error) {
 	return s.PackLinks(), nil
 }
 
+// CheckWhole fails if the bucket is known to have lost a file that a push to a state would build on.
+func (r *Replica) CheckWhole(ctx context.Context, state *wal.State) error {
+	return r.set.losses.AdmitPush(ctx, state)
+}
+
 // KnownLoss returns a loss for which a push to the snapshot would be refused, or nil. It looks only for files that are in question already.
 func (s *Snapshot) KnownLoss(ctx context.Context) *loss.Error {
 	if s.replica.set.losses.Empty() {
 		return nil
 	}
 	cost.Of(ctx).Pause()
-	lost, _ := errors.AsType[*loss.Error](s.replica.set.losses.AdmitPush(ctx, s.State))
+	lost, _ := errors.AsType[*loss.Error](s.replica.CheckWhole(ctx, s.State))
 	return lost
 }
 

@@ -28,35 +28,57 @@ const (
 	unmarkTimeout = 2 * time.Second
 )
 
+// A markWriter writes the marks of a server's long answers, and those that its peers ask for.
+type markWriter struct {
+	config *Config
+	ctx    context.Context
+	work   *sync.WaitGroup
+}
+
+func newMarkWriter(ctx context.Context, config *Config, work *sync.WaitGroup) *markWriter {
+	w := &markWriter{config: config, ctx: ctx, work: work}
+	config.Peers.Handle(markCall, w.serveMark)
+	config.Peers.Handle(unmarkCall, w.serveUnmark)
+	return w
+}
+
+func (w *markWriter) unmarkedTime() time.Duration {
+	return min(w.config.Retain/markShare, maxUnmarkedTime)
+}
+
+func (w *markWriter) markGap() time.Duration {
+	return max(tickInterval, min(w.config.Retain/markShare, maxMarkGap))
+}
+
 // mark reports whether the mark was written.
-func (s *Set) mark(key, content string) bool {
-	err := s.hereOrByPeer(s.ctx, markCall, key+"\n"+content, s.serveMark)
+func (w *markWriter) mark(key, content string) bool {
+	err := w.hereOrByPeer(w.ctx, markCall, key+"\n"+content, w.serveMark)
 	if err != nil {
-		s.config.Log.Debug("cannot mark a long answer", "key", key, "error", err)
+		w.config.Log.Debug("cannot mark a long answer", "key", key, "error", err)
 	}
 	return err == nil
 }
 
 // unmark does nothing if key is empty.
-func (s *Set) unmark(key string) {
+func (w *markWriter) unmark(key string) {
 	if key == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), unmarkTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), unmarkTimeout)
 	defer cancel()
-	_ = s.hereOrByPeer(ctx, unmarkCall, key, s.serveUnmark) // A collection deletes those that have lapsed.
+	_ = w.hereOrByPeer(ctx, unmarkCall, key, w.serveUnmark) // A collection deletes those that have lapsed.
 }
 
-func (s *Set) serveMark(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+func (w *markWriter) serveMark(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 	key, content, _ := strings.Cut(string(body), "\n")
 	if err := checkMark(key); err != nil {
 		return nil, err
 	}
 	// An earlier build's list has no number, but begins with a key.
 	if wal.OwnerOf(key).IsFileMark(key) && strings.HasPrefix(content, "0") {
-		return nil, s.replaceList(ctx, key, content)
+		return nil, w.replaceList(ctx, key, content)
 	}
-	return nil, s.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))
+	return nil, w.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))
 }
 
 // numbered returns the content of a mark of files. That of a later write sorts later.
@@ -64,14 +86,14 @@ func numbered(write int64, list string) string { return fmt.Sprintf("%019d\n%s",
 
 // replaceList writes a mark of files unless a later one is there. It swaps, since a write that was given up can land at any time.
 // Nothing else repeats a swap that has stalled.
-func (s *Set) replaceList(ctx context.Context, key, content string) error {
+func (w *markWriter) replaceList(ctx context.Context, key, content string) error {
 	for patience := markPatience; ; patience *= 2 {
-		present, info, err := s.config.Bucket.Get(ctx, key, bucket.Absent)
+		present, info, err := w.config.Bucket.Get(ctx, key, bucket.Absent)
 		if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(present) >= content {
 			return err
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
-		_, err = s.config.Bucket.Swap(try, key, info.Version, []byte(content))
+		_, err = w.config.Bucket.Swap(try, key, info.Version, []byte(content))
 		cancel()
 		if err == nil || 2*patience > markTimeout {
 			return err
@@ -79,11 +101,11 @@ func (s *Set) replaceList(ctx context.Context, key, content string) error {
 	}
 }
 
-func (s *Set) serveUnmark(ctx context.Context, _ cluster.Member, key []byte) ([]byte, error) {
+func (w *markWriter) serveUnmark(ctx context.Context, _ cluster.Member, key []byte) ([]byte, error) {
 	if err := checkMark(string(key)); err != nil {
 		return nil, err
 	}
-	return nil, s.config.Bucket.Delete(ctx, string(key))
+	return nil, w.config.Bucket.Delete(ctx, string(key))
 }
 
 func checkMark(key string) error {
@@ -94,8 +116,8 @@ func checkMark(key string) error {
 }
 
 // hereOrByPeer returns once this server or a peer has served a call, or all that were asked have failed.
-func (s *Set) hereOrByPeer(ctx context.Context, call, body string, serve func(context.Context, cluster.Member, []byte) ([]byte, error)) (err error) {
-	peers, self := s.config.Peers, s.config.Peers.Self()
+func (w *markWriter) hereOrByPeer(ctx context.Context, call, body string, serve func(context.Context, cluster.Member, []byte) ([]byte, error)) (err error) {
+	peers, self := w.config.Peers, w.config.Peers.Self()
 	members := peers.Rank("")
 	asked, first := []cluster.Member{self}, random.Below(max(1, len(members)))
 	for i := 0; i < len(members) && len(asked) <= markHelpers; i++ {

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"path"
-	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -97,17 +96,13 @@ func (f *Files) countReceipts(bytes int64) {
 }
 
 // recountReceiptsLocked ends any claim that the read state has not made good.
-func (r *Replica) recountReceiptsLocked() {
+func (f *follower) recountReceiptsLocked() {
 	var bytes int64
-	if r.current != nil {
-		bytes = r.current.state.ReceiptBytes()
+	if f.current != nil {
+		bytes = f.current.state.ReceiptBytes()
 	}
-	r.countReceipts(bytes)
+	f.countReceipts(bytes)
 }
-
-// OnOverdue gives the set a function that is called, about once a second, for a repository whose primary is far behind with
-// its folds or checkpoints. Place is how many other replicas have a better claim to stand in. It must not block.
-func (s *Set) OnOverdue(standIn func(repo wal.Repo, place int)) { s.standIn.Store(&standIn) }
 
 // unfoldedBytes is the memory that a fold and a checkpoint would free.
 func (v *readState) unfoldedBytes() int64 {
@@ -115,43 +110,4 @@ func (v *readState) unfoldedBytes() int64 {
 		return 0
 	}
 	return v.packs.unfoldedBytes + entryBytes*int64(v.state.Position-v.head.Index.Checkpoint.Position)
-}
-
-// askIfOverdue leaves a repository alone once nothing happens in it, or folds that fail would keep its replica for ever.
-func (r *Replica) askIfOverdue() {
-	r.mu.Lock()
-	overdue := r.current.unfoldedBytes() >= min(overdueBytes, r.set.config.MemoryBytes/8) && time.Since(r.advanced) < quietTime
-	r.mu.Unlock()
-	if overdue {
-		r.askStandIn()
-	}
-}
-
-func (r *Replica) askStandIn() {
-	standIn, peers := r.set.standIn.Load(), r.set.config.Peers
-	if standIn == nil {
-		return
-	}
-	place, warm := 0, peers.WarmPeers(string(r.repo))
-	for _, m := range peers.Rank(string(r.repo)) {
-		if m == peers.Self() {
-			break
-		}
-		if slices.Contains(warm, m) {
-			place++
-		}
-	}
-	(*standIn)(r.repo, place)
-}
-
-// checkRoomForPush refuses once nobody has managed to fold a quarter of the server's memory.
-func (r *Replica) checkRoomForPush() error {
-	r.mu.Lock()
-	full := r.current.unfoldedBytes() >= r.set.config.MemoryBytes/4
-	r.mu.Unlock()
-	if !full {
-		return nil
-	}
-	r.askStandIn()
-	return errUnfolded
 }

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -23,13 +24,13 @@ func TestIdleReplicasThatRememberMostGiveWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, disk := &server{t: t, metrics: prometheus.NewRegistry()}, must(cache.Open(t.TempDir(), 0))
 		defer disk.Close()
-		set := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk, Metrics: s.metrics, MemoryBytes: 8 * roomFor * 8 * names})
+		set := propose.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk, Metrics: s.metrics, MemoryBytes: 8 * roomFor * 8 * names}, propose.Config{})
 		defer set.Close()
-		use := func(repo wal.Repo, work func()) *replica.Replica {
-			s.Replica = set.Open(repo)
+		use := func(repo wal.Repo, work func()) *propose.Proposer {
+			s.Proposer = set.Open(repo)
 			defer s.Close()
 			work()
-			return s.Replica
+			return s.Proposer
 		}
 		b := newBlob(1, 100)
 		innocent := use(testRepo, func() { s.push(b) })
@@ -56,9 +57,9 @@ func TestIdleReplicasThatRememberMostGiveWay(t *testing.T) {
 }
 
 // startWithMemory returns a server that has no replica open.
-func startWithMemory(t *testing.T, store *buckettest.Memory, memoryBytes int64) (s *server, set *replica.Set) {
+func startWithMemory(t *testing.T, store *buckettest.Memory, memoryBytes int64) (s *server, set *propose.Set) {
 	s, disk := &server{t: t, store: store.Client(), metrics: prometheus.NewRegistry()}, must(cache.Open(t.TempDir(), 0))
-	set = replica.New(replica.Config{Bucket: s.store, Cache: disk, Metrics: s.metrics, MemoryBytes: memoryBytes})
+	set = propose.New(replica.Config{Bucket: s.store, Cache: disk, Metrics: s.metrics, MemoryBytes: memoryBytes}, propose.Config{})
 	t.Cleanup(func() {
 		set.Close()
 		disk.Close()
@@ -71,7 +72,7 @@ func TestIdleReplicasThatWereBusyGiveUpTheirPacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
 		for i := range repos {
-			s.Replica = set.Open(wal.Repo(fmt.Sprint("other/app", i)))
+			s.Proposer = set.Open(wal.Repo(fmt.Sprint("other/app", i)))
 			for k := range pushes {
 				s.push(newBlob(byte(k), pushBytes))
 			}
@@ -101,7 +102,7 @@ func TestReplicasThatAreHeldOpenHaveNoRoomForEveryKey(t *testing.T) {
 				return snap.ReceiptBytes(), nil
 			}
 			fill := func(repo wal.Repo, bytes int) (int64, error) {
-				writer.Replica = writers.Open(repo)
+				writer.Proposer = writers.Open(repo)
 				defer writer.Close()
 				writer.push(newBlob(1, 10))
 				if !cold {
@@ -134,7 +135,7 @@ func TestOwnersWhoHeedTheRefusalOfKeysAreNeverRefusedReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
 		takeKey := func(repo wal.Repo) bool {
-			s.Replica = set.Open(repo) // It is never closed, like a stream's.
+			s.Proposer = set.Open(repo) // It is never closed, like a stream's.
 			snap := s.confirm()
 			defer snap.Release()
 			if !snap.HasRoomForKey() {
@@ -162,7 +163,7 @@ func TestUnfoldedPushesAreFoldedByAnotherServerOrElseRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
 		primary, set := startWithMemory(t, store, memoryBytes) // It folds nothing, as if its disk were full.
-		primary.Replica = set.Open(testRepo)
+		primary.Proposer = set.Open(testRepo)
 		pushes := 0
 		tryPush := func() error {
 			pushes++
@@ -180,7 +181,7 @@ func TestUnfoldedPushesAreFoldedByAnotherServerOrElseRefused(t *testing.T) {
 
 		other, others := startWithMemory(t, store, memoryBytes)
 		defer maintain.New(maintain.Config{Bucket: other.store, Replicas: others, Retain: retain}).Close()
-		other.Replica = others.Open(testRepo)
+		other.Proposer = others.Open(testRepo)
 		other.serves(newBlob(1, pushBytes))
 		time.Sleep(time.Minute)
 		if err := tryPush(); err != nil {

@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	restores, outlasted    prometheus.Counter
-	derivedUses            *prometheus.CounterVec
-	confirmSeconds, commit prometheus.Observer
+	restores, outlasted prometheus.Counter
+	derivedUses         *prometheus.CounterVec
+	confirmSeconds      prometheus.Observer
 }
 
 func newMetrics(s *Set) metrics {
@@ -34,11 +34,9 @@ func newMetrics(s *Set) metrics {
 	largest := func(measure func(*readState) int) func() int64 {
 		return func() (most int64) {
 			for _, r := range s.all() {
-				r.mu.Lock()
-				if r.current != nil {
-					most = max(most, int64(measure(r.current)))
+				if v := r.log.observe().current; v != nil {
+					most = max(most, int64(measure(v)))
 				}
-				r.mu.Unlock()
 			}
 			return most
 		}
@@ -56,6 +54,5 @@ func newMetrics(s *Set) metrics {
 		restores:       counter("kedge_replica_restores_total", "Replicas built from a checkpoint, or from the start of their log."),
 		outlasted:      counter("kedge_replica_outlasted_sweeps_total", "Times that a request found a pack swept, and went on in the packs that replaced it."),
 		confirmSeconds: seconds("kedge_confirm_seconds", "Time to confirm that a replica is fresh, catching up included."),
-		commit:         seconds("kedge_commit_seconds", "Time from proposing an entry to seeing its verdict."),
 	}
 }

@@ -114,7 +114,7 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		p := unlisted[listed.Link.Name()]
 		delete(unlisted, listed.Link.Name())
 		if p == nil {
-			p = files.previewedLocked(listed)
+			p = files.previewed(listed)
 		}
 		if p == nil {
 			p = files.newPack(listed, inline)
@@ -156,19 +156,19 @@ func (s *Set) countFolded(bytes int64) {
 }
 
 // relistLocked makes the pack list of the read state anew.
-func (r *Replica) relistLocked() {
-	if r.current != nil {
-		r.packs = r.packs.relist(r.Files, r.current.state, nil)
-		r.publishLocked(step{head: r.current.head, state: r.current.state})
+func (f *follower) relistLocked() {
+	if f.current != nil {
+		f.packs = f.packs.relist(f.Files, f.current.state, nil)
+		f.publishLocked(step{head: f.current.head, state: f.current.state})
 	}
 }
 
 // dropFoldedIfQuietLocked leaves the room to repositories that are being pushed to.
-func (r *Replica) dropFoldedIfQuietLocked() {
-	if bytes := r.packs.folded.Bytes(); bytes > 0 && time.Since(r.lastActivity) > quietTime {
-		r.set.countFolded(-bytes)
-		r.packs.folded = pack.Tails{}
-		r.relistLocked()
+func (f *follower) dropFoldedIfQuietLocked() {
+	if bytes := f.packs.folded.Bytes(); bytes > 0 && time.Since(f.lastActivity) > quietTime {
+		f.set.countFolded(-bytes)
+		f.packs.folded = pack.Tails{}
+		f.relistLocked()
 	}
 }
 
@@ -208,7 +208,7 @@ func openAll(ctx context.Context, packs []*localPack) error {
 }
 
 // startOpening has the tails of a list's packs read at once, since a lookup would read them one by one.
-func (r *Replica) startOpening(l packList) {
+func (f *follower) startOpening(l packList) {
 	packs := l.unopened()
 	if len(packs) == 0 {
 		return
@@ -218,14 +218,12 @@ func (r *Replica) startOpening(l packList) {
 			p.release()
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	begun := r.spawnLocked(func() {
+	begun := f.tasks.Go(func() {
 		defer release()
-		_ = openAll(r.ctx, packs) // Whoever needs a pack will meet the error.
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.relistLocked() // A Set indexes small packs together only if they are open when it is made.
+		_ = openAll(f.tasks.Context(), packs) // Whoever needs a pack will meet the error.
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.relistLocked() // A Set indexes small packs together only if they are open when it is made.
 	})
 	if !begun {
 		release()

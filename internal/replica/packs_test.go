@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -205,11 +206,11 @@ func TestFoldedObjectsOfAllRepositoriesShareOneLimit(t *testing.T) {
 		const memoryBytes, repositories = 16 << 20, 12
 		disk, metrics := must(cache.Open(t.TempDir(), 0)), prometheus.NewRegistry()
 		defer disk.Close()
-		set := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk, MemoryBytes: memoryBytes, Metrics: metrics})
+		set := propose.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk, MemoryBytes: memoryBytes, Metrics: metrics}, propose.Config{})
 		defer set.Close()
 		var s *server
 		for i := range repositories {
-			s = &server{t: t, Replica: set.Open(wal.Repo(fmt.Sprint("acme/app", i))), metrics: metrics}
+			s = &server{t: t, Proposer: set.Open(wal.Repo(fmt.Sprint("acme/app", i))), metrics: metrics}
 			defer s.Close()
 			for seed := range byte(3) {
 				s.push(newBlob(seed, 100<<10))

@@ -128,7 +128,7 @@ func TestChildThatFallsBehindIsCutOff(t *testing.T) {
 	s := newSet(t, buckettest.NewMemory(), nil)
 	s.feeds.join(peerRepo)
 	for range maxQueuedMessages + 1 {
-		s.spreadRecord(peerRepo, wal.NewNonce().String(), []byte("record"))
+		s.SpreadRecord(peerRepo, wal.NewNonce().String(), []byte("record"))
 	}
 	if s.feeds.fed(peerRepo) {
 		t.Fatal("it is still fed")

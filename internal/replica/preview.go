@@ -47,17 +47,15 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 		return nil
 	}
 	s.feeds.send(repo, func() []byte { return append([]byte{messagePreview}, message...) })
-	serving := r.index.SinceSent() < servingGap
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.spawnLocked(func() {
+	serving := r.log.index.SinceSent() < servingGap
+	r.tasks.Go(func() {
 		if serving {
-			p.readAhead(r.ctx)
+			p.readAhead(r.Context())
 		}
-		clock.Sleep(r.ctx, previewLife)
+		clock.Sleep(r.Context(), previewLife)
 		r.mu.Lock()
-		defer r.mu.Unlock()
 		r.previews.Delete(p.name)
+		r.mu.Unlock()
 		p.release()
 	})
 	return nil
@@ -76,8 +74,10 @@ func (p *localPack) readAhead(ctx context.Context) {
 	}
 }
 
-// previewedLocked returns the pack, if a preview has described it exactly as the log does. It needs the replica's lock.
-func (f *Files) previewedLocked(listed *wal.Pack) *localPack {
+// previewed returns the pack, if a preview has described it exactly as the log does.
+func (f *Files) previewed(listed *wal.Pack) *localPack {
+	f.mu.Lock() // So that the preview does not end before it is retained.
+	defer f.mu.Unlock()
 	value, ok := f.previews.Load(listed.Link.Name())
 	if !ok {
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -20,11 +21,11 @@ func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {
 		base, b := s.confirm(), newBlob(1, 100)
 		defer base.Release()
 		e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
-		verdict, err := s.ProposeAfter(t.Context(), base.State, e, func() error {
+		verdict, err := s.Submit(t.Context(), propose.Submission{Base: base.State, Entry: e, Upload: func() error {
 			other.flood(2*int(wal.Window) + 1)
 			s.confirm().Release()
 			return nil
-		})
+		}})
 		if err != nil || verdict.Code != wal.Accepted {
 			t.Errorf("%v, %v", verdict.Code, err)
 		}

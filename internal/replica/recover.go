@@ -20,6 +20,10 @@ const (
 // Prepared again from a newer snapshot, it may be.
 var ErrOvertaken = errors.New("other changes kept coming first; try again")
 
+// ErrUnknown means that an entry may or may not have been applied, and that it
+// may yet be. Whoever gets it must claim neither success nor failure.
+var ErrUnknown = errors.New("the outcome is unknown")
+
 // A Source takes a snapshot, as [Replica.Confirm] and [Replica.Recent] do.
 type Source func(context.Context) (*Snapshot, error)
 
@@ -87,15 +91,14 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) error {
 // one. If an older index is put back meanwhile, that may never happen, and the snapshot has an earlier Base.
 // It fails if the checkpoint cannot be loaded, though the replica goes on following the log, and trying.
 func (r *Replica) AwaitBase(ctx context.Context, checkpoint wal.Position) (*Snapshot, error) {
-	r.mu.Lock()
-	earlier := r.rebaseFailure
-	r.mu.Unlock()
+	earlier := r.log.observe().rebaseFailure
 	var (
 		moved   bool
 		failure error
 	)
-	snapshot, err := r.Await(ctx, func(s *wal.State) bool {
-		moved, failure = s.Base >= min(checkpoint, r.head.Index.Checkpoint.Position), r.rebaseFailure
+	snapshot, err := r.await(ctx, func(p progress) bool {
+		moved = p.current.state.Base >= min(checkpoint, p.head.Index.Checkpoint.Position)
+		failure = p.rebaseFailure
 		return moved || failure != earlier //nolint:errorlint // It asks for a later failure, of any kind.
 	})
 	if err == nil && !moved {

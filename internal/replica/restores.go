@@ -111,50 +111,34 @@ func (f *Files) claimForRestore(ctx context.Context, at wal.Position, bytes int6
 
 // settleRestoresLocked ends the claim if the read state does not need it, and otherwise returns
 // the position that a checkpoint must reach. No step may be under way.
-func (r *Replica) settleRestoresLocked() (unstored wal.Position) {
-	c := &r.restoring
+func (f *follower) settleRestoresLocked() (unstored wal.Position) {
+	c := &f.restoring
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.bytes == 0 {
 		return 0
 	}
-	if v := r.current; v != nil && v.state.Position >= c.first && v.state.Base < c.last && time.Since(c.granted) < maxRestoreClaim {
+	if v := f.current; v != nil && v.state.Position >= c.first && v.state.Base < c.last && time.Since(c.granted) < maxRestoreClaim {
 		return min(c.last, v.state.Position)
 	}
-	r.set.restores.bytes.Release(c.bytes)
+	f.set.restores.bytes.Release(c.bytes)
 	c.bytes = 0
 	return 0
 }
 
-// OnCrowded gives the set a function that has a checkpoint written which includes a position. It is called
-// about once a second while that would make room for another restore, and must not block.
-func (s *Set) OnCrowded(checkpoint func(wal.Repo, wal.Position)) { s.checkpointSoon.Store(&checkpoint) }
-
-// makeRoomForRestores does not rely on the restore's own request, which may have timed out, or been to another server.
-func (r *Replica) makeRoomForRestores() {
-	var unstored wal.Position
-	r.mu.Lock()
-	if !r.running {
-		unstored = r.settleRestoresLocked()
-	} else if c := &r.restoring; r.current != nil { // In a busy repository a step is always under way.
-		c.mu.Lock()
-		if c.bytes > 0 && r.current.state.Position >= c.last {
-			unstored = c.last
-		}
-		c.mu.Unlock()
+// unstoredRestore returns the position that a checkpoint must reach to end the claim, or zero.
+func (f *follower) unstoredRestore() wal.Position {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.running {
+		return f.settleRestoresLocked()
 	}
-	r.mu.Unlock()
-	if checkpoint := r.set.checkpointSoon.Load(); unstored > 0 && checkpoint != nil {
-		if awaited, _ := r.set.restores.isAwaited(r.repo); awaited {
-			(*checkpoint)(r.repo, unstored)
-		}
+	// In a busy repository a step is always under way.
+	c := &f.restoring
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f.current != nil && c.bytes > 0 && f.current.state.Position >= c.last {
+		return c.last
 	}
-}
-
-// checkRoomForRestore refuses a restore that would only wait, until its outcome was unknown.
-func (r *Replica) checkRoomForRestore() error {
-	if _, awaited := r.set.restores.isAwaited(r.repo); awaited {
-		return errRestores
-	}
-	return nil
+	return 0
 }

@@ -43,7 +43,7 @@ func TestLargeRestoresWaitForEachOthersCheckpoints(t *testing.T) {
 		writer, writers := startWithMemory(t, store, 0)
 		reader, readers := startWithMemory(t, store, memoryBytes)
 		restored := func(repo wal.Repo, count int) wal.Repo {
-			writer.Replica = writers.Open(repo)
+			writer.Proposer = writers.Open(repo)
 			defer writer.Close()
 			writer.push(b)
 			writer.log(writer.restoreOf(b, count))
@@ -73,11 +73,11 @@ func TestLargeRestoresWaitForEachOthersCheckpoints(t *testing.T) {
 		if n := read.Load(); n != 2 {
 			t.Errorf("%d replicas have applied their restores, want one large and the small one", n)
 		}
-		reader.Replica = readers.Open("evil/small")
+		reader.Proposer = readers.Open("evil/small")
 		if _, err := reader.propose(reader.restoreOf(b, 1)); !errors.Is(err, cost.ErrBusy) {
 			t.Errorf("one more restore of that owner's gave %v", err)
 		}
-		reader.Replica = readers.Open(testRepo)
+		reader.Proposer = readers.Open(testRepo)
 		reader.push(b)
 		reader.log(reader.restoreOf(b, 1))
 

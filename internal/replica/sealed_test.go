@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -61,9 +62,9 @@ func TestDamageThatComesAndGoesIsNotCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, disk := &slowToRead{Bucket: buckettest.NewMemory()}, must(cache.Open(t.TempDir(), 0))
 		defer disk.Close()
-		set := replica.New(replica.Config{Bucket: store, Cache: disk})
+		set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
 		defer set.Close()
-		writer := &server{t: t, Replica: set.Open(testRepo)}
+		writer := &server{t: t, Proposer: set.Open(testRepo)}
 		b, dir := newBlob(1, 2*scratch.HeapBytes), t.TempDir()
 		data, space := b.pack(), scratch.NewSpace(dir, 1<<30)
 		defer space.Close()

@@ -62,8 +62,8 @@ type Config struct {
 	Neighbours func() []cluster.Member
 	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
 	MemoryBytes int64
-	// OnCommit is called for each swap that this server wins. It must not block.
-	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
+	// Leading reports whether this server is a repository's primary, whose replica never rests. By default it is not.
+	Leading func(wal.Repo) bool
 	// OnUnprepared is called now and then, on a repository's first-ranked server, if reads
 	// lack derived files. It must not block.
 	OnUnprepared func(wal.Repo)
@@ -78,14 +78,13 @@ type Set struct {
 	config Config
 	// storage is config.Bucket.
 	storage  *bucket.Monitor
-	writable bucket.Writable
-	commits  *commit.Service
 	confirms *confirm.Service
 	losses   *loss.Watch
 	watchdog *cluster.Watchdog
 	objects  *pack.Cache
 	blocks   *blocks.Store
 	feeds    feeds
+	marks    *markWriter
 	metrics  metrics
 	clock    wallClock
 	// heapBytes is the size of the files that replicas keep in memory.
@@ -94,9 +93,7 @@ type Set struct {
 	foldedBytes atomic.Int64
 	// stateBytes and receiptBytes are the sums of theirs.
 	stateBytes, receiptBytes atomic.Int64
-	forkGuard                atomic.Pointer[func(context.Context, wal.Repo) error]
-	standIn                  atomic.Pointer[func(wal.Repo, int)]
-	checkpointSoon           atomic.Pointer[func(wal.Repo, wal.Position)]
+	needs                    chan Need
 	restores                 *restoreRoom
 
 	ctx, feeding      context.Context
@@ -129,6 +126,9 @@ func New(config Config) *Set {
 	if config.Neighbours == nil {
 		config.Neighbours = func() []cluster.Member { return config.Peers.Rank("") }
 	}
+	if config.Leading == nil {
+		config.Leading = func(wal.Repo) bool { return false }
+	}
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -144,6 +144,8 @@ func New(config Config) *Set {
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)
+	s.needs = make(chan Need, maxNeeds)
+	s.marks = newMarkWriter(s.ctx, &s.config, &s.work)
 	s.losses = loss.NewWatch(s.ctx, loss.Config{
 		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log,
 		Open: func(repo wal.Repo) loss.Log { return s.Open(repo) },
@@ -154,21 +156,15 @@ func New(config Config) *Set {
 		Bucket: storage, Cache: config.Cache, Peers: config.Peers, Watchdog: s.watchdog, Neighbours: config.Neighbours,
 		MemoryBytes: config.MemoryBytes / 16, MakeRoom: s.evictOldest, Metrics: config.Metrics,
 	})
-	s.commits = commit.New(commit.Config{
-		Bucket: config.Bucket, Peers: config.Peers, Watchdog: s.watchdog, Log: config.Log, Metrics: config.Metrics,
-		OnRecord: s.spreadRecord, OnCommit: s.committed,
-	})
 	s.confirms = confirm.New(confirm.Config{
 		Bucket: config.Bucket, BucketAddress: config.BucketAddress, DirectReads: cmp.Or(config.DirectReads, confirm.DefaultDirectReads),
 		Peers: config.Peers, Watchdog: s.watchdog, Work: &s.work, Metrics: config.Metrics,
 		Open: func(repo wal.Repo) (*confirm.Reader, func()) {
 			r := s.Open(repo)
-			return r.index, r.Close
+			return r.log.index, r.Close
 		},
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
-	config.Peers.Handle(markCall, s.serveMark)
-	config.Peers.Handle(unmarkCall, s.serveUnmark)
 	s.suspectLeftovers()
 	s.work.Go(s.tick)
 	s.work.Go(s.losses.Run)
@@ -178,7 +174,6 @@ func New(config Config) *Set {
 // Close stops all background work and drops every replica.
 func (s *Set) Close() {
 	s.stop()
-	s.commits.Close()
 	for _, r := range s.all() {
 		r.drop()
 	}
@@ -191,9 +186,6 @@ func (s *Set) Shrink() {
 	s.objects.Clear()
 	s.evict(&s.idle, func(*resident) bool { return true })
 }
-
-// Leading reports whether this server is the repository's primary.
-func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
 // Open returns the replica of a repository, which may be empty and of a repository
 // that does not exist. It does no I/O. The caller must Close it.
@@ -221,7 +213,7 @@ func (r *Replica) Close() {
 	used.users--
 	if used.users == 0 {
 		idle := &s.idle
-		if r.costly.Load() {
+		if r.log.costly.Load() {
 			idle = &s.idleCostly
 		}
 		used.idleSince = time.Now()
@@ -272,7 +264,7 @@ func (s *Set) takeHeaviest(spared *resident, limitBytes int64) (heaviest *reside
 	defer s.mu.Unlock()
 	var total, most int64
 	for _, r := range s.byRepo {
-		if bytes := r.stateBytes.Load(); r.users == 0 && r != spared {
+		if bytes := r.log.stateBytes.Load(); r.users == 0 && r != spared {
 			total += bytes
 			if bytes > most {
 				heaviest = r
@@ -371,12 +363,10 @@ func (s *Set) tick() {
 		set := s.all()
 		for _, r := range set {
 			r.tick()
-			r.askIfOverdue()
-			r.makeRoomForRestores()
 		}
 		for _, r := range s.unusedFor(restAfter) {
-			if !s.Leading(r.repo) {
-				r.rest()
+			if !s.config.Leading(r.repo) {
+				r.log.rest()
 			}
 		}
 		if len(set) == 0 {
@@ -390,14 +380,8 @@ func (s *Set) tick() {
 	}
 }
 
-// committed tells replicas and peers of a swap that this server has won.
-func (s *Set) committed(repo wal.Repo, head commit.Head, added commit.Added) {
-	s.spreadOwnHead(repo, head)
-	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
-	if s.config.OnCommit != nil {
-		s.config.OnCommit(repo, head, added)
-	}
-}
+// Config returns the set's configuration, with the defaults filled in.
+func (s *Set) Config() Config { return s.config }
 
 // Peers returns the cluster, which may be of this server alone, and the watchdog of those who call it.
 func (s *Set) Peers() (Peers, *cluster.Watchdog) { return s.config.Peers, s.watchdog }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,69 +14,6 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
-
-// A readState is a state, the head that it was computed from, and its files.
-// They are published together, and never change.
-type readState struct {
-	head   commit.Head
-	state  *wal.State
-	packs  packList
-	tables []*localTable
-	// pin keeps its files open. Read states that use the same files share one.
-	pin *holding
-}
-
-// publishLocked makes a step the replica's read state.
-func (r *Replica) publishLocked(next step) {
-	defer releaseTables(next.tables)
-	r.packs = r.packs.next(r.Files, next.state, next.inline)
-	v := &readState{head: next.head, state: next.state, packs: r.packs, tables: next.tables}
-	keepsTables := r.current != nil && next.tables == nil
-	if keepsTables {
-		v.tables = r.current.tables
-	}
-	if keepsTables && slices.Equal(r.current.packs.stored, r.packs.stored) {
-		v.pin = r.current.pin.retain()
-	} else {
-		v.pin = pin(r.packs.stored, v.tables)
-	}
-	r.setCurrentLocked(v)
-}
-
-func pin(packs []*localPack, tables []*localTable) *holding {
-	var held []*holding
-	for _, p := range packs {
-		held = append(held, p.retain())
-	}
-	for _, t := range tables {
-		held = append(held, t.retain())
-	}
-	return newHolding(func() {
-		for _, h := range held {
-			h.release()
-		}
-	})
-}
-
-func (r *Replica) setCurrentLocked(v *readState) {
-	if r.current != nil {
-		r.current.pin.release()
-	}
-	r.current = v
-	var named []wal.Derived
-	var stateBytes int64
-	if v != nil {
-		named = v.state.Derived
-		stateBytes = v.state.MemoryBytes()
-	}
-	r.set.stateBytes.Add(stateBytes - r.stateBytes.Swap(stateBytes))
-	r.recountReceiptsLocked()
-	if !r.running {
-		r.settleRestoresLocked()
-	}
-	r.derived.keepOnly(named)
-	r.notifyLocked()
-}
 
 // A Snapshot is a repository at one position. Nothing that happens to the replica
 // or the log changes it. Its blocks may be evicted and its packs swept, but then its objects are found again.
@@ -98,20 +34,9 @@ type Snapshot struct {
 	later *Snapshot
 }
 
-// snapshotLocked returns the present read state.
-func (r *Replica) snapshotLocked() *Snapshot {
-	v := r.current
-	return &Snapshot{State: v.state, Head: v.head, replica: r, current: v, pins: []*holding{v.pin.retain()}}
-}
-
-// present returns the read state as it is, if there is one.
-func (r *Replica) present() (*Snapshot, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.current == nil {
-		return nil, false
-	}
-	return r.snapshotLocked(), true
+// snapshotOf takes over a read state that has been retained.
+func (r *Replica) snapshotOf(v *readState) *Snapshot {
+	return &Snapshot{State: v.state, Head: v.head, replica: r, current: v, pins: []*holding{v.pin}}
 }
 
 // Clone returns the same snapshot, to be released separately. S must not have been released.
@@ -191,7 +116,7 @@ func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
 }
 
 func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
-	s.replica.startOpening(s.current.packs)
+	s.replica.log.startOpening(s.current.packs)
 	return set.For(ctx, func() (*pack.Set, error) {
 		later, err := s.successor(ctx)
 		if err != nil {
@@ -310,14 +235,14 @@ func (r *Replica) Prefetch(names []string) {
 	if len(names) == 0 || len(names) > maxPrefetchNames {
 		return
 	}
-	s, ok := r.present()
-	if !ok {
+	v := r.log.present()
+	if v == nil {
 		return
 	}
-	defer s.Release()
-	here := s.current.packs.all.For(ended, nil)
+	defer v.release()
+	here := v.packs.all.For(ended, nil)
 	for _, name := range names {
-		ref, exists, _ := s.Refs.Get(name) // The request itself will report any damage.
+		ref, exists, _ := v.state.Refs.Get(name) // The request itself will report any damage.
 		if !exists {
 			continue
 		}

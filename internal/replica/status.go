@@ -43,12 +43,11 @@ func (s *Set) Statuses(limit int) []Status {
 }
 
 func (r *Replica) status() Status {
-	leading := r.set.Leading(r.repo)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := Status{Repo: r.repo, Role: Resting, Parent: r.fedBy.Name, active: r.lastActivity}
-	if r.current != nil {
-		s.Position, s.Known = r.current.state.Position, r.head.Index.Position
+	leading := r.set.config.Leading(r.repo)
+	p := r.log.observe()
+	s := Status{Repo: r.repo, Role: Resting, Parent: r.log.feed.fedBy().Name, active: p.lastActivity}
+	if p.current != nil {
+		s.Position, s.Known = p.current.state.Position, p.head.Index.Position
 	}
 	switch {
 	case leading:

@@ -46,8 +46,6 @@ type rebasing struct {
 	loadingRebase bool
 	// rebase is loaded, and waits for the goroutine that advances the replica.
 	rebase *rebase
-	// rebaseFailure is why a checkpoint last could not be loaded, unless it had been replaced. Each is a new value.
-	rebaseFailure error
 }
 
 type rebase struct {
@@ -56,73 +54,73 @@ type rebase struct {
 }
 
 // startRebaseLocked is called for each new read state.
-func (r *Replica) startRebaseLocked() {
-	checkpoint := r.current.head.Index.Checkpoint
-	if r.loadingRebase || r.rebase != nil || checkpoint.Position <= r.current.state.Base {
+func (f *follower) startRebaseLocked() {
+	checkpoint := f.current.head.Index.Checkpoint
+	if f.loadingRebase || f.rebase != nil || checkpoint.Position <= f.current.state.Base {
 		return
 	}
-	r.loadingRebase = true
-	resets, old := r.resets, r.snapshotLocked()
-	begun := r.spawnLocked(func() {
-		defer old.Release()
+	f.loadingRebase = true
+	resets, old := f.resets, f.current.retain()
+	begun := f.tasks.Go(func() {
+		defer old.release()
 		var (
 			next rebase
 			err  error
 		)
-		next.manifest, err = checkpoint.Manifest(r.ctx, r.ReadFile)
+		next.manifest, err = checkpoint.Manifest(f.tasks.Context(), f.ReadFile)
 		if err == nil {
-			next.tables, err = builder{r.Files, old.current.tables}.loadTables(r.ctx, next.manifest.Tables)
+			next.tables, err = builder{f.Files, old.tables}.loadTables(f.tasks.Context(), next.manifest.Tables)
 		}
 		if err != nil {
-			r.set.config.Log.Debug("cannot load checkpoint", "repo", r.repo, "error", err)
-			r.failRebase(err, resets)
-			clock.Sleep(r.ctx, retryPause)
+			f.set.config.Log.Debug("cannot load checkpoint", "repo", f.repo, "error", err)
+			f.failRebase(err, resets)
+			clock.Sleep(f.tasks.Context(), retryPause)
 		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.loadingRebase = false
-		if err == nil && r.resets == resets {
-			r.setRebaseLocked(&next)
-			r.startAdvanceLocked()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.loadingRebase = false
+		if err == nil && f.resets == resets {
+			f.setRebaseLocked(&next)
+			f.startAdvanceLocked()
 			return
 		}
 		releaseTables(next.tables)
-		if r.current != nil {
-			r.index.Next() // A newer checkpoint may have replaced this one.
-			r.startRebaseLocked()
+		if f.current != nil {
+			f.index.Next() // A newer checkpoint may have replaced this one.
+			f.startRebaseLocked()
 		}
 	})
 	if !begun {
-		old.Release()
+		old.release()
 	}
 }
 
 // failRebase tells those who wait for a checkpoint, unless a newer one may do better.
-func (r *Replica) failRebase(err error, resets int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.resets == resets && !errors.Is(err, bucket.ErrNotFound) {
-		r.rebaseFailure = fmt.Errorf("load the checkpoint of %s: %w", r.repo, err)
-		r.notifyLocked()
+func (f *follower) failRebase(err error, resets int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.resets == resets && !errors.Is(err, bucket.ErrNotFound) {
+		f.rebaseFailure = fmt.Errorf("load the checkpoint of %s: %w", f.repo, err)
+		f.notifyLocked()
 	}
 }
 
-func (r *Replica) setRebaseLocked(base *rebase) {
-	if r.rebase != nil {
-		releaseTables(r.rebase.tables)
+func (f *follower) setRebaseLocked(base *rebase) {
+	if f.rebase != nil {
+		releaseTables(f.rebase.tables)
 	}
-	r.rebase = base
+	f.rebase = base
 }
 
-func (r *Replica) applyRebaseLocked() {
-	if base := r.rebase; base.manifest.Position > r.current.state.Base {
-		next := step{head: r.current.head, state: r.current.state.Clone()}
+func (f *follower) applyRebaseLocked() {
+	if base := f.rebase; base.manifest.Position > f.current.state.Base {
+		next := step{head: f.current.head, state: f.current.state.Clone()}
 		next.state.Rebase(base.manifest, opened(base.tables))
 		if base.manifest.Position >= next.state.Born { // Else the state keeps its own.
-			next.tables, r.rebase = base.tables, nil
+			next.tables, f.rebase = base.tables, nil
 		}
-		r.publishLocked(next)
+		f.publishLocked(next)
 	}
-	r.setRebaseLocked(nil)
-	r.startRebaseLocked()
+	f.setRebaseLocked(nil)
+	f.startRebaseLocked()
 }

@@ -26,8 +26,11 @@ const (
 	fullCopies = 3
 )
 
-// demand counts a replica's requests.
-type demand struct {
+// A warmer counts a replica's requests, and takes the steps that they earn.
+type warmer struct {
+	*Files
+	log *follower
+
 	mu       sync.Mutex
 	requests int
 	last     time.Time
@@ -38,51 +41,50 @@ type demand struct {
 
 // NoteDemand counts a client's request for refs or objects.
 func (s *Snapshot) NoteDemand() {
-	d := &s.replica.demand
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Since(d.last) >= demandGap {
-		d.requests = 0
+	w := s.replica.warmer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.last) >= demandGap {
+		w.requests = 0
 	}
-	d.last = time.Now()
-	d.requests++
-	if d.requests > demandRequests {
-		d.steps = min(d.steps+1, maxWarmSteps)
+	w.last = time.Now()
+	w.requests++
+	if w.requests > demandRequests {
+		w.steps = min(w.steps+1, maxWarmSteps)
 	}
 }
 
-// warmIfDueLocked spends the steps that have been earned. Those that find nothing to read are lost.
-func (r *Replica) warmIfDueLocked() {
-	d := &r.demand
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.warming || d.steps == 0 {
+// warmIfDue spends the steps that have been earned. Those that find nothing to read are lost.
+func (w *warmer) warmIfDue() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.warming || w.steps == 0 {
 		return
 	}
-	steps := d.steps
-	d.steps = 0
-	d.warming = r.spawnLocked(func() {
-		r.warm(steps)
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.warming = false
+	steps := w.steps
+	w.steps = 0
+	w.warming = w.tasks.Go(func() {
+		w.warm(steps)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.warming = false
 	})
 }
 
 // warm reads nothing unless the rest of the copy fits in room that nothing else is using.
-func (r *Replica) warm(steps int) {
-	s, ok := r.present()
-	if !ok {
+func (w *warmer) warm(steps int) {
+	v := w.log.present()
+	if v == nil {
 		return
 	}
-	defer s.Release()
-	r.startOpening(s.current.packs)
+	defer v.release()
+	w.log.startOpening(v.packs)
 	var packs []*storedPack
 	var missingBytes int64
-	ranked := r.set.config.Peers.Rank(string(r.repo))
-	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], r.set.config.Peers.Self())
-	for _, p := range s.current.packs.stored {
-		isYoung := r.busy.Load() && p.stored.Link.Size <= youngPackBytes && time.Since(p.stored.since) < settleTime
+	ranked := w.set.config.Peers.Rank(string(w.repo))
+	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], w.set.config.Peers.Self())
+	for _, p := range v.packs.stored {
+		isYoung := w.busy.Load() && p.stored.Link.Size <= youngPackBytes && time.Since(p.stored.since) < settleTime
 		if isYoung || !p.file.IsOpen() || p.stored.head == nil {
 			continue
 		}
@@ -91,14 +93,14 @@ func (r *Replica) warm(steps int) {
 			missingBytes += p.stored.head.MissingBytes()
 		}
 	}
-	if missingBytes == 0 || missingBytes > r.set.config.Cache.Spare() {
+	if missingBytes == 0 || missingBytes > w.set.config.Cache.Spare() {
 		return
 	}
 	for _, p := range packs {
 		for offset, more := int64(0), time.Now().After(p.warmingResumes); more && steps > 0 && !p.unlisted.Load(); {
 			if offset, more = p.head.NextMissing(offset); more {
 				steps--
-				err := r.set.blocks.Warm(r.ctx, p.head, offset, offset+warmStepBytes) // Whoever needs the blocks will meet the error.
+				err := w.set.blocks.Warm(w.tasks.Context(), p.head, offset, offset+warmStepBytes) // Whoever needs the blocks will meet the error.
 				if errors.Is(err, bucket.ErrMismatch) {
 					p.warmingResumes = time.Now().Add(damagedPause)
 				}

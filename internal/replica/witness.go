@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -12,20 +11,14 @@ var errNotInBucket = errors.New("the bucket does not show what a peer has commit
 
 // Witness returns nil once this server has itself seen, in the bucket, the log that a state
 // of the replica is of. A state may rest on a peer's word, and no acknowledgement may.
-// It costs a shared read, unless this server made the swap.
+// It costs a shared read.
 func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
 	defer func() {
 		if errors.Is(err, errNotInBucket) {
 			r.set.watchdog.Challenge()
 		}
 	}()
-	r.mu.Lock()
-	swapped := r.swapped
-	r.mu.Unlock()
-	if swapped != nil && swapped.Includes(state.Fingerprint()) {
-		return nil
-	}
-	head, err := r.index.OwnHead(ctx)
+	head, err := r.log.index.OwnHead(ctx)
 	if err != nil || head.Index.Includes(state.Fingerprint()) {
 		return err
 	}
@@ -42,31 +35,4 @@ func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
 		return errNotInBucket
 	}
 	return nil
-}
-
-// Vouch returns nil once a receipt that was found in a state may be given to a client. It is for those who did not
-// propose the entry, and so have not waited for what [Replica.Propose] does. Any error is an [ErrUnknown].
-func (r *Replica) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
-	err := r.Witness(ctx, state)
-	if err == nil && receipt.Verdict.Code == wal.Accepted {
-		err = r.awaitBorrowed(ctx, state, true)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnknown, err)
-	}
-	return nil
-}
-
-// Vouch is [Replica.Vouch] for one of the snapshot's receipts.
-func (s *Snapshot) Vouch(ctx context.Context, receipt *wal.Receipt) error {
-	return s.replica.Vouch(ctx, s.State, receipt)
-}
-
-// noteSwap takes an index that this server has written.
-func (s *Set) noteSwap(repo wal.Repo, index *wal.Index) {
-	if r := s.peek(repo); r != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.swapped = index
-	}
 }

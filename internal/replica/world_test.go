@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -58,7 +59,7 @@ func inWorld(t *testing.T, story func(t *testing.T, writer, reader *server)) {
 
 // A server has its replica of the repository open.
 type server struct {
-	*replica.Replica
+	*propose.Proposer
 	t       *testing.T
 	store   *buckettest.Memory
 	dir     string
@@ -78,9 +79,9 @@ func startAmong(t *testing.T, store *buckettest.Memory, limitBytes int64, peers 
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, limitBytes))
 	s.cache = disk
-	set := replica.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics})
+	set := propose.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics}, propose.Config{})
 	s.peers, _ = set.Peers()
-	s.Replica, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
+	s.Proposer, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {
 		set.Close()
 		disk.Close()

@@ -39,6 +39,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -117,7 +118,7 @@ type server struct {
 	dataKey     auth.Sealer
 	cache       *cache.Cache
 	cluster     *cluster.Cluster
-	replicas    *replica.Set
+	replicas    *propose.Set
 	maintenance *maintain.Service
 	hooks       *webhook.Service
 	revoked     *revocation.List
@@ -167,7 +168,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	s.shareCache()
-	var replicas atomic.Pointer[replica.Set]
+	var replicas atomic.Pointer[propose.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
 			return err
@@ -237,12 +238,14 @@ func (s *server) assemble(others peers) {
 	if s.cluster != nil {
 		neighbours = s.cluster.Neighbours
 	}
-	s.replicas = replica.New(replica.Config{
+	s.replicas = propose.New(replica.Config{
 		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Retain: s.Retain, Neighbours: neighbours,
 		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(),
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed or read before the routes are served.
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
+	}, propose.Config{
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.GuardFork(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
 			s.maintenance.OnCommit(repo, head, added)
 			if s.hooks != nil {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -21,14 +21,6 @@ func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 	s.tip = s.commit(w.other, "first")
 	w.do(w.other, "POST", "/api/v1/repos/acme/web/commits", `{"branch": "topic", "message": "m", "files": [{"path": "topic", "content": "x"}]}`)
 
-	// safeChecks is how many more checks of a fork's holds succeed.
-	var safeChecks atomic.Int64
-	w.tested.replicas.GuardForks(func(context.Context, wal.Repo) error {
-		if safeChecks.Add(-1) < 0 {
-			return errors.New("the parent cannot be read")
-		}
-		return nil
-	})
 	for name, c := range map[string]struct{ path, body, success string }{
 		"commit":  {"/api/v1/repos/%s/commits", `{"branch": "main", "message": "m", "files": [{"path": "f", "content": "x"}]}`, `"id"`},
 		"merge":   {"/api/v1/repos/%s/merges", `{"source": "topic", "target": "main"}`, `"id"`},
@@ -50,7 +42,17 @@ func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 			answer, _ := io.ReadAll(response.Body) // A push whose outcome is unknown may be cut off.
 			return response.StatusCode < http.StatusBadRequest && strings.Contains(string(answer), c.success)
 		}
-		safeChecks.Store(1) // That is the one before the entry is proposed.
+		// The parent, which has the fork's hold, cannot be read once the entry is on its way.
+		var logged atomic.Bool
+		w.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap && call.Key == wal.Repo(fork).IndexKey() {
+				logged.Store(true)
+			}
+			if logged.Load() && call.Key == s.repo.IndexKey() {
+				return wal.ErrFormat
+			}
+			return apply()
+		})
 		if acknowledged() {
 			t.Errorf("the %s was acknowledged", name)
 		}
@@ -63,7 +65,7 @@ func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 		if acknowledged() {
 			t.Errorf("a repeat of the %s was acknowledged", name)
 		}
-		safeChecks.Store(1 << 30)
+		w.tested.bucket.Intercept(nil)
 		if !acknowledged() {
 			t.Errorf("a repeat of the %s fails though the files are safe", name)
 		}

@@ -35,7 +35,7 @@ var bugs = []bug{
 	{
 		// The committer answers as it sends the swap, and the receiver takes its word.
 		"acknowledge-before-swap", regexp.MustCompile(`was acknowledged at|no index has had`),
-		[]edit{{"replica/propose.go", "r.Witness(ctx, judge)", "nil"}, {"log/commit/swap.go", "\tc.swapping = true\n", `
+		[]edit{{"propose/verdict.go", "return verdict, p.witness(deciding, judge)", "_ = judge\nreturn verdict, nil"}, {"log/commit/swap.go", "\tc.swapping = true\n", `
 			c.swapping = true
 			for _, b := range a.batches {
 				for _, r := range b.requests {
@@ -50,11 +50,13 @@ var bugs = []bug{
 		"trust-gossip", regexp.MustCompile(`stale position`),
 		[]edit{
 			answeredRead,
-			{"replica/confirm.go", "\tc := &Confirmation{replica: r, read: r.index.Next(), begun: time.Now()}\n", `
-				c := &Confirmation{replica: r, read: r.index.Answered(r.head), begun: time.Now()}
-				if !r.head.Known() || time.Since(r.lastActivity) >= time.Second {
-					c.read = r.index.Next()
+			{"replica/confirm.go", "\treturn &Confirmation{replica: r, read: r.log.index.Next(), begun: time.Now()}\n", `
+				p := r.log.observe()
+				c := &Confirmation{replica: r, read: r.log.index.Answered(p.head), begun: time.Now()}
+				if !p.head.Known() || time.Since(p.lastActivity) >= time.Second {
+					c.read = r.log.index.Next()
 				}
+				return c
 			`},
 		},
 	},
@@ -86,29 +88,29 @@ var bugs = []bug{
 			{"log/commit/swap.go", "\tc.noAnswerLocked()\n", "c.noAnswerLocked()\nc.failAllLocked(bucket.ErrConflict)\n"},
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"replica/propose.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"replica/propose.go", "r.spawnLocked(func() { r.submit(submitting, p, known) })", `
-				lost := false
-				r.spawnLocked(func() {
-					head, _, err := r.set.commits.Submit(submitting, r.repo, p, known)
-					r.mu.Lock()
-					defer r.mu.Unlock()
-					lost = errors.Is(err, bucket.ErrConflict)
-					r.learnLocked(head)
-					r.notifyLocked()
+			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
+			{"propose/verdict.go", "p.set.tasks.Go(func() { p.send(sending, proposal, known) })", `
+				deciding, lose := context.WithCancelCause(deciding)
+				p.set.tasks.Go(func() {
+					head, committer, err := p.set.commits.Submit(sending, p.Repo(), proposal, known)
+					if errors.Is(err, bucket.ErrConflict) {
+						lose(err)
+					}
+					p.Learn(head, committer)
 				})`},
-			{"replica/propose.go", "\t\treturn outcome != wal.Pending\n", `
-				if lost && outcome == wal.Pending {
-					outcome, verdict = wal.Decided, wal.Verdict{Code: wal.Outdated}
+			{"propose/verdict.go", "\t})\n\tif err != nil {\n", `
+				})
+				if errors.Is(err, bucket.ErrConflict) && outcome == wal.Pending {
+					return wal.Verdict{Code: wal.Outdated}, nil
 				}
-				return outcome != wal.Pending
+				if err != nil {
 			`},
 		},
 	},
 	{
 		// A receiver gives a verdict that it has read from a carried record.
 		"acknowledge-carried", regexp.MustCompile(`before its record was written`),
-		[]edit{{"replica/propose.go", "Index.Stored()", "Index.Position"}},
+		[]edit{{"propose/verdict.go", "index.Stored()", "index.Position"}},
 	},
 	{
 		// The committer takes the swap's success for that of both writes.
@@ -132,7 +134,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
-		[]edit{{"replica/propose.go", `fmt.Errorf("%w: %w", ErrUnknown, err)`, "err"}},
+		[]edit{{"propose/submit.go", `fmt.Errorf("%w: %w", replica.ErrUnknown, err)`, "err"}},
 	},
 	{
 		"no-deduplication", regexp.MustCompile(`after its verdict`),

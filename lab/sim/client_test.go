@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/push"
@@ -86,7 +87,7 @@ func (c *client) work(ctx context.Context) {
 }
 
 // request runs do against a server's replica. In a storm, some clients hang up.
-func (c *client) request(s *server, do func(context.Context, *replica.Replica) error) error {
+func (c *client) request(s *server, do func(context.Context, *propose.Proposer) error) error {
 	ctx, cancel := context.WithCancel(s.alive)
 	defer cancel()
 	if c.stormy.Load() && c.d.percent(3) {
@@ -106,7 +107,7 @@ func (c *client) request(s *server, do func(context.Context, *replica.Replica) e
 }
 
 func (c *client) propose(s *server, e wal.Entry) error {
-	return c.request(s, func(ctx context.Context, repository *replica.Replica) error {
+	return c.request(s, func(ctx context.Context, repository *propose.Proposer) error {
 		snap, err := repository.Recent(ctx)
 		if err != nil {
 			return err
@@ -129,7 +130,7 @@ func (c *client) collect(ctx context.Context) {
 
 func (c *client) gc(s *server, repo wal.Repo) error {
 	c.logf("%s collects %s on %s", c.name, repo, s.Name)
-	return c.request(s, func(ctx context.Context, _ *replica.Replica) error {
+	return c.request(s, func(ctx context.Context, _ *propose.Proposer) error {
 		_, err := s.upkeep.GC(ctx, repo, maintain.Options{}, func(string) {})
 		return err
 	})
@@ -203,7 +204,7 @@ func (c *client) push(s *server, a *attempt) error {
 	}
 	c.logf("push %s through %s: %.6v on %.6v", a.name, s.Name, a.updates, a.leansOn)
 	var position wal.Position
-	err := c.request(s, func(ctx context.Context, repository *replica.Replica) (err error) {
+	err := c.request(s, func(ctx context.Context, repository *propose.Proposer) (err error) {
 		position, err = push.Do(ctx, repository, request)
 		return err
 	})

@@ -7,7 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 )
 
 // The simulated repositories are too small for the servers to derive anything. So a client
@@ -29,11 +29,11 @@ func describePacks(packs []*wal.Pack) (names []string, sum []byte) {
 func (c *client) deriveAround(ctx context.Context) {
 	for sleep(ctx, c.think(c.d, c.storm/10, burstTime/2)) == nil {
 		s := c.anyServer(c.d)
-		_ = c.request(s, func(ctx context.Context, r *replica.Replica) error { return c.derive(ctx, s, r) }) // The referee judges it.
+		_ = c.request(s, func(ctx context.Context, r *propose.Proposer) error { return c.derive(ctx, s, r) }) // The referee judges it.
 	}
 }
 
-func (c *client) derive(ctx context.Context, s *server, r *replica.Replica) error {
+func (c *client) derive(ctx context.Context, s *server, r *propose.Proposer) error {
 	snap, err := r.Confirm(ctx)
 	if err != nil {
 		return err

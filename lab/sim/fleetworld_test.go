@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/push"
@@ -58,7 +59,7 @@ type node struct {
 
 	disk     string
 	cache    *cache.Cache
-	replicas *replica.Set
+	replicas *propose.Set
 	upkeep   *maintain.Service
 
 	handlers     map[string]handler
@@ -109,9 +110,11 @@ func (f *fleet) start(m cluster.Member) {
 	n.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
 	store, log := newNodeStore(n), slog.New(slog.DiscardHandler)
 	n.cache = must(cache.Open(n.disk, 0))
-	n.replicas = replica.New(replica.Config{
+	n.replicas = propose.New(replica.Config{
 		Bucket: store, Cache: n.cache, Peers: n, Neighbours: n.neighbours, DirectReads: f.directReads, MemoryBytes: 256 << 20,
-		OnCommit: func(r wal.Repo, head commit.Head, added commit.Added) { n.upkeep.OnCommit(r, head, added) },
+	}, propose.Config{
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.GuardFork(ctx, repo) },
+		OnCommit:  func(r wal.Repo, head commit.Head, added commit.Added) { n.upkeep.OnCommit(r, head, added) },
 	})
 	n.upkeep = maintain.New(maintain.Config{Bucket: store, Replicas: n.replicas, Retain: fleetRetain, Log: log})
 	f.mu.Lock()
@@ -165,7 +168,7 @@ func (n *node) awaitRunning(ctx context.Context) error {
 }
 
 // request runs do on a node's replica. A client cannot blame the fleet for an error that is errCrashed.
-func (n *node) request(do func(context.Context, *replica.Replica) error) error {
+func (n *node) request(do func(context.Context, *propose.Proposer) error) error {
 	r := n.replicas.Open(repo)
 	defer r.Close()
 	err := do(n.alive, r)
@@ -177,7 +180,7 @@ func (n *node) request(do func(context.Context, *replica.Replica) error) error {
 
 // read confirms, and reads all that the commits reach but for what the client has.
 func (n *node) read(has git.ID, wants ...git.ID) error {
-	return n.request(func(ctx context.Context, r *replica.Replica) error {
+	return n.request(func(ctx context.Context, r *propose.Proposer) error {
 		n.mu.Lock()
 		floor := n.acknowledged
 		n.mu.Unlock()
@@ -202,7 +205,7 @@ func (n *node) read(has git.ID, wants ...git.ID) error {
 }
 
 func (n *node) push(ref string, old git.ID, c *change) error {
-	return n.request(func(ctx context.Context, r *replica.Replica) error {
+	return n.request(func(ctx context.Context, r *propose.Proposer) error {
 		position, err := push.Do(ctx, r, push.Request{
 			Actor: "agent", Updates: []wal.Update{{Name: ref, Old: old, New: c.id}}, Pack: bytes.NewReader(packOf(c.sent)),
 			Rights: wal.MayChangeDefault,

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -59,7 +60,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 	}
 	c.logf("%s forks %s as %s on %s", c.name, from, f.repo, s.Name)
 	var result maintain.Forked
-	err := c.request(s, func(ctx context.Context, _ *replica.Replica) (err error) {
+	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
 		original, copied := access.Own(s.replicas, from, ""), access.Own(s.replicas, f.repo, "")
 		defer original.Close()
 		defer copied.Close()
@@ -86,7 +87,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 }
 
 func (c *client) readFork(s *server, f *fork) error {
-	return c.request(s, func(ctx context.Context, _ *replica.Replica) error {
+	return c.request(s, func(ctx context.Context, _ *propose.Proposer) error {
 		repository := s.replicas.Open(f.repo)
 		defer repository.Close()
 		for {

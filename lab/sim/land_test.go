@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
@@ -82,12 +83,12 @@ type landings struct {
 	all  []*landing
 }
 
-type openDoor struct{ *replica.Replica }
+type openDoor struct{ *propose.Proposer }
 
 func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { return send() }
 
-func (c *client) onLanded(s *server, do func(context.Context, *replica.Replica) error) error {
-	return c.request(s, func(ctx context.Context, _ *replica.Replica) error {
+func (c *client) onLanded(s *server, do func(context.Context, *propose.Proposer) error) error {
+	return c.request(s, func(ctx context.Context, _ *propose.Proposer) error {
 		repository := s.replicas.Open(landedRepo)
 		defer repository.Close()
 		return do(ctx, repository)
@@ -97,7 +98,7 @@ func (c *client) onLanded(s *server, do func(context.Context, *replica.Replica) 
 func (c *client) beginLandings() *landings {
 	l := &landings{root: newChange("root", randomFile(c.d, 64), git.ID{}).sendingFile()}
 	c.promptly(calmTime, "a first push", func() error {
-		return c.onLanded(c.anyServer(c.d), func(ctx context.Context, repository *replica.Replica) error {
+		return c.onLanded(c.anyServer(c.d), func(ctx context.Context, repository *propose.Proposer) error {
 			request := push.Request{Updates: []wal.Update{{Name: git.DefaultBranch, New: l.root.id}}, Pack: bytes.NewReader(packOf(l.root.sent))}
 			_, err := push.Do(ctx, repository, request)
 			return err
@@ -136,7 +137,7 @@ func (c *client) land(s *server, l *landings, mayConflict bool) error {
 		request.Strategy, request.Edits = land.Edit, edits
 	}
 	c.logf("landing %s through %s, by %s", one.name, s.Name, request.Strategy)
-	one.err = c.onLanded(s, func(ctx context.Context, repository *replica.Replica) error {
+	one.err = c.onLanded(s, func(ctx context.Context, repository *propose.Proposer) error {
 		if _, err := repository.ConfirmHead(ctx); err != nil {
 			return err
 		}
@@ -191,7 +192,7 @@ func (c *client) checkLandings(l *landings) {
 	)
 	s := c.anyServer(c.d)
 	c.promptly(calmTime, "a read of the landings", func() error {
-		return c.onLanded(s, func(ctx context.Context, repository *replica.Replica) error {
+		return c.onLanded(s, func(ctx context.Context, repository *propose.Proposer) error {
 			return repository.WithSnapshot(ctx, repository.Confirm, nil, func(snap *replica.Snapshot) (err error) {
 				places, ids, err = c.readLandings(ctx, snap, l.root.id)
 				return err

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -44,7 +45,7 @@ func configure(expiry time.Duration) func(*wal.State) wal.Entry {
 
 // change proposes an entry, and tells the referee which repository it is meant for.
 func (c *client) change(s *server, draft func(*wal.State) wal.Entry) error {
-	return c.request(s, func(ctx context.Context, repository *replica.Replica) error {
+	return c.request(s, func(ctx context.Context, repository *propose.Proposer) error {
 		snap, err := repository.Confirm(ctx)
 		if err != nil {
 			return err

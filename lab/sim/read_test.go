@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -22,7 +23,7 @@ import (
 // perhaps much later and perhaps from another server.
 func (c *client) read(s *server) error {
 	var listed *moment
-	err := c.confirmed(s, func(ctx context.Context, repository *replica.Replica, snap *replica.Snapshot, m *moment) error {
+	err := c.confirmed(s, func(ctx context.Context, repository *propose.Proposer, snap *replica.Snapshot, m *moment) error {
 		listed = m
 		return c.checkState(ctx, repository, snap, m)
 	})
@@ -33,7 +34,7 @@ func (c *client) read(s *server) error {
 		s = c.anyServer(c.d)
 	}
 	c.dawdle()
-	return c.confirmed(s, func(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, _ *moment) error {
+	return c.confirmed(s, func(ctx context.Context, _ *propose.Proposer, snap *replica.Snapshot, _ *moment) error {
 		return c.fetch(ctx, snap, listed)
 	})
 }
@@ -46,9 +47,9 @@ func (c *client) dawdle() {
 
 // confirmed takes a snapshot, which must be of a moment that has not ended before
 // the request began. It tries again after a repair, as the handlers do.
-func (c *client) confirmed(s *server, use func(context.Context, *replica.Replica, *replica.Snapshot, *moment) error) error {
+func (c *client) confirmed(s *server, use func(context.Context, *propose.Proposer, *replica.Snapshot, *moment) error) error {
 	r := c.referee
-	return c.request(s, func(ctx context.Context, repository *replica.Replica) error {
+	return c.request(s, func(ctx context.Context, repository *propose.Proposer) error {
 		for {
 			floor := r.present().state.Position
 			snap, err := repository.Confirm(ctx)
@@ -77,7 +78,7 @@ func (c *client) confirmed(s *server, use func(context.Context, *replica.Replica
 
 // checkState compares a snapshot with the referee's state, which has been through
 // no checkpoint, and with its plain map.
-func (c *client) checkState(ctx context.Context, repository *replica.Replica, snap *replica.Snapshot, m *moment) error {
+func (c *client) checkState(ctx context.Context, repository *propose.Proposer, snap *replica.Snapshot, m *moment) error {
 	refs, err := refsOf(snap)
 	if err != nil {
 		return err

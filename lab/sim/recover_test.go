@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -79,7 +80,7 @@ func (c *client) recoverAround(ctx context.Context) (undeleted []*fork) {
 }
 
 func (c *client) export(s *server) (x export, err error) {
-	err = c.confirmed(s, func(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, m *moment) error {
+	err = c.confirmed(s, func(ctx context.Context, _ *propose.Proposer, snap *replica.Snapshot, m *moment) error {
 		reached := c.newClone(snap.Objects(ctx))
 		if err := reached.readAll(m.refs); err != nil {
 			return err
@@ -111,7 +112,7 @@ func (c *client) restore(s *server, x export) {
 	r.mu.Unlock()
 	c.logf("%s through %s: %.6v", name, s.Name, x.refs)
 	var position wal.Position
-	err := c.request(s, func(ctx context.Context, repository *replica.Replica) (err error) {
+	err := c.request(s, func(ctx context.Context, repository *propose.Proposer) (err error) {
 		position, err = push.Restore(ctx, repository, push.RestoreRequest{Actor: name, Bundle: bytes.NewReader(x.bundle)})
 		return err
 	})
@@ -141,7 +142,7 @@ func (c *client) undelete(s *server, f *fork) {
 	at := pick(c.d, deletions[max(0, len(deletions)-3):]...)
 	c.logf("%s undeletes position %d as %s on %s", c.name, at, f.repo, s.Name)
 	var result maintain.Forked
-	err := c.request(s, func(ctx context.Context, _ *replica.Replica) (err error) {
+	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
 		original, undeleted := access.Own(s.replicas, repo, ""), access.Own(s.replicas, f.repo, "")
 		defer original.Close()
 		defer undeleted.Close()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -177,7 +178,7 @@ func (s *server) verify(repo wal.Repo) {
 	}
 }
 
-func (c *client) checkNoGarbage(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, m *moment) error {
+func (c *client) checkNoGarbage(ctx context.Context, _ *propose.Proposer, snap *replica.Snapshot, m *moment) error {
 	objects, err := snap.Objects(ctx).Complete()
 	if err != nil {
 		return err

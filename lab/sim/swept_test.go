@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -51,7 +52,7 @@ func (c *client) cloneSlowly(ctx context.Context) {
 }
 
 // cloneAcrossSweep has the server's own code make a pack, which is checked as Git would.
-func (c *client) cloneAcrossSweep(ctx context.Context, _ *replica.Replica, snap *replica.Snapshot, m *moment) error {
+func (c *client) cloneAcrossSweep(ctx context.Context, _ *propose.Proposer, snap *replica.Snapshot, m *moment) error {
 	wants := slices.Compact(slices.SortedFunc(maps.Values(m.refs), git.ID.Compare))
 	answer := &slowBuffer{at: c.d.IntN(pick(c.d, 1, 1<<20)), wait: func() { time.Sleep(c.d.between(0, 4*c.gcGap)) }}
 	if c.d.percent(30) {

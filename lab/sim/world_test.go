@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -215,7 +216,7 @@ type server struct {
 	store    *buckettest.Memory
 	peers    *peers
 	cache    *cache.Cache
-	replicas *replica.Set
+	replicas *propose.Set
 	upkeep   *maintain.Service
 	lander   *land.Lander
 	metrics  *prometheus.Registry
@@ -233,11 +234,13 @@ func (w *world) boot(m *machine) {
 	log := slog.New(slog.NewTextHandler(s, nil))
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
-	s.replicas = replica.New(replica.Config{
+	s.replicas = propose.New(replica.Config{
 		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
 		DirectReads: w.directReads, Log: log, Metrics: s.metrics,
-		Now:      func() time.Time { s.stagger(); return time.Now().Add(skew) },
-		OnCommit: func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
+		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
+	}, propose.Config{
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.upkeep.GuardFork(ctx, repo) },
+		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})
 	s.upkeep = maintain.New(maintain.Config{Bucket: s.store, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, Log: log})
 	s.lander = s.newLander(log)

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/limit"
@@ -44,7 +45,7 @@ var ErrDeleted = &Denial{Status: http.StatusNotFound, Reason: "the repository wa
 // A Gate admits callers.
 type Gate struct {
 	Keys     *auth.Keys
-	Replicas *replica.Set
+	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
 	// Limits may be nil.
@@ -175,7 +176,7 @@ func lacks(need auth.Access, repo wal.Repo) error {
 }
 
 // Own returns the server's own caller of a repository, which may do everything.
-func Own(replicas *replica.Set, repo wal.Repo, actor string) *Caller {
+func Own(replicas *propose.Set, repo wal.Repo, actor string) *Caller {
 	grant := &auth.Grant{Subject: actor, Repos: []string{"*"}, Access: auth.Admin}
 	return &Caller{Grant: grant, door: door{gate: new(Gate), replica: replicas.Open(repo)}}
 }

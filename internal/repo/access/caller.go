@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -171,7 +172,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 
 func (c *Caller) administers() bool { return c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil }
 
-// Propose logs any other entry in the caller's name, once, as [replica.Replica.Propose] does.
+// Propose logs any other entry in the caller's name, once, as [propose.Proposer.Propose] does.
 // Base must have come from this caller.
 func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	if err := c.Require(auth.Write); err != nil {
@@ -179,7 +180,7 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 	}
 	e.Actor = c.Actor()
 	e.Since = base.Position
-	return c.door.ProposeAfter(ctx, base, e, nil)
+	return c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 }
 
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a
@@ -226,7 +227,7 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
 		if receipt, ok := s.Receipt(refuse.Once.Key); ok {
 			if receipt.Verdict.Code == wal.Accepted {
-				if err := s.Vouch(ctx, receipt); err != nil {
+				if err := c.Vouch(ctx, s.State, receipt); err != nil {
 					return err
 				}
 			}
@@ -239,7 +240,7 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 		}
 		own = verdict.Position
 		switch {
-		case errors.Is(err, replica.ErrForgotten):
+		case errors.Is(err, propose.ErrForgotten):
 			return replica.ErrOvertaken // A receipt outlasts a purge, so the next snapshot tells.
 		case err != nil:
 			return err
@@ -250,6 +251,11 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 		return replica.ErrOvertaken // The next snapshot has the key's answer, whoever gave it.
 	})
 	return answer, own, err
+}
+
+// Vouch is [propose.Proposer.Vouch].
+func (c *Caller) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
+	return c.door.replica.Vouch(ctx, state, receipt)
 }
 
 // Actor names the caller in the log.

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
@@ -168,7 +169,7 @@ func (c *Caller) logRefusal(ctx context.Context, base *wal.State, label wal.Labe
 	entry := wal.Entry{Actor: c.Actor(), Since: base.Position, Label: label, Push: &wal.Push{Updates: []wal.Update{neverApplies}}}
 	var verdict wal.Verdict
 	err := c.door.storeWithinLimits(ctx, refusalBytes+int64(len(entry.Actor)), func() (err error) {
-		verdict, err = c.door.ProposeAfter(ctx, base, entry, nil)
+		verdict, err = c.door.Submit(ctx, propose.Submission{Base: base, Entry: entry})
 		return err
 	})
 	if err != nil {

@@ -15,19 +15,20 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-func openReplica(t *testing.T) *replica.Replica { return openReplicaOn(t, buckettest.NewMemory(), 0) }
+func openReplica(t *testing.T) *propose.Proposer { return openReplicaOn(t, buckettest.NewMemory(), 0) }
 
-func openReplicaOn(t *testing.T, store *buckettest.Memory, memoryBytes int64) *replica.Replica {
+func openReplicaOn(t *testing.T, store *buckettest.Memory, memoryBytes int64) *propose.Proposer {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: store, Cache: disk, MemoryBytes: memoryBytes})
+	replicas := propose.New(replica.Config{Bucket: store, Cache: disk, MemoryBytes: memoryBytes}, propose.Config{})
 	r := replicas.Open("team/app")
 	t.Cleanup(func() {
 		r.Close()
@@ -37,7 +38,7 @@ func openReplicaOn(t *testing.T, store *buckettest.Memory, memoryBytes int64) *r
 	return r
 }
 
-func forgetLabels(t *testing.T, r *replica.Replica) {
+func forgetLabels(t *testing.T, r *propose.Proposer) {
 	for range 2 * 8 {
 		var entries sync.WaitGroup
 		for range wal.Window / 8 {

@@ -11,14 +11,15 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // A door is a replica as one request may use it. Every snapshot leaves through pass, and
-// every entry through ProposeAfter. It is the [push.Target] of the request's pushes.
+// every entry through Submit. It is the [push.Target] of the request's pushes.
 type door struct {
 	gate    *Gate
-	replica *replica.Replica
+	replica *propose.Proposer
 	// token is nil if the request has none. It need not give access to this repository.
 	token *auth.Grant
 	// unlessPublic is nil if the token gives access. Otherwise it is the answer
@@ -171,12 +172,11 @@ func (d *door) mayLeave(ctx context.Context) error {
 	return hangup.Check(ctx)
 }
 
-// ProposeAfter checks the token and the client at the last moment before the entry leaves. The log checks
+// Submit checks the token and the client at the last moment before the entry leaves. The log checks
 // the rest: base has passed this door, and the entry does not apply after a later deletion.
-func (d *door) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error) {
-	return d.withinLimits(ctx, base, &e, func() (wal.Verdict, error) {
-		return d.replica.ProposeIf(ctx, base, e, prepare, d.mayLeave)
-	})
+func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
+	s.Guard = d.mayLeave
+	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) { return d.replica.Submit(ctx, s) })
 }
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }

@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/limit"
@@ -36,7 +37,7 @@ var errOverRate = &Denial{Status: http.StatusTooManyRequests, Reason: "over a ra
 type twins struct {
 	*testing.T
 	stores   [2]*buckettest.Memory
-	replicas [2]*replica.Replica
+	replicas [2]*propose.Proposer
 	limits   *limit.Keeper
 	small    git.ID
 	pack     []byte

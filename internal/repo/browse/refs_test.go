@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 )
@@ -22,7 +23,7 @@ func TestEveryPositionIsListedHoweverManyRefsHaveChanged(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer disk.Close()
-	replicas := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+	replicas := propose.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk}, propose.Config{})
 	defer replicas.Close()
 	caller := access.Own(replicas, "acme/web", "test")
 	defer caller.Close()

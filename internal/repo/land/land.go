@@ -38,6 +38,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -184,7 +185,7 @@ type Peers interface {
 
 // Config is what a Lander depends on.
 type Config struct {
-	Replicas *replica.Set
+	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be, or whose key has been removed.
 	Revoked func(context.Context, *auth.Grant) error
 	// MissingLFS returns the first of some LFS objects that a repository lacks, or "".

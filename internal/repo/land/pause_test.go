@@ -11,16 +11,17 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // onOneServer runs a test under a fake clock, with an empty repository.
-func onOneServer(t *testing.T, test func(*testing.T, *Lander, *replica.Replica)) {
+func onOneServer(t *testing.T, test func(*testing.T, *Lander, *propose.Proposer)) {
 	synctest.Test(t, func(t *testing.T) {
 		const repo wal.Repo = "acme/app"
 		disk := must(cache.Open(t.TempDir(), 0))
 		defer disk.Close()
-		set := replica.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk})
+		set := propose.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk}, propose.Config{})
 		defer set.Close()
 		r := set.Open(repo)
 		defer r.Close()
@@ -35,7 +36,7 @@ func onOneServer(t *testing.T, test func(*testing.T, *Lander, *replica.Replica))
 	})
 }
 
-func stateOf(t *testing.T, r *replica.Replica) *wal.State {
+func stateOf(t *testing.T, r *propose.Proposer) *wal.State {
 	s := must(r.Confirm(t.Context()))
 	defer s.Release()
 	return s.State
@@ -48,7 +49,7 @@ func TestLandingIsAnsweredDuringEveryPauseOfARestore(t *testing.T) { landInEvery
 func TestLandingThatArrivedSlowlyWaitsForARestore(t *testing.T) { landInEveryPause(t, time.Minute) }
 
 func landInEveryPause(t *testing.T, upload time.Duration) {
-	onOneServer(t, func(t *testing.T, l *Lander, r *replica.Replica) {
+	onOneServer(t, func(t *testing.T, l *Lander, r *propose.Proposer) {
 		log := func(e wal.Entry) { must(r.Propose(t.Context(), stateOf(t, r), e)) }
 		log(wal.Entry{Ask: &wal.Ask{Ticket: "ticket"}})
 		for pause := 1; pause <= 4; pause++ {
@@ -67,7 +68,7 @@ func landInEveryPause(t *testing.T, upload time.Duration) {
 
 // Its first stacker has died. If the next held it for as long again, its receiver would have given up.
 func TestNextStackerCountsHowLongALandingHasWaitedForARestore(t *testing.T) {
-	onOneServer(t, func(t *testing.T, l *Lander, r *replica.Replica) {
+	onOneServer(t, func(t *testing.T, l *Lander, r *propose.Proposer) {
 		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Ask: &wal.Ask{Ticket: "ticket"}}))
 		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Consent: &wal.Consent{Ticket: "ticket", Seen: 1}}))
 		o := l.newOrder(r.Repo(), Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now().Add(-maxHeld)})

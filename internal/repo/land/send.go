@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -195,7 +196,7 @@ func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte) error
 // awaitAnswer looks for a landing's answer in the replica, and waits a little if it is not there.
 // Judge is the state that had it.
 func awaitAnswer(
-	ctx context.Context, r *replica.Replica, landing *wal.Landing, wait time.Duration,
+	ctx context.Context, r *propose.Proposer, landing *wal.Landing, wait time.Duration,
 ) (outcome wal.Outcome, receipt *wal.Receipt, judge *wal.State) {
 	await := func(wait time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, wait)

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -38,7 +39,7 @@ const (
 type stacker struct {
 	*Lander
 	branch
-	replica *replica.Replica
+	replica *propose.Proposer
 	// waiters is in order of arrival, and guarded by Lander.mu.
 	waiters []*waiter
 	// lost is the last [wal.LostStack] that needs no yielding to, once started is set.
@@ -162,7 +163,6 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 		data = nil // Even an empty pack can be over the limit on pushes, and no refusal could then be logged.
 	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
-	ctx = replica.HoldUntil(ctx, oldest.sent.Add(maxHeld))
 	r := push.Request{
 		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings, MindsNamesakes: true},
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits, Uploaded: stack.uploaded, Tails: map[string][]byte{},
@@ -173,7 +173,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 			r.Tails[u.Pack.Tail.Name()] = u.Tail
 		}
 	}
-	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried}, r)
+	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried, holdUntil: oldest.sent.Add(maxHeld)}, r)
 	return k.judge(err, len(landings))
 }
 
@@ -344,17 +344,20 @@ func (a *at) ConfirmOptimistically(context.Context) (*replica.Snapshot, replica.
 // guarded lets a stack leave only if none of its landings' tokens has been revoked meanwhile.
 type guarded struct {
 	*at
-	stacker *stacker
-	orders  []*order
+	stacker   *stacker
+	orders    []*order
+	holdUntil time.Time
 }
 
-func (g *guarded) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error) {
-	return g.stacker.replica.ProposeIf(ctx, base, e, prepare, func(ctx context.Context) error {
+func (g *guarded) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
+	s.HoldUntil = g.holdUntil
+	s.Guard = func(ctx context.Context) error {
 		if slices.ContainsFunc(g.orders, func(o *order) bool { return g.stacker.Revoked(ctx, o.Grant) != nil }) {
 			return &push.Refusal{Reason: "a token was revoked"}
 		}
 		return nil
-	})
+	}
+	return g.stacker.replica.Submit(ctx, s)
 }
 
 // checker returns a function that checks objects as a push's are.

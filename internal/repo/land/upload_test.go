@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -32,7 +33,7 @@ type world struct {
 	store  *buckettest.Memory
 	lander *Lander
 	target openDoor
-	other  *replica.Replica
+	other  *propose.Proposer
 	root   git.ID
 
 	mu sync.Mutex
@@ -43,7 +44,7 @@ type world struct {
 	packs []string
 }
 
-type openDoor struct{ *replica.Replica }
+type openDoor struct{ *propose.Proposer }
 
 func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { return send() }
 
@@ -73,9 +74,9 @@ func inWorld(t *testing.T, story func(*world)) {
 	})
 }
 
-func (w *world) start(store *buckettest.Memory) (*replica.Set, *replica.Replica) {
+func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer) {
 	disk := must(cache.Open(w.TempDir(), 0))
-	set := replica.New(replica.Config{Bucket: store, Cache: disk})
+	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
 	r := set.Open(uploadedTo)
 	w.Cleanup(func() {
 		r.Close()

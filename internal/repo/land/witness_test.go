@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -15,9 +16,9 @@ func TestNoAnswerComesFromALogThatTheBucketLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const repo wal.Repo = "acme/app"
 		store := buckettest.NewMemory()
-		start := func() (*replica.Set, *replica.Replica) {
+		start := func() (*propose.Set, *propose.Proposer) {
 			disk := must(cache.Open(t.TempDir(), 0))
-			set := replica.New(replica.Config{Bucket: store, Cache: disk})
+			set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
 			r := set.Open(repo)
 			t.Cleanup(func() {
 				r.Close()

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -28,7 +29,7 @@ func (w *world) underAnswer(story func(primary, reader *server, snap *replica.Sn
 	primary, reader := w.start(), w.startWith(func(_ *server, c *replica.Config) { c.Retain = w.retain })
 	main := primary.push("main", git.ID{}, adding(blob(1, 100)))
 	tip := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), main))
-	reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		snap.KeepObjects()
 		primary.delete("topic", tip)
 		story(primary, reader, snap, tip)
@@ -123,7 +124,7 @@ func withDamagedSweptIndex(t *testing.T, story func(snap *replica.Snapshot, obje
 		reader, damage := w.startFragile()
 		c, ids := longIndex()
 		primary.push("main", git.ID{}, c)
-		reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			story(snap, must(snap.Objects(w.Context()).Complete()), ids, sync.OnceFunc(func() {
 				primary.gc()
 				damage()
@@ -187,7 +188,7 @@ func TestAnswerThatBeginsAtTheEndOfTheWindowEndsWhole(t *testing.T) {
 				primary.gc()
 				primary.delete("topic", tip)
 				time.Sleep(w.retain - time.Second)
-				reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+				reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 					snap.KeepObjects()
 					time.Sleep(3 * time.Second)
 					collect(primary)
@@ -249,7 +250,7 @@ func TestAnswerFromAForkOutlastsItAndItsParent(t *testing.T) {
 		main := parent.push("main", git.ID{}, adding(blob(1, 100)))
 		tip := parent.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), main))
 		fork := parent.fork("acme/fork")
-		reader.on(fork.repo).with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		reader.on(fork.repo).with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			snap.KeepObjects()
 			fork.delete("topic", tip)
 			parent.destroy()
@@ -274,7 +275,7 @@ func TestBundleOfADeletedRepositoryOutlastsARepack(t *testing.T) {
 		primary.deleteRepository()
 		primary.gc()
 		time.Sleep(w.retain * 3 / 4)
-		w.start().with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			snap.KeepObjects()
 			primary.outliveAndCollect()
 			if err := upload.WritePack(w.Context(), io.Discard, snap.ObjectsEvenDeleted(w.Context()), nil, []git.ID{tip}); err != nil {

@@ -21,8 +21,8 @@ import (
 // is then put back, the fork uses files that nothing holds. A new hold would not make them
 // safe, since a sweep may already be on its way to them. So the fork copies them.
 
-// guardFork is the replicas' guard: see [replica.Set.GuardForks].
-func (s *Service) guardFork(ctx context.Context, repo wal.Repo) error {
+// GuardFork is for [propose.Config.GuardFork].
+func (s *Service) GuardFork(ctx context.Context, repo wal.Repo) error {
 	j := s.newJob(repo, forkAttempts, nil)
 	defer j.close()
 	return borrower{j}.ensureHeld(ctx)

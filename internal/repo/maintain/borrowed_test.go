@@ -228,7 +228,7 @@ func TestForkKilledAtEveryStepOfCopyingIsNotTakenForSound(t *testing.T) {
 	atEveryStep(t, func(w *world, n int) bool {
 		line, main := w.unheldForkOfFork()
 		victim := w.start()
-		killed := victim.guardFork(victim.killAt(n), grandchild) != nil
+		killed := victim.GuardFork(victim.killAt(n), grandchild) != nil
 		if _, err := w.start().Verify(w.Context(), grandchild, func(string) {}); err != nil {
 			w.start().on(grandchild).gc()
 		}

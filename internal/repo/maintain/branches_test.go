@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -22,7 +23,7 @@ var expiring = wal.Settings{
 func (s *server) checkBranches(want ...string) {
 	s.Helper()
 	var got []string
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		for ref := range snap.Refs.Scan("", "") {
 			got = append(got, strings.TrimPrefix(ref.Name, "refs/heads/"))
 		}
@@ -191,7 +192,7 @@ func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
 		w.outliveRetention()
 		s.gc()
 		var kinds []wal.EventKind
-		w.start().with(func(c *replica.Replica, snap *replica.Snapshot) {
+		w.start().with(func(c *propose.Proposer, snap *replica.Snapshot) {
 			hook, _ := snap.Hook("hook")
 			for e, err := range history.Between(w.Context(), snap.State, c.ReadFile, hook.Cursor, hook.Until) {
 				kinds = append(kinds, must(e, err).Kind)

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -58,7 +59,7 @@ func TestRecordThatOnlyTheIndexHasIsNotLost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		tips := w.leaveCarried()
 		s := w.start()
-		s.with(func(r *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(r *propose.Proposer, snap *replica.Snapshot) {
 			record, _ := snap.Head.Index.Carried()
 			for _, link := range []bucket.Link{record.Link(testRepo), snap.Packs[len(snap.Packs)-1].Link} {
 				if _, err := r.ReadFile(w.Context(), link); !errors.Is(err, bucket.ErrNotFound) || loss.Is(err) {

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -28,7 +29,7 @@ func (s *server) tryDerive(base *wal.State, packs int) error {
 
 // readHint reads the one file of the test's kind.
 func (s *server) readHint() (err error) {
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		files := snap.DerivedOf(kindOfTest)
 		if len(files) != 1 {
 			s.Fatalf("the log names %d derived files, want 1", len(files))

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -19,7 +20,7 @@ func (s *server) storeEmptyDelta() (tip git.ID) {
 	first := s.push("main", git.ID{}, adding(base))
 	tip = s.push("main", first, adding(empty, first))
 	s.gc()
-	s.with(func(c *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(c *propose.Proposer, snap *replica.Snapshot) {
 		var stored, delta bytes.Buffer
 		objects := snap.Objects(s.Context())
 		w := must(pack.NewWriter(&stored, objects.Len(), nil))

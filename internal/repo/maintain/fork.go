@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/limit"
@@ -131,7 +132,7 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 		_ = tellOwners(ctx, f.parent.env, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
 	}
 	if err == nil && result.Verdict.Code == wal.Accepted && len(unheld) > 0 {
-		if err := f.service.guardFork(ctx, holder.Repo); err != nil {
+		if err := f.service.GuardFork(ctx, holder.Repo); err != nil {
 			return result, fmt.Errorf("%w: %s is back, but has not copied what it shares with its parent (%s); run: kedge repo gc %[2]s",
 				ErrDamaged, holder.Repo, err.Error())
 		}
@@ -300,9 +301,9 @@ func tellOwners(ctx context.Context, in *env, keys []string, entry func(owned []
 				e := entry(owned)
 				code, err := j.submit(ctx, snap.State, e)
 				switch {
-				case errors.Is(err, replica.ErrForgotten):
+				case errors.Is(err, propose.ErrForgotten):
 					// A deleted owner is purged again and again. The next attempt has another holder, so this one's verdict does not matter.
-					return fmt.Errorf("%w (%s)", errOvertaken, replica.ErrForgotten.Error())
+					return fmt.Errorf("%w (%s)", errOvertaken, propose.ErrForgotten.Error())
 				case err != nil:
 					return err
 				case code == wal.Accepted:

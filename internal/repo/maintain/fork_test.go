@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -63,7 +64,7 @@ func (w *world) checkFork(repo wal.Repo, main git.ID) {
 	if _, err := s.Verify(w.Context(), repo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		ref, _, err := snap.Refs.Get("refs/heads/main")
 		if err := errors.Join(err, read(snap.Objects(w.Context()), main)); err != nil || ref.ID != main {
 			w.Fatalf("main of %s is %v, not %v: %v", repo, ref.ID, main, err)
@@ -87,7 +88,7 @@ func TestForkCostDoesNotGrowWithTheParent(t *testing.T) {
 			for i := range branches {
 				updates = append(updates, wal.Update{Name: fmt.Sprintf("refs/heads/agent/%d", i), New: main})
 			}
-			s.with(func(c *replica.Replica, _ *replica.Snapshot) {
+			s.with(func(c *propose.Proposer, _ *replica.Snapshot) {
 				must(push.Do(w.Context(), c, push.Request{Updates: updates}))
 			})
 			s.gc()
@@ -364,7 +365,7 @@ func TestForkerPausedAtEveryStep(t *testing.T) {
 		}
 		rival.destroy()
 		var main git.ID
-		rival.on(child).with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		rival.on(child).with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			ref, _, _ := snap.Refs.Get("refs/heads/main")
 			main = ref.ID
 		})

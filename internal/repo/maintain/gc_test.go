@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -158,7 +159,7 @@ func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
 		l := s.litter()
 		l.main = s.push("main", l.main, adding(blob(9, defaultBranchPackBytes), l.main))
 		s.gc()
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
 			if err := read(first, l.main); err != nil || read(first, side) == nil {
 				w.Errorf("the first pack is not just the default branch: %v", err)

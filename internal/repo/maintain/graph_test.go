@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -91,7 +92,7 @@ func TestDerivingEndsThoughPacksKeepComing(t *testing.T) {
 
 // cloneAndWait reads as a full clone does, and gives upkeep its time.
 func (s *server) cloneAndWait(tip git.ID) {
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		must(0, upload.WritePack(s.Context(), io.Discard, snap.Objects(s.Context()), snap.GraphLayers(s.Context()), []git.ID{tip}))
 	})
 	time.Sleep(time.Minute)
@@ -157,7 +158,7 @@ func TestVerifyJudgesALayerByWhatItSays(t *testing.T) {
 				second := adding(files[1], first.id)
 				s.push("main", git.ID{}, change{second.id, slices.Concat(first.objects, second.objects)})
 				var data bytes.Buffer
-				s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+				s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 					graph := history.NewGraph(w.Context(), pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs))...), nil)
 					places := must(graph.Places())
 					at := func(o object) history.Place { return must(places.Find(o.id())) }

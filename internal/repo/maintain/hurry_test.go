@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -84,7 +83,7 @@ func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startWith(func(s *server, c *replica.Config) {
 			c.MemoryBytes = memoryBytes
-			c.OnCommit = func(repo wal.Repo, head commit.Head, n commit.Added) { s.OnCommit(repo, head, n) }
+			s.tends = true
 		})
 		for i := range 10 * pushesPerSecond {
 			s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(i, pushBytes)))

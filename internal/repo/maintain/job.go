@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -45,7 +46,7 @@ var errOvertaken = replica.ErrOvertaken
 type job struct {
 	*env
 	repo    wal.Repo
-	replica *replica.Replica
+	replica *propose.Proposer
 	// take is where the job's snapshots come from.
 	take     replica.Source
 	attempts int

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -50,7 +51,7 @@ func TestHeldBlobOfAnySizeOutlastsDamageAfterASweep(t *testing.T) {
 		file := blob(1, 10*pack.BlockBytes)
 		first := primary.push("main", git.ID{}, adding(file))
 		primary.push("main", first, adding(object{kind: git.TypeBlob, body: file.edited("more").body}, first))
-		reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			snap.KeepObjects()
 			var sent bytes.Buffer
 			objects, body := snap.Objects(w.Context()), make([]byte, len(file.body))
@@ -77,7 +78,7 @@ func TestCloneOfAForkEndsWholeIfItsParentSweepsAndItsDiskIsDamaged(t *testing.T)
 		parent.push("main", git.ID{}, c)
 		fork := parent.fork(child)
 		var shared string
-		reader.on(child).with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		reader.on(child).with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			snap.KeepObjects()
 			shared = snap.Packs[0].Link.Key
 			harm := sync.OnceFunc(func() {
@@ -273,7 +274,7 @@ func TestPeerMarksTheAnswersOfAServerThatCannotWrite(t *testing.T) {
 					return apply()
 				})
 				tip := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), primary.push("main", git.ID{}, adding(blob(1, 100)))))
-				reader.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+				reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 					snap.KeepObjects()
 					primary.delete("topic", tip)
 					primary.outliveAndCollect()

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -42,7 +43,7 @@ func TestTwoVersionsOfAVeryLargeTreeAreCloned(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		main := s.push("main", git.ID{}, flipping(3, 17<<20))
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			if err := upload.WritePack(s.Context(), io.Discard, snap.Objects(s.Context()), nil, []git.ID{main}); err != nil {
 				t.Error(err)
 			}
@@ -55,7 +56,7 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, ctx := w.start(), w.Context()
 		main := s.push("main", git.ID{}, flipping(commits, treeBytes))
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			// With no cache, all that is read is allocated.
 			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...)
 			lacking := must(paths.Filters{}.Lacking(ctx, objects, main, commits))

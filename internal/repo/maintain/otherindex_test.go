@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -91,7 +92,7 @@ func withPartOfAnotherIndex(t *testing.T, part func(rowsStart int) (at, size int
 func TestDerivedFileOnTheDiskIsToldFromAnother(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.withHint()
-		w.start().with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			file := must(snap.ReadDerived(w.Context(), snap.Derived[0]))
 			if file.IsAsPut == nil || !file.IsAsPut(hint[100:], 100) || file.IsAsPut(hint[:100], 100) {
 				w.Error("its bytes are not told from others")

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -18,7 +19,7 @@ func swapsIndexOf(repo wal.Repo) func(buckettest.Call) bool {
 
 func (s *server) purge() {
 	before := s.state()
-	s.with(func(r *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(r *propose.Proposer, snap *replica.Snapshot) {
 		_, _ = r.Propose(s.Context(), snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed}}) // It forgets its own verdict.
 	})
 	if s.state().Purged <= before.Position {
@@ -33,7 +34,7 @@ func TestPurgeDoesNotBreakOffWhatUsesTheNameAgain(t *testing.T) {
 			return s.tryPush("main", git.ID{}, c.id, c.objects...)
 		},
 		"creation": func(s *server) (err error) {
-			s.with(func(r *replica.Replica, snap *replica.Snapshot) {
+			s.with(func(r *propose.Proposer, snap *replica.Snapshot) {
 				_, err = r.Propose(s.Context(), snap.State, wal.Entry{Create: &wal.Create{}})
 			})
 			return err

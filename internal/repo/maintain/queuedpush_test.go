@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -22,7 +23,7 @@ func TestLargePushesThatWaitInTurnEndTogetherInAnOutage(t *testing.T) {
 		for i := range tags {
 			tags[i] = wal.Update{Name: fmt.Sprint("refs/tags/", i), New: main}
 		}
-		s.with(func(r *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(r *propose.Proposer, snap *replica.Snapshot) {
 			s.client.Intercept(func(ctx context.Context, _ buckettest.Call, _ func() error) error {
 				<-ctx.Done()
 				return ctx.Err()

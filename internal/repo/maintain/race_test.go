@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -180,7 +181,7 @@ func TestSlowCloneOutlastsACollection(t *testing.T) {
 		expired := primary.push("old", git.ID{}, adding(blob(3, litterBytes)))
 		first := primary.push("main", git.ID{}, adding(blob(1, litterBytes)))
 		reader.stores(first)
-		reader.with(func(_ *replica.Replica, clone *replica.Snapshot) {
+		reader.with(func(_ *propose.Proposer, clone *replica.Snapshot) {
 			primary.push("old", expired, adding(blob(4, litterBytes)))
 			w.outliveRetention()
 			second := primary.push("main", first, adding(blob(2, litterBytes)))
@@ -258,7 +259,7 @@ func TestColdRebuildRacesACollectionAtEveryRead(t *testing.T) {
 		primary, cold := w.start(), w.start()
 		l := primary.halfMaintained()
 		reached := cold.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		cold.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		cold.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			head, _, _ := snap.Refs.Get("refs/heads/main")
 			if err := read(snap.Objects(w.Context()), head.ID); err != nil {
 				w.Error(err)
@@ -277,7 +278,7 @@ func TestWarmReplicaDownloadsWhileACollectionSweeps(t *testing.T) {
 		l.main = primary.push("main", l.main, adding(blob(11, litterBytes), l.main))
 		pushed := l.main
 		reached := follower.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		follower.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		follower.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			if err := read(snap.Objects(w.Context()), pushed); err != nil {
 				w.Error(err)
 			}
@@ -295,7 +296,7 @@ func TestOlderPositionIsReadWhileACollectionRuns(t *testing.T) {
 		at := primary.state().Position
 		primary.push("topic", want, adding(blob(12, 100), l.main))
 		reached := exporter.pauseAt(n, anyCall, func() { primary.replaceEverything(&l) })
-		exporter.with(func(c *replica.Replica, snap *replica.Snapshot) {
+		exporter.with(func(c *propose.Proposer, snap *replica.Snapshot) {
 			got := must(history.Undo(w.Context(), snap.State, c.ReadFile, at))["refs/heads/topic"]
 			if err := read(snap.Objects(w.Context()), got); got != want || err != nil {
 				w.Errorf("topic was %v, not %v: %v", got, want, err)

@@ -24,6 +24,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/repo/rescue"
@@ -67,7 +68,7 @@ func (s *server) repair(from Source) Repaired {
 func (s *server) linkedKeys() (keys []string) {
 	j := s.newJob(s.repo, 1, nil)
 	defer j.close()
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		for _, link := range must(j.links(s.Context(), snap)) {
 			keys = append(keys, link.Key)
 		}

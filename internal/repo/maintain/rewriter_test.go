@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -39,7 +40,7 @@ func (s *server) pushWhole(tip git.ID, file object, n int) (git.ID, object) {
 }
 
 func (s *server) firstForm(file object) (o pack.Object) {
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		o = must(pack.NewSet(nil, must(snap.Files(s.Context(), snap.Packs))...).Oldest(file.id()))
 	})
 	return o
@@ -163,7 +164,7 @@ func TestImportIsReversedOnceItsDefaultBranchHasCome(t *testing.T) {
 				w.Errorf("%.0f bytes were merged before slice %d; want none until the last", merged, i)
 			}
 			data := packOf(append(c.objects, blob(2+i, duePackBytes)))
-			s.with(func(r *replica.Replica, _ *replica.Snapshot) {
+			s.with(func(r *propose.Proposer, _ *replica.Snapshot) {
 				must(push.Do(w.Context(), r, push.Request{Rights: wal.MayChangeDefault, Updates: []wal.Update{update}, Pack: bytes.NewReader(data)}))
 			})
 			tip = c.id
@@ -309,7 +310,7 @@ func TestDropThatStrandsALaterDeltaIsRefused(t *testing.T) {
 		s.push("main", root, adding(first.edited("more"), root))
 		j := s.newJob(testRepo, 1, nil)
 		defer j.close()
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			keepsNothing := must(newRewriter(w.Context(), j, snap, &repack{inputs: snap.Packs[:1]}))
 			defer keepsNothing.space.Close()
 			if err := keepsNothing.publish(); !errors.Is(err, pack.ErrUnsound) {

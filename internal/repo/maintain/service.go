@@ -12,13 +12,14 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // Config is what a Service depends on. Log and Metrics may be nil.
 type Config struct {
 	Bucket   bucket.Bucket
-	Replicas *replica.Set
+	Replicas *propose.Set
 	// Retain is how long, by the bucket's clock, a position can still be read
 	// after the refs have moved on.
 	Retain time.Duration
@@ -65,7 +66,7 @@ type Service struct {
 	foldingFor, mergingFor sync.Map
 }
 
-// New returns a Service, which does nothing until it is called, or a fork is pushed to.
+// New returns a Service, which does nothing until it is called, or a replica is short of memory.
 func New(config Config) *Service {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
@@ -77,10 +78,20 @@ func New(config Config) *Service {
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	config.Replicas.GuardForks(s.guardFork)
-	config.Replicas.OnOverdue(s.onOverdue)
-	config.Replicas.OnCrowded(s.CheckpointSoon)
+	s.work.Go(s.meetNeeds)
 	return s
+}
+
+// meetNeeds starts the work that frees the replicas' memory.
+func (s *Service) meetNeeds() {
+	for need := range s.config.Replicas.Needs(s.ctx) {
+		switch need := need.(type) {
+		case replica.Overdue:
+			s.onOverdue(need.Repo, need.Place)
+		case replica.Crowded:
+			s.CheckpointSoon(need.Repo, need.Position)
+		}
+	}
 }
 
 // Close abandons the background work and waits for it to stop.

@@ -14,7 +14,7 @@ import (
 // A replica stands in for a primary that has got nowhere in roundGap, and standInGap for each replica before it.
 const standInGap = 3 * time.Second
 
-// onOverdue is for [replica.Set.OnOverdue]. A primary with a full disk still wins the swaps, so no other would fold.
+// onOverdue meets a [replica.Overdue]. A primary with a full disk still wins the swaps, so no other would fold.
 func (s *Service) onOverdue(repo wal.Repo, place int) {
 	s.mu.Lock()
 	t := s.workers[repo]

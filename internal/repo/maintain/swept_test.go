@@ -28,6 +28,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -400,7 +401,7 @@ func TestSlowCloneOutlastsARebuildOfItsReplica(t *testing.T) {
 	inWorld(t, func(w *world) {
 		primary, reader := w.start(), w.start()
 		l := primary.litter()
-		reader.with(func(_ *replica.Replica, clone *replica.Snapshot) {
+		reader.with(func(_ *propose.Proposer, clone *replica.Snapshot) {
 			var flood sync.WaitGroup
 			for range wal.Window / 8 {
 				flood.Go(func() {
@@ -447,7 +448,7 @@ func TestPacksAreSweptAtEveryReadOfAPush(t *testing.T) {
 					return
 				}
 				if err == nil {
-					s.start().with(func(_ *replica.Replica, snap *replica.Snapshot) { err = read(snap.Objects(s.Context()), c.id) })
+					s.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) { err = read(snap.Objects(s.Context()), c.id) })
 				}
 				if err != nil {
 					s.Error(err)

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -15,7 +16,7 @@ func TestPacksAreSweptAtEveryReadOfALargeFile(t *testing.T) {
 	p := newProject(t)
 	file := p.early.folders[0][longFile]
 	p.atEveryRead(t, func(s *server) {
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			var got bytes.Buffer
 			objects := snap.Objects(s.Context())
 			if err := objects.Stream(&got, must(objects.Get(file.id()))); err != nil || !bytes.Equal(got.Bytes(), file.body) {
@@ -39,7 +40,7 @@ func TestPacksAreSweptAtEveryReadOfABlobThatCannotBeHeld(t *testing.T) {
 			w.Cleanup(func() { _ = config.Cache.Close() })
 		})
 		reached := p.turnAt(s, n, []int{0, 1}, &missed)
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			var sent bytes.Buffer
 			objects, body := snap.Objects(s.Context()), make([]byte, len(file.body))
 			entry := must(objects.Entry(must(objects.Get(file.id()))))

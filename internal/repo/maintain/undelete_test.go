@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 )
@@ -170,7 +171,7 @@ func TestDeletingWithoutEndDoesNotKeepCheckpointsOut(t *testing.T) {
 			c.Close()
 			s.log(wal.Entry{Delete: &wal.Delete{}})
 		}
-		s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			if behind := snap.Position - snap.Head.Index.Checkpoint.Position; behind > 2*dueEntries {
 				t.Errorf("the checkpoint is %d entries behind", behind)
 			}

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -35,7 +36,7 @@ func (m *pauseCounter) Pause() { m.pauses++ }
 func TestARequestGivesUpItsProcessorWhileADerivedFileArrives(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.withHint()
-		w.start().with(func(_ *replica.Replica, snap *replica.Snapshot) {
+		w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			var meter pauseCounter
 			must(snap.ReadDerived(cost.With(w.Context(), &meter), snap.Derived[0]))
 			if meter.pauses == 0 {

@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -66,9 +67,11 @@ func (w *world) outliveRetention() { time.Sleep(w.retain + 2*time.Second) }
 type server struct {
 	*world
 	client   *buckettest.Memory
-	replicas *replica.Set
+	replicas *propose.Set
 	*Service
 	repo wal.Repo
+	// tends says that it is told of its commits.
+	tends bool
 }
 
 // start returns a server with an empty disk, which maintains only on request.
@@ -77,7 +80,7 @@ func (w *world) start() *server { return w.startWith(func(*server, *replica.Conf
 // startTending returns a server that maintains by itself.
 func (w *world) startTending() *server {
 	return w.startWith(func(s *server, c *replica.Config) {
-		c.OnCommit = func(repo wal.Repo, head commit.Head, n commit.Added) { s.OnCommit(repo, head, n) }
+		s.tends = true
 		c.OnUnprepared = func(repo wal.Repo) { s.OnUnprepared(repo) }
 	})
 }
@@ -87,7 +90,14 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	s := &server{world: w, client: w.bucket.Client(), repo: testRepo}
 	config := replica.Config{Bucket: s.client, Cache: disk}
 	adjust(s, &config)
-	s.replicas = replica.New(config)
+	s.replicas = propose.New(config, propose.Config{
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.GuardFork(ctx, repo) },
+		OnCommit: func(repo wal.Repo, head commit.Head, n commit.Added) {
+			if s.tends {
+				s.OnCommit(repo, head, n)
+			}
+		},
+	})
 	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain})
 	s.markedWithin = func(retain time.Duration) time.Duration {
 		if w.hasty.Load() > 0 {
@@ -111,7 +121,7 @@ func (s *server) on(repo wal.Repo) *server {
 	return &other
 }
 
-func (s *server) with(fn func(*replica.Replica, *replica.Snapshot)) {
+func (s *server) with(fn func(*propose.Proposer, *replica.Snapshot)) {
 	c := s.replicas.Open(s.repo)
 	defer c.Close()
 	snap := must(c.Confirm(s.Context()))
@@ -121,7 +131,7 @@ func (s *server) with(fn func(*replica.Replica, *replica.Snapshot)) {
 
 // state is for looking at facts: its refs may no longer be readable.
 func (s *server) state() (state *wal.State) {
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) { state = snap.State })
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) { state = snap.State })
 	return state
 }
 
@@ -131,7 +141,7 @@ func (s *server) lfsKey(oid string) string {
 }
 
 func (s *server) log(e wal.Entry) (code wal.Code) {
-	s.with(func(c *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(c *propose.Proposer, snap *replica.Snapshot) {
 		code = must(c.Propose(s.Context(), snap.State, e)).Code
 	})
 	return code
@@ -177,7 +187,7 @@ func gc(ctx context.Context, j *job) error {
 }
 
 func (s *server) stores(id git.ID) (found bool) {
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		_, found, _ = pack.NewSet(nil, must(snap.Files(s.Context(), snap.Packs))...).Find(id)
 	})
 	return found
@@ -208,7 +218,7 @@ func (w *world) check(commits ...git.ID) {
 	if _, err := s.Verify(w.Context(), testRepo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
-	s.with(func(_ *replica.Replica, snap *replica.Snapshot) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 		for _, id := range commits {
 			if err := read(snap.Objects(w.Context()), id); err != nil {
 				w.Fatalf("commit %v: %v", id, err)

@@ -18,7 +18,7 @@ import (
 // While the pack arrives, the disk gives the start of an earlier backup's table in place of this one's. Each of its blocks has a good CRC there.
 func TestRestoreTakesNoRefsFromAnotherTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &consenting{Replica: openCopy(t), t: t}
+		c := &consenting{Proposer: openCopy(t), t: t}
 		c.tag("old")
 		c.tag("new")
 		old, wanted := tagging(t, "old").Updates[0].New, tagging(t, "new").Updates[0].New

@@ -6,6 +6,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -81,9 +82,10 @@ type handingOver struct {
 	use func(*Upload) (withdrawn bool)
 }
 
-func (h handingOver) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, upload func() error) (wal.Verdict, error) {
+func (h handingOver) Submit(ctx context.Context, submission propose.Submission) (wal.Verdict, error) {
+	base, e, upload := submission.Base, submission.Entry, submission.Upload
 	if e.Push == nil {
-		return h.Target.ProposeAfter(ctx, base, e, upload)
+		return h.Target.Submit(ctx, submission)
 	}
 	if e.Push.Pack == nil {
 		h.use(nil)

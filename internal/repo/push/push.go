@@ -32,6 +32,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -49,7 +50,7 @@ var (
 	errKeptLosing = errors.New("other changes kept overtaking the push")
 )
 
-// A Target is a repository that takes a push. The methods are those of [replica.Replica].
+// A Target is a repository that takes a push. The methods are those of [propose.Proposer].
 // A client's push gets one from package access, which checks every snapshot and entry.
 type Target interface {
 	Repo() wal.Repo
@@ -58,7 +59,7 @@ type Target interface {
 	ConfirmOptimistically(context.Context) (*replica.Snapshot, replica.Pending, error)
 	Recent(context.Context) (*replica.Snapshot, error)
 	WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error
-	ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error)
+	Submit(context.Context, propose.Submission) (wal.Verdict, error)
 	Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error
 	Lacks(ctx context.Context, key string) bool
 	Withdraw(keys []string)
@@ -245,8 +246,8 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
 	p.intended = append(p.intended, key)
 	intent := wal.Entry{Actor: p.Actor, Since: p.snapshot.Position, Intend: &wal.Intend{Key: key}}
-	verdict, err := p.replica.ProposeAfter(ctx, p.snapshot.State, intent, nil)
-	if errors.Is(err, replica.ErrForgotten) {
+	verdict, err := p.replica.Submit(ctx, propose.Submission{Base: p.snapshot.State, Entry: intent})
+	if errors.Is(err, propose.ErrForgotten) {
 		return true, nil // The next attempt has another key, so this one's verdict does not matter.
 	}
 	if errors.Is(err, replica.ErrUnknown) {
@@ -259,12 +260,12 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
 	e.Since, e.Label = p.Since, p.Label
-	return p.replica.ProposeAfter(ctx, p.snapshot.State, e, func() error {
+	return p.replica.Submit(ctx, propose.Submission{Base: p.snapshot.State, Entry: e, Upload: func() error {
 		if upload != nil {
 			if err := upload(); err != nil {
 				return err
 			}
 		}
 		return p.checkLabel(ctx)
-	})
+	}})
 }

@@ -14,18 +14,19 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-func openCopy(t *testing.T) *replica.Replica { return openCopyOf(t, buckettest.NewMemory()) }
+func openCopy(t *testing.T) *propose.Proposer { return openCopyOf(t, buckettest.NewMemory()) }
 
-func openCopyOf(t *testing.T, store *buckettest.Memory) *replica.Replica {
+func openCopyOf(t *testing.T, store *buckettest.Memory) *propose.Proposer {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: store, Cache: disk})
+	replicas := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
 	c := replicas.Open("team/app")
 	t.Cleanup(func() {
 		c.Close()

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -402,5 +403,5 @@ func (r *restorer) prepare(ctx context.Context, s *wal.State, e wal.Entry) error
 func (r *restorer) propose(ctx context.Context, s *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Actor = r.Actor
 	e.Since = s.Position
-	return r.target.ProposeAfter(ctx, s, e, nil)
+	return r.target.Submit(ctx, propose.Submission{Base: s, Entry: e})
 }

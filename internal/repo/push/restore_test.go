@@ -9,25 +9,25 @@ import (
 	"testing/synctest"
 
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A consenting is a repository with the tag "first", whose restores call asked once they are ready, and leaving before their own entry.
 type consenting struct {
-	*replica.Replica
+	*propose.Proposer
 	t              *testing.T
 	asked, leaving func()
 }
 
-func (c *consenting) ProposeAfter(ctx context.Context, base *wal.State, e wal.Entry, prepare func() error) (wal.Verdict, error) {
-	if e.Restore != nil && c.leaving != nil {
+func (c *consenting) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
+	if s.Entry.Restore != nil && c.leaving != nil {
 		c.leaving()
 	}
-	if e.Ask != nil {
+	if s.Entry.Ask != nil {
 		defer c.asked()
 	}
-	return c.Replica.ProposeAfter(ctx, base, e, prepare)
+	return c.Proposer.Submit(ctx, s)
 }
 
 func (c *consenting) now() *wal.State {
@@ -50,7 +50,7 @@ func (c *consenting) consent(seen wal.Position) {
 }
 
 func (c *consenting) tag(name string) {
-	if _, err := push.Do(c.t.Context(), c.Replica, tagging(c.t, name)); err != nil {
+	if _, err := push.Do(c.t.Context(), c.Proposer, tagging(c.t, name)); err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -65,7 +65,7 @@ func (c *consenting) restore() error {
 // The receiver stops after it has seen the consent. A push waits out the pause, and the client has gone.
 func TestRestoreThatLeavesLateUndoesNoPushAfterItsConsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &consenting{Replica: openCopy(t), t: t}
+		c := &consenting{Proposer: openCopy(t), t: t}
 		c.tag("first")
 		seen := c.now().Position
 		c.asked = func() { c.consent(seen) }
@@ -79,7 +79,7 @@ func TestRestoreThatLeavesLateUndoesNoPushAfterItsConsent(t *testing.T) {
 
 func TestRestoreOutlastsACollectionInEveryWaitForConsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &consenting{Replica: openCopy(t), t: t}
+		c := &consenting{Proposer: openCopy(t), t: t}
 		c.tag("first")
 		c.tag("second")
 		c.asked = func() {

@@ -14,12 +14,12 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 // passWindows has others log as many entries as make an id void, n times over.
-func passWindows(t *testing.T, c *replica.Replica, n int) {
+func passWindows(t *testing.T, c *propose.Proposer, n int) {
 	for range 8 * n {
 		var entries sync.WaitGroup
 		for range wal.Window / 8 {

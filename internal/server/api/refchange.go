@@ -126,7 +126,7 @@ func (x *exchange) applyOrReplay(c change, once *wal.Once) (receipt *wal.Receipt
 	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
 		if once != nil {
 			if first, ok := r.Now.Receipt(once.Key); ok {
-				if err := r.Now.Vouch(x.ctx, first); err != nil {
+				if err := x.caller.Vouch(x.ctx, r.Now.State, first); err != nil {
 					return err
 				}
 				receipt = first

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -50,7 +51,7 @@ func newUpkeep(t *testing.T, retain time.Duration) (*maintain.Service, *access.C
 		t.Fatal(err)
 	}
 	b := buckettest.NewMemory()
-	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{})
 	upkeep := maintain.New(maintain.Config{Bucket: b, Replicas: replicas, Retain: retain})
 	caller := access.Own(replicas, "acme/web", "ann")
 	t.Cleanup(func() {

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -54,7 +55,7 @@ func (l *List) relog(ctx context.Context) (bool, error) {
 }
 
 // logMissing logs the entries that the list does not have, and returns the keys that their copies would have.
-func logMissing(ctx context.Context, c *replica.Replica, entries []entry) (copies []string, _ error) {
+func logMissing(ctx context.Context, c *propose.Proposer, entries []entry) (copies []string, _ error) {
 	for batch := range slices.Chunk(entries, maxRelogged) {
 		var missing []entry
 		position, err := change(ctx, c, pruneActor, func(s *wal.State) (updates []wal.Update, _ error) {

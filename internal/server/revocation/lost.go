@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 )
 
 // If the whole bucket is put back, the copies are lost too, and only the running servers know the latest
@@ -122,7 +122,7 @@ func readableIn(list *refs.Map, oldest string) iter.Seq[entry] {
 }
 
 // restoreLocked logs lost entries. In the background it then tells the other servers, and stores the copies.
-func (l *List) restoreLocked(ctx context.Context, c *replica.Replica, lost []entry) error {
+func (l *List) restoreLocked(ctx context.Context, c *propose.Proposer, lost []entry) error {
 	copies, err := logMissing(ctx, c, lost)
 	if len(copies) == 0 || l.ctx.Err() != nil {
 		return err

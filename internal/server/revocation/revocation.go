@@ -26,6 +26,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 )
@@ -53,7 +54,7 @@ type Peers interface {
 // Config is what a List depends on.
 type Config struct {
 	Bucket   bucket.Bucket
-	Replicas *replica.Set
+	Replicas *propose.Set
 	// Peers is nil for a tool that uses the bucket alone.
 	Peers Peers
 	// Passive is for such a tool, which writes nothing until it is asked to revoke.

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -36,7 +37,7 @@ func open(t testing.TB, b *buckettest.Memory, dir string, memoryBytes int64) *Li
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: b, Cache: disk, MemoryBytes: memoryBytes})
+	replicas := propose.New(replica.Config{Bucket: b, Cache: disk, MemoryBytes: memoryBytes}, propose.Config{})
 	l := New(Config{Bucket: b, Replicas: replicas})
 	t.Cleanup(func() {
 		l.Close()

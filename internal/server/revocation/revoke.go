@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -74,7 +75,7 @@ func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
 }
 
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.
-func change(ctx context.Context, c *replica.Replica, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
+func change(ctx context.Context, c *propose.Proposer, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
 	var objects compose.Pack
 	if _, err := objects.Add(git.TypeBlob, nil); err != nil {
 		return 0, err

@@ -17,7 +17,7 @@ import (
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -78,7 +78,7 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error)
 		return false, err
 	}
 	defer leave()
-	err = s.confirmed(repo, func(c *replica.Replica, state *wal.State) (failure error) {
+	err = s.confirmed(repo, func(c *propose.Proposer, state *wal.State) (failure error) {
 		behind := state.Behind()
 		i := slices.IndexFunc(behind, func(h wal.Hook) bool { return h.ID == id })
 		if i < 0 {

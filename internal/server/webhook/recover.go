@@ -18,7 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 )
 
 const (
@@ -83,7 +83,7 @@ func parseMarker(key string) (repo wal.Repo, id string, err error) {
 // check starts a hook's sender if it is behind, or deletes the marker of a hook
 // that is not in the log and no longer can be.
 func (s *Service) check(repo wal.Repo, id string) error {
-	return s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
+	return s.confirmed(repo, func(_ *propose.Proposer, state *wal.State) error {
 		hook, exists := state.Hook(id)
 		digits, _, _ := strings.Cut(id, "-")
 		generation, _ := strconv.ParseUint(digits, 10, 64)

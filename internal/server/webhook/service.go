@@ -31,7 +31,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/propose"
 )
 
 const (
@@ -65,7 +65,7 @@ type Config struct {
 	// DataKey opens the hooks' secrets.
 	DataKey  auth.Sealer
 	Bucket   bucket.Bucket
-	Replicas *replica.Set
+	Replicas *propose.Set
 	Peers    Peers
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
@@ -176,7 +176,7 @@ func (s *Service) dispatch(repo wal.Repo) error {
 
 // startSenders is dispatch, and reports whether no hook is behind.
 func (s *Service) startSenders(repo wal.Repo) (caughtUp bool, err error) {
-	err = s.confirmed(repo, func(_ *replica.Replica, state *wal.State) error {
+	err = s.confirmed(repo, func(_ *propose.Proposer, state *wal.State) error {
 		behind := state.Behind()
 		for _, hook := range behind {
 			s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
@@ -187,7 +187,7 @@ func (s *Service) startSenders(repo wal.Repo) (caughtUp bool, err error) {
 	return caughtUp, err
 }
 
-func (s *Service) confirmed(repo wal.Repo, fn func(*replica.Replica, *wal.State) error) error {
+func (s *Service) confirmed(repo wal.Repo, fn func(*propose.Proposer, *wal.State) error) error {
 	c := s.config.Replicas.Open(repo)
 	defer c.Close()
 	snapshot, err := c.Confirm(s.ctx)

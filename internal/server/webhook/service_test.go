@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -72,7 +73,7 @@ func (s *server) run(b *buckettest.Memory) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	replicas := replica.New(replica.Config{Bucket: b, Cache: disk})
+	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{})
 	s.Service = New(Config{DataKey: dataKey, Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
 	s.client.Transport = s
 	s.t.Cleanup(func() {

@@ -13,7 +13,7 @@
   peer's older index is not believed. When the bucket contradicts a peer, the server takes a new password, which drops a peer
   whose store has changed. One case is left: [a *running* server's address comes to lead to a copy](../open/address-moves-to-a-copy.md).
 - **Test:** `TestServerOnACopyOfTheBucketIsNoPeer`, `TestDeadPeersAddressPassesToAnother` and
-  `TestChallengeDropsOnlyThePeerWhoseStoreHasChanged` in `cluster`; `TestNothingIsAcknowledgedOnAPeersWord` in `replica`; `TestNoAnswerComesFromALogThatTheBucketLacks` in `land`;
+  `TestChallengeDropsOnlyThePeerWhoseStoreHasChanged` in `cluster`; `TestNothingIsAcknowledgedOnAPeersWord` in `propose`; `TestNoAnswerComesFromALogThatTheBucketLacks` in `land`;
   `TestPeersOlderIndexIsNotBelieved` and `TestOwnHeadIsNotAnsweredByAPeersLaterRead` in `confirm`.
 - **Cost:** A forwarded push waits for one more read of the index, which is shared, and has [a budget of its own](reads-before-acknowledging.md).
   If that read fails the outcome is unknown, where it was a success. The first call between two servers costs each a

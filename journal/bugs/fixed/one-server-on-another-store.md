@@ -14,6 +14,6 @@
   commands with `--bucket` checked nothing, and on a store that took over 100 ms the checks were not shared.
 - **Test:** `TestAnotherStoreIsNotTakenForOurs` and `TestCheckThatHangsHoldsUpNoOther` in
   `bucket`, and `TestServerWhoseStoreHasChangedRefuses` in `server`; `TestChecksAreSharedOnASlowStore` in `bucket`,
-  `TestAnotherClustersIndexIsNeverConfirmed` in `replica`, and `TestCommandWhoseStoreChangesSaysSo` in `e2e`.
+  `TestAnotherClustersIndexIsNeverConfirmed` in `propose`, and `TestCommandWhoseStoreChangesSaysSo` in `e2e`.
 - **Cost:** One more read, which callers share, in each of those cases: two for a new repository, and one for a listing or the first
   request to an idle repository. All go to one key, from each server one at a time, or ten a second if the store is slow. A bucket that is emptied on purpose needs its servers restarted.

@@ -27,5 +27,5 @@
   For the busy server, the time had no bound; it now reads for itself every 2 s, and the first contradiction drops the peer. **The rest has a fix, which is not the default:**
   with a very large `--direct-reads` no server asks a peer. The reads of an index then grow with the fleet, beyond what a store serves. Held to 2,000 a second, each would wait up to 200 ms among 400 servers.
   Either way the server that has moved gives the same old refs to its own clients. A peer could prove its read only by finding something that the asker wrote after the request arrived, which is a write for each read.
-- **Test:** `TestServerThatMovesToACopyAcknowledgesNothing` in `replica` and `TestPeerOnACopyConfirmsNothing` in `confirm` are expected to
+- **Test:** `TestServerThatMovesToACopyAcknowledgesNothing` in `propose` and `TestPeerOnACopyConfirmsNothing` in `confirm` are expected to
   fail. `TestPeerOnACopyIsSoonFoundOut` in `confirm` holds the bound.

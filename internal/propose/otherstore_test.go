@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"context"
@@ -44,7 +44,7 @@ func logOne(t *testing.T, store bucket.Bucket, e wal.Entry) *wal.State {
 	return after.State
 }
 
-func propose(t *testing.T, r *Replica, e wal.Entry) (wal.Verdict, error) {
+func propose(t *testing.T, r *Proposer, e wal.Entry) (wal.Verdict, error) {
 	base, err := r.Confirm(t.Context())
 	if err != nil {
 		return wal.Verdict{}, err

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"context"
@@ -21,18 +21,16 @@ const (
 //
 // It returns at once, and goes on trying through an outage. An intent that it misses is
 // revoked by a collection once it is old.
-func (r *Replica) Withdraw(keys []string) {
+func (p *Proposer) Withdraw(keys []string) {
 	if len(keys) == 0 {
 		return
 	}
-	r.set.Open(r.repo) // The replica must not be evicted meanwhile.
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.spawnLocked(func() {
-		defer r.Close()
-		ctx, cancel := context.WithTimeout(r.ctx, withdrawTimeout)
+	p.set.Open(p.Repo()) // The replica must not be evicted meanwhile.
+	p.set.tasks.Go(func() {
+		defer p.Close()
+		ctx, cancel := context.WithTimeout(p.Context(), withdrawTimeout)
 		defer cancel()
-		for r.revoke(ctx, keys) != nil {
+		for p.revoke(ctx, keys) != nil {
 			if !clock.Sleep(ctx, withdrawGap) {
 				return
 			}
@@ -40,8 +38,8 @@ func (r *Replica) Withdraw(keys []string) {
 	})
 }
 
-func (r *Replica) revoke(ctx context.Context, keys []string) error {
-	snap, err := r.Confirm(ctx)
+func (p *Proposer) revoke(ctx context.Context, keys []string) error {
+	snap, err := p.Confirm(ctx)
 	if err != nil {
 		return err
 	}
@@ -49,6 +47,6 @@ func (r *Replica) revoke(ctx context.Context, keys []string) error {
 	if !slices.ContainsFunc(keys, snap.Intends) {
 		return nil
 	}
-	_, err = r.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
+	_, err = p.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})
 	return err
 }

@@ -1,12 +1,14 @@
-package replica
+package propose
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 var errCopyingBorrowed = errors.New("the fork has not yet made sure of the files that it shares with its parent; try again")
@@ -24,33 +26,38 @@ type borrowCheck struct {
 	err   error
 }
 
-// GuardForks gives the set a function that returns once a fork's files are safe from other
-// repositories' sweeps. No push to a fork is acknowledged before it has succeeded.
-func (s *Set) GuardForks(guard func(context.Context, wal.Repo) error) { s.forkGuard.Store(&guard) }
+// borrowChecks runs [Config.GuardFork] for one fork.
+type borrowChecks struct {
+	set     *Set
+	replica *replica.Replica
 
-// awaitBorrowed runs the guard for the log and the fork of base. If afresh is false, any earlier run will do.
-func (r *Replica) awaitBorrowed(ctx context.Context, base *wal.State, afresh bool) error {
-	guard := r.set.forkGuard.Load()
-	if guard == nil || base.Life != wal.Alive || len(base.Ancestors) == 0 {
+	mu sync.Mutex
+	// latest is the last check to be asked for, and passed the last to end, if it succeeded. Either may be nil.
+	latest, passed *borrowCheck
+}
+
+// await runs the guard for the log and the fork of base. If afresh is false, any earlier run will do.
+func (b *borrowChecks) await(ctx context.Context, base *wal.State, afresh bool) error {
+	if base.Life != wal.Alive || len(base.Ancestors) == 0 {
 		return nil
 	}
 	is := func(c *borrowCheck) bool { return c != nil && c.origin == base.Origin() && c.born == base.Born }
-	r.mu.Lock()
-	if !afresh && is(r.borrowedSafely) {
-		r.mu.Unlock()
+	b.mu.Lock()
+	if !afresh && is(b.passed) {
+		b.mu.Unlock()
 		return nil
 	}
-	check := r.borrowed
+	check := b.latest
 	if !is(check) || check.err != nil || (afresh && check.begun) {
 		before := check
 		check = &borrowCheck{origin: base.Origin(), born: base.Born, done: make(chan struct{})}
-		r.borrowed = check
-		if !r.spawnLocked(func() { r.checkBorrowed(*guard, before, check) }) {
-			check.err = r.ctx.Err()
+		b.latest = check
+		if !b.set.tasks.Go(func() { b.run(before, check) }) {
+			check.err = b.replica.Context().Err()
 			close(check.done)
 		}
 	}
-	r.mu.Unlock()
+	b.mu.Unlock()
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeoutCause(ctx, decideTimeout, errCopyingBorrowed)
 	defer cancel()
@@ -59,27 +66,28 @@ func (r *Replica) awaitBorrowed(ctx context.Context, base *wal.State, afresh boo
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if errors.Is(check.err, ErrUnknown) {
+	if errors.Is(check.err, replica.ErrUnknown) {
 		// That is the outcome of one of the guard's entries, and says nothing of the push.
-		return fmt.Errorf("%w: %s", ErrUnconfirmed, check.err.Error())
+		return fmt.Errorf("%w: %s", replica.ErrUnconfirmed, check.err.Error())
 	}
 	return check.err
 }
 
-// checkBorrowed takes its turn, so that two checks never copy the same files, and many pushes share one.
-func (r *Replica) checkBorrowed(guard func(context.Context, wal.Repo) error, before, check *borrowCheck) {
+// run takes its turn, so that two checks never copy the same files, and many pushes share one.
+func (b *borrowChecks) run(before, check *borrowCheck) {
 	if before != nil {
 		<-before.done
 	}
-	r.mu.Lock()
+	b.mu.Lock()
 	check.begun = true
-	r.mu.Unlock()
-	err := guard(r.ctx, r.repo)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	check.err, r.borrowedSafely = err, check
+	b.mu.Unlock()
+	err := b.set.config.GuardFork(b.replica.Context(), b.replica.Repo())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	check.err = err
+	b.passed = check
 	if err != nil {
-		r.borrowedSafely = nil
+		b.passed = nil
 	}
 	close(check.done)
 }

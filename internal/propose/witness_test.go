@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"bytes"
@@ -13,17 +13,20 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
+
+var peer = cluster.Member{Name: "peer"}
 
 // trusting is a cluster whose other server is ranked first, and has once shown that it uses the bucket.
 type trusting struct {
-	onePeer
+	replica.Peers
 	to         *answering
 	challenged *atomic.Bool
 }
 
 type answering struct {
-	alone
+	replica.Peers
 	handlers sync.Map
 }
 
@@ -35,8 +38,10 @@ type (
 func (a *answering) Handle(name string, h callHandler)         { a.handlers.Store(name, h) }
 func (a *answering) HandleStream(name string, h streamHandler) { a.handlers.Store(name, h) }
 
-func (p trusting) Rank(string) []cluster.Member { return []cluster.Member{peer, p.Self()} }
-func (p trusting) Challenge()                   { p.challenged.Store(true) }
+func (p trusting) Rank(string) []cluster.Member             { return []cluster.Member{peer, p.Self()} }
+func (trusting) WarmPeers(string) []cluster.Member          { return []cluster.Member{peer} }
+func (trusting) Ping(context.Context, cluster.Member) error { return nil }
+func (p trusting) Challenge()                               { p.challenged.Store(true) }
 
 func (p trusting) Call(ctx context.Context, _ cluster.Member, name string, body []byte) ([]byte, error) {
 	h, _ := p.to.handlers.Load(name)
@@ -58,7 +63,8 @@ func TestNothingIsAcknowledgedOnAPeersWord(t *testing.T) {
 			if elsewhere {
 				theirs = ours.Copy()
 			}
-			peers := trusting{to: new(answering), challenged: new(atomic.Bool)}
+			alone, _ := newSet(t, ours, nil).Peers()
+			peers := trusting{Peers: alone, to: &answering{Peers: alone}, challenged: new(atomic.Bool)}
 			defer newSet(t, theirs, peers.to).Open(peerRepo).Close()
 			r := newSet(t, ours, peers).Open(peerRepo)
 			defer r.Close()
@@ -68,7 +74,7 @@ func TestNothingIsAcknowledgedOnAPeersWord(t *testing.T) {
 			}
 			defer snapshot.Release()
 			verdict, err := r.Propose(t.Context(), snapshot.State, wal.Entry{Create: new(wal.Create)})
-			if elsewhere && (!errors.Is(err, ErrUnknown) || !peers.challenged.Load()) {
+			if elsewhere && (!errors.Is(err, replica.ErrUnknown) || !peers.challenged.Load()) {
 				t.Errorf("what is only in a copy is %v, %v; peers challenged: %v", verdict.Code, err, peers.challenged.Load())
 			}
 			if !elsewhere && (err != nil || verdict.Code != wal.Accepted || peers.challenged.Load()) {

@@ -1,0 +1,36 @@
+package propose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// Install makes a checkpoint of base the repository's. It reports whether the repository
+// now has that one, or a rival's that is as new. Files is the keys that were written for it.
+//
+// A checkpoint is neither forwarded nor announced, so beside a busy committer it
+// may time out, with [replica.ErrUnknown]. That committer is the primary, and writes its own.
+func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint, files ...string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
+	defer cancel()
+	latest, applied := p.Latest()
+	if applied == nil || !applied.Continues(base) {
+		return false, nil
+	}
+	// The committer can check only a recent head, and under load the replica may lag.
+	if _, _, err := latest.Index.RecordsAfter(ctx, applied.Fingerprint(), p.ReadFile); errors.Is(err, wal.ErrDiverged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	head, err := p.set.commits.Install(ctx, p.Repo(), checkpoint, latest, files...)
+	if err != nil {
+		return false, fmt.Errorf("install a checkpoint: %w: %w", replica.ErrUnknown, err)
+	}
+	p.Learn(head, p.set.peers.Self())
+	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
+}

@@ -1,0 +1,175 @@
+package propose
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// maxStamps bounds how often an entry is given a new id, when it comes back void.
+	maxStamps = 4
+	// Every push waits while those before it in the log are applied. So pushes of over fewUpdates
+	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
+	fewUpdates         = 256
+	maxUpdatesInFlight = 16 << 10
+	// An index's tail is spilled well before it has so little room. Pushes stop first, and leave some for revocations.
+	minTailRoomForPushBytes = 1536
+	minTailRoomBytes        = 320
+)
+
+// A Submission is an entry on its way to the log.
+type Submission struct {
+	// Base is the state against which the entry was prepared. The entry applies only to the
+	// repository that Base is of, or, if Base has none, to the next that is made.
+	Base *wal.State
+	// Entry must have its Since.
+	Entry wal.Entry
+	// Upload, unless nil, stores the files that the entry links.
+	Upload func() error
+	// Guard, unless nil, can refuse the entry. No wait comes between it and the entry's leaving.
+	Guard func(context.Context) error
+	// HoldUntil, unless zero, is when a push ends any pause that is holding it back.
+	HoldUntil time.Time
+}
+
+// Propose submits an entry that was prepared against base, and needs no upload or guard.
+func (p *Proposer) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
+	e.Since = base.Position
+	return p.Submit(ctx, Submission{Base: base, Entry: e})
+}
+
+// Submit puts an entry into the log, and returns its verdict. By then, snapshots include the entry.
+// After any error but [replica.ErrUnknown], the entry has not been applied and never will be.
+func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error) {
+	defer prometheus.NewTimer(p.set.seconds).ObserveDuration()
+	base, e := s.Base, &s.Entry
+	e.Generation = base.Generation
+
+	if err := p.check(ctx, base, e); err != nil {
+		return wal.Verdict{}, err
+	}
+	if s.Upload != nil {
+		if err := s.Upload(); err != nil {
+			return wal.Verdict{}, err
+		}
+	}
+	if err := p.pause.await(ctx, e, s.HoldUntil); err != nil {
+		return wal.Verdict{}, err
+	}
+	endTurn, err := p.awaitTurn(ctx, e)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	defer endTurn()
+	seen, err := p.DatedHead(ctx, base.Timeline.Latest.Position)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	if e.ChangesRefs() {
+		if err := p.CheckWhole(ctx, base); err != nil {
+			return wal.Verdict{}, err
+		}
+	}
+
+	// The id is taken after those waits, during which it could have become void.
+	for stamps := 1; ; stamps++ {
+		proposal, err := p.stamp(base, *e, seen)
+		if err == nil && s.Guard != nil {
+			err = s.Guard(ctx)
+		}
+		if err != nil {
+			return wal.Verdict{}, err
+		}
+		verdict, err := p.decide(ctx, proposal)
+		if err == nil && verdict.Code == wal.Accepted && e.ChangesRefs() {
+			err = p.borrowed.await(ctx, base, true)
+		}
+		if err != nil {
+			return wal.Verdict{}, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		}
+		if verdict.Code != wal.Void || stamps == maxStamps {
+			return verdict, nil
+		}
+	}
+}
+
+// check refuses an entry that could only time out, before anything is uploaded for it.
+func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
+	if err := p.set.writable.Check(ctx, p.set.storage); err != nil {
+		return err
+	}
+	if e.ChangesRefs() {
+		if err := p.borrowed.await(ctx, base, false); err != nil {
+			return err
+		}
+	}
+	if err := p.checkTail(ctx, e); err != nil {
+		return err
+	}
+	return p.CheckRoom(e)
+}
+
+// awaitTurn ends if storage is down. Otherwise each push in the line would find that out in its turn.
+func (p *Proposer) awaitTurn(ctx context.Context, e *wal.Entry) (end func(), _ error) {
+	if e.Push == nil || len(e.Push.Updates) <= fewUpdates {
+		return func() {}, nil
+	}
+	weight := int64(min(len(e.Push.Updates), maxUpdatesInFlight))
+	ctx, stop := p.set.storage.Wait(ctx)
+	defer stop()
+	if p.updatesInFlight.Acquire(ctx, weight) != nil {
+		return nil, context.Cause(ctx)
+	}
+	return func() { p.updatesInFlight.Release(weight) }, nil
+}
+
+// checkTail refuses an entry if the index is filling up behind a record that the bucket does not give back.
+// Once it had been submitted, it could only time out.
+func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
+	least := minTailRoomBytes
+	if e.ChangesRefs() || e.BeginUpload != nil {
+		least = minTailRoomForPushBytes
+	}
+	head, _ := p.Latest()
+	if !head.Known() || head.Index.TailRoom() >= least {
+		return nil
+	}
+	cost.Of(ctx).Pause()
+	if link, damaged := p.set.commits.Unmended(ctx, p.Repo()); !link.IsZero() {
+		return &loss.Error{Repo: p.Repo(), Link: link, Damaged: damaged}
+	}
+	return nil
+}
+
+// stamp ties an entry to the log of base, and gives it its time and an id.
+func (p *Proposer) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Proposal, error) {
+	e.UnixMillis = p.set.Now().UnixMilli()
+	head, latest := p.Latest()
+	e.ID = wal.EntryID{Stamp: head.Index.Position, Nonce: wal.NewNonce()}
+	e.Label.Put(e.ID.Nonce[:])
+	// A state remembers only recent fingerprints, so the entry names the newest state that
+	// is known to continue base.
+	if latest != nil && latest.Continues(base) {
+		base = latest
+	}
+	e.After = base.Fingerprint()
+	if e.Push != nil {
+		push := *e.Push
+		push.Lead = base.LeadFor(decideTimeout)
+		e.ID.Stamp += push.Lead
+		e.Push = &push
+	}
+	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
+		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Reached().Unix()}
+	}
+	return wal.Propose(&e)
+}

@@ -1,0 +1,96 @@
+package propose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// decideTimeout is how long a proposer waits for a verdict, plus the time that the
+	// entry's bytes need at slowBytesPerSecond.
+	decideTimeout      = 12 * time.Second
+	slowBytesPerSecond = 1 << 20
+	// submitGrace lets a forwarded call finish when the verdict has arrived before its
+	// answer, because cancelling a call closes its connection.
+	submitGrace = 50 * time.Millisecond
+)
+
+// ErrForgotten comes with [replica.ErrUnknown] if the log no longer has the entry's verdict, as after a purge.
+var ErrForgotten = errors.New("the log has moved too far to tell")
+
+// decide sends a proposal to the committer, and watches the log for its verdict.
+//
+// The committer returns no verdict, only the head that its swap made. That head, or one
+// from a peer or a poll, has the replica apply the new records. Its state, which holds
+// committed entries only, remembers the verdict.
+func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Verdict, err error) {
+	cost.Of(ctx).Pause()
+	defer func() {
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			p.set.writable.Doubt()
+		}
+	}()
+	deciding, cancel := context.WithTimeout(ctx, decideTimeout+time.Duration(len(proposal.Bytes))*time.Second/slowBytesPerSecond)
+	defer cancel()
+	sending, stopSending := context.WithCancel(p.Context())
+	defer time.AfterFunc(submitGrace, stopSending)
+
+	known, _ := p.Latest()
+	p.set.tasks.Go(func() { p.send(sending, proposal, known) })
+	var (
+		outcome wal.Outcome
+		verdict wal.Verdict
+		judge   *wal.State
+	)
+	err = p.Watch(deciding, func(state *wal.State, index *wal.Index) bool {
+		if outcome == wal.Pending {
+			judge = state
+			outcome, verdict = state.OutcomeOf(proposal, known.Index.Position)
+		}
+		// A verdict can be read from a carried record, but is not given until that record is durable.
+		// The committer's head says so, and so does any later one.
+		return outcome != wal.Pending && verdict.Position <= index.Stored()
+	})
+	if err != nil {
+		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
+	}
+	if outcome == wal.Forgotten {
+		return wal.Verdict{}, ErrForgotten
+	}
+	return verdict, p.witness(deciding, judge)
+}
+
+// send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
+func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
+	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
+		p.Learn(head, committer)
+	}
+}
+
+// witness is [replica.Replica.Witness], but needs no read if this server made the swap.
+func (p *Proposer) witness(ctx context.Context, state *wal.State) error {
+	if swapped := p.swapped.Load(); swapped != nil && swapped.Includes(state.Fingerprint()) {
+		return nil
+	}
+	return p.Witness(ctx, state)
+}
+
+// Vouch returns nil once a receipt that was found in a state may be given to a client. It is for those who did not
+// propose the entry, and so have not waited for what [Proposer.Submit] does. Any error is a [replica.ErrUnknown].
+func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
+	err := p.witness(ctx, state)
+	if err == nil && receipt.Verdict.Code == wal.Accepted {
+		err = p.borrowed.await(ctx, state, true)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+	}
+	return nil
+}

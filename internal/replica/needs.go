@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// maxNeeds bounds the needs that wait to be read. Each is repeated for as long as it lasts, so more can be dropped.
+const maxNeeds = 256
+
+// A Need is upkeep that would free a replica's memory. It is an [Overdue] or a [Crowded].
+type Need interface{ need() }
+
+// Overdue says that a repository's primary is far behind with its folds or checkpoints.
+type Overdue struct {
+	Repo wal.Repo
+	// Place is how many other replicas have a better claim to stand in.
+	Place int
+}
+
+// Crowded says that a checkpoint which includes a position would make room for another restore.
+type Crowded struct {
+	Repo     wal.Repo
+	Position wal.Position
+}
+
+func (Overdue) need() {}
+func (Crowded) need() {}
+
+// Needs yields each need about once a second, until ctx ends or the set is closed. It is for one reader.
+func (s *Set) Needs(ctx context.Context) iter.Seq[Need] {
+	return func(yield func(Need) bool) {
+		for {
+			select {
+			case need := <-s.needs:
+				if !yield(need) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (s *Set) report(need Need) {
+	select {
+	case s.needs <- need:
+	default:
+	}
+}
+
+func (r *Replica) reportNeeds() {
+	// A repository in which nothing happens is left alone, or folds that fail would keep its replica for ever.
+	p := r.log.observe()
+	if p.current.unfoldedBytes() >= min(overdueBytes, r.set.config.MemoryBytes/8) && time.Since(p.advanced) < quietTime {
+		r.reportOverdue()
+	}
+	// The restore's own request may have timed out, or been to another server.
+	if unstored := r.log.unstoredRestore(); unstored > 0 {
+		if awaited, _ := r.set.restores.isAwaited(r.repo); awaited {
+			r.set.report(Crowded{Repo: r.repo, Position: unstored})
+		}
+	}
+}
+
+func (r *Replica) reportOverdue() {
+	peers := r.set.config.Peers
+	place, warm := 0, peers.WarmPeers(string(r.repo))
+	for _, m := range peers.Rank(string(r.repo)) {
+		if m == peers.Self() {
+			break
+		}
+		if slices.Contains(warm, m) {
+			place++
+		}
+	}
+	r.set.report(Overdue{Repo: r.repo, Place: place})
+}
+
+// CheckRoom fails if the replica has no memory for an entry. That is so of a push once nobody has managed to fold a
+// quarter of the server's memory, and of a restore while another of its owner's is waiting.
+func (r *Replica) CheckRoom(e *wal.Entry) error {
+	if e.Push != nil && r.log.observe().current.unfoldedBytes() >= r.set.config.MemoryBytes/4 {
+		r.reportOverdue()
+		return errUnfolded
+	}
+	if e.Restore != nil {
+		if _, awaited := r.set.restores.isAwaited(r.repo); awaited {
+			return errRestores
+		}
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A watcher reads the index after firstPoll, and then every pollGap, in case the log was moved by someone who cannot say so.
+const (
+	firstPoll = 200 * time.Millisecond
+	pollGap   = 100 * time.Millisecond
+)
+
+// A waiter is a goroutine that sleeps until done returns true.
+type waiter struct {
+	done  func() bool
+	woken chan struct{}
+	gone  bool
+}
+
+// notifyLocked wakes the waiters whose condition is true. Under load thousands are
+// waiting, and waking them all to check for themselves would swamp the lock.
+func (f *follower) notifyLocked() {
+	f.waiters = slices.DeleteFunc(f.waiters, func(w *waiter) bool {
+		if !w.gone && !w.done() {
+			return false
+		}
+		close(w.woken)
+		return true
+	})
+}
+
+// waitLocked releases the lock until a change makes done true, though it may be false
+// again by the time waitLocked returns. Done is called with the lock held. Every change
+// comes from storage in the end, so the wait fails if that is down.
+func (f *follower) waitLocked(ctx context.Context, done func() bool) error {
+	f.wanted = true
+	f.startAdvanceLocked()
+	w := &waiter{done: done, woken: make(chan struct{})}
+	f.waiters = append(f.waiters, w)
+	f.mu.Unlock()
+	defer func() {
+		f.mu.Lock()
+		w.gone = true
+	}()
+	ctx, stop := f.set.storage.Wait(ctx)
+	defer stop()
+	select {
+	case <-w.woken:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-f.tasks.Context().Done():
+		return f.tasks.Context().Err()
+	}
+}
+
+// await returns the read state once ready is true. The caller must release it. Ready is
+// called with the lock held, and only while there is a read state.
+func (f *follower) await(ctx context.Context, ready func(progress) bool) (*readState, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.wanted = true
+	f.startAdvanceLocked()
+	earlier := f.failure
+	failed := func() bool { return f.failure != earlier } //nolint:errorlint // It asks for a later failure, of any kind.
+	arrived := func() bool { return f.current != nil && ready(f.progress) }
+	for !arrived() {
+		if failed() {
+			return nil, f.failure
+		}
+		if err := f.waitLocked(ctx, func() bool { return arrived() || failed() }); err != nil {
+			return nil, err
+		}
+	}
+	return f.current.retain(), nil
+}
+
+// watch implements [Replica.Watch].
+func (f *follower) watch(ctx context.Context, done func(*wal.State, *wal.Index) bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isDone := func() bool { return f.current != nil && done(f.current.state, f.current.head.Index) }
+	if isDone() {
+		return nil
+	}
+	defer f.pollLocked()()
+	return f.waitLocked(ctx, isDone)
+}
+
+// pollLocked reads the index now and then until it is stopped. Stop needs the lock too.
+func (f *follower) pollLocked() (stop func()) {
+	var (
+		timer   *time.Timer
+		stopped bool
+	)
+	timer = time.AfterFunc(firstPoll, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if stopped {
+			return
+		}
+		if f.index.SinceSent() >= pollGap/2 {
+			f.index.Next()
+		}
+		f.startAdvanceLocked()
+		timer.Reset(pollGap)
+	})
+	return func() {
+		stopped = true
+		timer.Stop()
+	}
+}
