@@ -458,8 +458,7 @@ var plantedAtTheDoor = []struct {
 		File: "internal/repo/access/door.go", Old: "if d.uploading || d.token == nil {", New: "if true {\nreturn nil",
 	}}},
 	{"a wait for a turn follows the checks", "^POST.*commits$/revoked", []gotool.Edit{{
-		File: "internal/replica/propose.go", Old: "verdict, err = r.awaitVerdict(ctx, proposal)",
-		New: "_ = cost.Check(ctx)\nverdict, err = r.awaitVerdict(ctx, proposal)",
+		File: "internal/propose/verdict.go", Old: "cost.Of(ctx).Pause()", New: "_ = cost.Check(ctx)\ncost.Of(ctx).Pause()",
 	}}},
 	{"fork checks its parent once", "forks$/private", []gotool.Edit{{
 		File: "internal/repo/maintain/fork.go", Old: "f.parent.take = take",
