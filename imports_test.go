@@ -72,6 +72,11 @@ func objection(importer, imported string) string {
 	return ""
 }
 
+func knowsNoHTTP(pkg string) bool {
+	parts := []string{"internal/repo/", "internal/propose/", "internal/replica/", "internal/log/", "internal/git/"}
+	return slices.ContainsFunc(parts, func(part string) bool { return strings.HasPrefix(pkg+"/", part) })
+}
+
 func TestImportsPointDown(t *testing.T) {
 	files := 0
 	check := func(path string, _ fs.DirEntry, err error) error {
@@ -92,6 +97,9 @@ func TestImportsPointDown(t *testing.T) {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
 			if why := objection(pkg, imported); ours && why != "" {
 				t.Errorf("%s imports %s: %s", path, imported, why)
+			}
+			if strings.HasPrefix(imported, "net/http") && knowsNoHTTP(pkg) {
+				t.Errorf("%s imports %s: requests, headers and statuses belong in internal/server", path, imported)
 			}
 		}
 		return nil

@@ -1,4 +1,4 @@
-// Package access decides whether an HTTP request may use a repository. Every
+// Package access decides whether a request may use a repository. Every
 // route that clients can reach asks it, and none of its answers to someone
 // without access depends on whether the repository exists. Start at [Gate.Authorize],
 // which returns the [Caller] that handlers work with.
@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -26,9 +25,35 @@ import (
 	"kedge.dev/kedge/internal/repo/limit"
 )
 
-// A Denial is a refusal of access, with its HTTP status.
+// A Request is what the gate needs to know of a client's request.
+type Request struct {
+	// Token is empty if the client gave none.
+	Token string
+	// OnlyReads says that the request has arrived whole, and changes nothing. It is bound to a repository by its first snapshot.
+	// Any other is bound to the one that has the name when it arrives, by a read of the index that runs beside it.
+	OnlyReads bool
+	// MayDelete says that the request may turn out only to delete, which no limit refuses. If
+	// it is over a rate, it is left to [Caller.Push] to refuse whatever else it does.
+	MayDelete bool
+}
+
+// A Cause is the kind of a denial.
+type Cause int
+
+// The causes.
+const (
+	Forbidden       Cause = iota // the token or a quota does not allow it
+	Unauthenticated              // there is no token, or it is not valid
+	Malformed
+	NotFound
+	Conflict    // what the request would change has changed since it was made
+	OverRate    // waiting helps, and Limit says for how long
+	Unavailable // the fault is the server's
+)
+
+// A Denial is a refusal of access.
 type Denial struct {
-	Status int
+	Cause  Cause
 	Reason string
 	// Limit is nil unless one of the operator's limits is the reason.
 	Limit *limit.Exceeded
@@ -37,10 +62,10 @@ type Denial struct {
 func (d *Denial) Error() string { return d.Reason }
 
 // ErrNotFound is for a caller who may know that the repository does not exist.
-var ErrNotFound = &Denial{Status: http.StatusNotFound, Reason: "repository not found"}
+var ErrNotFound = &Denial{Cause: NotFound, Reason: "repository not found"}
 
 // ErrDeleted is for a request whose repository has been deleted since it arrived.
-var ErrDeleted = &Denial{Status: http.StatusNotFound, Reason: "the repository was deleted during the request"}
+var ErrDeleted = &Denial{Cause: NotFound, Reason: "the repository was deleted during the request"}
 
 // A Gate admits callers.
 type Gate struct {
@@ -63,18 +88,18 @@ func (g *Gate) CheckUnread(ctx context.Context) error {
 	if hangup.Unread(ctx) < cmp.Or(g.MaxUnread, maxUnread) {
 		return nil
 	}
-	return &Denial{Status: http.StatusServiceUnavailable, Reason: "the request lay unread for so long that you may have given it up; nothing was changed, so try again"}
+	return &Denial{Cause: Unavailable, Reason: "the request lay unread for so long that you may have given it up; nothing was changed, so try again"}
 }
 
-// Identify returns the grant of the request's token.
-func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
-	grant, err := g.Keys.Verify(auth.FromRequest(r))
+// Identify returns the grant of a token.
+func (g *Gate) Identify(ctx context.Context, token string) (*auth.Grant, error) {
+	grant, err := g.Keys.Verify(token)
 	if errors.Is(err, auth.ErrNoToken) {
-		return nil, &Denial{Status: http.StatusUnauthorized, Reason: "a token is needed: give it as the password, or as a bearer token"}
+		return nil, &Denial{Cause: Unauthenticated, Reason: "a token is needed: give it as the password, or as a bearer token"}
 	} else if err != nil {
-		return nil, &Denial{Status: http.StatusUnauthorized, Reason: err.Error()}
+		return nil, &Denial{Cause: Unauthenticated, Reason: err.Error()}
 	}
-	if err := g.checkRevoked(r.Context(), grant); err != nil {
+	if err := g.checkRevoked(ctx, grant); err != nil {
 		return nil, err
 	}
 	return grant, nil
@@ -84,7 +109,7 @@ func (g *Gate) Identify(r *http.Request) (*auth.Grant, error) {
 // for requests that concern no repository. A [Caller] does it by itself.
 func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 	if grant != nil && !g.Keys.Now().Before(grant.Expires) {
-		return &Denial{Status: http.StatusUnauthorized, Reason: auth.ErrExpired.Error()}
+		return &Denial{Cause: Unauthenticated, Reason: auth.ErrExpired.Error()}
 	}
 	return g.checkRevoked(ctx, grant)
 }
@@ -99,39 +124,36 @@ func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {
 		}
 	}
 	if err := g.Keys.CheckSigner(grant); err != nil {
-		return &Denial{Status: http.StatusUnauthorized, Reason: err.Error()}
+		return &Denial{Cause: Unauthenticated, Reason: err.Error()}
 	}
 	return nil
 }
 
 // Authorize returns the caller of a request, who must be closed, or a [*Denial].
-//
-// A request that may have a body, or change something, is bound to the repository that has
-// the name now, by a read of the index that runs beside it. A GET is bound by its first snapshot.
-func (g *Gate) Authorize(r *http.Request, repo wal.Repo, need auth.Access) (*Caller, error) {
+func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need auth.Access) (*Caller, error) {
 	if repo.Reserved() {
-		return nil, &Denial{Status: http.StatusForbidden, Reason: "the owner " + wal.ReservedOwner + " is reserved"}
+		return nil, &Denial{Cause: Forbidden, Reason: "the owner " + wal.ReservedOwner + " is reserved"}
 	}
-	grant, denial := g.Identify(r)
+	grant, denial := g.Identify(ctx, r.Token)
 	if denial == nil && !grant.Allows(string(repo), need) {
 		denial = lacks(need, repo)
 	}
-	badToken := grant == nil && auth.FromRequest(r) != ""
+	badToken := grant == nil && r.Token != ""
 	if denial != nil && (need != auth.Read || badToken) {
 		return nil, denial
 	}
-	c := &Caller{door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial}}
+	c := &Caller{request: r, door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial}}
 	if denial == nil {
 		c.Grant = grant
-	} else if err := c.checkPublic(r.Context()); err != nil {
+	} else if err := c.checkPublic(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
-	if err := c.countRequest(r); err != nil {
+	if err := c.countRequest(); err != nil {
 		c.Close()
 		return nil, err
 	}
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if !r.OnlyReads {
 		c.door.arrive()
 	}
 	return c, nil
@@ -158,13 +180,13 @@ const UnknownPosition wal.Position = 1<<48 - 1
 
 // AlsoRead returns the same request's caller of a second repository, who must be closed.
 // One of the two snapshots must wait for the other, so both callers are bound now.
-func (c *Caller) AlsoRead(r *http.Request, name string) (*Caller, error) {
+func (c *Caller) AlsoRead(ctx context.Context, name string) (*Caller, error) {
 	repo, err := wal.ParseRepo(name)
 	if err != nil {
-		return nil, &Denial{Status: http.StatusBadRequest, Reason: err.Error()}
+		return nil, &Denial{Cause: Malformed, Reason: err.Error()}
 	}
 	c.door.arrive()
-	other, err := c.door.gate.Authorize(r, repo, auth.Read)
+	other, err := c.door.gate.Authorize(ctx, c.request, repo, auth.Read)
 	if err == nil {
 		other.door.arrive()
 	}
@@ -172,7 +194,7 @@ func (c *Caller) AlsoRead(r *http.Request, name string) (*Caller, error) {
 }
 
 func lacks(need auth.Access, repo wal.Repo) error {
-	return &Denial{Status: http.StatusForbidden, Reason: fmt.Sprintf("the token does not give %s access to %s", need, repo)}
+	return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 }
 
 // Own returns the server's own caller of a repository, which may do everything.

@@ -3,7 +3,6 @@ package access
 import (
 	"context"
 	"errors"
-	"net/http"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -18,8 +17,9 @@ import (
 // the caller's name. It is not for concurrent use.
 type Caller struct {
 	// Grant is nil for someone who is there only because the repository is public.
-	Grant *auth.Grant
-	door  door
+	Grant   *auth.Grant
+	request Request
+	door    door
 	// overRate is the refusal that is due unless the request only deletes.
 	overRate error
 	// named is the position that the client gave, if any.
@@ -206,7 +206,7 @@ func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.
 // checkUnchanged refuses an entry that could undo what its client has done since giving it up.
 func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 	conflict := func(what string) error {
-		return &Denial{Status: http.StatusConflict, Reason: "the " + what + " have changed since the request was made, perhaps by a copy of it; read them before you try again"}
+		return &Denial{Cause: Conflict, Reason: "the " + what + " have changed since the request was made, perhaps by a copy of it; read them before you try again"}
 	}
 	needsRepository := e.Delete != nil || e.Configure != nil || e.Subscribe != nil
 	switch {

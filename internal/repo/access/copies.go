@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -81,7 +80,7 @@ func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
 		code = refusal.Verdict.Code
 	} else if refusal, ok := errors.AsType[*land.Refusal](err); ok {
 		code = refusal.Verdict.Code
-	} else if denial, ok := errors.AsType[*Denial](err); !ok || denial.Status >= http.StatusInternalServerError {
+	} else if denial, ok := errors.AsType[*Denial](err); !ok || denial.Cause == Unavailable {
 		return c.unlessCopiedPromptly(ctx, r, err)
 	}
 	copied, failure := c.settle(ctx, r, err)
@@ -188,7 +187,7 @@ func isMishap(refusal error) bool {
 	} else if _, ok := errors.AsType[*land.Refusal](refusal); ok {
 		return false
 	} else if denial, ok := errors.AsType[*Denial](refusal); ok {
-		return denial.Status >= http.StatusInternalServerError
+		return denial.Cause == Unavailable
 	}
 	return true
 }

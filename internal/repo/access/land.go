@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -55,7 +54,7 @@ func (c *Caller) MayLand(branch string) error {
 		return err
 	}
 	if !c.Grant.MayWrite(branch) && !c.Grant.MayWrite(land.RefPrefix+strings.TrimPrefix(branch, "refs/heads/")) {
-		return &Denial{Status: http.StatusForbidden, Reason: "the token may only write refs that start with " + strings.Join(c.Grant.RefPrefixes, " or ")}
+		return &Denial{Cause: Forbidden, Reason: "the token may only write refs that start with " + strings.Join(c.Grant.RefPrefixes, " or ")}
 	}
 	return nil
 }

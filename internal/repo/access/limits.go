@@ -3,10 +3,8 @@ package access
 import (
 	"context"
 	"errors"
-	"net/http"
 	"path"
 	"slices"
-	"strconv"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -24,33 +22,18 @@ func overLimit(err error) error {
 	case !ok:
 		return err
 	case exceeded.RetryAfter > 0:
-		return &Denial{Status: http.StatusTooManyRequests, Reason: err.Error(), Limit: exceeded}
+		return &Denial{Cause: OverRate, Reason: err.Error(), Limit: exceeded}
 	}
-	return &Denial{Status: http.StatusForbidden, Reason: err.Error(), Limit: exceeded}
-}
-
-// SetRetryAfter sets that header, if err is a limit's refusal and waiting helps.
-func SetRetryAfter(h http.Header, err error) {
-	if d, ok := errors.AsType[*Denial](err); ok && d.Status == http.StatusTooManyRequests {
-		h.Set("Retry-After", strconv.Itoa(int(d.Limit.RetryAfter.Seconds())))
-	}
+	return &Denial{Cause: Forbidden, Reason: err.Error(), Limit: exceeded}
 }
 
 // CountRequest applies the limits on rate to a request that concerns no repository.
 // [Gate.Authorize] does it for the others.
 func (g *Gate) CountRequest(token *auth.Grant) error { return overLimit(g.Limits.Request(token, "")) }
 
-type mayDeleteKey struct{}
-
-// MayDelete marks a request that may turn out to delete refs, which no limit refuses. If it is
-// over a rate, [Gate.Authorize] leaves it to [Caller.Push] to refuse whatever else it does.
-func MayDelete(r *http.Request) *http.Request {
-	return r.WithContext(context.WithValue(r.Context(), mayDeleteKey{}, true))
-}
-
-func (c *Caller) countRequest(r *http.Request) error {
+func (c *Caller) countRequest() error {
 	c.overRate = overLimit(c.door.gate.Limits.Request(c.door.token, c.Repo()))
-	if r.Method == http.MethodDelete || r.Context().Value(mayDeleteKey{}) != nil {
+	if c.request.MayDelete {
 		return nil
 	}
 	return c.overRate

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -31,7 +30,7 @@ import (
 
 const clashing = "refs/tags/topic"
 
-var errOverRate = &Denial{Status: http.StatusTooManyRequests, Reason: "over a rate"}
+var errOverRate = &Denial{Cause: OverRate, Reason: "over a rate"}
 
 // twins is two servers, and a push that a proxy sends to both. Its pack is too large to ride in an entry.
 type twins struct {

@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -17,7 +16,7 @@ func (c *Caller) Restore(ctx context.Context, r push.RestoreRequest) (wal.Positi
 		return 0, err
 	}
 	if !c.Grant.CoversAllRefs() {
-		return 0, &Denial{Status: http.StatusForbidden, Reason: "a restore needs a token that is not limited to some refs, or to a view"}
+		return 0, &Denial{Cause: Forbidden, Reason: "a restore needs a token that is not limited to some refs, or to a view"}
 	}
 	if err := c.door.bindToArrival(ctx); err != nil {
 		return 0, err

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -55,7 +54,7 @@ func TestRequestThatIsOpenEndsWithItsTokensKey(t *testing.T) {
 		trust(auth.PublicKey{Key: other}, auth.PublicKey{Key: public})
 		check(d.checkToken(t.Context()))
 		trust(auth.PublicKey{Key: other})
-		if denial, ok := errors.AsType[*Denial](d.checkToken(t.Context())); !ok || denial.Status != http.StatusUnauthorized {
+		if denial, ok := errors.AsType[*Denial](d.checkToken(t.Context())); !ok || denial.Cause != Unauthenticated {
 			t.Errorf("with its key removed, a token with %s access gets %v", d.token.Access, denial)
 		}
 	}

@@ -28,7 +28,7 @@ func (x *exchange) compare() (err error) {
 	}
 	var other *access.Caller
 	if name := x.query.Get("source_repo"); name != "" {
-		if other, err = x.caller.AlsoRead(x.r, name); err != nil {
+		if other, err = x.caller.AlsoRead(x.r.Context(), name); err != nil {
 			return err
 		}
 		defer other.Close()

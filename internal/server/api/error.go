@@ -16,9 +16,9 @@ import (
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // CodeUnknown is the one error after which a change may have been made.
@@ -104,7 +104,7 @@ func (x *exchange) explain(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e
 	}
-	if denial, ok := errors.AsType[*access.Denial](err); ok {
+	if denial, ok := reply.RefusalOf(err); ok {
 		e := problem(denial.Status, "%s", denial.Reason)
 		if denial.Limit != nil {
 			e.Code = CodeOverLimit
@@ -174,7 +174,7 @@ func (x *exchange) fail(err error) {
 	case http.StatusTooManyRequests:
 		x.w.Header().Set("Retry-After", "60")
 	}
-	access.SetRetryAfter(x.w.Header(), err)
+	reply.SetRetryAfter(x.w.Header(), err)
 	if e.Position > 0 {
 		x.setPosition(wal.Position(e.Position))
 	}

@@ -25,6 +25,7 @@ type exchange struct {
 	*Handler
 	ctx   context.Context
 	r     *http.Request
+	asked access.Request
 	query url.Values
 	w     *reply.Writer
 

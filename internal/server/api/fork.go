@@ -26,7 +26,7 @@ type Fork struct {
 
 func (x *exchange) fork() error {
 	var request NewFork
-	if _, err := x.Gate.Identify(x.r); err != nil {
+	if _, err := x.Gate.Identify(x.r.Context(), auth.FromRequest(x.r)); err != nil {
 		return err
 	}
 	if err := x.decode(&request); err != nil {
@@ -36,7 +36,7 @@ func (x *exchange) fork() error {
 	if err != nil {
 		return err
 	}
-	child, err := x.Gate.Authorize(x.r, name, auth.Write)
+	child, err := x.Gate.Authorize(x.r.Context(), x.asked, name, auth.Write)
 	if err != nil {
 		return err
 	}

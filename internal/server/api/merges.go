@@ -54,7 +54,7 @@ func (x *exchange) merge() error {
 	// A key may have its answer though the source can no longer be read, so that is refused only later.
 	source, unreadable := x.caller, error(nil)
 	if request.SourceRepo != "" && request.SourceRepo != string(x.caller.Repo()) {
-		if source, unreadable = x.caller.AlsoRead(x.r, request.SourceRepo); unreadable == nil {
+		if source, unreadable = x.caller.AlsoRead(x.r.Context(), request.SourceRepo); unreadable == nil {
 			defer source.Close()
 		} else if x.explain(unreadable).Code != codeForbidden {
 			return unreadable

@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/reply"
 	"kedge.dev/kedge/internal/server/revocation"
 )
 
@@ -145,14 +146,15 @@ func (x *exchange) admit(route route) (err error) {
 	if x.origins.Check(x.r) != nil {
 		return problem(http.StatusForbidden, "changes from another site's page are refused")
 	}
+	x.asked = reply.RequestOf(x.r)
 	if route.path == repoPath+"/refs" && route.need == write {
-		x.r = access.MayDelete(x.r)
+		x.asked.MayDelete = true
 	}
 	switch route.need {
 	case anyone:
 		return nil
 	case anyToken:
-		x.grant, err = x.Gate.Identify(x.r)
+		x.grant, err = x.Gate.Identify(x.r.Context(), auth.FromRequest(x.r))
 		// No limit refuses a revocation, or the operator who would lift it.
 		if err != nil || route.path == "tokens/revoke" || (route.path == "limits" && revocation.Unlimited(x.grant)) {
 			return err
@@ -167,7 +169,7 @@ func (x *exchange) admitTo(name string, need need) error {
 	if err != nil {
 		return err
 	}
-	if x.caller, err = x.Gate.Authorize(x.r, repo, auth.Access(need)); err != nil {
+	if x.caller, err = x.Gate.Authorize(x.r.Context(), x.asked, repo, auth.Access(need)); err != nil {
 		return err
 	}
 	x.grant = x.caller.Grant

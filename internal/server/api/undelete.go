@@ -81,7 +81,7 @@ func (x *exchange) undelete() error {
 	if err != nil {
 		return err
 	}
-	child, err := x.Gate.Authorize(x.r, name, auth.Admin)
+	child, err := x.Gate.Authorize(x.r.Context(), x.asked, name, auth.Admin)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (v *visit) compare() (err error) {
 	page := &comparePage{Source: v.query.Get("source"), SourceRepo: v.query.Get("source_repo"), Target: v.query.Get("target")}
 	var other *access.Caller
 	if page.SourceRepo != "" {
-		if other, err = v.caller.AlsoRead(v.r, page.SourceRepo); err != nil {
+		if other, err = v.caller.AlsoRead(v.r.Context(), page.SourceRepo); err != nil {
 			return err
 		}
 		defer other.Close()

@@ -9,7 +9,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
@@ -45,14 +44,14 @@ func withToken(r *http.Request, token string) *http.Request {
 
 func (v *visit) allowAnyone() error {
 	if v.origins.Check(v.r) != nil {
-		return &access.Denial{Status: http.StatusForbidden, Reason: "a form from another site's page is refused"}
+		return &reply.Refusal{Status: http.StatusForbidden, Reason: "a form from another site's page is refused"}
 	}
-	v.grant, _ = v.Gate.Identify(v.r)
+	v.grant, _ = v.Gate.Identify(v.r.Context(), auth.FromRequest(v.r))
 	return nil
 }
 
 func (v *visit) requireToken() (err error) {
-	if v.grant, err = v.Gate.Identify(v.r); err != nil {
+	if v.grant, err = v.Gate.Identify(v.r.Context(), auth.FromRequest(v.r)); err != nil {
 		return err
 	}
 	return v.Gate.CountRequest(v.grant)
@@ -62,7 +61,7 @@ func (v *visit) requireOperator() error {
 	if err := v.requireToken(); err != nil || isOperator(v.grant) {
 		return err
 	}
-	return &access.Denial{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all repositories"}
+	return &reply.Refusal{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all repositories"}
 }
 
 // isOperator reports whether a grant may see the cluster, and so every name in it.
@@ -71,13 +70,13 @@ func isOperator(g *auth.Grant) bool {
 }
 
 func (v *visit) requireReader() error {
-	v.grant, _ = v.Gate.Identify(v.r) // Someone who is refused is still signed in.
+	v.grant, _ = v.Gate.Identify(v.r.Context(), auth.FromRequest(v.r)) // Someone who is refused is still signed in.
 	repo, err := wal.ParseRepo(v.r.PathValue("owner") + "/" + v.r.PathValue("name"))
 	if err != nil || len(v.query.Get("path")) > maxPathBytes {
 		return errNoPage
 	}
 	v.location = location{Repo: repo, Ref: v.query.Get("ref")}
-	v.caller, err = v.Gate.Authorize(v.r, repo, auth.Read)
+	v.caller, err = v.Gate.Authorize(v.r.Context(), reply.RequestOf(v.r), repo, auth.Read)
 	return err
 }
 
@@ -102,7 +101,7 @@ func (v *visit) signIn() error {
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxFormBytes)
 	_ = v.r.ParseForm() // A broken form has no token.
 	token, page := strings.TrimSpace(v.r.PostForm.Get("token")), signInPage{Next: v.r.PostForm.Get("next")}
-	if _, err := v.Gate.Identify(withToken(v.r, token)); err != nil {
+	if _, err := v.Gate.Identify(v.r.Context(), token); err != nil {
 		_, page.Problem = v.explain(err)
 	} else if len(token) > maxSessionBytes {
 		page.Problem = "the token is too long for a cookie: mint one that names fewer repositories"

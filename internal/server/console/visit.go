@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/server/reply"
 )
 
-var errNoPage = &access.Denial{Status: http.StatusNotFound, Reason: "there is no such page"}
+var errNoPage = &reply.Refusal{Status: http.StatusNotFound, Reason: "there is no such page"}
 
 // A visit is one request and its answer.
 type visit struct {
@@ -56,7 +56,7 @@ func (v *visit) read(fn func(*browse.Repository) error) error {
 
 // explain returns what a visitor may be told of an error, and logs the server's own failures.
 func (v *visit) explain(err error) (status int, reason string) {
-	if denial, ok := errors.AsType[*access.Denial](err); ok {
+	if denial, ok := reply.RefusalOf(err); ok {
 		return denial.Status, denial.Reason
 	}
 	switch {
@@ -83,7 +83,7 @@ type errorPage struct {
 func (v *visit) fail(err error) {
 	v.w.Retract()
 	v.w.Header().Set("Content-Security-Policy", contentPolicy)
-	access.SetRetryAfter(v.w.Header(), err)
+	reply.SetRetryAfter(v.w.Header(), err)
 	// If this fails too, there is nobody left to tell.
 	if status, reason := v.explain(err); status == http.StatusUnauthorized {
 		_ = v.askForToken(reason)

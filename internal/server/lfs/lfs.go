@@ -164,7 +164,7 @@ func (x *exchange) serve(route Route) (err error) {
 		if r.method != x.r.Method || r.path != path {
 			continue
 		}
-		if x.caller, err = x.Gate.Authorize(x.r, x.repo, r.need); err != nil {
+		if x.caller, err = x.Gate.Authorize(x.r.Context(), reply.RequestOf(x.r), x.repo, r.need); err != nil {
 			return err
 		}
 		if err := x.bindToLink(); err != nil {
@@ -176,30 +176,30 @@ func (x *exchange) serve(route Route) (err error) {
 }
 
 func refuse(status int, format string, args ...any) error {
-	return &access.Denial{Status: status, Reason: fmt.Sprintf(format, args...)}
+	return &reply.Refusal{Status: status, Reason: fmt.Sprintf(format, args...)}
 }
 
 func (x *exchange) fail(err error) {
-	denial, byClient := errors.AsType[*access.Denial](err)
+	denial, byClient := reply.RefusalOf(err)
 	// A request that is cut off may only have seen its context end.
 	busy := errors.Is(err, cost.ErrBusy) || errors.Is(context.Cause(x.r.Context()), cost.ErrBusy)
 	switch {
 	case byClient:
 	case errors.Is(err, errDamaged):
 		x.warn(err)
-		denial = &access.Denial{Status: http.StatusInternalServerError, Reason: errDamaged.Error() + repairAdvice}
+		denial = &reply.Refusal{Status: http.StatusInternalServerError, Reason: errDamaged.Error() + repairAdvice}
 	case busy:
-		denial = &access.Denial{Status: flow.BusyStatus(x.r), Reason: cost.ErrBusy.Error()}
+		denial = &reply.Refusal{Status: flow.BusyStatus(x.r), Reason: cost.ErrBusy.Error()}
 		x.w.Header().Set("Retry-After", "1")
 	default:
 		x.warn(err)
-		denial = &access.Denial{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}
+		denial = &reply.Refusal{Status: http.StatusServiceUnavailable, Reason: replica.Explain(err)}
 	}
 	if denial.Status == http.StatusUnauthorized {
 		// Unlike WWW-Authenticate, this does not make a browser ask for a password.
 		x.w.Header().Set("Lfs-Authenticate", `Basic realm="Kedge"`)
 	}
-	access.SetRetryAfter(x.w.Header(), err)
+	reply.SetRetryAfter(x.w.Header(), err)
 	body := map[string]string{"message": denial.Reason}
 	if errors.Is(err, errDamaged) {
 		body["code"] = "damaged" // As in the API, so that an export can carry on without the object.

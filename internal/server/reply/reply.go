@@ -1,4 +1,4 @@
-// Package reply writes the answers of the API, the console and LFS.
+// Package reply writes the answers of the API, the console and LFS, and translates between HTTP and package access.
 package reply
 
 import (

@@ -13,7 +13,6 @@ package revocation
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,7 +40,7 @@ const (
 	logRepo wal.Repo = wal.ReservedOwner + "/revocations"
 )
 
-var errRevoked = &access.Denial{Status: http.StatusUnauthorized, Reason: "token revoked"}
+var errRevoked = &access.Denial{Cause: access.Unauthenticated, Reason: "token revoked"}
 
 // Peers is what a List needs of a [cluster.Cluster].
 type Peers interface {

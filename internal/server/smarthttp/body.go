@@ -87,5 +87,5 @@ func (b *requestBody) Read(p []byte) (n int, err error) {
 }
 
 func badRequest(format string, args ...any) error {
-	return &access.Denial{Status: http.StatusBadRequest, Reason: fmt.Sprintf(format, args...)}
+	return &access.Denial{Cause: access.Malformed, Reason: fmt.Sprintf(format, args...)}
 }

@@ -33,6 +33,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 const (
@@ -106,28 +107,26 @@ func (x *exchange) serve() error {
 	i := slices.IndexFunc(endpoints, func(e endpoint) bool { return e.service == x.service && e.listing == x.listing })
 	switch {
 	case err != nil:
-		return &access.Denial{Status: http.StatusBadRequest, Reason: err.Error()}
+		return &reply.Refusal{Status: http.StatusBadRequest, Reason: err.Error()}
 	case i < 0:
-		return &access.Denial{Status: http.StatusForbidden, Reason: "only Git's smart HTTP protocol is served"}
+		return &reply.Refusal{Status: http.StatusForbidden, Reason: "only Git's smart HTTP protocol is served"}
 	case x.listing && x.r.Method != http.MethodGet, !x.listing && x.r.Method != http.MethodPost:
-		return &access.Denial{Status: http.StatusMethodNotAllowed, Reason: "wrong method for this path"}
+		return &reply.Refusal{Status: http.StatusMethodNotAllowed, Reason: "wrong method for this path"}
 	case !x.listing && x.r.Header.Get("Content-Type") != "application/x-"+x.service+"-request":
 		// No web page can send this type to another site, with its user's password.
-		return &access.Denial{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
+		return &reply.Refusal{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
 	}
 	if x.needsSeal() && !repo.Reserved() {
 		return x.redirectToSeal(repo)
 	}
 	x.openSeal(repo)
-	asked := *x.r
-	if x.service == receivePack {
-		asked = *access.MayDelete(x.r)
-	}
+	asked := reply.RequestOf(x.r)
+	asked.MayDelete = x.service == receivePack
 	if x.r.ContentLength == int64(len(pktline.Flush)) {
 		// Git tries its token with an empty request before a long one. That names no ref, so it needs no read.
-		asked.Method = http.MethodGet
+		asked.OnlyReads = true
 	}
-	if x.caller, err = x.Gate.Authorize(&asked, repo, endpoints[i].need); err != nil {
+	if x.caller, err = x.Gate.Authorize(x.r.Context(), asked, repo, endpoints[i].need); err != nil {
 		return err
 	}
 	defer x.caller.Close()
@@ -138,7 +137,7 @@ func (x *exchange) serve() error {
 // fail reports an error in a form that the client will show to its user.
 func (x *exchange) fail(err error) {
 	status, message := x.explain(err)
-	access.SetRetryAfter(x.w.Header(), err)
+	reply.SetRetryAfter(x.w.Header(), err)
 	switch {
 	case x.w.begun:
 		// Abort the connection, so that the client cannot take a part for the whole.
@@ -157,7 +156,7 @@ func (x *exchange) fail(err error) {
 
 // explain returns what a client may be told of an error, and logs the server's own failures.
 func (x *exchange) explain(err error) (status int, message string) {
-	if denial, ok := errors.AsType[*access.Denial](err); ok {
+	if denial, ok := reply.RefusalOf(err); ok {
 		return denial.Status, denial.Reason
 	}
 	if errors.Is(err, cost.ErrBusy) {

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // Git keeps a redirect only if it answers its first request. If that gets a 401, and Git asks a helper or its user
@@ -51,7 +52,7 @@ var (
 	segments = spelling{"%2F", "/%2F"}
 )
 
-var errSealFailed = &access.Denial{Status: http.StatusServiceUnavailable, Reason: "the server could not read the repository when this push began; push again"}
+var errSealFailed = &reply.Refusal{Status: http.StatusServiceUnavailable, Reason: "the server could not read the repository when this push began; push again"}
 
 func (x *exchange) cipherFor(repo wal.Repo) cipher.Block {
 	mac := hmac.New(sha256.New, x.SealKey)
