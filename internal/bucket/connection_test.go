@@ -2,7 +2,6 @@ package bucket_test
 
 import (
 	"context"
-	"encoding/pem"
 	"errors"
 	"io"
 	"log"
@@ -11,8 +10,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -70,17 +67,7 @@ func startBalancer(t *testing.T, secure bool) (*balancer, *bucket.Pinned) {
 		left := b.astray.Add(-1)
 		return context.WithValue(ctx, astrayKey{}, left >= 0 || (left == -2 && b.lastingStray.Load()))
 	}
-	t.Cleanup(b.Close)
-	if secure {
-		b.StartTLS()
-		bundle := filepath.Join(t.TempDir(), "bundle")
-		must(t, os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: b.Certificate().Raw}), 0o600))
-		t.Setenv("AWS_CA_BUNDLE", bundle)
-		t.Setenv("AWS_ACCESS_KEY_ID", "kedge")
-		t.Setenv("AWS_SECRET_ACCESS_KEY", bucket.PlaceholderSecret)
-	} else {
-		b.Start()
-	}
+	startGateway(t, b.Server, secure)
 	put(t, b.ours, "id", []byte("ours"))
 	put(t, b.ours, "k", []byte("ours"))
 	pinned := bucket.NewPinned(buckettest.Open(t, b.URL+"/"+buckettest.Name, "balanced"))

@@ -10,8 +10,10 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 )
 
 const defaultRegion = "us-east-1"
@@ -80,7 +82,8 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		}
 		// The SDK would repeat a swap. AWS_MAX_ATTEMPTS must not bring that back.
 		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
-		// Uploads are covered by TLS or a signed hash, and downloads by links.
+		// Uploads are covered by a signed hash, and downloads by links. Ceph ignores the SDK's own checksums.
+		o.APIOptions = append(o.APIOptions, signEveryBody)
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		// Asking before sending a large body would cost a round trip.
@@ -91,6 +94,14 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		return nil, fmt.Errorf("bucket %q: %w", c.URL, err)
 	}
 	return b, nil
+}
+
+// signEveryBody has the store verify each body's SHA-256. The SDK leaves that out over HTTPS,
+// but TLS may end at a gateway, far from the store's disks.
+func signEveryBody(stack *middleware.Stack) error {
+	hash := new(v4.ComputePayloadSHA256)
+	_, err := stack.Finalize.Swap(hash.ID(), hash)
+	return err
 }
 
 // Address says where the bucket is, also if the environment has chosen the endpoint.

@@ -102,8 +102,14 @@ func isTransient(err error) bool {
 	case http.StatusNotImplemented:
 		return false
 	default:
-		return status < 300 || status >= 500 || codeOf(err) == "RequestTimeout"
+		return status < 300 || status >= 500 || codeOf(err) == "RequestTimeout" || isDamaged(err)
 	}
+}
+
+// isDamaged reports whether the store has refused a body that did not match its checksum.
+func isDamaged(err error) bool {
+	code := codeOf(err)
+	return code == "XAmzContentSHA256Mismatch" || code == "BadDigest"
 }
 
 // statusOf returns the HTTP status behind err, or 0 if there was no answer.

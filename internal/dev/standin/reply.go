@@ -27,6 +27,7 @@ var (
 	errInvalidArgument = newError(400, "InvalidArgument", "A key or parameter is not valid.")
 	errMalformedXML    = newError(400, "MalformedXML", "The body is not the XML expected.")
 	errIncompleteBody  = newError(400, "IncompleteBody", "The body ended early.")
+	errHashMismatch    = newError(400, "XAmzContentSHA256Mismatch", "The body does not have the hash that was signed.")
 	errTooLarge        = newError(400, "EntityTooLarge", "One request may carry 5 GiB at most.")
 	errPartTooSmall    = newError(400, "EntityTooSmall", "Every part but the last needs 5 MiB.")
 	errInvalidPart     = newError(400, "InvalidPart", "A part is unknown or out of order.")

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -14,17 +15,17 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	pace := s.limits.newPace(r.Context())
 	began, body := time.Now(), &timedReader{Reader: pace(r.Body)}
 	req, err := parseRequest(r)
-	if err == nil && s.upstream != nil {
-		err = req.receive(body)
-	} else if err == nil {
-		err = s.disk.receive(req, body, r.ContentLength)
-		req.onDisk = time.Since(began) - body.took
+	if err == nil {
+		err = verified(r.Header, body, func(body io.Reader) error { return s.receive(req, body, r.ContentLength) })
+		defer s.disk.discard(req.content)
 	}
 	if err != nil {
 		errorReply(err).send(w, pace)
 		return
 	}
-	defer s.disk.discard(req.content)
+	if s.upstream == nil {
+		req.onDisk = time.Since(began) - body.took
+	}
 	s.stats.add(req, control.Counts{Requests: 1, BytesIn: max(r.ContentLength, 0)})
 
 	if !s.limits.admit(req) {
@@ -50,6 +51,13 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	if unsent := answer.size() - answer.send(w, pace); unsent > 0 {
 		s.stats.add(req, control.Counts{BytesOut: -unsent})
 	}
+}
+
+func (s *Store) receive(req *request, body io.Reader, size int64) error {
+	if s.upstream != nil {
+		return req.receive(body)
+	}
+	return s.disk.receive(req, body, size)
 }
 
 var refusals = map[control.Kind]error{
