@@ -255,14 +255,15 @@ func (f *fetch) expand(name string) (git.Ref, error) {
 	return matches[0], nil
 }
 
+// writeBoundary ends its lines as stock Git does, with no newline. The protocol allows one, but libgit2 does not.
 func (f *fetch) writeBoundary() {
 	for _, id := range f.boundary.Shallow {
 		if !f.span.Shallow[id] {
-			f.out.idLine("shallow ", id)
+			f.out.line("shallow " + id.String())
 		}
 	}
 	for _, id := range f.boundary.Unshallow {
-		f.out.idLine("unshallow ", id)
+		f.out.line("unshallow " + id.String())
 	}
 }
 

@@ -2,10 +2,13 @@ package upload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -111,13 +114,29 @@ func (f *fetch) answerV2() error {
 			return err
 		}
 	}
-	if f.deepens() || len(f.shallows) > 0 {
+	if shallow, err := f.concernsShallowHistory(); err != nil {
+		return err
+	} else if shallow {
 		f.out.line("shallow-info\n")
 		f.writeBoundary()
 		f.out.controlPacket(pktline.Delim)
 	}
 	f.out.line("packfile\n")
 	return f.sendPack()
+}
+
+// concernsShallowHistory reports whether the client's history of this repository is cut, or is to be.
+func (f *fetch) concernsShallowHistory() (bool, error) {
+	if f.deepens() || slices.ContainsFunc(f.span.Haves, func(id git.ID) bool { return f.span.Shallow[id] }) {
+		return true, nil
+	}
+	for i, id := range f.shallows {
+		_, found, err := f.objects.Find(id)
+		if err := cmp.Or(err, f.step(i)); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 // acknowledgeV2 says which commits are common, and whether a pack follows.
