@@ -261,7 +261,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/open/verify-after-lfs-upload-again.md) (partly fixed)
-1. [A view in a URL lost its last slash, and showed other agents' branches](bugs/open/view-loses-its-slash.md) (partly fixed)
 
 #### Security
 
@@ -369,7 +368,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import made a branch that did not exist the default of a live repository](bugs/fixed/import-unborn-head.md)
 1. [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bugs/fixed/jgit-loses-a-views-slash.md)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
+1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
+1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
@@ -398,6 +399,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
+1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
@@ -408,6 +410,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One refused push made `verify` call a lost repository sound](bugs/fixed/verify-sound-after-refused-push.md)
 1. [`verify` called a fork sound whose inherited ref table was lost](bugs/fixed/verify-young-fork.md)
 1. [Under a view with `|` or `{`, Git said "rejected" of a push that was made](bugs/fixed/view-loses-its-label.md)
+1. [A view in a URL lost its last slash, and showed other agents' branches](bugs/fixed/view-loses-its-slash.md)
 
 #### Security
 
@@ -516,6 +519,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
+1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)

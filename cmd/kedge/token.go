@@ -45,7 +45,7 @@ type mintCommand struct {
 	// View shortens listings. On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view
 	// of its own, 74 with the active view, and 1,219 with none. It is off because a short list leaves out refs that
 	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
-	View string        `placeholder:"PREFIX" help:"List only the default branch and the branches with this prefix. Or 'active', which shortens long lists to the refs that were used last."`
+	View string        `placeholder:"PREFIX" help:"List only the default branch and this branch or folder; with a final *, every name that starts so. Or 'active', which shortens long lists to the refs that were used last."`
 	TTL  time.Duration `default:"1h" help:"How long the token lasts."`
 	remoteFlags
 }

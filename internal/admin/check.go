@@ -30,8 +30,8 @@ func (m *importer) checkRefs(ctx context.Context) error {
 		return err
 	}
 	// For what a view hides, the server's acknowledgement is all that there is.
-	shown := (&auth.Grant{View: token.View}).ShownPrefix()
-	absent = slices.DeleteFunc(absent, func(ref git.Ref) bool { return !strings.HasPrefix(ref.Name, shown) })
+	shown := (&auth.Grant{View: token.View}).Shown()
+	absent = slices.DeleteFunc(absent, func(ref git.Ref) bool { return !shown.Has(ref.Name) })
 	if len(absent) == 0 {
 		return nil
 	}

@@ -28,8 +28,8 @@ const (
 	// MaxParents bounds how many times a grant can be narrowed in a row.
 	MaxParents = 8
 
-	// ActiveView is the view that only shortens lists. The branches that start with the
-	// same word are the view "refs/heads/active".
+	// ActiveView is the view that only shortens lists. The branch or folder of the
+	// same name is the view "refs/heads/active".
 	ActiveView = "active"
 
 	// maxNameBytes bounds a grant's id, subject and agent.
@@ -114,26 +114,8 @@ func (g *Grant) coversRef(ref string) bool {
 	})
 }
 
-// ViewPrefix returns the prefix of the refs that a view shows: the view itself
-// if it is "refs" or under it, and otherwise that prefix of the branches. A star at its end is then dropped.
-func ViewPrefix(view string) string {
-	if view != "refs" && !strings.HasPrefix(view, "refs/") {
-		view = "refs/heads/" + view
-	}
-	return strings.TrimSuffix(view, "*")
-}
-
-// ShownPrefix returns the prefix of the refs that the grant's view shows. It is empty if
-// the holder can see all refs, as with the active view, or with no grant.
-func (g *Grant) ShownPrefix() string {
-	if g == nil || g.View == "" || g.View == ActiveView {
-		return ""
-	}
-	return ViewPrefix(g.View)
-}
-
 // CoversAllRefs reports whether the grant is limited neither to writing some refs, nor to seeing some.
-func (g *Grant) CoversAllRefs() bool { return len(g.RefPrefixes) == 0 && g.ShownPrefix() == "" }
+func (g *Grant) CoversAllRefs() bool { return len(g.RefPrefixes) == 0 && g.Shown().IsZero() }
 
 // Narrow returns a new grant with the limits in want, taking from g those that
 // want leaves out. A list that is there but empty is refused. It fails with ErrWider if that would allow anything that g
@@ -225,7 +207,7 @@ func (g *Grant) excess(child *Grant) string {
 		return fmt.Sprintf("subject %q", child.Subject)
 	case child.Access > g.Access:
 		return child.Access.String() + " access"
-	case !strings.HasPrefix(child.ShownPrefix(), g.ShownPrefix()):
+	case !g.Shown().Contains(child.Shown()):
 		return fmt.Sprintf("view %q", child.View)
 	case child.Expires.After(g.Expires):
 		return "expiry"

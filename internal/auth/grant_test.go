@@ -27,19 +27,6 @@ func TestGrantScope(t *testing.T) {
 	}
 }
 
-func TestViewPrefix(t *testing.T) {
-	for view, want := range map[string]string{
-		"agent/42": "refs/heads/agent/42", "refs": "refs", "refs/tags": "refs/tags", "refsync/": "refs/heads/refsync/",
-		"feat*": "refs/heads/feat", "refs/*": "refs/",
-		// Older builds let a token with the view refs/heads/ be narrowed to this.
-		"refs*": "refs/heads/refs",
-	} {
-		if got := ViewPrefix(view); got != want {
-			t.Errorf("%q shows %q, want %q", view, got, want)
-		}
-	}
-}
-
 func TestNarrow(t *testing.T) {
 	parent := agentGrant()
 	got, err := parent.Narrow(Grant{ID: "id", Repos: []string{"acme/w*"}, View: "refs/heads/agent/4", Parents: []string{"chosen"}})

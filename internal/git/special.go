@@ -72,6 +72,17 @@ func (f SpecialFile) Check(content []byte, waived Rules) error {
 	return nil
 }
 
+// SubmoduleURLs returns the URLs in as much of a .gitmodules as can be read.
+func SubmoduleURLs(content []byte) (urls []string) {
+	_ = scanConfig(content, func(s setting) error {
+		if strings.HasPrefix(s.prefix, "submodule.") && s.key == "url" {
+			urls = append(urls, s.value)
+		}
+		return nil
+	})
+	return urls
+}
+
 // checkSubmoduleSetting refuses the settings that have been used to run
 // commands or to write files on the machine of whoever clones.
 func checkSubmoduleSetting(s setting, waived Rules) error {

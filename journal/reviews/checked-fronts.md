@@ -5,7 +5,7 @@
 - **Tried, and held:**
   - [Stops.](../bugs/open/lfs-push-outlives-repository.md) A stranger or a reader leaves none. A writer's stop refuses only its own token's uploads. That token's next `git push`, to another server, works at once, also through `/only/…` and `/~`.
     `git lfs fetch` across a deletion and an undelete asks for new links, and ends well.
-  - [Views.](../bugs/open/view-loses-its-slash.md) An agent creates, forces and deletes its own branch through ten forms of URL, and with a token's view, with or without its slash.
+  - [Views.](../bugs/fixed/view-loses-its-slash.md) An agent creates, forces and deletes its own branch through ten forms of URL, and with a token's view, with or without its slash.
 - **Found, and fixed:** [stops that nothing swept](../bugs/fixed/stops-never-swept.md), on a bucket in memory; [LFS through `URL/active`](../bugs/fixed/lfs-through-the-active-view.md); [a star in a token's view](../bugs/fixed/star-in-a-tokens-view.md).
   Each test was seen to fail without its fix. And [a test's proxy cut answers off](../bugs/fixed/test-proxy-cuts-answers.md).
 - **Shown, and open:** [`over_limit` for a `Create` or a `Fork` that is made](../bugs/fixed/limit-refuses-a-copy.md).

@@ -82,7 +82,7 @@ var (
 var onFetches = []*attack{
 	{name: "listings", on: manyBranches, clients: 128, header: "Accept-Encoding: gzip\r\n", lines: lines(
 		"GET /{repo}.git/info/refs?service=git-upload-pack", "GET /{repo}.git/info/refs?service=git-receive-pack",
-		"GET /{repo}.git/only/many/1/info/refs?service=git-upload-pack",
+		"GET /{repo}.git/only/many/1*/info/refs?service=git-upload-pack",
 	)},
 	{name: "unread-listings", on: manyBranches, clients: 1000, readRate: deafRate, header: version2, lines: lines(uploadPack),
 		body: same(func(turn) []byte { return v2("ls-refs", "peel", "symrefs") })},

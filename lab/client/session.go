@@ -36,7 +36,7 @@ type Remote struct {
 	Network
 }
 
-// View returns the remote narrowed to the refs that start with prefix.
+// View returns the remote narrowed to the branch or folder of that name.
 func (r Remote) View(prefix string) Remote {
 	r.URL += "/only/" + prefix
 	return r

@@ -25,6 +25,8 @@ func TestLandings(t *testing.T) {
 		"shallow":       landFromShallowClone,
 		"hostile merge": landHostileMerge,
 		"refusals":      landRefusals,
+		"options":       landOptions,
+		"stored ref":    landWhereTheNameIsARef,
 		"landings only": landWherePushesAreRefused,
 	})
 }
@@ -102,7 +104,6 @@ func landConflict(t *testing.T, s scene) {
 func landWhatWasReverted(t *testing.T, s scene) {
 	bob := s.diverge(t, files{"other": "x"})
 	bob.Commit(files{"reverted": "x"})
-	s.ann.Git("push", "-o", "no-landing", s.here, forMain) // If this ref were listed, Git would send nothing.
 	land(t, bob, s.there)
 	s.ann.Git("pull", "--ff-only", s.here, "main")
 	s.ann.Git("revert", "--no-edit", "-m1", "HEAD")
@@ -176,6 +177,68 @@ func landRefusals(t *testing.T, s scene) {
 	bob.Git("checkout", "--orphan", "unrelated")
 	bob.Commit(files{"unrelated": "x"})
 	bob.Fails("no history in common", "push", s.there, forMain)
+}
+
+func landOptions(t *testing.T, s scene) {
+	first := s.ann.Git("rev-parse", "HEAD")
+	s.ann.Commit(files{"new": "x"})
+	push := func(to string, options ...string) []string {
+		args := []string{"push", s.here, to}
+		for _, option := range options {
+			args = append(args, "--push-option="+option)
+		}
+		return args
+	}
+	checkUnchanged := unchanged(t, s.ann, s.here)
+	for _, option := range []string{"dry-run", "dry_run", "dryRun", "--dry-run", "DRY RUN", "dry_run=true", "dry-run=Yes", "dry-run=1"} {
+		s.ann.Git(push(forMain, option)...)
+		s.ann.Fails("only for a landing", push("main", option)...)
+	}
+	for _, option := range []string{
+		"dry-run=", "dry-run=maybe", "dry-rn", "dyr-run", "dry-run:true", "dry-run true", "no-landing=2", "no-landings", "message",
+		"stratgy=squash", "strategy", "strategy=", "strategy: squash", "squash", "--ff-only", "old", "old=", "old=abc", "old " + first,
+	} {
+		s.ann.Fails(fmt.Sprintf("the option %q", option), push(forMain, option)...)
+	}
+	s.ann.Fails("given twice", push(forMain, "dry-run", "dry_run=false")...)
+	s.ann.Fails("given twice", push(forMain, "strategy=squash", "strategy=rebase")...)
+	s.ann.Fails("expected value", push(forMain, "Old="+s.ann.Git("rev-parse", "HEAD"))...)
+	s.ann.Fails("only for a landing", push("main", "old="+first)...)
+	s.ann.Fails("only for a landing", push("main", "strategy=squash")...)
+	s.ann.Fails("only for a landing", push(forMain, "no-landing", "dry-run")...)
+	checkUnchanged()
+
+	own := []string{"ci.skip", "ci.dry-run", "message-id=7", "hold", "ticket=dry-run", "merge_request.create", "note: a dry run"}
+	checkRef(t, s.ann, s.here, "refs/heads/main", land(t, s.ann, s.here, append(own, "dry-run=false", "no_landing=off")...))
+	s.ann.Git(push("main:topic", append(own, "strategy=canary", "message=hello", "squash", "old=news")...)...)
+}
+
+// A repository from elsewhere can have such a ref. Its mirror's push is then the same request as a landing.
+func landWhereTheNameIsARef(t *testing.T, s scene) {
+	const name = "refs/for/main"
+	moveRef := func(content string) {
+		s.ann.Git("checkout", "--detach")
+		s.ann.Git("update-ref", name, s.ann.Commit(files{"abandoned": content}).String())
+	}
+	moveRef("1")
+	lander := testcluster.WithToken(s.here, s.Mint(auth.Grant{RefPrefixes: []string{name}}))
+	s.ann.Fails("may write every ref", "push", "-o", "no-landing", lander, name)
+	s.ann.Git("push", "-o", "no-landing", s.here, name)
+
+	checkUnchanged := unchanged(t, s.ann, s.here)
+	s.ann.Git("push", "--mirror", s.there)
+	s.ann.Fails("is a stored ref", "push", "--mirror", s.there+"/only/agent")
+	moveRef("2")
+	for _, view := range []string{"", "/active", "/only/agent", "/only/refs"} {
+		s.ann.Fails("is a stored ref", "push", "--mirror", s.there+view)
+	}
+	checkUnchanged()
+
+	s.ann.Git("push", "--mirror", "-o", "no-landing", s.there)
+	checkRef(t, s.ann, s.here, name, name)
+	checkRef(t, s.ann, s.here, "refs/heads/main", "main")
+	s.ann.Git("push", lander, "--delete", name)
+	checkRef(t, s.ann, s.here, "refs/heads/main", land(t, s.ann, lander))
 }
 
 func landWherePushesAreRefused(t *testing.T, s scene) {

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
@@ -50,19 +49,30 @@ func TestViews(t *testing.T) {
 	c := start(t, config{})
 	s, remote := c.Servers[0], c.Servers[0].Remote("acme/web")
 	ann := seed(t, c, remote, files{"a": "1"})
-	ann.Git("push", remote, "main:refs/heads/agent/1/x", "main:refs/heads/agent/2/x", "main:refs/heads/zoo", "main:refs/tags/v1")
+	ann.Git("push", remote, "main:refs/heads/agent/1/x", "main:refs/heads/agent/12", "main:refs/heads/agent/2/x", "main:refs/heads/zoo", "main:refs/tags/v1")
 	narrow := c.Mint(auth.Grant{View: "agent/1"})
 	for _, view := range []struct{ token, path, want string }{
 		{c.Token, "/only/agent/1", "heads/agent/1/x heads/main"},
 		{c.Token, "/only/agent/1/", "heads/agent/1/x heads/main"},
-		{c.Token, "/only/z", "heads/main heads/zoo"},
+		{c.Token, "/only/agent/1*", "heads/agent/1/x heads/agent/12 heads/main"},
+		{c.Token, "/only/agent/12", "heads/agent/12 heads/main"},
+		{c.Token, "/only/agent/12%2F", "heads/main"},
+		{c.Token, "/only/main", "heads/main"},
+		{c.Token, "/only/z", "heads/main"},
+		{c.Token, "/only/zoo", "heads/main heads/zoo"},
 		{c.Token, "/only/z*", "heads/main heads/zoo"},
 		{c.Token, "/only/m", "heads/main"},
 		{c.Token, "/only/refs/tags", "heads/main tags/v1"},
-		{c.Token, "/only/refs", "heads/agent/1/x heads/agent/2/x heads/main heads/zoo tags/v1"},
+		{c.Token, "/only/refs", "heads/agent/1/x heads/agent/12 heads/agent/2/x heads/main heads/zoo tags/v1"},
 		{narrow, "", "heads/agent/1/x heads/main"},
 		{c.Mint(auth.Grant{View: "z*"}), "", "heads/main heads/zoo"},
 		{narrow, "/only/refs", "heads/agent/1/x heads/main"},
+		{narrow, "/only/agent/1*", "heads/agent/1/x heads/main"},
+		{narrow, "/only/agent/12", "heads/main"},
+		{c.Mint(auth.Grant{View: "zoo"}), "", "heads/main heads/zoo"},
+		{c.Mint(auth.Grant{View: "main"}), "", "heads/main"},
+		{c.Mint(auth.Grant{View: "zoo/"}), "", "heads/main"},
+		{c.Mint(auth.Grant{View: "zoo/"}), "/only/zoo", "heads/main"},
 		{narrow, "/only/agent/2", "heads/main"},
 	} {
 		check := func(how string, names []string) {
@@ -77,6 +87,10 @@ func TestViews(t *testing.T) {
 		}
 		_, listing := s.Do(http.MethodGet, "/acme/web.git"+view.path+"/info/refs?service=git-receive-pack", view.token, nil)
 		check("a push", regexp.MustCompile(`refs/[\w/]+`).FindAllString(listing, -1))
+		if view.path == "" {
+			_, page := s.Do(http.MethodGet, "/api/v1/repos/acme/web/refs", view.token, nil)
+			check("the API", regexp.MustCompile(`refs/[\w/]+`).FindAllString(page, -1))
+		}
 	}
 
 	agent := c.Clone(t, remote+"/only/agent/1")
@@ -101,8 +115,10 @@ func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
 		}
 		return nil
 	}
-	if err := prunes("agent/4%2F"); err != nil {
-		t.Error(err)
+	for _, view := range []string{"agent/4", "agent/4/", "agent/4%2F", "agent/4/*"} {
+		if err := prunes(view); err != nil {
+			t.Error(err)
+		}
 	}
 
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/acme/web.git/only/agent/4%2F/info/refs?service=git-receive-pack", nil)
@@ -119,7 +135,6 @@ func TestViewOfAFolderHasNoOtherAgentsBranch(t *testing.T) {
 			t.Errorf("another client is redirected to the listing %q", listing)
 		}
 	}
-	knownbug.Shows(t, "view-loses-its-slash", prunes("agent/4/"))
 }
 
 func TestPushThroughAViewHarmsNoNeighbour(t *testing.T) {
@@ -129,12 +144,14 @@ func TestPushThroughAViewHarmsNoNeighbour(t *testing.T) {
 	ann.Git("push", remote, "main:refs/heads/agent/4/x", "main:refs/heads/agent/42/x", "main:refs/heads/release-1")
 	mirror := c.Clone(t, "--mirror", remote+"/only/agent/4/")
 	ann.Commit(files{"a": "2"})
-	ann.Git("push", remote+"/only/agent/4", "main:refs/heads/agent/42/x", "main:refs/heads/agent/43/x")
+	ann.Git("push", remote, "main:refs/heads/agent/42/x", "main:refs/heads/agent/43/x")
 
-	const all, advice = "refs/heads/*:refs/heads/*", "end the URL with %2F"
-	ann.Fails(advice, "push", "--prune", remote+"/only/agent/4/", all)
+	const all = "refs/heads/*:refs/heads/*"
+	ann.Git("push", "--prune", remote+"/only/agent/4/", all)
+	checkRef(t, ann, remote, "refs/heads/agent/4/x", "")
+	checkRef(t, ann, remote, "refs/heads/agent/43/x", "main")
 	ann.Git("push", remote+"/only/agent/4*", "--delete", "agent/43/x")
-	mirror.Fails(advice, "push", "--mirror")
+	mirror.Git("push", "--mirror")
 	checkRef(t, ann, remote, "refs/heads/agent/42/x", "main")
 
 	// What is in the folder, or is asked for in so many words, can be forced and deleted.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -50,8 +51,8 @@ type Repository struct {
 
 	ctx   context.Context
 	fetch wal.ReadFile
-	// view is the prefix of the refs that are shown beside the default branch.
-	view        string
+	// view is the refs that are shown beside the default branch.
+	view        auth.View
 	objects     *pack.Set
 	parsedBytes int
 	// keptBytes is the memory of the items that have been returned.
@@ -87,7 +88,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 
 // open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.ShownPrefix()}
+	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown()}
 }
 
 func (r *Repository) rewind(at wal.Position) error {

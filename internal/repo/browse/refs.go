@@ -40,7 +40,7 @@ func (r *Repository) DefaultBranch() string {
 
 // shows reports whether a ref is in the caller's view.
 func (r *Repository) shows(name string) bool {
-	return name == r.DefaultBranch() || strings.HasPrefix(name, r.view)
+	return name == r.DefaultBranch() || r.view.Has(name)
 }
 
 // Refs returns a page of refs in order of name, and whether there are more. A
@@ -96,18 +96,21 @@ func (r *Repository) scan(q RefQuery, through string) (page []refs.Ref, err erro
 			page = append(page, ref)
 		}
 	}
-	if !strings.HasPrefix(r.DefaultBranch(), r.view) {
-		branch, ok, err := r.Now.Refs.Get(r.DefaultBranch())
+	for _, name := range slices.Compact([]string{r.DefaultBranch(), r.view.Name}) {
+		if name == "" || strings.HasPrefix(name, r.view.Prefix) {
+			continue
+		}
+		branch, ok, err := r.Now.Refs.Get(name)
 		if err != nil {
 			return nil, err
 		} else if ok {
 			add(branch)
 		}
 	}
-	if !strings.HasPrefix(q.Prefix, r.view) && !strings.HasPrefix(r.view, q.Prefix) {
+	if !strings.HasPrefix(q.Prefix, r.view.Prefix) && !strings.HasPrefix(r.view.Prefix, q.Prefix) {
 		return page, nil
 	}
-	for ref, err := range cost.Each(r.ctx, r.Now.Refs.Scan(max(q.Prefix, r.view), q.After)) {
+	for ref, err := range cost.Each(r.ctx, r.Now.Refs.Scan(max(q.Prefix, r.view.Prefix), q.After)) {
 		if err != nil {
 			return nil, err
 		}
@@ -237,7 +240,7 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 
 // Advice tells an owner what to do if Git's lists of refs have grown long. Otherwise it is empty.
 func (r *Repository) Advice() string {
-	if r.Now.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || r.view != "" {
+	if r.Now.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || !r.view.IsZero() {
 		return ""
 	}
 	return fmt.Sprintf("Lists of refs have grown long: Git reads up to %d branches and tags at each fetch, clone or push. "+

@@ -99,6 +99,8 @@ type Change struct {
 // the repository, and its caller has confirmed the replica.
 type Request struct {
 	Change
+	// PushedTo is the name under [RefPrefix] by which Git asked for the landing, if it did.
+	PushedTo string
 	// Pack is a Git pack with what the repository lacks of the source.
 	Pack io.Reader
 	// From is the objects of another repository, which has the source.
@@ -270,6 +272,9 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o.file, o.Landing.Actor = offer.File(), r.Grant.Subject
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
+		if err := r.checkNamesNoRef(s); err != nil {
+			return err
+		}
 		k, err := l.try(ctx, t, s, o, r.DryRun)
 		if err == nil {
 			result = Result{Position: s.Position, Tree: k.tip.Tree}
@@ -300,6 +305,22 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return Result{}, RefusalOf(receipt)
 	}
 	return Result{Position: receipt.Verdict.Position, ID: receipt.New}, nil
+}
+
+// checkNamesNoRef refuses a push to a name that a stored ref has too. It may be a mirror's update of that ref.
+func (r *Request) checkNamesNoRef(s *replica.Snapshot) error {
+	if r.PushedTo == "" {
+		return nil
+	}
+	if _, stored, err := s.Refs.Get(r.PushedTo); !stored {
+		return err
+	}
+	return unlandable("%s", StoredRefAdvice(r.PushedTo))
+}
+
+// StoredRefAdvice is the reason for that refusal.
+func StoredRefAdvice(name string) string {
+	return name + " is a stored ref here: to land, delete it first; to update it, add -o " + LiteralOption
 }
 
 // endTrial gives back the processor, and the memory that a landing does not need while it waits.

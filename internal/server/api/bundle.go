@@ -27,7 +27,7 @@ func (x *exchange) bundle() error {
 	if err != nil {
 		return err
 	}
-	if x.grant.ShownPrefix() != "" {
+	if !x.grant.Shown().IsZero() {
 		return problem(http.StatusForbidden, "a bundle holds all refs, and the token is limited to a view")
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {

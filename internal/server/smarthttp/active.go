@@ -17,7 +17,7 @@ const activeRefs = 4096
 // have chosen that, and a view of a prefix comes first.
 func (x *exchange) shortens(s *wal.State) bool {
 	inToken := x.caller.Grant != nil && x.caller.Grant.View == auth.ActiveView
-	return x.view == "" && (x.active || inToken || s.Settings.ActiveByDefault)
+	return x.view.IsZero() && (x.active || inToken || s.Settings.ActiveByDefault)
 }
 
 // activeView returns the answer to a request for some prefixes. Git asks for all branches, all

@@ -25,9 +25,12 @@ func newAnswer(w http.ResponseWriter, route Route) *answer {
 	return &answer{ResponseWriter: w, control: http.NewResponseController(w), route: route}
 }
 
-// nameService starts a listing with the line that protocol v0 requires.
-func (a *answer) nameService() {
+// nameService starts a listing with the line that protocol v0 requires. All that v1 adds is a line that says so.
+func (a *answer) nameService(version int) {
 	a.preamble = append(pktline.Appendf(nil, "# service=%s\n", a.route.service), pktline.Flush...)
+	if version == 1 {
+		a.preamble = pktline.Append(a.preamble, "version 1\n")
+	}
 }
 
 func (a *answer) begin() {

@@ -23,8 +23,11 @@ const (
 func (x *exchange) version() int { return versionOf(x.r) }
 
 func versionOf(r *http.Request) int {
-	if slices.Contains(strings.Split(r.Header.Get("Git-Protocol"), ":"), "version=2") {
+	switch asked := strings.Split(r.Header.Get("Git-Protocol"), ":"); {
+	case slices.Contains(asked, "version=2"):
 		return 2
+	case slices.Contains(asked, "version=1"):
+		return 1
 	}
 	return 0
 }
@@ -43,7 +46,7 @@ func (x *exchange) listForFetch() error {
 		}
 		return upload.AdvertiseV2(x.w)
 	}
-	x.w.nameService()
+	x.w.nameService(x.version())
 	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()

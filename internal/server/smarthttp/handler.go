@@ -61,7 +61,7 @@ type exchange struct {
 	r      *http.Request
 	w      *answer
 	caller *access.Caller
-	view   view
+	view   auth.View
 	// sealFailed says that the seal was made when the position could not be read.
 	sealFailed bool
 }
@@ -115,11 +115,20 @@ func (x *exchange) serve() error {
 	case !x.listing && x.r.Header.Get("Content-Type") != "application/x-"+x.service+"-request":
 		// No web page can send this type to another site, with its user's password.
 		return &reply.Refusal{Status: http.StatusUnsupportedMediaType, Reason: "wrong Content-Type for " + x.service}
+	case x.moved != "":
+		return x.redirectToRepository(x.moved)
 	}
 	if x.needsSeal() && !repo.Reserved() {
 		return x.redirectToSeal(repo)
 	}
 	x.openSeal(repo)
+	if x.beside != "" {
+		if meant, err := x.findSubmodule(repo); err != nil {
+			return err
+		} else if meant != string(repo) {
+			return x.redirectToRepository(meant + ".git")
+		}
+	}
 	asked := reply.RequestOf(x.r)
 	asked.MayDelete = x.service == receivePack
 	if x.r.ContentLength == int64(len(pktline.Flush)) {

@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,23 +9,55 @@ import (
 	"strconv"
 	"strings"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
+// writesLandingRef reports whether an update gives a value to a name under refs/for/.
+func writesLandingRef(u wal.Update) bool {
+	return strings.HasPrefix(u.Name, land.RefPrefix) && !u.New.IsZero()
+}
+
 func (c *commands) lands() bool {
-	isFor := func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) && !u.New.IsZero() }
-	return slices.ContainsFunc(c.updates, isFor) && !slices.Contains(c.options, land.LiteralOption)
+	return !c.landing.literal && slices.ContainsFunc(c.updates, writesLandingRef)
+}
+
+// checkLanding refuses a push if it is unclear whether, or how, it is meant to land.
+func (c *commands) checkLanding() error {
+	o, reason := c.landing, ""
+	switch {
+	case o.unclear != nil && slices.ContainsFunc(c.updates, writesLandingRef):
+		reason = o.unclear.Error()
+	case c.lands() && len(c.updates) > 1:
+		reason = "a push to " + land.RefPrefix + "BRANCH can have no other refs; to store a ref of that name, add -o " + land.LiteralOption
+	case c.lands() && !c.updates[0].Old.IsZero():
+		reason = land.StoredRefAdvice(c.updates[0].Name)
+	case c.lands():
+		return nil
+	case o.dryRun:
+		reason = "-o dry-run is only for a landing: push to " + land.RefPrefix + "BRANCH, or use git push --dry-run"
+	case o.old != nil:
+		reason = "-o old is only for a landing: push to " + land.RefPrefix + "BRANCH, or use git push --force-with-lease"
+	case o.strategy != "":
+		reason = "-o strategy=" + string(o.strategy) + " is only for a landing: push to " + land.RefPrefix + "BRANCH"
+	default:
+		return nil
+	}
+	return &push.Refusal{Update: push.AllUpdates, Reason: reason}
+}
+
+// checkLiteral keeps a token that may only land from storing a ref of that name, which would stop everyone's landings.
+func (x *exchange) checkLiteral(updates []wal.Update) error {
+	if i := slices.IndexFunc(updates, writesLandingRef); i >= 0 && !x.caller.Grant.MayWrite("refs/") {
+		return &push.Refusal{Update: i, Reason: "only a token that may write every ref can store one under " + land.RefPrefix}
+	}
+	return nil
 }
 
 // land is push for one to refs/for/BRANCH.
 func (x *exchange) land(c *commands, pack io.Reader, report *report) error {
-	request, err := c.landing()
-	if err != nil {
-		return &push.Refusal{Update: push.AllUpdates, Reason: err.Error()}
-	}
+	request := c.landingRequest()
 	if x.listed != nil {
 		request.Since, request.Label = max(*x.listed, 1), x.label
 	}
@@ -47,30 +80,12 @@ func (x *exchange) land(c *commands, pack io.Reader, report *report) error {
 	return err
 }
 
-// landing reads a push to refs/for/BRANCH, and those of its options that are about landing. All are logged.
-func (c *commands) landing() (r land.Request, err error) {
-	if len(c.updates) > 1 {
-		return r, errors.New("a push to " + land.RefPrefix + "BRANCH can have no other refs")
+// landingRequest reads a push to refs/for/BRANCH. All its options are logged.
+func (c *commands) landingRequest() land.Request {
+	u, o := c.updates[0], c.landing
+	change := land.Change{
+		Branch: "refs/heads/" + strings.TrimPrefix(u.Name, land.RefPrefix), Source: u.New,
+		Strategy: cmp.Or(o.strategy, land.Merge), Old: o.old, Message: o.message,
 	}
-	r.Branch = "refs/heads/" + strings.TrimPrefix(c.updates[0].Name, land.RefPrefix)
-	r.Source = c.updates[0].New
-	r.Strategy = land.Merge
-	r.Options = c.options
-	for _, option := range c.options {
-		switch name, value, _ := strings.Cut(option, "="); name {
-		case "strategy":
-			r.Strategy, err = land.ParseStrategy(value)
-		case "message":
-			r.Message = value
-		case "old":
-			r.Old = new(git.ID)
-			*r.Old, err = git.ParseID(value)
-		case "dry-run":
-			r.DryRun = true
-		}
-		if err != nil {
-			return r, fmt.Errorf("the option %.80q: %w", option, err)
-		}
-	}
-	return r, nil
+	return land.Request{Change: change, PushedTo: u.Name, Options: c.options, DryRun: o.dryRun}
 }

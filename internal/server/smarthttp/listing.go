@@ -13,7 +13,7 @@ import (
 // list has write make a listing of repo, in the way that suits its length and the link.
 func (x *exchange) list(repo upload.Repository, write func(io.Writer) error) error {
 	whole, unshortened := repo.(viewedRepo)
-	mayBeLong := unshortened && whole.snapshot.RefCount > wal.MaxOrdinaryRefs && len(x.view) <= len("refs/heads/")
+	mayBeLong := unshortened && whole.snapshot.RefCount > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
 	if !mayBeLong || !x.gainsFromGzip() {
 		return write(x.uploadWriter())
 	}

@@ -76,7 +76,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if c.lands() {
 		return c, x.land(c, body, report)
 	}
-	if err := x.spareNeighbours(c.updates); err != nil {
+	if err := x.checkLiteral(c.updates); err != nil {
 		return c, err
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{
@@ -87,23 +87,6 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	})
 	return c, err
 }
-
-// spareNeighbours keeps --prune and --mirror from deleting or forcing what they may have been shown by mistake.
-func (x *exchange) spareNeighbours(updates []wal.Update) error {
-	for i, u := range updates {
-		if u.Old.IsZero() || !mayBeNeighbour(x.Route.view, u.Name) {
-			continue
-		}
-		if u.New.IsZero() {
-			return &push.Refusal{Update: i, Reason: neighbourAdvice}
-		}
-		updates[i].ForwardOnly = true
-	}
-	return nil
-}
-
-const neighbourAdvice = "this view may be meant as a folder, so it deletes and forces nothing outside that: " +
-	"end the URL with %2F for the folder, or with * for every name that starts so"
 
 // refuseUnread answers a request of which not one command could be read.
 func (x *exchange) refuseUnread(err error, report *report) error {
@@ -131,8 +114,6 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 	switch code := refusal.Verdict.Code; {
 	case code == wal.Moved && !c.updates[refusal.Update].Old.IsZero():
 		report.say("Another push changed " + c.updates[refusal.Update].Name + " first. Fetch, and try again.\n")
-	case code == wal.NotForward:
-		refusal.Reason = neighbourAdvice
 	case code == wal.Clash:
 		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
 	}
@@ -155,7 +136,7 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 	// The push is refused in any case, so a failure here only loses the advice.
 	_ = x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) (err error) {
 		refused := updates[max(refusal.Update, 0)]
-		if x.view != "" && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
+		if !x.view.IsZero() && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
 			if _, shown, _ := x.viewOf(s).Ref(refused.Name); !shown {
 				report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
 			}

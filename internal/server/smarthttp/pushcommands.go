@@ -20,6 +20,7 @@ type commands struct {
 	updates      []wal.Update
 	options      []string
 	capabilities []string
+	landing      landingOptions
 }
 
 func (c *commands) wants(capability string) bool { return slices.Contains(c.capabilities, capability) }
@@ -33,7 +34,11 @@ func readCommands(body io.Reader) (*commands, error) {
 		case err != nil:
 			return c, badRequest("cannot read the push's commands: %v", err)
 		case kind == pktline.KindFlush:
-			return c, c.readOptions(r)
+			if err := c.readOptions(r); err != nil {
+				return c, err
+			}
+			c.landing = readLandingOptions(c.options)
+			return c, c.checkLanding()
 		case bytes.HasPrefix(line, []byte("shallow ")) && len(c.updates) == 0:
 			if shallows == maxShallowLines {
 				return c, badRequest("the clone has over %d shallow commits; push from one of fewer branches", maxShallowLines)

@@ -2,16 +2,12 @@ package smarthttp
 
 import (
 	"io"
-	"iter"
 	"slices"
-	"strings"
 	"time"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/land"
 )
 
 // A client must be shown a ref's value before it can update it, but does not say which
@@ -36,7 +32,7 @@ func (x *exchange) trims(s *wal.State) bool { return x.shortens(s) && x.mayTrim(
 
 // mayTrim reports whether it would be, with the active view.
 func (x *exchange) mayTrim(s *wal.State) bool {
-	return x.view == "" && s.RefCount > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
+	return x.view.IsZero() && s.RefCount > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
 }
 
 // listForPush answers GET info/refs?service=git-receive-pack, the first request of a
@@ -46,7 +42,7 @@ func (x *exchange) listForPush() error {
 	if x.seal != nil && x.listed != nil && x.redirectTo(*x.listed, x.label) {
 		return nil
 	}
-	x.w.nameService()
+	x.w.nameService(x.version())
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
 		// This comes after the read, so that damage which lasts is reported as what it is.
 		if x.sealFailed {
@@ -68,12 +64,8 @@ func (x *exchange) listForPush() error {
 			repo = x.trimmed(x.viewOf(s))
 		}
 		haves := slices.Concat(x.storedBases(s), s.Recent.DefaultTips)
-		shown := repo
-		if x.view != "refs" {
-			shown = withoutLandings{repo}
-		}
 		return x.list(repo, func(w io.Writer) error {
-			return x.UploadPack.AdvertisePush(x.ctx, w, shown, s.UploadCache(), pushCapabilities, haves)
+			return x.UploadPack.AdvertisePush(x.ctx, w, repo, s.UploadCache(), pushCapabilities, haves)
 		})
 	})
 }
@@ -102,23 +94,4 @@ func (x *exchange) trimmed(repo viewedRepo) shortList {
 	return newShortList(repo, prefixes, func(ref *wal.RecentRef) bool {
 		return ref.Used >= common || (ref.Used >= own && ref.Actor == actor)
 	})
-}
-
-// withoutLandings leaves out the refs to which changes are pushed to be landed. Git would
-// refuse to land anything that does not descend from such a ref.
-type withoutLandings struct{ upload.Repository }
-
-func (r withoutLandings) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
-	return func(yield func(git.Ref, error) bool) {
-		for ref, err := range r.Repository.Refs(prefix, first) {
-			if !strings.HasPrefix(ref.Name, land.RefPrefix) && !yield(ref, err) {
-				return
-			}
-		}
-	}
-}
-
-func (r withoutLandings) RangeVersion(first, end string) ([]byte, bool, error) {
-	version, ok, err := r.Repository.RangeVersion(first, end)
-	return append([]byte(land.RefPrefix), version...), ok, err
 }

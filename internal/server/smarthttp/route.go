@@ -13,6 +13,8 @@ import (
 type Route struct {
 	repo, view, service string
 	listing, active     bool
+	// moved, unless empty, is the path to which a submodule's request belongs, and beside is where it came from. See submodule.go.
+	moved, beside string
 	// listed, unless nil, is the position in the URL, and direct says that the URL is not to get one. See pushposition.go.
 	listed *wal.Position
 	direct bool
@@ -63,7 +65,12 @@ func Match(r *http.Request) (route Route, ok bool) {
 		}
 	}
 	route.repo = strings.TrimPrefix(path, "/")
+	moved, isSubmodule := submodulePath(route.repo)
 	switch parts := strings.SplitN(route.repo, "/", 4); {
+	case isSubmodule:
+		route.repo, route.moved = parts[0]+"/"+parts[1], moved
+	case len(parts) == 4 && parts[2] == "beside":
+		route.repo, route.beside = parts[0]+"/"+parts[1], parts[3]
 	case len(parts) == 4 && parts[2] == "only":
 		route.repo, route.view = parts[0]+"/"+parts[1], parts[3]
 	case len(parts) == 3 && parts[2] == auth.ActiveView:

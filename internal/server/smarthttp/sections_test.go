@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -62,11 +63,11 @@ func TestRememberedListingsAreCurrent(t *testing.T) {
 			flush()
 		}
 		names := slices.Sorted(maps.Keys(twin))
-		for _, v := range []view{"", "refs/heads/a", "refs/tags/"} {
+		for _, v := range []auth.View{{}, {Prefix: "refs/heads/a"}, {Prefix: "refs/tags/"}} {
 			for _, prefix := range append(prefixes, "refs/") {
 				var want, got bytes.Buffer
 				for _, name := range names {
-					if strings.HasPrefix(name, prefix) && strings.HasPrefix(name, string(v)) {
+					if strings.HasPrefix(name, prefix) && strings.HasPrefix(name, v.Prefix) {
 						want.Write(pktline.Appendf(nil, "%s %s\n", twin[name], name))
 					}
 				}

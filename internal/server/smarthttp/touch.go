@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -41,7 +42,7 @@ func (x *exchange) logFetchedRefs(s *replica.Snapshot, request *upload.Request) 
 		return nil
 	}
 	names := request.Prefixes
-	if x.version() == 0 {
+	if x.version() < 2 {
 		var err error
 		if names, err = clonedBranches(x.ctx, s.State, request.Wants()); err != nil {
 			return err
@@ -153,7 +154,7 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update, more bool) (
 
 // writer names the caller, if it has a token, for its bases.
 func (x *exchange) writer() wal.Writer {
-	return wal.NewWriter(x.caller.Grant.Holder(), string(x.view), x.caller.Grant.ID)
+	return wal.NewWriter(x.caller.Grant.Holder(), cmp.Or(x.view.Name, x.view.Prefix), x.caller.Grant.ID)
 }
 
 // logBases remembers the commits of a writer's shallow fetch. Its next push uploads the whole tree

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"iter"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -17,33 +18,18 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A view is the refs that a caller is shown: the default branch, and those whose
-// names start with the prefix. The empty view is no view, and shows all refs.
-type view string
-
-// defaultBranchOnly is a prefix that no ref has.
-const defaultBranchOnly view = "\x00"
+// defaultBranchOnly has a prefix that no ref has.
+var defaultBranchOnly = auth.View{Prefix: "\x00"}
 
 // newView combines the view in a URL with the one in a token.
-func newView(inURL string, grant *auth.Grant) view {
-	if inURL != "" {
-		inURL = auth.ViewPrefix(inURL)
-	}
-	if prefix, ok := overlap(inURL, grant.ShownPrefix()); ok {
-		return view(prefix)
+func newView(inURL string, grant *auth.Grant) auth.View {
+	switch asked, allowed := auth.ParseView(inURL), grant.Shown(); {
+	case allowed.Contains(asked):
+		return asked
+	case asked.Contains(allowed):
+		return allowed
 	}
 	return defaultBranchOnly
-}
-
-// mayBeNeighbour reports whether the view in a URL shows a ref only if it is not meant as a folder. Git sends
-// /only/agent/4/ as it does /only/agent/4, so the caller may never have asked for agent/42.
-// A view that ends in a slash or a star says what it means, as does one such as release-.
-func mayBeNeighbour(inURL, name string) bool {
-	if inURL == "" || strings.ContainsAny(inURL[len(inURL)-1:], "/*-_.") {
-		return false
-	}
-	rest, shown := strings.CutPrefix(name, auth.ViewPrefix(inURL))
-	return shown && rest != "" && rest[0] != '/'
 }
 
 // overlap returns the prefix of the names that have both prefixes, if any do.
@@ -58,7 +44,7 @@ func overlap(a, b string) (string, bool) {
 type viewedRepo struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
-	view     view
+	view     auth.View
 }
 
 func (x *exchange) viewOf(s *replica.Snapshot) viewedRepo { return viewedRepo{x.ctx, s, x.view} }
@@ -84,7 +70,7 @@ func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
 func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
 
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
-	if name != s.DefaultBranch() && !strings.HasPrefix(name, string(s.view)) {
+	if name != s.DefaultBranch() && !s.view.Has(name) {
 		return git.Ref{}, false, nil
 	}
 	ref, ok, err := s.snapshot.Refs.Get(name)
@@ -93,18 +79,19 @@ func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 
 func (s viewedRepo) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
-		both, some := overlap(prefix, string(s.view))
-		// If the default branch is outside the view, it sorts before or after all other refs.
-		branch := s.DefaultBranch()
-		apart := branch >= first && strings.HasPrefix(branch, prefix) && !strings.HasPrefix(branch, string(s.view))
-		yieldDefault := func() bool {
-			ref, ok, err := s.Ref(branch)
-			if !ok && err == nil {
-				return true
+		both, some := overlap(prefix, s.view.Prefix)
+		yieldNamed := func(names []string) bool {
+			for _, name := range names {
+				ref, ok, err := s.Ref(name)
+				if (ok || err != nil) && (!yield(ref, err) || err != nil) {
+					return false
+				}
 			}
-			return yield(ref, err) && err == nil
+			return true
 		}
-		if apart && branch < both && !yieldDefault() {
+		apart := s.namesApart(prefix, first)
+		before, _ := slices.BinarySearch(apart, both)
+		if !yieldNamed(apart[:before]) {
 			return
 		}
 		if some {
@@ -114,10 +101,17 @@ func (s viewedRepo) Refs(prefix, first string) iter.Seq2[git.Ref, error] {
 				}
 			}
 		}
-		if apart && branch >= both {
-			yieldDefault()
-		}
+		yieldNamed(apart[before:])
 	}
+}
+
+// namesApart returns, in order, the names that are shown though they lack the view's prefix. Each sorts before or after all that have it.
+func (s viewedRepo) namesApart(prefix, first string) []string {
+	names := slices.DeleteFunc([]string{s.DefaultBranch(), s.view.Name}, func(name string) bool {
+		return name == "" || name < first || !strings.HasPrefix(name, prefix) || strings.HasPrefix(name, s.view.Prefix)
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (s viewedRepo) RangeVersion(first, end string) ([]byte, bool, error) {
@@ -125,7 +119,7 @@ func (s viewedRepo) RangeVersion(first, end string) ([]byte, bool, error) {
 }
 
 func (s viewedRepo) TagsVersion() uint64 {
-	prefix, some := overlap("refs/tags/", string(s.view))
+	prefix, some := overlap("refs/tags/", s.view.Prefix)
 	if !some {
 		return 0
 	}

@@ -1,0 +1,48 @@
+package auth
+
+import "strings"
+
+// A View is the refs that are listed beside the default branch: those that start with Prefix, and the one
+// called Name. The zero View is no view, and has all refs.
+type View struct {
+	Prefix string
+	// Name is empty, or else Prefix without its last slash.
+	Name string
+}
+
+// ParseView reads a view as a token or the URL /only/VIEW spells it. It is of branches, unless it is "refs" or under that.
+// Git cannot tell a server "x" from "x/" at the end of a URL, so "x" is that name and that folder, and never "xy".
+// To mean every name that starts so, a view ends in a star, or in a character with which a name would not end.
+func ParseView(text string) View {
+	if text == "" {
+		return View{}
+	}
+	if text != "refs" && !strings.HasPrefix(text, "refs/") {
+		text = "refs/heads/" + text
+	}
+	if strings.ContainsAny(text[len(text)-1:], "*/-_.") {
+		return View{Prefix: strings.TrimSuffix(text, "*")}
+	}
+	return View{Prefix: text + "/", Name: text}
+}
+
+// IsZero reports whether v is no view.
+func (v View) IsZero() bool { return v == View{} }
+
+// Has reports whether a ref is in the view.
+func (v View) Has(ref string) bool {
+	return strings.HasPrefix(ref, v.Prefix) || (v.Name != "" && ref == v.Name)
+}
+
+// Contains reports whether v has all that other does. If neither of two views contains the other, they share no ref.
+func (v View) Contains(other View) bool {
+	return strings.HasPrefix(other.Prefix, v.Prefix) && (other.Name == "" || v.Has(other.Name))
+}
+
+// Shown returns the grant's view. It is zero if the holder can see all refs, as with the active view, or with no grant.
+func (g *Grant) Shown() View {
+	if g == nil || g.View == ActiveView {
+		return View{}
+	}
+	return ParseView(g.View)
+}
