@@ -134,7 +134,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
-		[]edit{{"propose/submit.go", `fmt.Errorf("%w: %w", replica.ErrUnknown, err)`, "err"}},
+		[]edit{{"propose/submit.go", `"%w: %w", replica.ErrUnknown`, `"%v: %w", replica.ErrUnknown`}},
 	},
 	{
 		"no-deduplication", regexp.MustCompile(`after its verdict`),
