@@ -247,9 +247,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
-1. [A stale copy of a hold vouched for a swept file](bugs/open/copy-vouches-for-swept.md) (partly fixed)
 1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/open/helper-push-has-no-position.md) (partly fixed)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
+1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/open/reposted-push.md) (partly fixed)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A store whose clock was wrong ended the retention window early](bugs/open/stores-clock-is-believed.md) (partly fixed)
@@ -308,6 +308,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The loop for upgrades lost a fork's default branch that is not UTF-8](bugs/fixed/carried-default-branch-not-utf8.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
+1. [A stale copy of a hold vouched for a swept file](bugs/fixed/copy-vouches-for-swept.md)
 1. [A page of another file's records passed in an LFS upload](bugs/fixed/crc-of-a-clients-records.md)
 1. [A page of another pack's buckets passed every check, and a collection dropped live objects](bugs/fixed/crc-of-sealed-bytes.md)
 1. [Damage to a parent's log hid a release from a fork that was put back](bugs/fixed/damage-hides-a-release.md)

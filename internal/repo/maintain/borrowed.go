@@ -119,7 +119,7 @@ func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) (
 				strikeOff(holder, share.Keys)
 			}
 		}
-		// A copy is never narrowed. So it counts only for files that are still there.
+		// A copy is never narrowed, though its hold may have been while the log had it. So it counts only for files that are still there.
 		if len(keys) == 0 {
 			return nil
 		}

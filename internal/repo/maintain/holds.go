@@ -223,7 +223,7 @@ func (l lender) allShares(ctx context.Context, s *wal.State) ([]wal.Share, error
 	return slices.Concat(s.Holds, copied), nil
 }
 
-// honourCopiedHolds spares what forks still use under holds that the plan's log does not have.
+// honourCopiedHolds spares the keys of holds that the plan's log does not have, and that forks still use.
 func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	holds, err := l.unloggedHolds(ctx, plan.state)
 	if err != nil {
@@ -265,18 +265,20 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 
 // neededOfCopiedHold deletes the copy if its fork needs nothing. A fork that is restored
 // meanwhile may see the copy and rely on it, so the fork is asked again afterwards.
+//
+// A copy that stays spares all its keys, even those that are out of use, since it vouches for them all.
 func (l lender) neededOfCopiedHold(ctx context.Context, hold wal.Hold) ([]string, error) {
 	if l.report.DryRun {
 		return hold.Keys, nil // Asking the fork may write to its log.
 	}
-	if needed := l.stillNeeded(ctx, hold); len(needed) > 0 {
-		return needed, ctx.Err()
+	if len(l.stillNeeded(ctx, hold)) > 0 {
+		return hold.Keys, ctx.Err()
 	}
 	if err := l.config.Bucket.Delete(ctx, l.repo.HoldKey(hold.Holder)); err != nil {
 		return nil, err
 	}
-	if needed := l.stillNeeded(ctx, hold); len(needed) > 0 {
-		return needed, l.copyHold(ctx, &hold)
+	if len(l.stillNeeded(ctx, hold)) > 0 {
+		return hold.Keys, l.copyHold(ctx, &hold)
 	}
 	return nil, nil
 }

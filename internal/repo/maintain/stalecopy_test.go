@@ -1,6 +1,9 @@
 package maintain
 
 import (
+	"context"
+	"errors"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
@@ -20,18 +23,42 @@ func (s *server) forkTwice(name wal.Repo) *server {
 	return fork
 }
 
+// staleCopies are the ways to make a fork, and leave the copy of a hold that the parent's log lacks.
+var staleCopies = map[string]func(parent *server) (fork *server){
+	"forked twice": func(parent *server) *server { return parent.forkTwice(child) },
+	"parent put back": func(parent *server) *server {
+		defer parent.backUp()()
+		return parent.fork(child)
+	},
+	"attempt killed": func(parent *server) *server {
+		victim := parent.start()
+		ctx, kill := context.WithCancel(parent.Context())
+		defer kill()
+		victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if call.Op == buckettest.Put && strings.HasPrefix(call.Key, testRepo.HoldPrefix()) {
+				defer kill()
+			}
+			return apply()
+		})
+		if victim.tryFork(ctx, child, parent.state().Born) == nil {
+			parent.Fatal("the attempt was not killed")
+		}
+		j := parent.newJob(testRepo, 1, nil)
+		defer j.close()
+		must(0, lender{j}.releaseHolds(parent.Context(), 1))
+		return parent.fork(child)
+	},
+}
+
 // forkThatGaveUpATable has the copy of a hold that still names its parent's ref table. Putting it back makes it use that again.
-func (w *world) forkThatGaveUpATable(twice bool) (fork *server, main git.ID, table string, restore func()) {
+func (w *world) forkThatGaveUpATable(makeFork func(*server) *server) (fork *server, main git.ID, table string, restore func()) {
 	parent := w.start()
 	main = parent.pushWithLFS(1)
 	parent.gc()
-	if twice {
-		fork = parent.forkTwice(child)
-	} else {
-		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
-		fork = parent.fork(child)
-		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
-	}
+	fork = makeFork(parent)
 	table, restore = fork.state().Tables[0].Key, fork.backUp()
 	fork.push("other", git.ID{}, adding(blob(2, 10)))
 	fork.gc()
@@ -40,13 +67,11 @@ func (w *world) forkThatGaveUpATable(twice bool) (fork *server, main git.ID, tab
 }
 
 func TestCopyOfAHoldDoesNotVouchForASweptFile(t *testing.T) {
-	for _, twice := range []bool{false, true} {
+	for _, makeFork := range staleCopies {
 		inWorld(t, func(w *world) {
-			fork, main, table, restore := w.forkThatGaveUpATable(twice)
+			fork, main, table, restore := w.forkThatGaveUpATable(makeFork)
 			w.start().gc()
-			if bucket.Look(w.Context(), w.bucket, table) == nil {
-				t.Fatal("the table was not swept")
-			}
+			must(0, w.bucket.Delete(w.Context(), table)) // A sweep of format 4 did.
 			restore()
 			main = fork.push("main", main, adding(blob(4, 10), main)) // It has the table on its disk.
 			w.checkForkWithLFS(child, main, 1)
@@ -55,25 +80,42 @@ func TestCopyOfAHoldDoesNotVouchForASweptFile(t *testing.T) {
 }
 
 func TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept(t *testing.T) {
-	for name, twice := range map[string]bool{"forked twice": true, "parent put back": false} {
+	for name, makeFork := range staleCopies {
 		t.Run(name, func(t *testing.T) {
-			var err error
 			inWorld(t, func(w *world) {
-				fork, main, _, restore := w.forkThatGaveUpATable(twice)
+				fork, main, _, restore := w.forkThatGaveUpATable(makeFork)
 				sweeper := w.start()
 				paused := sweeper.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Delete }, func() {
 					restore()
-					fork.push("main", main, adding(blob(4, 10), main))
+					main = fork.push("main", main, adding(blob(4, 10), main))
 				})
 				sweeper.gc()
 				if !paused() {
 					t.Fatal("nothing was swept")
 				}
-				_, err = w.start().Verify(w.Context(), child, func(string) {})
+				w.checkForkWithLFS(child, main, 1)
 			})
-			knownbug.Shows(t, "copy-vouches-for-swept", err)
 		})
 	}
+}
+
+func TestForkIsPutBackAtEveryWriteOfTheCollectionThatNarrowsItsHold(t *testing.T) {
+	long(t)
+	var wrong error
+	atEveryStep(t, func(w *world, n int) bool {
+		fork, main, _, restore := w.forkThatGaveUpATable(func(parent *server) *server { return parent.fork(child) })
+		sweeper := w.start()
+		reached := sweeper.pauseAt(n, isWrite, func() {
+			restore()
+			main = fork.push("main", main, adding(blob(4, 10), main))
+		})
+		sweeper.gc()
+		paused := reached()
+		_, err := w.start().Verify(w.Context(), child, func(string) {})
+		wrong = errors.Join(wrong, err)
+		return paused
+	})
+	knownbug.Shows(t, "release-overtakes-restored-fork", wrong)
 }
 
 func TestReleasedCopyOfAHoldChargesTheOwnerNothing(t *testing.T) {
