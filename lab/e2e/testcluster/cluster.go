@@ -32,6 +32,8 @@ type Config struct {
 	Flags, Env []string
 	// Bucket is the URL of a bucket to use in place of a new stand-in.
 	Bucket string
+	// Secret is given to each server when it starts. The default is a new one.
+	Secret string
 	// TLS gives the servers a certificate, which this package's clients trust.
 	TLS bool
 }
@@ -43,8 +45,8 @@ type Cluster struct {
 	// Store controls the stand-in, to which a server is known by its Name. It
 	// is nil if the test brought its own bucket.
 	Store *control.Client
-	// Secret is given to each server when it starts. Token may do everything.
-	Secret, Token string
+	// Token may do everything.
+	Token string
 
 	t     testing.TB
 	trust trust
@@ -54,7 +56,8 @@ type Cluster struct {
 func Start(t testing.TB, config Config) *Cluster {
 	t.Helper()
 	Program(t)
-	c := &Cluster{Config: config, Secret: auth.NewSecret(), t: t, trust: newTrust(t, config.TLS)}
+	config.Secret = cmp.Or(config.Secret, auth.NewSecret())
+	c := &Cluster{Config: config, t: t, trust: newTrust(t, config.TLS)}
 	if c.Bucket == "" {
 		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
 	}
