@@ -54,9 +54,9 @@ type probedBucket struct {
 	probe func() error
 }
 
-func (b probedBucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (b probedBucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	if err := b.probe(); err != nil {
 		return bucket.Absent, err
 	}
-	return b.Bucket.Swap(ctx, key, old, body)
+	return b.Bucket.Swap(ctx, key, old, body, opts...)
 }

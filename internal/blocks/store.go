@@ -189,10 +189,8 @@ func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, e
 		s.fromPeers.Add(float64(len(data)))
 		return data, nil
 	}
-	if via.Shared && l != forLater {
-		ctx = bucket.Hedge(ctx)
-	}
-	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset); err != nil {
+	hedge := bucket.HedgeIf(via.Shared && l != forLater)
+	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge); err != nil {
 		return nil, err
 	}
 	s.fromBucket.Add(float64(len(data)))

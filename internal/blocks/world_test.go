@@ -121,7 +121,7 @@ type countedBucket struct {
 	server *server
 }
 
-func (b countedBucket) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (b countedBucket) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
 	b.server.reads.Add(1)
 	b.server.readBytes.Add(int64(len(dst)))
 	if b.server.before != nil {
@@ -129,7 +129,7 @@ func (b countedBucket) ReadAt(ctx context.Context, key string, dst []byte, offse
 			return err
 		}
 	}
-	return b.Bucket.ReadAt(ctx, key, dst, offset)
+	return b.Bucket.ReadAt(ctx, key, dst, offset, opts...)
 }
 
 func (s *server) neighbours() []cluster.Member {

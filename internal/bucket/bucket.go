@@ -48,20 +48,20 @@ type Upload struct {
 type Bucket interface {
 	// Get reads a whole small object. If it still has the version known, Get
 	// returns ErrUnchanged. With known Absent the read is unconditional.
-	Get(ctx context.Context, key string, known Version) ([]byte, Info, error)
+	Get(ctx context.Context, key string, known Version, opts ...Option) ([]byte, Info, error)
 
 	// ReadAt fills dst from the object, starting at offset. If the object is too short
 	// for that, it fails with [ErrMismatch].
-	ReadAt(ctx context.Context, key string, dst []byte, offset int64) error
+	ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error
 
 	// Put stores size bytes under key, in parallel parts if there are many.
-	Put(ctx context.Context, key string, body io.ReaderAt, size int64) error
+	Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error
 
 	// Swap replaces the object if it has the version old, or creates it if old
 	// is Absent. It never repeats a request that may have landed. After any error
 	// other than ErrConflict the outcome is unknown: the write may have
 	// landed, and may yet.
-	Swap(ctx context.Context, key string, old Version, body []byte) (Version, error)
+	Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (Version, error)
 
 	// List returns, in order, up to limit objects whose keys start with prefix
 	// and sort after the key after. Fewer than limit means that none are left.

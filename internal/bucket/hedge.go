@@ -25,14 +25,6 @@ const (
 	sizeKinds      = 7 // up to 4 MiB
 )
 
-type hedgeKey struct{}
-
-// Hedge lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
-// that loses is cancelled, but may still land, like any write that got no answer. So a Put may
-// be hedged only if its key never has other linked bytes, and a sweep deletes it again once nothing names it.
-// A hedged Swap that fails may have landed, even after [ErrConflict].
-func Hedge(ctx context.Context) context.Context { return context.WithValue(ctx, hedgeKey{}, true) }
-
 // A hedger learns how long each kind of call takes, and sends the twins.
 type hedger struct {
 	Bucket
@@ -101,13 +93,13 @@ func (k *kind) payForTwin() bool {
 
 // race makes a call, and reports whether its twin's results are the ones to use. Each function
 // reports whether it has succeeded, and neither is running when race returns.
-func (h *hedger) race(ctx context.Context, k *kind, call, twin func(context.Context) bool) (twinWon bool) {
+func (h *hedger) race(ctx context.Context, k *kind, opts []Option, call, twin func(context.Context) bool) (twinWon bool) {
 	if k == nil {
 		call(ctx)
 		return false
 	}
-	begun := time.Now()
-	if _, overdue, known := k.times(knownCalls); known && ctx.Value(hedgeKey{}) != nil {
+	begun, o := time.Now(), OptionsOf(opts)
+	if _, overdue, known := k.times(knownCalls); known && o.hedge && !o.Background {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
@@ -140,7 +132,7 @@ func (h *hedger) race(ctx context.Context, k *kind, call, twin func(context.Cont
 }
 
 // Get's twin is sent later than the call, so its answer is as fresh.
-func (h *hedger) Get(ctx context.Context, key string, known Version) ([]byte, Info, error) {
+func (h *hedger) Get(ctx context.Context, key string, known Version, opts ...Option) ([]byte, Info, error) {
 	type result struct {
 		data []byte
 		info Info
@@ -148,25 +140,25 @@ func (h *hedger) Get(ctx context.Context, key string, known Version) ([]byte, In
 	}
 	into := func(r *result) func(context.Context) bool {
 		return func(ctx context.Context) bool {
-			r.data, r.info, r.err = h.Bucket.Get(ctx, key, known)
+			r.data, r.info, r.err = h.Bucket.Get(ctx, key, known, opts...)
 			return isAnswer(r.err)
 		}
 	}
 	var r, twin result
-	if h.race(ctx, &h.gets, into(&r), into(&twin)) {
+	if h.race(ctx, &h.gets, opts, into(&r), into(&twin)) {
 		r = twin
 	}
 	return r.data, r.info, r.err
 }
 
-func (h *hedger) ReadAt(ctx context.Context, key string, dst []byte, offset int64) (err error) {
+func (h *hedger) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) (err error) {
 	var spare []byte
-	if h.race(ctx, ofSize(&h.reads, int64(len(dst))), func(ctx context.Context) bool {
-		err = h.Bucket.ReadAt(ctx, key, dst, offset)
+	if h.race(ctx, ofSize(&h.reads, int64(len(dst))), opts, func(ctx context.Context) bool {
+		err = h.Bucket.ReadAt(ctx, key, dst, offset, opts...)
 		return err == nil
 	}, func(ctx context.Context) bool {
 		spare = make([]byte, len(dst))
-		return h.Bucket.ReadAt(ctx, key, spare, offset) == nil
+		return h.Bucket.ReadAt(ctx, key, spare, offset, opts...) == nil
 	}) {
 		copy(dst, spare)
 		return nil
@@ -174,38 +166,22 @@ func (h *hedger) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	return err
 }
 
-func (h *hedger) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
-	if h.race(ctx, ofSize(&h.puts, size), func(ctx context.Context) bool {
-		err = h.Bucket.Put(ctx, key, body, size)
+func (h *hedger) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) (err error) {
+	if h.race(ctx, ofSize(&h.puts, size), opts, func(ctx context.Context) bool {
+		err = h.Bucket.Put(ctx, key, body, size, opts...)
 		return err == nil
-	}, func(ctx context.Context) bool { return h.Bucket.Put(ctx, key, body, size) == nil }) {
+	}, func(ctx context.Context) bool { return h.Bucket.Put(ctx, key, body, size, opts...) == nil }) {
 		return nil
 	}
 	return err
 }
 
-// A Twin gives the twin of a hedged swap bytes of its own. With the same bytes, the one that
-// loses could land after a restore of the bucket, and bring back a version without its files.
-type Twin struct {
-	// Body is called if the twin is sent.
-	Body func() []byte
-	// Won says that the swap has succeeded with those bytes.
-	Won bool
-}
-
-type twinKey struct{}
-
-// WithTwin returns the context for one swap.
-func WithTwin(ctx context.Context, t *Twin) context.Context {
-	return context.WithValue(ctx, twinKey{}, t)
-}
-
 // Swap's twins have the same condition, so at most one lands, and the other's failure
 // says nothing. A read tells then. One also comes first, since a late swap has often landed, and a
 // read is quicker than a write. Whoever hedges a swap must write bytes that never recur.
-func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
-	twin, ok := ctx.Value(twinKey{}).(*Twin)
-	if !ok {
+func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
+	twin := OptionsOf(opts).twin
+	if twin == nil {
 		twin = &Twin{Body: func() []byte { return body }}
 	}
 	var (
@@ -218,8 +194,8 @@ func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte)
 		twinVersion, own = info.Version, twinBody != nil && bytes.Equal(data, twinBody)
 		return err == nil && (own || bytes.Equal(data, body))
 	}
-	if h.race(ctx, &h.swaps, func(ctx context.Context) bool {
-		version, err = h.Bucket.Swap(ctx, key, old, body)
+	if h.race(ctx, &h.swaps, opts, func(ctx context.Context) bool {
+		version, err = h.Bucket.Swap(ctx, key, old, body, opts...)
 		return err == nil
 	}, func(ctx context.Context) bool {
 		if landed(ctx) {
@@ -227,7 +203,7 @@ func (h *hedger) Swap(ctx context.Context, key string, old Version, body []byte)
 		}
 		var err error
 		twinBody, own = twin.Body(), true
-		twinVersion, err = h.Bucket.Swap(ctx, key, old, twinBody)
+		twinVersion, err = h.Bucket.Swap(ctx, key, old, twinBody, opts...)
 		return err == nil || landed(ctx)
 	}) {
 		twin.Won = own

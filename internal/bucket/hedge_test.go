@@ -47,21 +47,21 @@ func withTardyStore(t *testing.T, story func(*testing.T, *tardyStore)) {
 	})
 }
 
-var hedgedCalls = map[string]func(context.Context, *tardyStore) (right bool){
-	"get": func(ctx context.Context, s *tardyStore) bool {
-		data, _, err := s.Get(ctx, "file", bucket.Absent)
+var hedgedCalls = map[string]func(context.Context, *tardyStore, ...bucket.Option) (right bool){
+	"get": func(ctx context.Context, s *tardyStore, opts ...bucket.Option) bool {
+		data, _, err := s.Get(ctx, "file", bucket.Absent, opts...)
 		return err == nil && string(data) == "data"
 	},
-	"read": func(ctx context.Context, s *tardyStore) bool {
+	"read": func(ctx context.Context, s *tardyStore, opts ...bucket.Option) bool {
 		dst := make([]byte, 3)
-		return s.ReadAt(ctx, "file", dst, 1) == nil && string(dst) == "ata"
+		return s.ReadAt(ctx, "file", dst, 1, opts...) == nil && string(dst) == "ata"
 	},
-	"put": func(ctx context.Context, s *tardyStore) bool {
-		return s.Put(ctx, "other", bytes.NewReader([]byte("data")), 4) == nil
+	"put": func(ctx context.Context, s *tardyStore, opts ...bucket.Option) bool {
+		return s.Put(ctx, "other", bytes.NewReader([]byte("data")), 4, opts...) == nil
 	},
-	"swap": func(ctx context.Context, s *tardyStore) bool {
+	"swap": func(ctx context.Context, s *tardyStore, opts ...bucket.Option) bool {
 		var err error
-		s.version, err = s.Swap(ctx, "index", s.version, []byte(time.Now().String()))
+		s.version, err = s.Swap(ctx, "index", s.version, []byte(time.Now().String()), opts...)
 		return err == nil
 	},
 }
@@ -75,10 +75,10 @@ func TestOverdueCallIsSentAgainOnlyIfItAsks(t *testing.T) {
 				}
 				s.slow.Store(1)
 				begun := time.Now()
-				if right := call(bucket.Hedge(t.Context()), s); !right || time.Since(begun) > 4*usualTime {
+				if right := call(t.Context(), s, bucket.HedgeIf(true)); !right || time.Since(begun) > 4*usualTime {
 					t.Errorf("a hedged call took %v, and its answer was right: %v", time.Since(begun), right)
 				}
-				if !call(bucket.Hedge(t.Context()), s) || s.Twins() != 1 {
+				if !call(t.Context(), s, bucket.HedgeIf(true)) || s.Twins() != 1 {
 					t.Errorf("after a call that was on time there are %d twins, want 1 and a right answer", s.Twins())
 				}
 				s.slow.Store(1)
@@ -98,7 +98,7 @@ func TestFirstWriteOfANewServerIsSentAgainIfItIsSlow(t *testing.T) {
 			hedgedCalls["get"](t.Context(), s)
 		}
 		s.slow.Store(1)
-		if !hedgedCalls["swap"](bucket.Hedge(t.Context()), s) {
+		if !hedgedCalls["swap"](t.Context(), s, bucket.HedgeIf(true)) {
 			wrong = errors.New("the first swap was waited for until it failed")
 		}
 	})
@@ -114,7 +114,7 @@ func TestHedgingAddsLittleToAnOverload(t *testing.T) {
 		s.slow.Store(2 * calls)
 		var all sync.WaitGroup
 		for range calls {
-			all.Go(func() { hedgedCalls["get"](bucket.Hedge(t.Context()), s) })
+			all.Go(func() { hedgedCalls["get"](t.Context(), s, bucket.HedgeIf(true)) })
 		}
 		all.Wait()
 		if s.Twins() == 0 || s.Twins() > calls/100 {

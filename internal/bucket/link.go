@@ -116,9 +116,9 @@ func (l Link) Check(data []byte) (err error) {
 }
 
 // Write stores data under key and returns its link.
-func Write(ctx context.Context, b Bucket, key string, data []byte) (Link, error) {
+func Write(ctx context.Context, b Bucket, key string, data []byte, opts ...Option) (Link, error) {
 	link := NewLink(key, data)
-	return link, b.Put(ctx, key, bytes.NewReader(data), link.Size)
+	return link, b.Put(ctx, key, bytes.NewReader(data), link.Size, opts...)
 }
 
 // ReadChunk fills dst with chunk i of the link, and checks it.

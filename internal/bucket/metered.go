@@ -59,36 +59,36 @@ func (m *Metered) observe(op meter, start time.Time, err *error) {
 }
 
 // Get implements Bucket.
-func (m *Metered) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+func (m *Metered) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
 	defer m.observe(m.get, time.Now(), &err)
-	data, info, err = m.inner.Get(ctx, key, known)
+	data, info, err = m.inner.Get(ctx, key, known, opts...)
 	m.received.Add(float64(len(data)))
 	return data, info, err
 }
 
 // ReadAt implements Bucket.
-func (m *Metered) ReadAt(ctx context.Context, key string, dst []byte, offset int64) (err error) {
+func (m *Metered) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) (err error) {
 	defer m.observe(m.read, time.Now(), &err)
-	if err = m.inner.ReadAt(ctx, key, dst, offset); err == nil {
+	if err = m.inner.ReadAt(ctx, key, dst, offset, opts...); err == nil {
 		m.received.Add(float64(len(dst)))
 	}
 	return err
 }
 
 // Put implements Bucket.
-func (m *Metered) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
+func (m *Metered) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) (err error) {
 	defer m.observe(m.put, time.Now(), &err)
-	if err = m.inner.Put(ctx, key, body, size); err == nil {
+	if err = m.inner.Put(ctx, key, body, size, opts...); err == nil {
 		m.sent.Add(float64(size))
 	}
 	return err
 }
 
 // Swap implements Bucket.
-func (m *Metered) Swap(ctx context.Context, key string, old Version, body []byte) (_ Version, err error) {
+func (m *Metered) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (_ Version, err error) {
 	defer m.observe(m.swap, time.Now(), &err)
 	m.sent.Add(float64(len(body)))
-	return m.inner.Swap(ctx, key, old, body)
+	return m.inner.Swap(ctx, key, old, body, opts...)
 }
 
 // List implements Bucket.

@@ -95,14 +95,10 @@ func Monitored(b Bucket) *Monitor {
 	return &Monitor{inner: newHedger(b), waits: map[*wait]struct{}{}}
 }
 
-type monitorKey struct{}
-
 // Watch keeps track of storage for the length of a request, so that an outage is
 // counted from its start and not from the request's next call. It never ends the
-// request, which may need nothing more from storage. Its context suits [Wait].
-func (m *Monitor) Watch(ctx context.Context) (_ context.Context, done func()) {
-	return context.WithValue(ctx, monitorKey{}, m), m.add(new(wait))
-}
+// request, which may need nothing more from storage.
+func (m *Monitor) Watch() (done func()) { return m.add(new(wait)) }
 
 // Wait returns a context for a wait that depends on storage. It ends, with the
 // cause [ErrUnavailable], if storage is down. The request gives its processor back.
@@ -116,9 +112,9 @@ func (m *Monitor) Wait(ctx context.Context) (_ context.Context, done func()) {
 	}
 }
 
-// Wait is [Monitor.Wait] for the Monitor that is watching the request, if any.
-func Wait(ctx context.Context) (_ context.Context, done func()) {
-	if m, ok := ctx.Value(monitorKey{}).(*Monitor); ok {
+// Wait is [Monitor.Wait] if b is a Monitor. Otherwise it changes nothing.
+func Wait(ctx context.Context, b Bucket) (_ context.Context, done func()) {
+	if m, ok := b.(*Monitor); ok {
 		return m.Wait(ctx)
 	}
 	return ctx, func() {}
@@ -180,16 +176,16 @@ func (m *Monitor) tick() {
 
 func (m *Monitor) pingLocked() {
 	if m.pings == nil {
-		m.pings, m.stopPings = context.WithCancel(patiently(context.Background(), func() bool { return false }))
+		m.pings, m.stopPings = context.WithCancel(context.Background())
 	}
-	go func(ctx context.Context) { _ = m.ping(ctx) }(m.pings) // The next tick looks at the outcome.
+	go func(ctx context.Context) { _ = m.ping(ctx, func() bool { return false }) }(m.pings) // The next tick looks at the outcome.
 }
 
-func (m *Monitor) ping(ctx context.Context) error {
+func (m *Monitor) ping(ctx context.Context, mayRetry func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	sent := time.Now()
-	_, _, err := m.inner.Get(ctx, pingKey, Absent)
+	_, _, err := m.inner.Get(ctx, pingKey, Absent, retryOnlyIf(mayRetry))
 	// That a ping has timed out says nothing of the store if a later one was answered.
 	m.mu.Lock()
 	overtaken := m.lastAnswer.After(sent)
@@ -244,7 +240,7 @@ func (m *Monitor) Ready(ctx context.Context) error {
 	defer cancel()
 	// The ping's last attempt outlasts the wait, so that a late answer serves the next caller.
 	outcome := make(chan error, 1)
-	go func() { outcome <- m.ping(patiently(context.Background(), func() bool { return ctx.Err() == nil })) }()
+	go func() { outcome <- m.ping(context.Background(), func() bool { return ctx.Err() == nil }) }()
 	select {
 	case err := <-outcome:
 		return err
@@ -376,10 +372,10 @@ func noteProgress(ctx context.Context) {
 }
 
 // Get implements Bucket.
-func (m *Monitor) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+func (m *Monitor) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
 	err = m.call(ctx, func(ctx context.Context) (err error) {
 		begun := time.Now()
-		data, info, err = m.inner.Get(ctx, key, known)
+		data, info, err = m.inner.Get(ctx, key, known, opts...)
 		m.noteRead(begun, len(data), err)
 		return err
 	})
@@ -387,22 +383,22 @@ func (m *Monitor) Get(ctx context.Context, key string, known Version) (data []by
 }
 
 // ReadAt implements Bucket.
-func (m *Monitor) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (m *Monitor) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
 	if len(dst) == 0 {
 		return nil
 	}
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.ReadAt(ctx, key, dst, offset) })
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.ReadAt(ctx, key, dst, offset, opts...) })
 }
 
 // Put implements Bucket.
-func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size) })
+func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
+	return m.call(ctx, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size, opts...) })
 }
 
 // Swap implements Bucket.
-func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
+func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
 	err = m.call(ctx, func(ctx context.Context) (err error) {
-		version, err = m.inner.Swap(ctx, key, old, body)
+		version, err = m.inner.Swap(ctx, key, old, body, opts...)
 		return err
 	})
 	return version, err

@@ -63,7 +63,7 @@ func (p *Pinned) Pin(key, content string) { p.pin.Store(&pin{key, content}) }
 func (p *Pinned) Astray() bool { return p.last.Load().err != nil }
 
 // check relies only on a read that is sent after it is called. Callers share the next one.
-func (p *Pinned) check(ctx context.Context) error {
+func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 	pin, before := p.pin.Load(), p.begun.Load()
 	if pin == nil {
 		return nil
@@ -87,7 +87,7 @@ func (p *Pinned) check(ctx context.Context) error {
 	if last := p.last.Load(); last.number > before { // It may have ended too soon to cancel this one.
 		return last.err
 	}
-	content, _, err := p.inner.Get(ctx, pin.key, Absent)
+	content, _, err := p.inner.Get(ctx, pin.key, Absent, opts...)
 	// A context can end because something else was not found, and a read that is cut off fails with that cause.
 	if err != nil && (!errors.Is(err, ErrNotFound) || ctx.Err() != nil) {
 		if last := p.last.Load(); last.number > before {
@@ -122,13 +122,6 @@ func (p *Pinned) onChecked(ctx context.Context) context.Context {
 	return ctx
 }
 
-type recognizeKey struct{}
-
-// Recognize spares a Get the check of a [Pinned] bucket, if isOurs finds that no other cluster could have what was read.
-func Recognize(ctx context.Context, isOurs func(data []byte) bool) context.Context {
-	return context.WithValue(ctx, recognizeKey{}, isOurs)
-}
-
 // evidence is how well an answer shows which store gave it.
 type evidence int
 
@@ -161,17 +154,17 @@ func (p *Pinned) call(ctx context.Context, send func(context.Context) (evidence,
 }
 
 // Get implements Bucket.
-func (p *Pinned) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+func (p *Pinned) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
 	if key == pingKey && p.pin.Load() != nil {
 		// The check is as good a ping, and a slow store has time for only one.
-		if err := p.check(ctx); err != nil {
+		if err := p.check(ctx, opts...); err != nil {
 			return nil, Info{}, err
 		}
 		return nil, Info{}, ErrNotFound
 	}
 	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
-		data, info, err = p.inner.Get(ctx, key, known)
-		if isOurs, ok := ctx.Value(recognizeKey{}).(func([]byte) bool); ok && err == nil && isOurs(data) {
+		data, info, err = p.inner.Get(ctx, key, known, opts...)
+		if isOurs := OptionsOf(opts).isOurs; isOurs != nil && err == nil && isOurs(data) {
 			return fromOurs, nil
 		}
 		return fromAny, err
@@ -183,20 +176,24 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version) (data []byt
 }
 
 // ReadAt implements Bucket. A key that is read in parts is never used twice.
-func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.ReadAt(ctx, key, dst, offset) })
+func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
+	return p.call(ctx, func(ctx context.Context) (evidence, error) {
+		return fromOurs, p.inner.ReadAt(ctx, key, dst, offset, opts...)
+	})
 }
 
 // Put implements Bucket.
-func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
 	// What is put counts only once a swap has linked it.
-	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.Put(ctx, key, body, size) })
+	return p.call(ctx, func(ctx context.Context) (evidence, error) {
+		return fromOurs, p.inner.Put(ctx, key, body, size, opts...)
+	})
 }
 
 // Swap implements Bucket.
-func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte) (version Version, err error) {
+func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
 	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
-		if version, err = p.inner.Swap(ctx, key, old, body); old == Absent {
+		if version, err = p.inner.Swap(ctx, key, old, body, opts...); old == Absent {
 			return fromAny, err
 		}
 		return fromOurs, err

@@ -17,7 +17,7 @@ import (
 // checkThenWrite passes every sequential test, and loses every race.
 type checkThenWrite struct{ bucket.Bucket }
 
-func (b checkThenWrite) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (b checkThenWrite) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	if _, info, _ := b.Get(ctx, key, bucket.Absent); info.Version != old {
 		return bucket.Absent, bucket.ErrConflict
 	}
@@ -33,19 +33,19 @@ func (b checkThenWrite) Swap(ctx context.Context, key string, old bucket.Version
 // staleReads confirms any version that a reader knows.
 type staleReads struct{ bucket.Bucket }
 
-func (b staleReads) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+func (b staleReads) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
 	if known != bucket.Absent {
 		return nil, bucket.Info{}, bucket.ErrUnchanged
 	}
-	return b.Bucket.Get(ctx, key, known)
+	return b.Bucket.Get(ctx, key, known, opts...)
 }
 
 // refusesButWrites is how a store looks through a proxy that repeats requests.
 type refusesButWrites struct{ bucket.Bucket }
 
-func (b refusesButWrites) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
-	_, _ = b.Bucket.Swap(ctx, key, old, body)
-	return b.Bucket.Swap(ctx, key, old, body)
+func (b refusesButWrites) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
+	_, _ = b.Bucket.Swap(ctx, key, old, body, opts...)
+	return b.Bucket.Swap(ctx, key, old, body, opts...)
 }
 
 func TestProbeCatchesUnsafeStores(t *testing.T) {

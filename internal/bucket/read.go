@@ -76,7 +76,6 @@ func (r *reader) get(ctx context.Context, key, header, value string) (*http.Resp
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
-		NoteTag(ctx, parseTag(resp.Header.Get(tagHeader)))
 		return resp, nil
 	}
 	defer resp.Body.Close()
@@ -102,7 +101,10 @@ func readFailure(resp *http.Response) error {
 }
 
 // Get implements Bucket.
-func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, info Info, err error) {
+func (b *S3) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
+	if mayRetry := OptionsOf(opts).MayRetry; mayRetry != nil {
+		ctx = patiently(ctx, mayRetry)
+	}
 	err = retry(ctx, briefStallTimeout, func(ctx context.Context) error {
 		resp, err := b.reader.get(ctx, b.prefix+key, "If-None-Match", string(known))
 		if err != nil {
@@ -119,6 +121,7 @@ func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, i
 		}
 		info.Modified = notAfter(info.Modified, resp.Header)
 		data = make([]byte, info.Size)
+		OptionsOf(opts).NoteTag(parseTag(resp.Header.Get(tagHeader)))
 		_, err = io.ReadFull(resp.Body, data)
 		return err
 	})
@@ -129,7 +132,7 @@ func (b *S3) Get(ctx context.Context, key string, known Version) (data []byte, i
 }
 
 // ReadAt implements Bucket.
-func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
 	if len(dst) == 0 {
 		return nil
 	}
@@ -147,6 +150,7 @@ func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64) e
 			}
 			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
 		}
+		OptionsOf(opts).NoteTag(parseTag(resp.Header.Get(tagHeader)))
 		_, err = io.ReadFull(resp.Body, dst)
 		return err
 	}))

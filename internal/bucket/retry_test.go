@@ -168,9 +168,9 @@ func TestWaitsDoNotAddUpInALongOutage(t *testing.T) {
 		var healed atomic.Bool
 		b := open(func(*http.Request) bool { return !healed.Load() })
 		begun := time.Now()
-		ctx, done := b.(*Monitor).Watch(t.Context())
-		defer done()
-		queued, leave := Wait(ctx)
+		ctx := t.Context()
+		defer b.(*Monitor).Watch()()
+		queued, leave := Wait(ctx, b)
 		defer leave()
 		<-queued.Done()
 		for _, err := range []error{context.Cause(queued), call(b), call(b)} {
@@ -195,7 +195,7 @@ func TestStoreThatIsDownGetsOnlyPings(t *testing.T) {
 			requests.Add(1)
 			outages["errors"](w, r)
 		}))
-		_, done := m.Watch(t.Context())
+		done := m.Watch()
 		time.Sleep(refusalTime)
 		requests.Store(0)
 		var callers sync.WaitGroup

@@ -55,7 +55,7 @@ func describe(verb, key string, err error) error {
 // Some stores, such as Ceph, match an ETag only without its quotes. So until a store has
 // taken one with them, a refusal is followed by a read. If the refused version is
 // current, the quotes are left out from then on. The first swaps of [Probe] settle this.
-func (b *S3) Swap(ctx context.Context, key string, old Version, body []byte) (Version, error) {
+func (b *S3) Swap(ctx context.Context, key string, old Version, body []byte, _ ...Option) (Version, error) {
 	bare := b.bareTags.Load()
 	version, err := b.putIf(ctx, key, old, body, bare)
 	switch {

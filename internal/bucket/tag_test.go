@@ -1,7 +1,6 @@
 package bucket_test
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,20 +14,16 @@ import (
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
-func putTagged(t *testing.T, b bucket.Bucket, data []byte) bucket.Tag {
+func putTagged(t *testing.T, b bucket.Bucket, data []byte) (tag bucket.Tag) {
 	t.Helper()
-	tag, err := bucket.Tagged(t.Context(), func(ctx context.Context) error {
-		_, err := bucket.Write(ctx, b, "k", data)
-		return err
-	})
+	_, err := bucket.Write(t.Context(), b, "k", data, bucket.TagInto(&tag))
 	must(t, err)
 	return tag
 }
 
-func seenTag(t *testing.T, b bucket.Bucket) bucket.Tag {
+func seenTag(t *testing.T, b bucket.Bucket) (tag bucket.Tag) {
 	t.Helper()
-	tag, err := bucket.Tagged(t.Context(), func(ctx context.Context) error { return bucket.Look(ctx, b, "k") })
-	must(t, err)
+	must(t, bucket.Look(t.Context(), b, "k", bucket.TagInto(&tag)))
 	return tag
 }
 

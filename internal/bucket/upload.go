@@ -27,27 +27,16 @@ const (
 	abortTimeout  = 2 * time.Second
 )
 
-type backgroundKey struct{}
-
-// InBackground marks work for which nobody waits. Its uploads go one part at a time,
-// so that they leave the network and the store to the writes that commit pushes.
-func InBackground(ctx context.Context) context.Context {
-	return context.WithValue(ctx, backgroundKey{}, true)
-}
-
-// IsBackground reports whether ctx comes from [InBackground].
-func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
-
 // Put implements Bucket.
-func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64) (err error) {
+func (b *S3) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) (err error) {
 	body = localBody{body}
 	if size <= PartBytes {
-		return describe("put", key, b.putWhole(ctx, key, body, size))
+		return describe("put", key, b.putWhole(ctx, key, body, size, OptionsOf(opts)))
 	}
 	// An upload vanishes if it is aborted, and also if it is completed by a
 	// request whose reply was lost. Only starting over is right in both cases.
 	for range maxUploads {
-		if err = b.putParts(ctx, key, body, size); codeOf(err) != "NoSuchUpload" {
+		if err = b.putParts(ctx, key, body, size, OptionsOf(opts)); codeOf(err) != "NoSuchUpload" {
 			break
 		}
 	}
@@ -65,7 +54,7 @@ func (b localBody) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64, o Options) error {
 	stallTimeout := briefStallTimeout
 	if size > briefPutBytes {
 		stallTimeout = bulkStallTimeout
@@ -81,12 +70,12 @@ func (b *S3) putWhole(ctx context.Context, key string, body io.ReaderAt, size in
 		if aws.ToString(out.ETag) == "" {
 			return unproven("ETag")
 		}
-		NoteTag(ctx, Tag(tag))
+		o.NoteTag(Tag(tag))
 		return nil
 	})
 }
 
-func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size int64, o Options) error {
 	upload, tag := Upload{Key: key}, rand.Text() // An upload is completed only once.
 	err := retry(ctx, bulkStallTimeout, func(ctx context.Context) error {
 		out, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
@@ -103,12 +92,12 @@ func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size in
 	if err != nil {
 		return err
 	}
-	parts, err := b.sendParts(ctx, upload, body, size)
+	parts, err := b.sendParts(ctx, upload, body, size, o)
 	if err == nil {
 		// No abort may follow this, even if it fails. It may yet land, and Ceph would then
 		// keep an object whose parts are gone.
 		if err = b.complete(ctx, upload, parts); err == nil {
-			NoteTag(ctx, Tag(tag))
+			o.NoteTag(Tag(tag))
 		}
 		return err
 	}
@@ -118,12 +107,12 @@ func (b *S3) putParts(ctx context.Context, key string, body io.ReaderAt, size in
 	return err
 }
 
-func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, size int64) ([]types.CompletedPart, error) {
+func (b *S3) sendParts(ctx context.Context, upload Upload, body io.ReaderAt, size int64, o Options) ([]types.CompletedPart, error) {
 	partBytes := ((size-1)/(maxParts*PartBytes) + 1) * PartBytes
 	parts := make([]types.CompletedPart, (size-1)/partBytes+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelParts)
-	if IsBackground(ctx) {
+	if o.Background {
 		group.SetLimit(1)
 	}
 	for i := range parts {

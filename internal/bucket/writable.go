@@ -43,7 +43,7 @@ func (w *Writable) Check(ctx context.Context, b Bucket) error {
 		w.doubted.Store(false)
 		return nil, nil
 	})
-	ctx, done := Wait(ctx)
+	ctx, done := Wait(ctx, b)
 	defer done()
 	select {
 	case result := <-trial:

@@ -70,12 +70,12 @@ func (m *movable) now() bucket.Bucket {
 	return m.Bucket
 }
 
-func (m *movable) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	return m.now().Get(ctx, key, known)
+func (m *movable) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	return m.now().Get(ctx, key, known, opts...)
 }
 
-func (m *movable) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	return m.now().Put(ctx, key, body, size)
+func (m *movable) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	return m.now().Put(ctx, key, body, size, opts...)
 }
 
 func TestChallengeDropsOnlyThePeerWhoseStoreHasChanged(t *testing.T) {

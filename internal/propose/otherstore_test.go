@@ -20,8 +20,8 @@ type address struct {
 	backdated atomic.Int64
 }
 
-func (a *address) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := a.Bucket.Get(ctx, key, known)
+func (a *address) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := a.Bucket.Get(ctx, key, known, opts...)
 	if err == nil && a.backdated.Add(-1) >= 0 {
 		info.Modified = info.Modified.Add(-25 * time.Hour)
 	}

@@ -100,10 +100,15 @@ func (f *Files) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) 
 // Store puts a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be read again.
 func (f *Files) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
-	return scratch.Guard(func() error { return f.store(ctx, link, content) })
+	return f.StoreWith(ctx, link, content)
 }
 
-func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
+// StoreWith is Store, with options for the upload.
+func (f *Files) StoreWith(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
+	return scratch.Guard(func() error { return f.store(ctx, link, content, opts...) })
+}
+
+func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
 	var local errgroup.Group
 	if link.Size <= smallFileBytes {
 		f.set.blocks.Remember(link.Key, bytes.Clone(content.Bytes()))
@@ -112,10 +117,7 @@ func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Sp
 		defer file.Linger()
 		local.Go(guard.Func(func() error { file.Fill(content); return nil }))
 	}
-	if f.busy.Load() && !bucket.IsBackground(ctx) {
-		ctx = bucket.Hedge(ctx)
-	}
-	err := f.set.config.Bucket.Put(ctx, link.Key, content, link.Size)
+	err := f.set.config.Bucket.Put(ctx, link.Key, content, link.Size, append(opts, bucket.HedgeIf(f.busy.Load()))...)
 	if err := cmp.Or(err, local.Wait()); err != nil {
 		return err
 	}

@@ -50,11 +50,11 @@ type slowToRead struct {
 	before func()
 }
 
-func (b *slowToRead) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (b *slowToRead) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
 	if wal.KindOf(key) == wal.KindPack {
 		b.before()
 	}
-	return b.Bucket.Put(ctx, key, body, size)
+	return b.Bucket.Put(ctx, key, body, size, opts...)
 }
 
 // The byte is wrong while the pack is copied to the cache, and right when it is uploaded and checked.

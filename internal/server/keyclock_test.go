@@ -25,8 +25,8 @@ type slowStore struct {
 	behind time.Duration
 }
 
-func (s slowStore) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := s.Bucket.Get(ctx, key, known)
+func (s slowStore) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := s.Bucket.Get(ctx, key, known, opts...)
 	info.Modified = info.Modified.Add(-s.behind)
 	return data, info, err
 }

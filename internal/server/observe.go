@@ -60,7 +60,8 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 		r.Header.Set(requestIDHeader, id)
 	}
 	w.Header().Set(requestIDHeader, id)
-	ctx, done := o.storage.Watch(context.WithValue(r.Context(), requestIDKey{}, id))
+	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+	done := o.storage.Watch()
 	defer done()
 
 	begun, recorder, status := time.Now(), &statusRecorder{ResponseWriter: w}, "aborted"

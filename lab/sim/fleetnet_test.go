@@ -111,29 +111,29 @@ func (s nodeStore) received(ctx context.Context, bytes int) {
 	sleep(ctx, transferTime(bytes, storeBytesPerSecond))
 }
 
-func (s nodeStore) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := s.Memory.Get(ctx, key, known)
+func (s nodeStore) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := s.Memory.Get(ctx, key, known, opts...)
 	s.received(ctx, len(data))
 	return data, info, err
 }
 
-func (s nodeStore) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	err := s.Memory.ReadAt(ctx, key, dst, offset)
+func (s nodeStore) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	err := s.Memory.ReadAt(ctx, key, dst, offset, opts...)
 	if err == nil {
 		s.received(ctx, len(dst))
 	}
 	return err
 }
 
-func (s nodeStore) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (s nodeStore) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
 	s.n.measure(func(m *meter) { m.writtenBytes += int(size) })
 	sleep(ctx, transferTime(int(size), storeBytesPerSecond))
-	return s.Memory.Put(ctx, key, body, size)
+	return s.Memory.Put(ctx, key, body, size, opts...)
 }
 
-func (s nodeStore) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (s nodeStore) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	s.n.measure(func(m *meter) { m.writtenBytes += len(body) })
-	return s.Memory.Swap(ctx, key, old, body)
+	return s.Memory.Swap(ctx, key, old, body, opts...)
 }
 
 // The rest of this file makes a node a [replica.Peers].

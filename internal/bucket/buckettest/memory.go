@@ -139,7 +139,7 @@ func (c *contents) find(key string) (object, error) {
 }
 
 // Get implements bucket.Bucket.
-func (m *Memory) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+func (m *Memory) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
 	var o object
 	err := m.do(ctx, Call{Get, key}, func() (err error) {
 		o, err = m.find(key)
@@ -151,12 +151,12 @@ func (m *Memory) Get(ctx context.Context, key string, known bucket.Version) ([]b
 	if err != nil {
 		return nil, bucket.Info{}, err
 	}
-	bucket.NoteTag(ctx, o.tag)
+	bucket.OptionsOf(opts).NoteTag(o.tag)
 	return bytes.Clone(o.data), o.Info, nil
 }
 
 // ReadAt implements bucket.Bucket.
-func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
 	return m.do(ctx, Call{ReadAt, key}, func() error {
 		o, err := m.find(key)
 		if err != nil {
@@ -166,27 +166,30 @@ func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 			return fmt.Errorf("%w: %s has %d bytes, not %d at %d", bucket.ErrMismatch, key, o.Size, len(dst), offset)
 		}
 		copy(dst, o.data[offset:])
-		bucket.NoteTag(ctx, o.tag)
+		bucket.OptionsOf(opts).NoteTag(o.tag)
 		return nil
 	})
 }
 
 // Put implements bucket.Bucket.
-func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
 	data := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, size), data); err != nil {
 		return err
 	}
 	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(puts.Add(1)))
-	return m.do(ctx, Call{Put, key}, func() error {
+	err := m.do(ctx, Call{Put, key}, func() error {
 		m.set(key, data, version, tag)
-		bucket.NoteTag(ctx, tag)
 		return nil
 	})
+	if err == nil {
+		bucket.OptionsOf(opts).NoteTag(tag)
+	}
+	return err
 }
 
 // Swap implements bucket.Bucket.
-func (m *Memory) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (m *Memory) Swap(ctx context.Context, key string, old bucket.Version, body []byte, _ ...bucket.Option) (bucket.Version, error) {
 	data, version := bytes.Clone(body), versionOf(body)
 	err := m.do(ctx, Call{Swap, key}, func() error {
 		if o, _ := m.objects.Get(key); o.Version != old {

@@ -2,7 +2,6 @@ package fitness
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -180,10 +179,7 @@ func checkMetadata(t *trial) {
 	t.put("k", []byte("x"))
 	tags := make([]bucket.Tag, 32)
 	t.together(len(tags), func(t *trial, i int) {
-		t.call("a read", nil, func() (err error) {
-			tags[i], err = bucket.Tagged(t.ctx, func(ctx context.Context) error { return bucket.Look(ctx, t.bucket, t.prefix+"k") })
-			return err
-		})
+		t.call("a read", nil, func() error { return bucket.Look(t.ctx, t.bucket, t.prefix+"k", bucket.TagInto(&tags[i])) })
 	})
 	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so the others cannot guard against late writes")
 }

@@ -84,41 +84,41 @@ type flawed struct {
 	reads atomic.Int64
 }
 
-func (b *flawed) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+func (b *flawed) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
 	if b.flaw == "ignores If-None-Match" {
 		known = bucket.Absent
 	}
-	data, info, err := b.Bucket.Get(ctx, key, known)
+	data, info, err := b.Bucket.Get(ctx, key, known, opts...)
 	if b.flaw == "has two clocks" && b.reads.Add(1)%2 == 0 {
 		info.Modified = info.Modified.Add(time.Minute)
 	}
 	return data, info, err
 }
 
-func (b *flawed) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (b *flawed) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
 	switch b.flaw {
 	case "cuts objects short":
 		size = min(size, 1<<20)
 	case "decodes keys":
 		key = strings.ReplaceAll(key, "+", " ")
 	}
-	return b.Bucket.Put(ctx, key, body, size)
+	return b.Bucket.Put(ctx, key, body, size, opts...)
 }
 
-func (b *flawed) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (b *flawed) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
 	if b.flaw == "ignores ranges" {
 		offset = 0
 	}
 	if b.flaw == "drops metadata at times" && b.reads.Add(1)%2 == 0 {
-		defer bucket.NoteTag(ctx, "")
+		defer bucket.OptionsOf(opts).NoteTag("")
 	}
-	return b.Bucket.ReadAt(ctx, key, dst, offset)
+	return b.Bucket.ReadAt(ctx, key, dst, offset, opts...)
 }
 
-func (b *flawed) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (b *flawed) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	time.Sleep(time.Millisecond) // so that writers race
 	for {
-		version, err := b.Bucket.Swap(ctx, key, old, body)
+		version, err := b.Bucket.Swap(ctx, key, old, body, opts...)
 		if err == nil || b.flaw != "ignores If-Match" {
 			return version, err
 		}

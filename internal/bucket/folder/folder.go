@@ -140,7 +140,7 @@ func versionOf(body []byte) bucket.Version {
 }
 
 // Get implements Bucket.
-func (f *Folder) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
+func (f *Folder) Get(ctx context.Context, key string, known bucket.Version, _ ...bucket.Option) ([]byte, bucket.Info, error) {
 	body, info, err := f.read(key, true)
 	if err == nil && info.Version == known {
 		// Whoever learned that version made it durable.
@@ -150,7 +150,7 @@ func (f *Folder) Get(ctx context.Context, key string, known bucket.Version) ([]b
 }
 
 // ReadAt implements Bucket.
-func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int64, _ ...bucket.Option) error {
 	file, _, err := f.open(key)
 	if err == nil {
 		defer file.Close()
@@ -162,12 +162,12 @@ func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 }
 
 // Put implements Bucket.
-func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64, _ ...bucket.Option) error {
 	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }))
 }
 
 // Swap implements Bucket.
-func (f *Folder) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (f *Folder) Swap(ctx context.Context, key string, old bucket.Version, body []byte, _ ...bucket.Option) (bucket.Version, error) {
 	err := f.write(ctx, key, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), func() error {
 		_, info, err := f.read(key, true)
 		switch {

@@ -93,9 +93,9 @@ func (c *committer) announceLocked() {
 	}
 	m.key = markerKey(c.repo, stamp) + wal.NewNonce().String() + "-" + c.nonce.String()
 	c.metrics.announced.Add(float64(m.open))
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		begun := time.Now()
-		err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body)))
+		err := c.config.Bucket.Put(ctx, m.key, bytes.NewReader(body), int64(len(body)), hedge)
 		if took := time.Since(begun); err == nil {
 			// A server that wins no swap has only this from which to tell a slow winner from none.
 			return func() {
@@ -132,17 +132,17 @@ func (c *committer) remindLocked(markers []*marker) {
 	}
 	keys = slices.Compact(keys)
 	body := strings.Join(keys[:min(len(keys), maxListedMarkers)], "\n")
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		// A marker that has been adopted is gone, though its server may be slow to read the verdicts.
-		if bucket.Look(ctx, c.config.Bucket, keys[len(keys)-1]) == nil {
-			_ = c.config.Bucket.Put(ctx, reminderKey(c.repo), strings.NewReader(body), int64(len(body))) // The next yield tries again.
+		if bucket.Look(ctx, c.config.Bucket, keys[len(keys)-1], hedge) == nil {
+			_ = c.config.Bucket.Put(ctx, reminderKey(c.repo), strings.NewReader(body), int64(len(body)), hedge) // The next yield tries again.
 		}
 		return func() {}
 	})
 }
 
 // findMarkers lists the markers from a stamp on. A server that cannot list reads the reminder instead.
-func (c *committer) findMarkers(ctx context.Context, oldest wal.Position, timeout time.Duration) ([]bucket.Info, error) {
+func (c *committer) findMarkers(ctx context.Context, oldest wal.Position, timeout time.Duration, hedge bucket.Option) ([]bucket.Info, error) {
 	listing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reminder := reminderKey(c.repo)
@@ -150,7 +150,7 @@ func (c *committer) findMarkers(ctx context.Context, oldest wal.Position, timeou
 	if errList == nil {
 		return slices.DeleteFunc(markers, func(m bucket.Info) bool { return m.Key == reminder }), nil
 	}
-	body, info, err := c.config.Bucket.Get(ctx, reminder, bucket.Absent)
+	body, info, err := c.config.Bucket.Get(ctx, reminder, bucket.Absent, hedge)
 	if err != nil {
 		return nil, errList
 	}
@@ -266,14 +266,14 @@ func (c *committer) listLocked() {
 		timeout = c.stretchLocked(listGap / 4)
 	}
 	now, needTime := c.bucketTime, time.Since(c.bucketTimeRead) > adoptedTime
-	c.startLocked(func(ctx context.Context) func() {
-		markers, err := c.findMarkers(ctx, oldest, timeout)
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
+		markers, err := c.findMarkers(ctx, oldest, timeout, hedge)
 		hung := patient && time.Since(begun) >= timeout
 		needTime = needTime && len(markers) > 0
 		if needTime {
 			// The index has just been written, so its date is the bucket's time now.
 			var head Head
-			head, err = ReadHead(ctx, c.config.Bucket, c.repo, Head{})
+			head, err = ReadHead(ctx, c.config.Bucket, c.repo, Head{}, hedge)
 			now = head.Modified
 		}
 		if err != nil && c.ctx.Err() == nil {
@@ -329,9 +329,9 @@ func (c *committer) adoptMarkerLocked(key string) {
 
 func (c *committer) readMarkerLocked(key string) {
 	c.reads++
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		var proposals []wal.Proposal
-		body, _, err := c.config.Bucket.Get(bucket.Recognize(ctx, func([]byte) bool { return true }), key, bucket.Absent)
+		body, _, err := c.config.Bucket.Get(ctx, key, bucket.Absent, hedge, bucket.Recognize(func([]byte) bool { return true }))
 		unread := err != nil
 		if err == nil {
 			proposals, err = wal.ParseProposals(body)
@@ -369,7 +369,7 @@ func (c *committer) deleteSpentLocked() {
 	}
 	keys := c.spent
 	c.deleting, c.spent = true, nil
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, _ bucket.Option) func() {
 		if err := c.config.Bucket.Delete(ctx, keys...); err != nil {
 			c.config.Log.Warn("cannot delete markers", "repo", c.repo, "error", err)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -113,10 +114,10 @@ func (c *committer) storeCarriedLocked() {
 	}
 	c.storing = true
 	head := c.head
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		record, _ := head.Index.Carried()
 		write := recordSighting(c.repo, record, wal.NewMark())
-		err := c.putRecord(ctx, record, record.Carried, &write)
+		err := c.putRecord(ctx, record, record.Carried, &write, hedge)
 		return func() {
 			c.storing = false
 			if err == nil {

@@ -114,8 +114,8 @@ type quickLooks struct {
 	direct bucket.Bucket
 }
 
-func (q quickLooks) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
-	return q.direct.ReadAt(ctx, key, dst, offset)
+func (q quickLooks) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	return q.direct.ReadAt(ctx, key, dst, offset, opts...)
 }
 
 func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {

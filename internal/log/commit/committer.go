@@ -207,14 +207,11 @@ func (c *committer) pumpLocked() {
 
 // startLocked runs a storage operation in a goroutine, without the lock. The function that
 // the operation returns then runs with the lock held.
-func (c *committer) startLocked(operation func(ctx context.Context) (then func())) {
+func (c *committer) startLocked(operation func(ctx context.Context, hedge bucket.Option) (then func())) {
 	c.tasks++
-	ctx := c.ctx
-	if c.busyLocked() && c.unanswered == 0 {
-		ctx = bucket.Hedge(ctx) // All of the repository's pushes wait for it.
-	}
+	hedge := bucket.HedgeIf(c.busyLocked() && c.unanswered == 0) // All of the repository's pushes wait for it.
 	c.work.Go(func() {
-		then := operation(ctx)
+		then := operation(c.ctx, hedge)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.tasks--
@@ -335,7 +332,7 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 	generation := c.head.Index.Generation
 	before := c.head
 
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		var data []byte
 		b.record, data = wal.NewRecord(generation, proposals)
 		b.files.keys = filesOf(c.repo, b.record, proposals)
@@ -346,10 +343,10 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 		var tags chan map[string]bucket.Tag
 		if len(b.files.keys) > 1 {
 			tags = make(chan map[string]bucket.Tag, 1)
-			c.work.Go(func() { tags <- c.tagsOf(ctx, b.files.keys[1:]) })
+			c.work.Go(func() { tags <- c.tagsOf(ctx, b.files.keys[1:], hedge) })
 		}
 		begun := time.Now()
-		err := c.putRecord(ctx, b.record, data, &b.files)
+		err := c.putRecord(ctx, b.record, data, &b.files, hedge)
 		took := time.Since(begun)
 		return func() {
 			c.writing--
@@ -380,7 +377,7 @@ func (c *committer) readyLocked(b *batch, tags <-chan map[string]bucket.Tag) {
 	case len(tags) > 0:
 		ready(<-tags)
 	default:
-		c.startLocked(func(context.Context) func() {
+		c.startLocked(func(context.Context, bucket.Option) func() {
 			found := <-tags
 			return func() { ready(found) }
 		})
@@ -388,11 +385,10 @@ func (c *committer) readyLocked(b *batch, tags <-chan map[string]bucket.Tag) {
 }
 
 // putRecord writes a record with the mark of its sighting, and gives that its tag.
-func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte, s *sighting) error {
+func (c *committer) putRecord(ctx context.Context, record wal.RecordRef, data []byte, s *sighting, hedge bucket.Option) error {
 	key, object := record.Link(c.repo).Key, s.mark.After(data)
-	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error {
-		return c.config.Bucket.Put(ctx, key, bytes.NewReader(object), int64(len(object)))
-	})
+	var tag bucket.Tag
+	err := c.config.Bucket.Put(ctx, key, bytes.NewReader(object), int64(len(object)), hedge, bucket.TagInto(&tag))
 	s.tags = map[string]bucket.Tag{key: tag}
 	if err == nil {
 		c.metrics.records.Inc()
@@ -416,12 +412,9 @@ func (c *committer) writePageLocked() {
 	}
 	c.spilling = true
 	generation := c.head.Index.Generation
-	c.startLocked(func(ctx context.Context) func() {
-		var link bucket.Link
-		tag, err := bucket.Tagged(ctx, func(ctx context.Context) (err error) {
-			link, err = bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode())
-			return err
-		})
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
+		var tag bucket.Tag
+		link, err := bucket.Write(ctx, c.config.Bucket, c.repo.NewKey(generation, wal.KindPage), page.Encode(), hedge, bucket.TagInto(&tag))
 		return func() {
 			c.spilling = false
 			if err != nil {

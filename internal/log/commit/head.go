@@ -68,12 +68,12 @@ func (h Head) Size() int { return len(h.encoded) }
 
 // ReadHead reads a repository's index. If known is still the present version,
 // nothing is downloaded and known is returned.
-func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head) (Head, error) {
-	ctx = bucket.Recognize(ctx, func(data []byte) bool {
+func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
+	recognize := bucket.Recognize(func(data []byte) bool {
 		index, err := decodeIndex(data)
 		return err == nil && known.Known() && known.Index.Position > 0 && index.Includes(known.Index.Fingerprint())
 	})
-	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version)
+	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version, append(opts, recognize)...)
 	switch {
 	case errors.Is(err, bucket.ErrUnchanged):
 		return known, nil

@@ -9,12 +9,13 @@ import (
 )
 
 // lookAtKept reads a record with its mark. One that is damaged counts as gone, so it is written again.
-func (s *Service) lookAtKept(ctx context.Context, link bucket.Link) sight {
+func (s *Service) lookAtKept(ctx context.Context, link bucket.Link, hedge bucket.Option) sight {
 	data := make([]byte, link.Size+int64(wal.MarkBytes))
-	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return s.config.Bucket.ReadAt(ctx, link.Key, data, 0) })
+	var tag bucket.Tag
+	err := s.config.Bucket.ReadAt(ctx, link.Key, data, 0, hedge, bucket.TagInto(&tag))
 	found := sight{mark: wal.Mark(data[link.Size:]), tag: tag, err: err}
 	if errors.Is(err, bucket.ErrMismatch) { // An earlier build wrote it, or it has been cut short.
-		found = sight{err: s.config.Bucket.ReadAt(ctx, link.Key, data[:link.Size], 0)}
+		found = sight{err: s.config.Bucket.ReadAt(ctx, link.Key, data[:link.Size], 0, hedge)}
 	}
 	if errors.Is(found.err, bucket.ErrMismatch) || (found.err == nil && link.Check(data[:link.Size]) != nil) {
 		return sight{err: bucket.ErrNotFound, damaged: true}
@@ -23,14 +24,14 @@ func (s *Service) lookAtKept(ctx context.Context, link bucket.Link) sight {
 }
 
 // putBackKept writes the kept records again that are gone or damaged, and notes their new marks in sights.
-func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight) (err error) {
+func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sights map[string]sight, hedge bucket.Option) (err error) {
 	for _, record := range kept {
 		if key := record.Link(c.repo).Key; errors.Is(sights[key].err, bucket.ErrNotFound) {
 			if sights[key].damaged {
 				c.config.Log.Warn("a record is damaged in the bucket, and is written again", "repo", c.repo, "key", key)
 			}
 			s := recordSighting(c.repo, record, wal.NewMark())
-			errPut := c.putRecord(ctx, record, record.Carried, &s)
+			errPut := c.putRecord(ctx, record, record.Carried, &s, hedge)
 			sights[key] = sight{mark: s.mark, tag: s.tags[key], err: errPut}
 			err = errors.Join(err, sights[key].err)
 		}
@@ -47,13 +48,13 @@ func (s *Service) Unmended(ctx context.Context, repo wal.Repo) (link bucket.Link
 	}
 	record := head.Index.Kept()[0]
 	link = record.Link(repo)
-	if !errors.Is(s.lookAtKept(ctx, link).err, bucket.ErrNotFound) {
+	if !errors.Is(s.lookAtKept(ctx, link, bucket.HedgeIf(false)).err, bucket.ErrNotFound) {
 		return bucket.Link{}, false
 	}
 	if _, err := bucket.Write(ctx, s.config.Bucket, link.Key, wal.NewMark().After(record.Carried)); err != nil {
 		return bucket.Link{}, false
 	}
-	found := s.lookAtKept(ctx, link)
+	found := s.lookAtKept(ctx, link, bucket.HedgeIf(false))
 	if !errors.Is(found.err, bucket.ErrNotFound) {
 		return bucket.Link{}, false
 	}

@@ -47,9 +47,9 @@ type watched struct {
 	o *operator
 }
 
-func (b watched) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+func (b watched) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	b.o.try(old, body)
-	return b.Bucket.Swap(ctx, key, old, body)
+	return b.Bucket.Swap(ctx, key, old, body, opts...)
 }
 
 func (o *operator) client() bucket.Bucket {
@@ -376,12 +376,11 @@ type forgetful struct {
 	forgets func(key string) bool
 }
 
-func (f forgetful) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (f forgetful) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
 	if !f.forgets(key) {
-		return f.Bucket.ReadAt(ctx, key, dst, offset)
+		return f.Bucket.ReadAt(ctx, key, dst, offset, opts...)
 	}
-	_, err := bucket.Tagged(ctx, func(ctx context.Context) error { return f.Bucket.ReadAt(ctx, key, dst, offset) })
-	return err
+	return f.Bucket.ReadAt(ctx, key, dst, offset, append(opts, bucket.TagInto(new(bucket.Tag)))...)
 }
 
 // forgetEveryOther has the first read of each file lack its metadata, and every other one after that.

@@ -177,8 +177,8 @@ func (c *committer) reachedLocked() (unix int64, doubted bool) {
 }
 
 // reachedAgain reads the date of a head once more, and returns the later of the two, or zero.
-func (c *committer) reachedAgain(ctx context.Context, head Head) int64 {
-	again, err := ReadHead(ctx, c.config.Bucket, c.repo, Head{Index: head.Index})
+func (c *committer) reachedAgain(ctx context.Context, head Head, hedge bucket.Option) int64 {
+	again, err := ReadHead(ctx, c.config.Bucket, c.repo, Head{Index: head.Index}, hedge)
 	if err != nil || again.Modified.IsZero() {
 		return 0
 	}
@@ -193,8 +193,8 @@ func (c *committer) dateLocked() {
 		return
 	}
 	c.mayDate, waiting = false, c.withKeptLocked(waiting)
-	c.startLocked(func(ctx context.Context) func() {
-		head, err := ReadHead(ctx, c.config.Bucket, c.repo, known)
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
+		head, err := ReadHead(ctx, c.config.Bucket, c.repo, known, hedge)
 		return func() {
 			if err == nil {
 				date(waiting, head)
@@ -261,16 +261,16 @@ func (c *committer) lookLocked() bool {
 	for _, s := range due {
 		s.sought = true
 	}
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		looking, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if optional {
 			defer time.AfterFunc(timeout, cancel).Stop()
 		}
 		sights := early.found(looking, head.Version)
-		maps.Copy(sights, c.look(looking, without(targets, sights)))
+		maps.Copy(sights, c.look(looking, without(targets, sights), hedge))
 		failures := failuresOf(due, sights)
-		errKept := c.putBackKept(ctx, kept, sights)
+		errKept := c.putBackKept(ctx, kept, sights, hedge)
 		return func() {
 			if c.awaited == this {
 				c.awaited, c.swapping = nil, false
@@ -374,7 +374,7 @@ func (c *committer) lookEarly(after bucket.Version, targets []target) *earlyLook
 	l := &earlyLook{after: after, done: make(chan struct{})}
 	c.work.Go(func() {
 		defer close(l.done)
-		l.seen = c.look(bucket.Hedge(c.ctx), targets)
+		l.seen = c.look(c.ctx, targets, bucket.HedgeIf(true))
 		maps.DeleteFunc(l.seen, func(_ string, found sight) bool { return found.err != nil })
 	})
 	return l
@@ -392,7 +392,7 @@ func (l *earlyLook) found(ctx context.Context, after bucket.Version) map[string]
 	return map[string]sight{}
 }
 
-func (s *Service) look(ctx context.Context, targets []target) map[string]sight {
+func (s *Service) look(ctx context.Context, targets []target, hedge bucket.Option) map[string]sight {
 	var (
 		mu     sync.Mutex
 		sights = map[string]sight{}
@@ -401,7 +401,7 @@ func (s *Service) look(ctx context.Context, targets []target) map[string]sight {
 	group.SetLimit(maxLooks)
 	for _, t := range targets {
 		group.Go(func() error {
-			found := s.lookAt(ctx, t)
+			found := s.lookAt(ctx, t, hedge)
 			mu.Lock()
 			defer mu.Unlock()
 			sights[t.key] = found
@@ -412,16 +412,18 @@ func (s *Service) look(ctx context.Context, targets []target) map[string]sight {
 	return sights
 }
 
-func (s *Service) lookAt(ctx context.Context, t target) sight {
+func (s *Service) lookAt(ctx context.Context, t target, hedge bucket.Option) sight {
 	if t.markAt == 0 {
-		tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return bucket.Look(ctx, s.config.Bucket, t.key) })
+		var tag bucket.Tag
+		err := bucket.Look(ctx, s.config.Bucket, t.key, hedge, bucket.TagInto(&tag))
 		return sight{tag: tag, err: err}
 	}
 	if !t.kept.IsZero() {
-		return s.lookAtKept(ctx, t.kept)
+		return s.lookAtKept(ctx, t.kept, hedge)
 	}
 	mark := make([]byte, wal.MarkBytes)
-	tag, err := bucket.Tagged(ctx, func(ctx context.Context) error { return s.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt) })
+	var tag bucket.Tag
+	err := s.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt, hedge, bucket.TagInto(&tag))
 	if errors.Is(err, bucket.ErrMismatch) {
 		return sight{} // An earlier build wrote it.
 	}

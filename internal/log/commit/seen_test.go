@@ -234,8 +234,8 @@ type misdating struct {
 	left *atomic.Int64
 }
 
-func (m misdating) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := m.Bucket.Get(ctx, key, known)
+func (m misdating) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := m.Bucket.Get(ctx, key, known, opts...)
 	if err == nil && key == testRepo.IndexKey() && m.left.Add(-1) >= 0 {
 		info.Modified = info.Modified.Add(-24 * time.Hour)
 	}

@@ -105,7 +105,7 @@ func (s *Service) Close() {
 // and returns a head from which the caller can see whether it did. Applied is a
 // recent head of the log from which the checkpoint was made, and files is the keys that were written for it.
 func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head, files ...string) (Head, error) {
-	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: &sighting{keys: files, tags: s.tagsOf(ctx, files)}})
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: &sighting{keys: files, tags: s.tagsOf(ctx, files, bucket.HedgeIf(false))}})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.

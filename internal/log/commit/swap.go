@@ -68,9 +68,9 @@ func (c *committer) swapLocked() bool {
 		s.passed = true
 	}
 	timeout, searching, written := c.swapTimeoutLocked(), len(c.searches) > 0, c.withKeptLocked(waiting)
-	c.startLocked(func(ctx context.Context) func() {
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		if doubted {
-			a.index.ReachedUnix = c.reachedAgain(ctx, old)
+			a.index.ReachedUnix = c.reachedAgain(ctx, old, hedge)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -80,12 +80,12 @@ func (c *committer) swapLocked() bool {
 		)
 		if record, carried := a.index.Carried(); carried {
 			c.config.OnRecord(c.repo, record.Link(c.repo).Key, record.Carried)
-			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, &a.carried.files) })
+			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, &a.carried.files, hedge) })
 		}
 		begun, encoded, other := time.Now(), a.index.Encode(), *a.index
 		other.Nonce = wal.NewNonce()
 		twin := &bucket.Twin{Body: other.Encode}
-		version, err := c.config.Bucket.Swap(bucket.WithTwin(ctx, twin), c.repo.IndexKey(), old.Version, encoded)
+		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded, hedge, bucket.WithTwin(twin))
 		took := time.Since(begun)
 		if twin.Won {
 			a.index, encoded = &other, other.Encode()
@@ -242,8 +242,8 @@ func (c *committer) readLocked() {
 	if known.Known() && known.Index.Abridged {
 		whole = Head{}
 	}
-	c.startLocked(func(ctx context.Context) func() {
-		head, err := ReadHead(ctx, c.config.Bucket, c.repo, whole)
+	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
+		head, err := ReadHead(ctx, c.config.Bucket, c.repo, whole, hedge)
 		return func() {
 			c.reading = false
 			if err != nil {

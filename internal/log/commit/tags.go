@@ -8,9 +8,9 @@ import (
 )
 
 // tagsOf looks for files that others have written, so that the look after a version can tell whether it sees the same writes.
-func (s *Service) tagsOf(ctx context.Context, keys []string) map[string]bucket.Tag {
+func (s *Service) tagsOf(ctx context.Context, keys []string, hedge bucket.Option) map[string]bucket.Tag {
 	tags := map[string]bucket.Tag{}
-	for key, found := range s.look(ctx, targetsOf("", []*sighting{{keys: keys}}, nil)) {
+	for key, found := range s.look(ctx, targetsOf("", []*sighting{{keys: keys}}, nil), hedge) {
 		tags[key] = found.tag
 	}
 	return tags

@@ -22,9 +22,9 @@ type retrying struct {
 	hold func(key string, data []byte)
 }
 
-func (r retrying) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
+func (r retrying) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
 	r.hold(key, must(io.ReadAll(io.NewSectionReader(body, 0, size))))
-	return r.Bucket.Put(ctx, key, body, size)
+	return r.Bucket.Put(ctx, key, body, size, opts...)
 }
 
 func (s *server) sendPack() {

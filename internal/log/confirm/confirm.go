@@ -266,10 +266,7 @@ func (r *Reader) send(read *Read) {
 		condition = commit.Head{Index: known.Index}
 		r.datedAt = time.Now()
 	}
-	ctx := r.ctx
-	if r.router.mayHedge() {
-		ctx = bucket.Hedge(ctx)
-	}
+	hedge := bucket.HedgeIf(r.router.mayHedge())
 	via, shared := r.router.choose(read.hops)
 	var own *ownRead
 	if !shared {
@@ -293,7 +290,7 @@ func (r *Reader) send(read *Read) {
 	if !shared || (err != nil && !read.Done()) {
 		sent = time.Now()
 		r.service.fromBucket.Inc()
-		head, err = commit.ReadHead(ctx, r.service.config.Bucket, r.repo, condition)
+		head, err = commit.ReadHead(r.ctx, r.service.config.Bucket, r.repo, condition, hedge)
 	}
 	if err != nil && !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)

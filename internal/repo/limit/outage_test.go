@@ -28,7 +28,7 @@ func TestReadsOfTheLimitsEndTogetherInAnOutage(t *testing.T) {
 		begun := time.Now()
 		for range 12 {
 			callers.Go(func() {
-				ctx, done := monitor.Watch(t.Context())
+				ctx, done := t.Context(), monitor.Watch()
 				defer done()
 				if err := k.sync(ctx, nil); !errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) > 15*time.Second {
 					t.Errorf("after %v by the fake clock, a read gives %v", time.Since(begun), err)

@@ -195,7 +195,7 @@ func (k *Keeper) dueLocked(now time.Time) map[Account]Amounts {
 // sync reads the table. If tallies are due, or edit is not nil, it then swaps in a new one.
 func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
 	cost.Of(ctx).Pause()
-	waiting, stop := bucket.Wait(ctx) // Or each in the line would find out in its turn that storage is down.
+	waiting, stop := bucket.Wait(ctx, k.config.Bucket) // Or each in the line would find out in its turn that storage is down.
 	defer stop()
 	if k.storing.Acquire(waiting, 1) != nil {
 		return context.Cause(waiting)

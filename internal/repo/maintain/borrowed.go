@@ -181,5 +181,5 @@ func (b borrower) copyLFSObject(ctx context.Context, from lfsObject, to wal.LFSK
 	if err != nil {
 		return err
 	}
-	return b.config.Bucket.Put(bucket.InBackground(ctx), to.String(), content, content.Len())
+	return b.config.Bucket.Put(ctx, to.String(), content, content.Len(), bucket.BackgroundIf(true))
 }

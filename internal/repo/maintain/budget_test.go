@@ -277,6 +277,7 @@ func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
 			storage = bucket.Monitored(s.client)
 			c.Bucket = storage
 		})
+		s.config.Bucket = storage
 		s.push("main", git.ID{}, adding(blob(1, 100)))
 		defer s.occupy(s.lanes.light, func(i int) string { return fmt.Sprint(testRepo, i) })()
 		born, out := s.state().Born, time.Now().Add(5*time.Second)
@@ -288,7 +289,7 @@ func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
 			return apply()
 		})
 		defer s.client.Intercept(nil)
-		ctx, done := storage.Watch(w.Context())
+		ctx, done := w.Context(), storage.Watch()
 		defer done()
 		err := s.tryFork(ctx, child, born)
 		if took := time.Since(out); !errors.Is(err, bucket.ErrUnavailable) || took > 15*time.Second {

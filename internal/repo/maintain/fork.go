@@ -202,7 +202,7 @@ func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Po
 		return nil, routine{j}.roundOnceBegun(s.ctx, begin)
 	})
 	cost.Of(ctx).Pause()
-	ctx, stop := bucket.Wait(ctx) // In an outage, each round that is ahead takes seconds to fail.
+	ctx, stop := bucket.Wait(ctx, s.config.Bucket) // In an outage, each round that is ahead takes seconds to fail.
 	defer stop()
 	for {
 		select {

@@ -192,7 +192,7 @@ func (j *job) upload(ctx context.Context, key string, content *scratch.Spool) (b
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	if err := j.replica.Store(ctx, link, content); err != nil {
+	if err := j.replica.StoreWith(ctx, link, content, bucket.BackgroundIf(j.unasked)); err != nil {
 		return bucket.Link{}, err
 	}
 	j.report.WrittenBytes += link.Size

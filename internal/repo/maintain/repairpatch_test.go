@@ -26,13 +26,13 @@ func (b *garbling) garble(key string, data []byte, offset int64) {
 	}
 }
 
-func (b *garbling) ReadAt(ctx context.Context, key string, dst []byte, offset int64) error {
+func (b *garbling) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
 	defer b.garble(key, dst, offset)
-	return b.Bucket.ReadAt(ctx, key, dst, offset)
+	return b.Bucket.ReadAt(ctx, key, dst, offset, opts...)
 }
 
-func (b *garbling) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := b.Bucket.Get(ctx, key, known)
+func (b *garbling) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := b.Bucket.Get(ctx, key, known, opts...)
 	data = slices.Clone(data)
 	b.garble(key, data, 0)
 	return data, info, err

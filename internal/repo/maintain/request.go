@@ -72,7 +72,7 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 	m := &member{askedAt: askedAt, progress: progress, lines: make(chan string, maxUnsentLines), begun: make(chan struct{})}
 	r, err := s.join(key, m)
 	if err == nil {
-		err = s.requests.awaitBeginning(ctx, r, m)
+		err = s.requests.awaitBeginning(ctx, s.config.Bucket, r, m)
 	}
 	if err != nil {
 		return Report{}, err
@@ -192,9 +192,9 @@ func (q *requests) begin(r *sharedRun) (progress func(string), begun bool) {
 }
 
 // awaitBeginning takes a member out of its run if it returns an error.
-func (q *requests) awaitBeginning(ctx context.Context, r *sharedRun, m *member) (err error) {
+func (q *requests) awaitBeginning(ctx context.Context, b bucket.Bucket, r *sharedRun, m *member) (err error) {
 	cost.Of(ctx).Pause()
-	ctx, done := bucket.Wait(ctx)
+	ctx, done := bucket.Wait(ctx, b)
 	defer done()
 	select {
 	case <-m.begun:

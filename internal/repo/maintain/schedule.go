@@ -8,7 +8,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -293,7 +292,7 @@ func (s *Service) inTurns(repo wal.Repo, urgent bool, work func(routine, context
 	j := s.newJob(repo, backgroundAttempts, nil)
 	defer j.close()
 	j.unasked = true
-	ctx := bucket.InBackground(s.ctx)
+	ctx := s.ctx
 	if s.config.TakeTurns != nil {
 		ctx = s.config.TakeTurns(ctx, urgent)
 		defer cost.Of(ctx).Pause()

@@ -229,7 +229,7 @@ func TestSweepEndsInALongOutageAndSkipsNothing(t *testing.T) {
 					}
 					return apply()
 				})
-				ctx, done := storage.Watch(w.Context())
+				ctx, done := w.Context(), storage.Watch()
 				defer done()
 				report, err := s.SweepAll(ctx, c.perSecond, func(string) {})
 				if took := time.Since(out); !errors.Is(err, bucket.ErrUnavailable) || took > 15*time.Second {
@@ -266,7 +266,7 @@ func TestSweepOutlastsABriefOutageAndARepositoryThatNeverAnswers(t *testing.T) {
 			}
 			return apply()
 		})
-		ctx, done := storage.Watch(w.Context())
+		ctx, done := w.Context(), storage.Watch()
 		defer done()
 		if report, err := s.SweepAll(ctx, DefaultSweepRate, func(string) {}); err != nil || report.Failed != 1 || report.Collected != repos-1 {
 			t.Errorf("the sweep did %+v: %v", report, err)

@@ -82,7 +82,7 @@ func (inv *inventory) add(o bucket.Info) {
 // If it has only waited behind other work for maxQueueWait, it names the repositories that were waiting, and counts them as failed.
 func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func(string)) (SweepReport, error) {
 	// In a long outage it ends, or it would go on to fail at one repository after another.
-	ctx, done := bucket.Wait(ctx)
+	ctx, done := bucket.Wait(ctx, s.config.Bucket)
 	defer done()
 	report, err := s.sweepRepos(ctx, perSecond, true, progress)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, bucket.ErrUnavailable) {

@@ -23,8 +23,8 @@ type wrongClock struct {
 
 func (c *wrongClock) set(by time.Duration) { c.by.Store(int64(by)) }
 
-func (c *wrongClock) Get(ctx context.Context, key string, known bucket.Version) ([]byte, bucket.Info, error) {
-	data, info, err := c.Bucket.Get(ctx, key, known)
+func (c *wrongClock) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	data, info, err := c.Bucket.Get(ctx, key, known, opts...)
 	if err == nil {
 		info.Modified = info.Modified.Add(time.Duration(c.by.Load()))
 	}

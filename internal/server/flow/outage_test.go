@@ -307,7 +307,7 @@ func TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut(t *testing.T) {
 		storage, outage := r.withStorage()
 		r.queues[processors].lease = forever
 		r.request("a").Work(0)
-		_, done := storage.Watch(r.ctx)
+		done := storage.Watch()
 		defer done()
 		read := func() error {
 			_, _, err := storage.Get(r.ctx, "index", bucket.Absent)

@@ -3,7 +3,6 @@ package lfs_test
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -240,14 +239,13 @@ func TestUploadOfAWholeObjectDoesNotWriteItAgain(t *testing.T) {
 	upload := func() bucket.Tag {
 		put(t, s, c.Token, "acme/web", content, http.StatusOK)
 		get(t, s, c.Token, "acme/web", content, http.StatusOK)
-		tag, err := bucket.Tagged(t.Context(), func(ctx context.Context) error {
-			stored, err := bucket.ListAll(ctx, b, "data/acme/web/lfs/")
-			i := slices.IndexFunc(stored, func(o bucket.Info) bool { return o.Size > 0 })
-			if err != nil || i < 0 {
-				return cmp.Or(err, bucket.ErrNotFound)
-			}
-			return bucket.Look(ctx, b, stored[i].Key)
-		})
+		stored, err := bucket.ListAll(t.Context(), b, "data/acme/web/lfs/")
+		i := slices.IndexFunc(stored, func(o bucket.Info) bool { return o.Size > 0 })
+		if err != nil || i < 0 {
+			t.Fatal(cmp.Or(err, bucket.ErrNotFound))
+		}
+		var tag bucket.Tag
+		err = bucket.Look(t.Context(), b, stored[i].Key, bucket.TagInto(&tag))
 		if err != nil {
 			t.Fatal(err)
 		}

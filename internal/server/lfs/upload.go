@@ -67,7 +67,7 @@ func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
 		return tooLarge
 	}
 	// A long upload is of no use once storage is down, so it ends then.
-	ctx, done := bucket.Wait(x.r.Context())
+	ctx, done := bucket.Wait(x.r.Context(), x.Bucket)
 	defer done()
 	hash := sha256.New()
 	size, err := io.Copy(io.MultiWriter(untilDone{ctx}, dst, hash), io.LimitReader(requestBody{x}, maxBytes+1))

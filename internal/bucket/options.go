@@ -1,0 +1,78 @@
+package bucket
+
+import "sync"
+
+// An Option changes how one call is made. A wrapper passes all of them on.
+type Option func(*Options)
+
+// Options is what a call's options ask of a driver or a wrapper. Each heeds only its own.
+type Options struct {
+	// Background is set by [BackgroundIf].
+	Background bool
+	// MayRetry is for a caller that repeats a request at a pace of its own. Unless it is nil, an attempt
+	// may be silent for as long as a whole call, and another follows only if MayRetry says so.
+	MayRetry func() bool
+
+	hedge   bool
+	twin    *Twin
+	isOurs  func(data []byte) bool
+	noteTag func(Tag)
+}
+
+// OptionsOf applies the options in order.
+func OptionsOf(opts []Option) (o Options) {
+	for _, apply := range opts {
+		apply(&o)
+	}
+	return o
+}
+
+// BackgroundIf marks a Put for which nobody waits. It goes one part at a time and is never
+// hedged, so that it leaves the network and the store to the writes that commit pushes.
+func BackgroundIf(background bool) Option { return func(o *Options) { o.Background = background } }
+
+// HedgeIf lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
+// that loses is cancelled, but may still land, like any write that got no answer. So a Put may
+// be hedged only if its key never has other linked bytes, and a sweep deletes it again once nothing names it.
+// A hedged Swap that fails may have landed, even after [ErrConflict].
+func HedgeIf(hedge bool) Option { return func(o *Options) { o.hedge = hedge } }
+
+// A Twin gives the twin of a hedged swap bytes of its own. With the same bytes, the one that
+// loses could land after a restore of the bucket, and bring back a version without its files.
+type Twin struct {
+	// Body is called if the twin is sent.
+	Body func() []byte
+	// Won says that the swap has succeeded with those bytes.
+	Won bool
+}
+
+// WithTwin is for one Swap.
+func WithTwin(t *Twin) Option { return func(o *Options) { o.twin = t } }
+
+// Recognize spares a Get the check of a [Pinned] bucket, if isOurs finds that no other cluster could have what was read.
+func Recognize(isOurs func(data []byte) bool) Option { return func(o *Options) { o.isOurs = isOurs } }
+
+func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
+
+// A Tag tells one attempt at a Put from its retries and its twin, which have the same key and bytes.
+// It is stored as the object's metadata. An object has none if an earlier build wrote it, or if its store keeps no metadata.
+type Tag string
+
+// TagInto has a call that succeeds set tag to that of the write which it has made or read.
+func TagInto(tag *Tag) Option {
+	var mu sync.Mutex // Both twins may succeed.
+	return func(o *Options) {
+		o.noteTag = func(found Tag) {
+			mu.Lock()
+			defer mu.Unlock()
+			*tag = found
+		}
+	}
+}
+
+// NoteTag is how a driver answers [TagInto], before its call returns.
+func (o Options) NoteTag(tag Tag) {
+	if o.noteTag != nil {
+		o.noteTag(tag)
+	}
+}
