@@ -128,6 +128,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Around Git
 
 1. [One path for the administrative commands](decisions/admin-commands.md)
+1. [The console's live pages poll, and every list says where it ends](decisions/console-tells.md)
 1. [The console renders hostile text on a leash, and keeps no history](decisions/console.md)
 1. [Patches come from an anchored diff](decisions/diffs.md)
 1. [Forks hold their parent's files, and then look again](decisions/forks.md)
@@ -355,6 +356,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
+1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
+1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
@@ -432,6 +435,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
 1. [A landing moved a branch that had a protected tag's name](bugs/fixed/landing-on-a-namesake.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
+1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
 1. [`kedge token` printed a token for every repository when it was asked for a narrow one](bugs/fixed/mint-wider-than-asked.md)

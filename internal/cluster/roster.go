@@ -36,6 +36,8 @@ type roster struct {
 	self  status
 	warm  []string // the repositories, oldest first
 	peers map[string]*peer
+	// dropped has the servers that were lately removed from peers.
+	dropped map[string]Absence
 	// failures counts the peers that fell silent since anyone last answered,
 	// the first of them at failingSince.
 	failures     int
@@ -73,6 +75,7 @@ func newRoster(self Member, zone string, log *slog.Logger) *roster {
 		cutOff:      newSignal(),
 		self:        status{Name: self.Name, URL: self.URL, Zone: zone, Run: uint64(time.Now().UnixMicro())},
 		peers:       make(map[string]*peer),
+		dropped:     make(map[string]Absence),
 	}
 }
 
@@ -200,7 +203,7 @@ func (r *roster) gossipDead(s status) {
 			p.status = other
 		}
 		if p.status.Draining {
-			delete(r.peers, s.Name)
+			r.dropLocked(p)
 			r.current.Store(nil)
 		}
 	})
@@ -270,7 +273,7 @@ func (r *roster) suspect(name string) {
 	}
 	r.current.Store(nil)
 	if p.status.Draining && !p.gossiped() {
-		delete(r.peers, name)
+		r.dropLocked(p)
 		return
 	}
 	r.log.Info("peer is silent", "peer", name)
@@ -338,7 +341,7 @@ func (r *roster) forget(before time.Time) []string {
 	var names []string
 	for name, p := range r.peers {
 		if p.silent() && p.silentSince.Before(before) && len(p.runs) == 0 {
-			delete(r.peers, name)
+			r.dropLocked(p)
 			r.current.Store(nil)
 			names = append(names, name)
 		}

@@ -158,10 +158,11 @@ var doorRows = map[string]doorRow{
 	"GET /-/repos/{owner}/{name}/commits/{id}": {effect: reads, target: consoleRepo + "/commits/{tip}"},
 	"GET /-/repos/{owner}/{name}/compare":      {effect: reads, target: consoleRepo + "/compare?source=main&source_repo={repo}"},
 	"GET /-/repos/{owner}/{name}/log":          {effect: reads, target: consoleRepo + "/log"},
-	"GET /-/repos/{owner}/{name}/log/live":     {effect: streams, target: consoleRepo + "/log/live"},
+	"GET /-/repos/{owner}/{name}/log/live":     {effect: reads, target: consoleRepo + "/log/live"},
 
 	"GET /api/v1/openapi.json": {}, "GET /-/static/{file}": {}, "GET /-/sign-in": {}, "POST /-/sign-in": {}, "POST /-/sign-out": {},
 	"GET /-/": {}, "GET /healthz": {}, "GET /readyz": {}, "GET /metrics": {}, "GET /{$}": {},
+	"GET /{owner}/{name}.git": {}, "GET /{owner}/{name}/{package...}?go-get=1": {},
 }
 
 // moreDoorRows are second requests for a route, which take another way through the server.

@@ -129,25 +129,28 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 }
 
 func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case s.draining.Load():
-		http.Error(w, "draining", http.StatusServiceUnavailable)
-	case s.flow.Exhausted():
-		http.Error(w, "out of memory", http.StatusServiceUnavailable)
-	default:
-		s.serveStorageReady(w, r)
+	if why := s.unready(r.Context()); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
 	}
+	fmt.Fprintln(w, "ready")
 }
 
-func (s *server) serveStorageReady(w http.ResponseWriter, r *http.Request) {
-	switch err := s.bucket.Ready(r.Context()); {
-	case s.pinned.Astray():
-		http.Error(w, otherStore, http.StatusServiceUnavailable)
-	case err != nil:
-		http.Error(w, "storage is unreachable", http.StatusServiceUnavailable)
-	default:
-		fmt.Fprintln(w, "ready")
+// unready says why the server should get no requests, or nothing if it is ready.
+func (s *server) unready(ctx context.Context) string {
+	switch {
+	case s.draining.Load():
+		return "draining"
+	case s.flow.Exhausted():
+		return "out of memory"
 	}
+	switch err := s.bucket.Ready(ctx); {
+	case s.pinned.Astray():
+		return otherStore
+	case err != nil:
+		return "storage is unreachable"
+	}
+	return ""
 }
 
 // Jobs are ended lastWordsTimeout before the drain is, so that their clients can be told.
@@ -167,7 +170,6 @@ func (s *server) drain(web *http.Server) {
 	time.Sleep(s.DrainGrace)
 	s.replicas.StopFeeding()
 	s.api.StopWatching()
-	s.console.StopWatching()
 	if web.Shutdown(ctx) == nil {
 		return
 	}

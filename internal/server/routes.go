@@ -28,6 +28,7 @@ import (
 //	/-/…                           package console, whose console.go lists its pages
 //	/OWNER/NAME.git/…              package smarthttp: Git's listings, fetches and pushes
 //	/OWNER/NAME.git/info/lfs/…     package lfs
+//	/OWNER/NAME                    package console: a redirect to its page, or the answer to `go get`
 //	/healthz, /readyz, /metrics    here
 //	/peer/…                        package cluster: calls from other servers
 //	/                              a redirect to the console
@@ -44,7 +45,10 @@ func (s *server) routes() http.Handler {
 			http.NotFound(w, r)
 			return
 		}
-		mux.ServeHTTP(w, r)
+		// Peers only post, so a GET of /peer/NAME is for that owner's repository.
+		if r.URL.Path+"/" == api.Prefix || !console.ServeRepoURL(w, r) {
+			mux.ServeHTTP(w, r)
+		}
 	}))
 }
 

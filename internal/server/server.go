@@ -215,7 +215,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
 		Gate: s.gate, Bucket: s.bucket, Log: s.Log,
-		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses}),
+		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
 	if s.SweepEvery > 0 {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
@@ -284,6 +284,7 @@ func (s *server) assemble(others peers) {
 	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
 	s.git = &smarthttp.Handler{
 		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: s.dataKey[0], NewPush: s.lfs.Resume,
+		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{
 		Gate: s.gate, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,

@@ -85,7 +85,9 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	s.assemble(others)
 	s.console = console.New(console.Config{
 		Gate: s.gate, Bucket: s.server.bucket, Log: s.Log,
-		Surveyor: survey.New(survey.Config{Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses}),
+		Surveyor: survey.New(survey.Config{
+			Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: func(context.Context) string { return "" },
+		}),
 	})
 	routes := s.clientRoutes(http.NotFoundHandler())
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -98,7 +100,6 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	s.address = listener.Addr().String()
 	w.Cleanup(func() {
 		s.api.StopWatching()
-		s.console.StopWatching()
 		_ = web.Shutdown(context.Background())
 		_ = (&Local{server: s.server, web: web}).Close()
 	})
@@ -112,6 +113,7 @@ func (noPeers) Self() cluster.Member                       { return cluster.Memb
 func (p noPeers) Members() []cluster.Member                { return []cluster.Member{p.Self()} }
 func (p noPeers) Rank(string) []cluster.Member             { return p.Members() }
 func (noPeers) Isolated() bool                             { return false }
+func (noPeers) Absent() []cluster.Absence                  { return nil }
 func (noPeers) Suspect(cluster.Member)                     {}
 func (noPeers) SetWarm(string, bool)                       {}
 func (noPeers) Hint(string, uint64)                        {}

@@ -39,6 +39,8 @@ Only this design was built.
 
 ## The live timeline
 
+[Polling has replaced the stream](console-tells.md), and a search now matches any part of a name.
+
 Sending every event would be 250 rows a second at the reference load, and a backlog for a slow reader. The stream sends
 the newest 50 at most twice a second, and says when it has skipped some. They are still there under "Older".
 

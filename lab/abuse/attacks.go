@@ -55,6 +55,7 @@ var onConnections = []*attack{
 		"GET /healthz", "GET /readyz", "GET /metrics", "GET /", "GET /api/v1/openapi.json", "GET /api/v1/tokens/self",
 		"GET /-/static/console.css", "GET /-/sign-in", "POST /-/sign-out", "GET "+api, "GET "+api+"/settings",
 	)},
+	{name: "repository-urls", clients: 256, lines: lines("GET /{repo}.git", "GET /{repo}/package?go-get=1")},
 	// One read from the socket has a hundred of these.
 	{name: "pipelined-checks", clients: 256, pipelined: 100, lines: lines("GET /healthz", "GET /readyz")},
 	// Connections that have shown no token are let in before strangers' work is.

@@ -43,6 +43,9 @@ type Conflict struct {
 	Paths []string
 }
 
+// Cut reports whether the merge stopped looking for conflicts.
+func (c *Conflict) Cut() bool { return len(c.Paths) >= maxConflicts }
+
 func (c *Conflict) Error() string { return fmt.Sprintf("conflict in %.200q", c.Paths) }
 
 // Trees returns the tree that has both our changes to base and theirs. The zero ID is

@@ -45,11 +45,12 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 	})
 }
 
-// Compare relates two commits, and lists up to limit of those ahead.
-func (r *Repository) Compare(target, source Commit, limit int) (c Comparison, err error) {
+// Compare relates two commits, and lists up to limit of those ahead, after the first skip.
+func (r *Repository) Compare(target, source Commit, skip, limit int) (c Comparison, err error) {
 	c = Comparison{Source: source, Target: target}
 	relation, err := merge.Relate(r.ctx, stored{r}, target.ID, source.ID, func(id git.ID) error {
-		if r.pageIsFull(len(c.Commits), limit) {
+		skip--
+		if skip >= 0 || r.pageIsFull(len(c.Commits), limit) {
 			return nil
 		}
 		commit, err := r.commit(id)
@@ -73,6 +74,8 @@ type Obstacle struct {
 	Reason string
 	// Paths are the first of those in conflict.
 	Paths []string
+	// Cut says that there may be others.
+	Cut bool
 }
 
 // TryMerge merges, and throws the result away.
@@ -85,7 +88,7 @@ func (r *Repository) TryMerge(c Comparison) (Obstacle, error) {
 	}
 	_, err := merge.Trees(r.ctx, stored{r}, c.Base.Tree, c.Target.Tree, c.Source.Tree)
 	if conflict, ok := errors.AsType[*merge.Conflict](err); ok {
-		return Obstacle{Reason: "both sides changed the same paths", Paths: conflict.Paths}, nil
+		return Obstacle{Reason: "both sides changed the same paths", Paths: conflict.Paths, Cut: conflict.Cut()}, nil
 	}
 	if errors.Is(err, merge.ErrTooLarge) {
 		return Obstacle{Reason: err.Error()}, nil

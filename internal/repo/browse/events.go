@@ -63,8 +63,9 @@ var eventKinds = map[wal.EventKind]string{
 type EventPage struct {
 	Limit int
 	Wants func(ref string) bool
-	// Shown, unless zero, is how many updates of an event are kept. The rest are counted.
-	Shown int
+	// Shown, unless zero, is how many updates of an event are kept after the first Skip. The rest are counted.
+	// Forced updates then come first, and deletions next, so that no harmless one hides them.
+	Shown, Skip int
 
 	Events []Event
 	// Through is the position of the last event that was offered.
@@ -130,12 +131,33 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 
 func (p *EventPage) wanted(ctx context.Context, e wal.Event) iter.Seq2[*wal.Update, error] {
 	return cost.Each(ctx, func(yield func(*wal.Update, error) bool) {
-		for i := range e.Updates {
-			if p.Wants(e.Updates[i].Name) && !yield(&e.Updates[i], nil) {
-				return
+		skip := p.Skip
+		for rank := range updateRanks {
+			for i := range e.Updates {
+				switch u := &e.Updates[i]; {
+				case p.rank(u) != rank || !p.Wants(u.Name):
+				case skip > 0:
+					skip--
+				case !yield(u, nil):
+					return
+				}
 			}
 		}
 	})
+}
+
+const updateRanks = 3
+
+func (p *EventPage) rank(u *wal.Update) int {
+	switch {
+	case p.Shown == 0:
+		return 0
+	case u.New.IsZero():
+		return 1
+	case u.Forced:
+		return 0
+	}
+	return 2
 }
 
 // An EventQuery selects a page of events.
@@ -153,14 +175,14 @@ type EventQuery struct {
 	// Ref, unless empty, is a full ref name, or a prefix followed by "*".
 	Ref   string
 	Limit int
-	// Shown is as for an [EventPage].
-	Shown int
+	// Shown and Skip are as for an [EventPage].
+	Shown, Skip int
 }
 
 // Events returns a page of events. If it is full there may be more, beyond the
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
-	page := &EventPage{Limit: q.Limit, Shown: q.Shown, Wants: func(ref string) bool {
+	page := &EventPage{Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
 		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {

@@ -56,6 +56,9 @@ func (c Commit) Subject() string {
 	return line
 }
 
+// Cut reports whether the message may go on beyond what was read.
+func (c Commit) Cut() bool { return len(c.Message) >= maxMessageBytes }
+
 func (c Commit) textBytes() int {
 	people := len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
 	return len(c.Message) + people + len(c.Parents)*git.IDBytes

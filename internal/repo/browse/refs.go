@@ -24,13 +24,15 @@ type RefQuery struct {
 	Prefix string
 	// Search, unless empty, is text that names must contain.
 	Search string
+	// Wants, unless nil, must accept them too.
+	Wants func(name string) bool
 	// After is the last name of the page before.
 	After string
 	Limit int
 }
 
 func (q RefQuery) matches(name string) bool {
-	return name > q.After && strings.HasPrefix(name, q.Prefix) && strings.Contains(name, q.Search)
+	return name > q.After && strings.HasPrefix(name, q.Prefix) && strings.Contains(name, q.Search) && (q.Wants == nil || q.Wants(name))
 }
 
 // DefaultBranch returns the full name of the present default branch. It may not exist.

@@ -43,7 +43,13 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 	if len(names) > limit {
 		names, next = names[:limit], names[limit-1]
 	}
-	page = make([]Listed, len(names))
+	page, err = readAllListed(ctx, b, names)
+	return page, next, err
+}
+
+// readAllListed returns those of the named repositories that exist.
+func readAllListed(ctx context.Context, b bucket.Bucket, names []string) ([]Listed, error) {
+	page := make([]Listed, len(names))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(listReads)
 	for i, name := range names {
@@ -66,8 +72,8 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 			return err
 		})
 	}
-	err = group.Wait()
-	return slices.DeleteFunc(page, func(l Listed) bool { return l.Name == "" }), next, err
+	err := group.Wait()
+	return slices.DeleteFunc(page, func(l Listed) bool { return l.Name == "" }), err
 }
 
 // coveredNames lists by the grant's own patterns, so that neither the time it

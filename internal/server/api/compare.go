@@ -55,7 +55,7 @@ func (x *exchange) comparison(r *browse.Repository, target, source browse.Commit
 	if x.after() != "" {
 		commits = 0
 	}
-	c, err := r.Compare(target, source, commits)
+	c, err := r.Compare(target, source, 0, commits)
 	if err != nil {
 		return Comparison{}, err
 	}

@@ -120,7 +120,7 @@ func (x *exchange) diffStart(r *browse.Repository, to browse.Commit) (browse.Com
 		if err != nil || !x.flag("merge_base") {
 			return from, err
 		}
-		c, err := r.Compare(from, to, 0)
+		c, err := r.Compare(from, to, 0, 0)
 		if err == nil && len(c.Bases) == 0 {
 			err = problem(http.StatusNotFound, "common ancestor not found")
 		}

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/cdproto/page"
@@ -19,6 +21,8 @@ import (
 type browser struct {
 	*site
 	ctx context.Context
+	// origin is where it reaches the site.
+	origin string
 }
 
 func findChromium(t *testing.T) string {
@@ -38,8 +42,15 @@ func findChromium(t *testing.T) string {
 
 // newBrowser has been sent to a page, has signed in there, and has been led back.
 func newBrowser(t *testing.T, config testcluster.Config, path string) *browser {
+	findChromium(t)
+	s := newSite(t, config)
+	return s.browse(s.URL, path)
+}
+
+func (s *site) browse(origin, path string) *browser {
+	t := s.t
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)),
-		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+		chromedp.DisableGPU, chromedp.IgnoreCertErrors, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
@@ -50,7 +61,7 @@ func newBrowser(t *testing.T, config testcluster.Config, path string) *browser {
 	}
 	t.Cleanup(func() { os.RemoveAll(scratch) })
 	options = append(options, chromedp.Env("TMPDIR="+scratch))
-	b := &browser{site: newSite(t, config)}
+	b := &browser{site: s, origin: origin}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)
 	b.ctx, stop = chromedp.NewContext(allocator)
@@ -59,6 +70,16 @@ func newBrowser(t *testing.T, config testcluster.Config, path string) *browser {
 	b.do(chromedp.SendKeys("#token", b.Token))
 	b.follow("button.main")
 	return b
+}
+
+// window opens another, with the same cookies. Unlike a tab, it leaves the first visible.
+func (b *browser) window(path string) *browser {
+	ctx, stop := chromedp.NewContext(b.ctx)
+	b.t.Cleanup(stop)
+	other := &browser{site: b.site, ctx: ctx, origin: b.origin}
+	other.open(path)
+	b.await("!document.hidden")
+	return other
 }
 
 func (b *browser) do(actions ...chromedp.Action[chromedp.Void]) {
@@ -70,7 +91,7 @@ func (b *browser) do(actions ...chromedp.Action[chromedp.Void]) {
 
 func (b *browser) open(path string) {
 	b.t.Helper()
-	b.do(chromedp.Navigate(b.URL + path))
+	b.do(chromedp.Navigate(b.origin + path))
 }
 
 // follow clicks on something that leads to another page.
@@ -92,7 +113,7 @@ func (b *browser) await(condition string) {
 	}`
 	testcluster.Eventually(b.t, condition, func() bool {
 		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](script))
-		if err != nil {
+		if err != nil && !strings.Contains(err.Error(), "-32000") { // That is a page that is being replaced.
 			b.t.Fatal(err)
 		}
 		return holds
@@ -170,4 +191,85 @@ func TestBrowserWatchesTheCluster(t *testing.T) {
 	})
 	b.Servers[2].Kill()
 	b.await(`text("#summary") == "2 of 3 servers answering" && text("#servers tr:last-child") == "s2did not answer"`)
+
+	b.Servers[1].Stop()
+	testcluster.Eventually(t, "both have dropped out", func() bool { return strings.Count(b.page("/-/cluster/report"), "absentSeconds") == 2 })
+	b.open("/-/cluster")
+	b.await(`text("#summary.problem") == "1 of 3 servers answering" && text("#servers .problem") == "stopped,did not answer"`)
+	b.Servers[1].Start()
+	b.await(`text("#summary") == "2 of 3 servers answering"`)
+}
+
+func TestBrowserSaysWhenAPageIsOutOfDate(t *testing.T) {
+	cluster := newBrowser(t, testcluster.Config{}, "/-/cluster")
+	log := cluster.window(home + "/log")
+	both := func(condition string) {
+		t.Helper()
+		cluster.await(condition)
+		log.await(condition)
+	}
+	const live = `text("#pulse") == "live" && trouble.hidden`
+	both(live)
+	cluster.Signal(syscall.SIGSTOP)
+	both(`text("#pulse") == "reconnecting" && trouble.checkVisibility() && text("#trouble").includes("does not answer")`)
+	cluster.Signal(syscall.SIGCONT)
+	both(live)
+
+	cluster.Fault("hang")
+	both(`text("#trouble, .tag.trouble").includes("storage is unreachable")`)
+}
+
+func TestBrowserPlotsRefusedPushesApart(t *testing.T) {
+	b := newBrowser(t, testcluster.Config{}, "/-/cluster")
+	remote := func(g auth.Grant) string { return testcluster.WithToken(b.Remote("acme/web"), b.Mint(g)) }
+	b.repo.Fails("403", "push", remote(auth.Grant{Access: auth.Read}), "main:other")
+	refused := 1.0
+	testcluster.Eventually(t, "refusals are plotted", func() bool {
+		refused++
+		b.repo.Fails("rejected", "push", remote(auth.Grant{RefPrefixes: []string{"refs/heads/mine/"}}), "main:other")
+		shown, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`document.querySelector("figcaption .series1 b").textContent > 0`))
+		return shown
+	})
+	b.await(`text("figure:first-child figcaption .series0") == "accepted 0" && !all("[aria-label='Push latency'] .series0")[0].getAttribute("d")`)
+	for outcome, want := range map[string]float64{"accepted": 1, "refused": refused, "failed": 0} {
+		if got := b.Metric("kedge_push_seconds_count", `outcome="`+outcome+`"`); got != want {
+			t.Errorf("%v pushes were counted as %s, want %v", got, outcome, want)
+		}
+	}
+}
+
+func TestBrowserBehindTLSAndAProxy(t *testing.T) {
+	findChromium(t)
+	s := newSite(t, testcluster.Config{Servers: 2})
+	proxy := s.proxy(nil)
+	b := s.browse(proxy.URL, "/acme/web.git")
+	b.await(fmt.Sprintf(`text(".document h1") == "Welcome" && text(".clone code") == %q`, proxy.URL+"/acme/web.git"))
+	b.open("/")
+	b.do(chromedp.SendKeys(".search input", "WE"))
+	b.await(`location.search == "?prefix=WE" && text("#results td.grow") == "acme/web"`)
+	b.open("/-/cluster")
+	b.await(`text("#summary") == "2 of 2 servers answering"`)
+
+	b.open(home + "/log")
+	b.await(`text("#pulse") == "live"`)
+	name := strings.Repeat("agent", 20) + "-7"
+	b.repo.Git("push", testcluster.WithToken(b.Remote("acme/web"), b.Mint(auth.Grant{Subject: name})), "main:refs/heads/"+name)
+	b.await(fmt.Sprintf(`text("#timeline li:first-child :is(b, .grow)") == %q`, name+","+name))
+	b.await(`all("html, #timeline :is(b, .grow)").every(e => e.scrollWidth <= e.clientWidth)`)
+
+	b.window("/acme/web").follow(".top form button")
+	b.await(`all("#token").length == 1 && !all("#timeline").length`)
+}
+
+func TestBrowserReachesWhatAListLeavesOut(t *testing.T) {
+	b := newBrowser(t, testcluster.Config{}, home+"/log")
+	b.repo.Git("update-index", "--chmod=+x", "binary")
+	b.repo.Git("commit", "-m", "mode")
+	b.push("main", "main:z")
+	b.push("main:a", "main:b", "main:c", "main:d", "main:e", "main:f", "+main~1:z")
+	b.await(`text("#timeline li:first-child p").startsWith("forcedz") && text("#timeline .more") == "and 1 more ref"`)
+	b.follow("#timeline .more")
+	b.await(`text("#timeline .grow") == "z,a,b,c,d,e,f"`)
+	b.follow("#timeline p:last-child a.id")
+	b.await(`text(".mode") == "file (100644) → executable (100755)"`)
 }

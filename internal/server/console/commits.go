@@ -65,8 +65,9 @@ type diffPage struct {
 	Patches              []patch
 	Additions, Deletions int
 	// Partial says that other pages have more of the changes.
-	Partial bool
-	Next    string
+	Partial       bool
+	MissesRenames bool
+	Next          string
 	// To is where the new files can be seen.
 	To location
 }
@@ -102,6 +103,7 @@ func (v *visit) diff(r *browse.Repository, from git.ID, to browse.Commit, next s
 	if err != nil {
 		return page, err
 	}
+	page.MissesRenames = d.MissesRenames
 	changes := d.Changes
 	for lines := 0; len(changes) > 0 && lines < pageDiffLines; changes = changes[1:] {
 		p := parsePatch(changes[0])

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"strconv"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -16,6 +17,9 @@ type comparePage struct {
 	Result   *browse.Comparison
 	Obstacle browse.Obstacle
 	Diff     diffPage
+	// The commits that are listed come after Skipped others, and go Through that many. Older is the page with the next.
+	Skipped, Through int
+	Older            string
 }
 
 func (v *visit) compare() (err error) {
@@ -49,15 +53,20 @@ func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse
 	if v.query.Get("after") != "" {
 		commits = 0
 	}
-	c, err := r.Compare(target, source, commits)
+	p.Skipped = v.skip()
+	c, err := r.Compare(target, source, p.Skipped, commits)
 	if err != nil {
 		return err
 	}
 	p.Result = &c
+	pinned := []string{"source", source.ID.String(), "source_repo", p.SourceRepo, "target", target.ID.String()}
+	p.Through = p.Skipped + len(c.Commits)
+	if p.Through < c.Ahead {
+		p.Older = v.location.URL("compare", append(pinned, "skip", strconv.Itoa(p.Through))...)
+	}
 	if p.Obstacle, err = r.TryMerge(c); err != nil {
 		return err
 	}
-	p.Diff, err = v.diff(r, c.Base.Tree, source, "compare",
-		"source", source.ID.String(), "source_repo", p.SourceRepo, "target", target.ID.String())
+	p.Diff, err = v.diff(r, c.Base.Tree, source, "compare", pinned...)
 	return err
 }

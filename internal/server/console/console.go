@@ -13,7 +13,6 @@
 package console
 
 import (
-	"context"
 	"embed"
 	"log/slog"
 	"net/http"
@@ -45,10 +44,6 @@ type Handler struct {
 	Config
 	mux     *http.ServeMux
 	origins http.CrossOriginProtection
-
-	// watching ends when the server drains.
-	watching     context.Context
-	stopWatching context.CancelFunc
 }
 
 // routes lists the pages. For each, authorize runs first, and serve only if it succeeds.
@@ -78,7 +73,7 @@ const staticRoute = "GET " + Prefix + "static/{file}"
 
 // Routes returns the method and pattern of every route.
 func Routes() []string {
-	patterns := []string{staticRoute}
+	patterns := append([]string{staticRoute}, repoURLRoutes...)
 	for _, r := range routes {
 		patterns = append(patterns, r.method+" "+Prefix+r.path)
 	}
@@ -88,7 +83,6 @@ func Routes() []string {
 // New returns a Handler.
 func New(config Config) *Handler {
 	h := &Handler{Config: config, mux: http.NewServeMux()}
-	h.watching, h.stopWatching = context.WithCancel(context.Background())
 	h.mux.HandleFunc(staticRoute, serveStatic)
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+Prefix+route.path, func(w http.ResponseWriter, r *http.Request) {
@@ -108,6 +102,3 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Cache-Control", "no-store")
 	h.mux.ServeHTTP(w, r)
 }
-
-// StopWatching ends live timelines, so that the server can drain.
-func (h *Handler) StopWatching() { h.stopWatching() }

@@ -9,7 +9,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/repo/browse"
-	"kedge.dev/kedge/internal/server/reply"
 )
 
 const (
@@ -49,7 +48,7 @@ func (v *visit) path() string { return path.Clean("/" + v.query.Get("path"))[1:]
 func (v *visit) files() error {
 	var page *filesPage
 	err := v.read(func(r *browse.Repository) error {
-		page = &filesPage{Path: v.path(), CloneURL: reply.Scheme(v.r) + "://" + v.r.Host + "/" + string(v.location.Repo) + ".git"}
+		page = &filesPage{Path: v.path(), CloneURL: cloneURL(v.r, v.location.Repo)}
 		if page.Path == "" && v.grant != nil && v.grant.Allows(string(v.location.Repo), auth.Admin) {
 			page.Advice = r.Advice()
 		}

@@ -2,14 +2,18 @@ package console_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"html"
 	"image"
 	"image/png"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -62,6 +66,19 @@ func newSite(t *testing.T, config testcluster.Config) *site {
 	s.commit = s.repo.ID("HEAD").String()
 	s.push("main", "main:refs/heads/"+attack, "main:refs/tags/"+attack)
 	return s
+}
+
+// proxy starts one that ends TLS, and gives each request to the next server.
+func (s *site) proxy(config *tls.Config) *httptest.Server {
+	var turn atomic.Int64
+	proxy := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetXForwarded()
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", s.Servers[int(turn.Add(1))%len(s.Servers)].Address
+	}})
+	proxy.TLS, proxy.EnableHTTP2 = config, true
+	proxy.StartTLS()
+	s.t.Cleanup(proxy.Close)
+	return proxy
 }
 
 func (s *site) push(refspecs ...string) {

@@ -18,6 +18,8 @@ var formats = template.FuncMap{
 	"ago":      func(t time.Time) string { return ago(time.Since(t), t) },
 	"unix":     func(seconds int64) time.Time { return time.Unix(seconds, 0) },
 	"clip":     clip,
+	"lower":    strings.ToLower,
+	"mode":     modeName,
 	"count":    count,
 	"inc":      func(i int) int { return i + 1 },
 	"repoURL":  func(name any) string { return link(fmt.Sprint("repos/", name)) },

@@ -1,9 +1,11 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -24,6 +26,41 @@ type patchLine struct {
 	// Old and New are zero for a side that does not have the line.
 	Old, New int
 	Text     string
+	// Unseen describes the rest of the line: what is cut off, or a carriage return.
+	Unseen string
+}
+
+// Mode says how the kind of file changed, or else what it is, unless it is an ordinary one.
+func (p patch) Mode() string {
+	before, after := modeName(p.Old), modeName(p.New)
+	if before != "" && after != "" && before != after {
+		return fmt.Sprintf("%s (%06o) → %s (%06o)", before, uint32(p.Old.Mode), after, uint32(p.New.Mode))
+	}
+	if name := cmp.Or(before, after); name != "file" {
+		return name
+	}
+	return ""
+}
+
+func modeName(e browse.Entry) string {
+	switch {
+	case e.ID.IsZero():
+		return ""
+	case e.Mode == git.ModeExecutable:
+		return "executable"
+	}
+	return e.Kind()
+}
+
+func newPatchLine(text string) patchLine {
+	text, returns := strings.CutSuffix(strings.TrimSuffix(text, "\n"), "\r")
+	line := patchLine{Text: clip(maxPatchLineBytes, text)}
+	if len(text) > maxPatchLineBytes {
+		line.Unseen = count(len(text)-maxPatchLineBytes, "more byte")
+	} else if returns {
+		line.Unseen = "CR"
+	}
+	return line
 }
 
 func parsePatch(c browse.Change) patch {
@@ -34,7 +71,7 @@ func parsePatch(c browse.Change) patch {
 		if p.Cut {
 			break
 		}
-		line := patchLine{Text: clip(maxPatchLineBytes, strings.TrimRight(text[1:], "\r\n"))}
+		line := newPatchLine(text[1:])
 		switch text[0] {
 		case '@':
 			line.Kind, line.Text = "hunk", "@"+line.Text

@@ -1,8 +1,6 @@
 package console_test
 
 import (
-	"bufio"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -106,28 +104,25 @@ func TestLiveTimelineEndsWithAccess(t *testing.T) {
 	s := newSite(t, testcluster.Config{})
 	s.setPublic("true")
 	token := s.Mint(auth.Grant{ID: "to-revoke"})
-	watch := func(token string) io.Reader {
-		stream := bufio.NewReader(s.send(http.MethodGet, home+"/log/live", "", "Authorization", "Bearer "+token).Body)
-		if line, _ := stream.ReadString('\n'); !strings.HasPrefix(line, "id: ") {
-			t.Fatalf("the stream starts with %q", line)
+	watchers := map[string]string{"stranger": "", "revoked": token}
+	live := findAll(`data-live="([^"]+)"`, s.page(home+"/log"))[0]
+	for who, token := range watchers {
+		if status, _ := s.visit(token, live); status != http.StatusOK {
+			t.Fatalf("%s: status %d", who, status)
 		}
-		return stream
 	}
-	streams := map[string]io.Reader{"stranger": watch(""), "revoked": watch(token)}
-	operator := watch(s.Token)
 
 	s.setPublic("false")
 	if status, body := s.Do(http.MethodPost, "/api/v1/tokens/revoke", token, strings.NewReader(`{"token":"`+token+`"}`)); status >= 300 {
 		t.Fatal(body)
 	}
 	s.push("main:refs/heads/secret")
-	for who, stream := range streams {
-		if rest, _ := io.ReadAll(stream); strings.Contains(string(rest), "secret") {
-			t.Errorf("%s was sent %s", who, rest)
+	for who, token := range watchers {
+		if status, body := s.visit(token, live); status != http.StatusUnauthorized || strings.Contains(body, "secret") {
+			t.Errorf("%s was sent %d, %s", who, status, body)
 		}
 	}
-	s.Stop()
-	if _, err := io.ReadAll(operator); err != nil {
-		t.Errorf("draining cut the stream off: %v", err)
+	if !strings.Contains(s.page(live), "secret") {
+		t.Error("the operator was not sent the push")
 	}
 }

@@ -2,34 +2,57 @@ package console
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
 const (
 	pageEvents = 50
-	// maxShownUpdates bounds the refs that are named for one push.
-	maxShownUpdates = 6
-	// A live timeline sends a part at least every keepAliveGap, and at most every
-	// partGap, however busy the repository.
-	keepAliveGap = 15 * time.Second
-	partGap      = 500 * time.Millisecond
+	// The log names summaryItems of an event's refs, and of its landings. The event's own page has pageUpdates, and every landing.
+	summaryItems = 6
+	pageUpdates  = 500
 )
 
 type timelinePage struct {
-	Events []browse.Event
-	// Live is the stream of later events, for the page that has the newest.
+	Events []shownEvent
+	// Live is where to ask for later events, for the page that has the newest.
 	Live string
 	Next string
+	// Expired says that the repository is older than its retained events.
+	Expired bool
+	born    wal.Position
+}
+
+type shownEvent struct {
+	browse.Event
+	// Actors counts the different people whose landings it has, and MoreLandings those that are left out.
+	Actors, MoreLandings int
+	// Rest is the page that has what is left out.
+	Rest string
+}
+
+// MayHideHarm reports whether a forced update or a deletion could be among those left out.
+func (e shownEvent) MayHideHarm() bool {
+	last := e.Updates[len(e.Updates)-1]
+	return last.Forced || last.New.IsZero()
+}
+
+func (v *visit) shownEvent(e browse.Event, landings, skip int) shownEvent {
+	actors := map[string]bool{}
+	for _, l := range e.Landings {
+		actors[l.Actor] = true
+	}
+	shown := shownEvent{Event: e, Actors: len(actors), Rest: v.location.URL("log", "at", fmt.Sprint(e.Position), "skip", strconv.Itoa(skip))}
+	if len(e.Landings) > landings {
+		shown.Landings, shown.MoreLandings = e.Landings[:landings], len(e.Landings)-landings
+	}
+	return shown
 }
 
 func parsePosition(text string) wal.Position {
@@ -42,11 +65,14 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 	err = v.read(func(r *browse.Repository) error {
 		// Nothing is shown of an earlier repository of the same name.
 		after := max(after, max(r.Now.Born, 1)-1)
-		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents, Shown: maxShownUpdates})
+		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents, Shown: summaryItems})
 		if err != nil {
 			return err
 		}
-		page.Events = found.Events
+		page = timelinePage{Expired: r.Now.Expired >= max(r.Now.Born, 1), born: r.Now.Born}
+		for _, e := range found.Events {
+			page.Events = append(page.Events, v.shownEvent(e, summaryItems, 0))
+		}
 		if found.Full() {
 			page.Next = v.location.URL("log", "before", fmt.Sprint(found.Through))
 		}
@@ -55,7 +81,33 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 	return page, err
 }
 
+// event shows one event at length.
+func (v *visit) event(at wal.Position) error {
+	var page timelinePage
+	err := v.read(func(r *browse.Repository) error {
+		if at < max(r.Now.Born, 1) || at > r.Position {
+			return errNoPage
+		}
+		found, err := r.Events(browse.EventQuery{
+			Newest: true, FromStart: true, After: at - 1, Before: at + 1, Limit: 1, Shown: pageUpdates, Skip: v.skip(),
+		})
+		if err != nil || len(found.Events) == 0 {
+			return cmp.Or[error](err, errNoPage)
+		}
+		e := found.Events[0]
+		page.Events = []shownEvent{v.shownEvent(e, len(e.Landings), v.skip()+pageUpdates)}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.show("timeline", frame{Title: "Log", Tab: "log"}, page)
+}
+
 func (v *visit) timeline() error {
+	if v.query.Has("at") {
+		return v.event(parsePosition(v.query.Get("at")))
+	}
 	before := parsePosition(v.query.Get("before"))
 	page, err := v.readEvents(0, before)
 	if err != nil {
@@ -67,7 +119,7 @@ func (v *visit) timeline() error {
 	return v.show("timeline", frame{Title: "Log", Tab: "log"}, page)
 }
 
-// A timelinePart is the data of one server-sent event.
+// A timelinePart is what has happened since a position.
 type timelinePart struct {
 	Position wal.Position `json:"position"`
 	// Rows is HTML, the newest first.
@@ -76,47 +128,22 @@ type timelinePart struct {
 	Skipped bool `json:"skipped"`
 }
 
-// liveTimeline sends the newest events rather than all, so a slow visitor or a
-// busy repository never makes a backlog. Once it has begun, it ends on any error:
-// the browser then connects again, and is told.
+// liveTimeline answers a page's poll with the newest events rather than all, so a slow
+// visitor or a busy repository never makes a backlog. A stream would outlive the
+// session's cookie, and its silence would hide a server that hangs.
 func (v *visit) liveTimeline() error {
-	after := parsePosition(cmp.Or(v.r.Header.Get("Last-Event-ID"), v.query.Get("after")))
-	err := v.sendEvents(after)
-	// An answer to HEAD writes nothing, so nothing would tell that the client has gone.
-	if !v.w.Begun() || v.r.Method == http.MethodHead {
-		return err
-	}
-	for err == nil && v.watching.Err() == nil {
-		if err = v.awaitEvents(); err == nil {
-			err = v.sendEvents(v.location.Position)
-		}
-	}
-	return nil
-}
-
-func (v *visit) sendEvents(after wal.Position) error {
+	after := parsePosition(v.query.Get("after"))
 	page, err := v.readEvents(after, 0)
 	if err != nil {
 		return err
 	}
-	defer browse.ReleasePage(v.ctx)
+	if after != 0 && after < page.born {
+		return &access.Denial{Cause: access.NotFound, Reason: "this repository was deleted, and its name is in use again: reload the page"}
+	}
 	var rows strings.Builder
 	if err := execute(&rows, "timeline", "events", frame{At: v.location, Page: page}); err != nil {
 		return err
 	}
-	v.w.Stream("text/event-stream")
-	fmt.Fprintf(v.w, "id: %d\ndata: ", v.location.Position)
-	if err := reply.WriteJSON(v.w, timelinePart{v.location.Position, rows.String(), page.Next != ""}); err != nil {
-		return err
-	}
-	return v.w.Send([]byte("\n"))
-}
-
-// awaitEvents returns when it is time for the next part.
-func (v *visit) awaitEvents() error {
-	waiting, cancel := context.WithTimeout(v.ctx, keepAliveGap)
-	defer cancel()
-	defer context.AfterFunc(v.watching, cancel)()
-	clock.Sleep(waiting, partGap)
-	return v.caller.AwaitChange(waiting, v.location.Position)
+	v.w.Header().Set("Content-Type", "application/json")
+	return reply.WriteJSON(v.w, timelinePart{v.location.Position, rows.String(), page.Next != ""})
 }

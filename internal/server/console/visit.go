@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
@@ -52,6 +53,12 @@ func (v *visit) read(fn func(*browse.Repository) error) error {
 		v.location.describe(r)
 		return fn(r)
 	})
+}
+
+// skip returns how many items of a list were on earlier pages.
+func (v *visit) skip() int {
+	n, _ := strconv.ParseUint(v.query.Get("skip"), 10, 30) // Anything else reads as zero.
+	return int(n)
 }
 
 // explain returns what a visitor may be told of an error, and logs the server's own failures.

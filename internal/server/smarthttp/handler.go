@@ -24,6 +24,9 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
@@ -47,6 +50,8 @@ type Handler struct {
 	UploadPack *upload.Server
 	Limits     ingest.Limits
 	Log        *slog.Logger
+	// PushSeconds comes from [NewPushSeconds].
+	PushSeconds *prometheus.HistogramVec
 	// SealKey is secret, and the same on every server.
 	SealKey []byte
 	// NewPush, unless nil, is told when a push lists a name of which a repository has been deleted.
@@ -64,12 +69,18 @@ type exchange struct {
 	view   auth.View
 	// sealFailed says that the seal was made when the position could not be read.
 	sealFailed bool
+	// pushed says that the request named refs to change, and pushErr is why they did not.
+	pushed  bool
+	pushErr error
 }
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
-	if err := x.serve(); err != nil {
+	begun := time.Now()
+	err := x.serve()
+	x.countPush(begun, err)
+	if err != nil {
 		x.fail(err)
 	}
 }

@@ -33,6 +33,7 @@ func (x *exchange) receivePush() error {
 		return x.refuseUnread(err, report)
 	}
 	c, err := x.push(bufio.NewReader(body), report)
+	x.pushed, x.pushErr = len(c.updates) > 0, err
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
 	switch {
 	case err == nil:

@@ -1,10 +1,10 @@
 // The cluster's page. Reports hold running totals, so rates and latencies come from
 // the difference between two, and the history lives only here.
 
-import {setPulse, whileVisible} from "./console.js";
+import {keepLive} from "./console.js";
 import {Plot, element, formatBytes, formatRate, formatSeconds} from "./plot.js";
 
-const gapMillis = 2000, goneMillis = 300_000;
+const gapMillis = 2000;
 // maxNamedReplicas bounds the servers that are named for one repository.
 const maxNamedReplicas = 8;
 const roles = ["primary", "follower", "resting"];
@@ -13,12 +13,15 @@ const rate = name => changes => changes.reduce((sum, change) => sum + change.rat
 const latencies = name => ({p50: quantile(name, 0.5), p99: quantile(name, 0.99)});
 
 const plots = [
-  new Plot("Requests/s", formatRate, {push: rate("push"), fetch: rate("fetch"), other: rate("other")}),
-  new Plot("Log writes/s", formatRate, {entries: rate("entries"), swaps: rate("swaps")}),
+  new Plot("Pushes/s", formatRate, {accepted: rate("acceptedPushes"), refused: rate("refusedPushes"), failed: rate("failedPushes")}),
+  new Plot("Other requests/s", formatRate, {fetch: rate("fetch"), rest: rate("other")}),
   new Plot("Storage requests/s", formatRate, {all: rate("storage"), failed: rate("storageErrors")}),
-  new Plot("Push latency", formatSeconds, latencies("push")),
+  new Plot("Push latency", formatSeconds, latencies("acceptedPushes")),
   new Plot("Fetch latency", formatSeconds, latencies("fetch")),
   new Plot("Storage latency", formatSeconds, latencies("storage")),
+  new Plot("Log writes/s", formatRate, {entries: rate("entries"), swaps: rate("swaps")}),
+  new Plot("HTTP errors/s", formatRate, {refused: rate("refused"), failed: rate("failed")}),
+  new Plot("Overload/s", formatRate, {"requests turned away": rate("shed")}),
 ];
 
 // changeBetween returns what one process did between two of its answers, or null.
@@ -56,11 +59,35 @@ function formatAge(seconds) {
 const cell = (className, ...children) => element("td", {class: className}, ...children);
 const roleTag = (role, text, title = role) => element("span", {class: "tag " + role, title}, text);
 
+const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
+
+// troublesOf lists what is wrong now with a server that answers, and mishapsOf what has gone wrong since it started.
+const troublesOf = ({unready, unreached, vitals}) => [
+  unready,
+  unreached && `cannot reach ${count(unreached, "other server")}`,
+  vitals?.values.lostFiles && `${count(vitals.values.lostFiles, "file")} lost from the bucket`,
+].filter(Boolean);
+const mishapsOf = ({panics, failedUpkeep, diskRepairs}) => [
+  panics && count(panics, "panic"),
+  failedUpkeep && count(failedUpkeep, "failed upkeep job"),
+  diskRepairs && count(diskRepairs, "cache repair"),
+].filter(Boolean);
+
 function serverRow(server, change) {
-  const name = cell("strong", element("span", {class: server.vitals ? "dot" : "dot down", title: server.url}), server.name);
-  if (!server.vitals) return element("tr", {}, name, element("td", {class: "problem", colspan: 8}, "did not answer"));
+  const troubles = troublesOf(server);
+  const state = !server.vitals ? "down" : troubles.length ? "troubled" : "up";
+  const name = cell("strong", element("span", {class: "dot " + state, title: server.url}), server.name);
+  if (!server.vitals) {
+    const age = server.absentSeconds ? ` for ${formatAge(server.absentSeconds)}` : "";
+    return element("tr", {}, name, element("td", {class: "problem", colspan: 8, "data-age": age}, server.stopped ? "stopped" : "did not answer"));
+  }
   const {at, values} = server.vitals;
-  const tags = roles.filter(role => server.roles[role]).map(role => roleTag(role, `${role} × ${server.roles[role]}`));
+  const tags = [
+    ...troubles.map(text => element("span", {class: "tag trouble"}, text)),
+    ...mishapsOf(values).map(text => element("span", {class: "tag mishap", title: "Since it started"}, text)),
+    ...roles.filter(role => server.roles[role]).map(role => roleTag(role, `${role} × ${server.roles[role]}`)),
+  ];
+  if (server.moreReplicas) tags.push("and more");
   const figures = [
     server.lag, values.copies, formatBytes(values.cacheBytes), formatBytes(values.heapBytes),
     change?.rate("cpuSeconds").toFixed(2),
@@ -85,18 +112,7 @@ function repoRow(repo) {
 // latest has each server's last vitals, and the change that led to them.
 let latest = new Map();
 
-// lastListed keeps a server that has dropped out on the page, for goneMillis.
-const lastListed = new Map();
-
-function withDeparted(servers) {
-  const now = performance.now();
-  for (const server of servers) lastListed.set(server.name, {server, time: now});
-  for (const [name, {time}] of lastListed) if (now - time > goneMillis) lastListed.delete(name);
-  return [...lastListed.values()].map(({server, time}) => (time === now ? server : {...server, vitals: null}));
-}
-
 function show(report) {
-  report.servers = withDeparted(report.servers);
   latest = new Map(report.servers.map(({name, vitals}) => {
     const last = latest.get(name);
     return [name, vitals && vitals.at === last?.vitals?.at ? last : {vitals, change: changeBetween(last?.vitals, vitals)}];
@@ -105,29 +121,18 @@ function show(report) {
   if (changes.length) plots.forEach(plot => plot.add(changes));
 
   const answered = report.servers.filter(server => server.vitals).length;
-  document.getElementById("summary").textContent = `${answered} of ${report.servers.length} servers answering`;
+  const troubled = report.servers.filter(server => troublesOf(server).length).length;
+  const summary = document.getElementById("summary");
+  summary.textContent = `${answered} of ${report.servers.length} servers answering` + (troubled ? `, ${troubled} in trouble` : "");
+  summary.classList.toggle("problem", troubled > 0 || answered < report.servers.length);
   document.getElementById("servers").replaceChildren(...report.servers.map(s => serverRow(s, latest.get(s.name).change)));
-  const none = element("tr", {}, element("td", {class: "notice", colspan: 3}, "No server has a replica of anything."));
-  document.getElementById("repos").replaceChildren(...(report.repos.length ? report.repos.map(repoRow) : [none]));
-}
-
-async function poll(signal) {
-  while (!signal.aborted) {
-    try {
-      const response = await fetch("/-/cluster/report", {signal});
-      if (response.status === 401) return location.reload();
-      show(await response.json());
-      setPulse("live");
-    } catch {
-      setPulse("reconnecting");
-    }
-    await new Promise(resolve => setTimeout(resolve, gapMillis));
-  }
+  const rows = report.repos.map(repoRow);
+  const note = (className, text) => element("tr", {}, element("td", {class: className, colspan: 3}, text));
+  if (!rows.length) rows.push(note("notice", "No server that answers has a replica of anything."));
+  const atLeast = report.servers.some(server => server.moreReplicas) ? "at least " : "";
+  if (report.moreRepos) rows.push(note("dim", `and ${atLeast}${report.moreRepos} more`));
+  document.getElementById("repos").replaceChildren(...rows);
 }
 
 document.getElementById("plots").append(...plots.map(plot => plot.figure));
-whileVisible(() => {
-  const polling = new AbortController();
-  poll(polling.signal);
-  return () => polling.abort();
-});
+keepLive(() => "/-/cluster/report", gapMillis, show);

@@ -1,18 +1,44 @@
 // What pages do after they have loaded. All but the cluster's work without it.
 
-export function setPulse(state) {
-  const pulse = document.getElementById("pulse");
-  pulse.textContent = pulse.dataset.state = state;
+// answerMillis is how long a live page waits before it says that it is out of date.
+const answerMillis = 5000;
+
+// setTrouble says why the page is out of date, or with no reason, that it is live.
+function setTrouble(reason, updated) {
+  const pulse = document.getElementById("pulse"), trouble = document.getElementById("trouble");
+  pulse.textContent = pulse.dataset.state = reason ? "reconnecting" : "live";
+  trouble.hidden = !reason;
+  trouble.textContent = reason ? `Not updated since ${updated.toLocaleTimeString()}: ${reason}` : "";
 }
 
-// whileVisible keeps a hidden tab from costing the server anything. Start returns
-// what stops it.
-export function whileVisible(start) {
-  let stop = document.hidden ? null : start();
-  document.addEventListener("visibilitychange", () => {
-    stop?.();
-    stop = document.hidden ? null : start();
-  });
+// reasonOf reads one of the console's error pages. A proxy's has only its status.
+async function reasonOf(response) {
+  const page = new DOMParser().parseFromString(await response.text(), "text/html");
+  return page.getElementById("reason")?.textContent ?? `the answer had status ${response.status}.`;
+}
+
+// keepLive fetches url() again and again, and shows each answer. Every request carries the
+// present cookie, so none outlasts the session. A hidden tab costs the server nothing.
+export async function keepLive(url, gapMillis, show) {
+  const giveUpMillis = 15_000, silent = "the server does not answer.";
+  let updated = new Date();
+  for (;;) {
+    while (document.hidden) await new Promise(resolve => document.addEventListener("visibilitychange", resolve, {once: true}));
+    const overdue = setTimeout(() => setTrouble(silent, updated), answerMillis);
+    try {
+      const response = await fetch(url(), {signal: AbortSignal.timeout(giveUpMillis)});
+      if (response.status === 401) return location.reload();
+      if (response.ok) {
+        show(await response.json());
+        updated = new Date();
+      }
+      setTrouble(response.ok ? "" : await reasonOf(response), updated);
+    } catch {
+      setTrouble(silent, updated);
+    }
+    clearTimeout(overdue);
+    await new Promise(resolve => setTimeout(resolve, gapMillis));
+  }
 }
 
 function enableCopy(button) {
@@ -30,7 +56,7 @@ function searchAsTyped(form) {
   let timer, latest;
   async function search() {
     const url = (latest = "?" + new URLSearchParams(new FormData(form)));
-    const html = await (await fetch(url)).text();
+    const html = await fetch(url).then(response => response.text()).catch(() => "");
     if (url !== latest) return;
     const results = new DOMParser().parseFromString(html, "text/html").getElementById("results");
     if (!results) return form.submit();
@@ -44,12 +70,10 @@ function searchAsTyped(form) {
 }
 
 function followTimeline(list) {
-  const maxRows = 200, retryMillis = 5000;
+  const maxRows = 200, gapMillis = 1000;
   const url = new URL(list.dataset.live, location), older = document.getElementById("older");
-  let source, retry;
 
   function show({position, rows, skipped}) {
-    setPulse("live");
     url.searchParams.set("after", position);
     document.getElementById("position").textContent = position;
     if (skipped) list.replaceChildren();
@@ -61,23 +85,7 @@ function followTimeline(list) {
     older.hidden = false;
   }
 
-  // After an HTTP error a browser does not reconnect by itself, though the error may be transient.
-  function connect() {
-    source = new EventSource(url);
-    source.onmessage = message => show(JSON.parse(message.data));
-    source.onerror = () => {
-      setPulse("reconnecting");
-      if (source.readyState === EventSource.CLOSED) retry = setTimeout(connect, retryMillis);
-    };
-  }
-
-  whileVisible(() => {
-    connect();
-    return () => {
-      clearTimeout(retry);
-      source.close();
-    };
-  });
+  keepLive(() => url, gapMillis, show);
 }
 
 document.querySelectorAll("button[data-copy]").forEach(enableCopy);

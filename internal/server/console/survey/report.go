@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -18,17 +19,27 @@ type Report struct {
 	Servers []Server `json:"servers"`
 	// Repos has the repositories that are active on most servers.
 	Repos []*Repo `json:"repos"`
+	// MoreRepos counts the others that some server described.
+	MoreRepos int `json:"moreRepos"`
 }
 
-// A Server is one member of the cluster.
+// A Server is one member of the cluster, or one that has lately gone.
 type Server struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
 	// Vitals is nil if the server did not answer.
 	Vitals *Vitals `json:"vitals"`
+	// AbsentSeconds is for how long it has been missed, and Stopped says that it drained first.
+	AbsentSeconds int  `json:"absentSeconds,omitempty"`
+	Stopped       bool `json:"stopped,omitempty"`
+	// Unready is what its /readyz complains of, and Unreached counts the servers that answered and that it misses.
+	Unready   string `json:"unready,omitempty"`
+	Unreached int    `json:"unreached,omitempty"`
 	// Roles counts the replicas that it reported, and Lag is the greatest of theirs.
 	Roles map[replica.Role]int `json:"roles"`
 	Lag   wal.Position         `json:"lag"`
+	// MoreReplicas says that it has others too.
+	MoreReplicas bool `json:"moreReplicas,omitempty"`
 }
 
 // A Repo is a repository of which some server has a replica.
@@ -60,6 +71,8 @@ func compile(members []cluster.Member, answers []*answer) *Report {
 		server := Server{Name: member.Name, URL: member.URL, Roles: map[replica.Role]int{}}
 		if a := answers[i]; a != nil {
 			server.Vitals = &a.Vitals
+			server.Unready = a.Unready
+			server.MoreReplicas = a.MoreStatuses
 			for _, status := range a.Statuses {
 				server.Roles[status.Role]++
 				server.Lag = max(server.Lag, repos[status.Repo].add(member.Name, status))
@@ -67,11 +80,38 @@ func compile(members []cluster.Member, answers []*answer) *Report {
 		}
 		report.Servers = append(report.Servers, server)
 	}
+	report.addAbsences(answers)
 	busiest := slices.SortedFunc(maps.Values(repos), func(a, b *Repo) int {
 		return cmp.Or(cmp.Compare(b.working, a.working), cmp.Compare(a.Name, b.Name))
 	})
 	report.Repos = append(report.Repos, busiest[:min(len(busiest), maxRepos)]...)
+	report.MoreRepos = len(busiest) - len(report.Repos)
 	return report
+}
+
+// addAbsences adds the servers that anyone misses, since this one may have started after they went.
+func (r *Report) addAbsences(answers []*answer) {
+	answered := map[string]bool{}
+	for _, server := range r.Servers {
+		answered[server.Name] = server.Vitals != nil
+	}
+	for i, a := range answers {
+		if a == nil {
+			continue
+		}
+		for _, absent := range a.Absent {
+			switch answers, listed := answered[absent.Name]; {
+			case answers:
+				r.Servers[i].Unreached++
+			case !listed:
+				answered[absent.Name] = false
+				r.Servers = append(r.Servers, Server{
+					Name: absent.Name, URL: absent.URL, Stopped: absent.Stopped, AbsentSeconds: max(1, int(time.Since(absent.Since).Seconds())),
+				})
+			}
+		}
+	}
+	slices.SortFunc(r.Servers, func(a, b Server) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 func reposOf(answers []*answer) map[wal.Repo]*Repo {

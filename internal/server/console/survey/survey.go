@@ -32,6 +32,7 @@ const (
 type Peers interface {
 	Self() cluster.Member
 	Members() []cluster.Member
+	Absent() []cluster.Absence
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error))
 }
@@ -41,6 +42,8 @@ type Config struct {
 	Peers    Peers
 	Metrics  prometheus.Gatherer
 	Statuses func(limit int) []replica.Status
+	// Unready says why this server should get no requests, or nothing.
+	Unready func(context.Context) string
 }
 
 // A Surveyor takes surveys, and answers those of its peers.
@@ -56,7 +59,9 @@ type Surveyor struct {
 func New(config Config) *Surveyor {
 	s := &Surveyor{Config: config}
 	s.Peers.Handle(vitalsCall, func(context.Context, cluster.Member, []byte) ([]byte, error) {
-		return json.Marshal(s.measure())
+		a := s.measure()
+		a.Absent = a.Absent[:min(len(a.Absent), maxAbsences)]
+		return json.Marshal(a)
 	})
 	return s
 }

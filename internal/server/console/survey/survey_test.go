@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -35,6 +36,8 @@ func (p *fakePeers) Members() (all []cluster.Member) {
 	return all
 }
 
+func (*fakePeers) Absent() []cluster.Absence { return nil }
+
 func (*fakePeers) Handle(string, func(context.Context, cluster.Member, []byte) ([]byte, error)) {}
 
 func (p *fakePeers) Call(ctx context.Context, to cluster.Member, _ string, _ []byte) ([]byte, error) {
@@ -51,7 +54,10 @@ func (p *fakePeers) Call(ctx context.Context, to cluster.Member, _ string, _ []b
 }
 
 func newSurveyor(peers *fakePeers, metrics *prometheus.Registry) *Surveyor {
-	return New(Config{Peers: peers, Metrics: metrics, Statuses: func(int) []replica.Status { return nil }})
+	return New(Config{
+		Peers: peers, Metrics: metrics, Statuses: func(int) []replica.Status { return nil },
+		Unready: func(context.Context) string { return "" },
+	})
 }
 
 func TestLagIsBehindTheFurthestKnownPosition(t *testing.T) {
@@ -95,5 +101,21 @@ func TestSeriesAreAddedUp(t *testing.T) {
 	v := newSurveyor(&fakePeers{size: 1}, metrics).Report().Servers[0].Vitals
 	if !reflect.DeepEqual(v.Values, map[string]float64{"push": 1, "other": 3}) || !reflect.DeepEqual(v.Histograms["other"], []Bucket{{1, 1}, {2, 2}}) {
 		t.Errorf("%+v", v)
+	}
+}
+
+func TestWhatAnyServerMissesIsReported(t *testing.T) {
+	members := (&fakePeers{size: 4}).Members()
+	gone := cluster.Absence{Member: members[0], Since: time.Now().Add(-time.Minute), Stopped: true}
+	var statuses []replica.Status
+	for i := range maxRepos + 3 {
+		statuses = append(statuses, replica.Status{Repo: wal.Repo(fmt.Sprint("a/", i))})
+	}
+	report := compile(members[1:], []*answer{
+		{Statuses: statuses}, {Absent: []cluster.Absence{gone}}, {Absent: []cluster.Absence{{Member: members[2]}, gone}},
+	})
+	s := report.Servers
+	if len(s) != 4 || !s[0].Stopped || s[0].AbsentSeconds < 60 || s[2].Unreached != 0 || s[3].Unreached != 1 || report.MoreRepos != 3 {
+		t.Errorf("want s0 stopped, s3 missing one server, and 3 more repositories: %+v", report)
 	}
 }

@@ -1,16 +1,23 @@
 package survey
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
 
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/replica"
 )
 
-// maxStatuses bounds the replicas that one server reports.
-const maxStatuses = 32
+const (
+	// maxStatuses bounds the replicas that one server reports, and maxAbsences the servers that it tells a peer it misses.
+	maxStatuses = 32
+	maxAbsences = 16
+	// readyWait leaves a server whose storage hangs the time to say so.
+	readyWait = callTimeout * 2 / 3
+)
 
 // Vitals are some of one server's metrics, under the names in [sources].
 type Vitals struct {
@@ -28,6 +35,10 @@ type Bucket [2]float64
 type answer struct {
 	Vitals   Vitals
 	Statuses []replica.Status
+	// MoreStatuses says that it has more replicas than it describes.
+	MoreStatuses bool
+	Absent       []cluster.Absence
+	Unready      string
 }
 
 // A source adds up the series of a metric: all, or those with one of some labels.
@@ -42,6 +53,21 @@ var sources = map[string][]source{
 		{"fetch", []string{"fetch"}},
 		{"other", []string{"push-listing", "fetch-listing", "api", "lfs"}},
 	},
+	"kedge_push_seconds": {
+		{"acceptedPushes", []string{"accepted"}},
+		{"refusedPushes", []string{"refused"}},
+		{"failedPushes", []string{"failed"}},
+	},
+	// 401, 404 and 501 are ordinary steps of Git and LFS.
+	"kedge_requests_total": {
+		{"refused", []string{"400", "403", "409", "412", "413", "422", "429"}},
+		{"failed", []string{"500", "502", "503", "504", "507", "aborted"}},
+	},
+	"kedge_shed_requests_total":     {{name: "shed"}},
+	"kedge_lost_files":              {{name: "lostFiles"}},
+	"kedge_panics_total":            {{name: "panics"}},
+	"kedge_maintain_failures_total": {{name: "failedUpkeep"}},
+	"kedge_replica_repairs_total":   {{name: "diskRepairs"}},
 	"kedge_storage_request_seconds": {{name: "storage"}},
 	"kedge_storage_errors_total":    {{name: "storageErrors"}},
 	"kedge_commit_entries_total":    {{name: "entries"}},
@@ -71,7 +97,15 @@ func (s *Surveyor) measure() *answer {
 			}
 		}
 	}
-	return &answer{v, s.Statuses(maxStatuses)}
+	// A deadline would count as a failure of storage, where a cancellation changes nothing.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer time.AfterFunc(readyWait, cancel).Stop()
+	statuses := s.Statuses(maxStatuses + 1)
+	return &answer{
+		Vitals: v, Statuses: statuses[:min(len(statuses), maxStatuses)], MoreStatuses: len(statuses) > maxStatuses,
+		Absent: s.Peers.Absent(), Unready: s.Unready(ctx),
+	}
 }
 
 // add relies on a series being of one type, and reading as zero for the others.

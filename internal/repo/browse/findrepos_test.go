@@ -1,0 +1,45 @@
+package browse_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+)
+
+// The indexes are damaged, which is enough to be listed.
+func TestASearchOfManyRepositoriesIsPagedAndMissesNone(t *testing.T) {
+	b := buckettest.NewMemory()
+	var names []string
+	for i := range 17_000 {
+		names = append(names, fmt.Sprintf("a/%05d", i))
+		if _, err := b.Swap(t.Context(), wal.IndexPrefix+names[i], bucket.Absent, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, part := range []string{"absent", "16999", "999", "99"} {
+		q := browse.RepoQuery{Limit: 20, Wants: func(name string) bool { return strings.Contains(name, part) }}
+		var got []string
+		pages := 0
+		for ; pages == 0 || q.After != ""; pages++ {
+			page, next, err := browse.FindRepos(t.Context(), b, &auth.Grant{Repos: []string{"*"}}, q)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, repo := range page {
+				got = append(got, string(repo.Name))
+			}
+			q.After = next
+		}
+		want := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !q.Wants(name) })
+		if !slices.Equal(got, want) || pages < 2 {
+			t.Errorf("%s: %d pages have %q, want several with %q", part, pages, got, want)
+		}
+	}
+}
