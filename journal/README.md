@@ -275,7 +275,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/open/cache-smaller-than-an-index.md)
-1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/open/drain-drops-unread.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/open/empty-deletions-pass-limits.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/open/killed-root-leaves-a-folder.md)
@@ -503,6 +502,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
+1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)

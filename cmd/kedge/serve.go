@@ -89,12 +89,8 @@ type serveCommand struct {
 	// repository's administrator could then have servers post to internal services. Turn it on only if every
 	// administrator may reach all that the servers can. No journal entry covers the choice; see docs/security.md.
 	WebhookPrivate bool `help:"Let webhooks reach loopback and private networks."`
-	// DrainGrace spares the requests that a load balancer sends before it has seen /readyz fail. That gain was not
-	// measured. It also spares those that a busy server has not yet read: after a pause of 2 s, all of 800 failed
-	// without it, and none with 2 s. It is off because it delays every stop, and the right time depends on the
-	// balancer. Behind one, make it longer than the balancer takes to notice: 15 s for two checks 5 s apart. Otherwise
-	// give a few seconds if the server may be behind. See journal/bugs/open/drain-drops-unread.md.
-	DrainGrace   time.Duration `default:"0s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
+	// DrainGrace outlasts HAProxy's default checks, three 2 s apart, and ends before Docker's default 10 s.
+	DrainGrace   time.Duration `default:"7s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
 	DrainTimeout time.Duration `default:"10m" help:"Then wait this long for running requests."`
 
 	GossipListen    string `placeholder:"HOST:PORT" help:"Address for gossip, UDP and TCP. Default: any free port."`

@@ -120,7 +120,7 @@ func newCluster(config Config, folder *folder) (*cluster, error) {
 		return c.newNode(name, address(port), readyPath, dir, argv, env)
 	}
 	c.store = newNode("store", config.Port, "/_standin/health", "store", "--dir", folder.path("store"), config.StoreFlags)
-	flags := append([]string{"--dev", "--webhook-private", "--bucket", c.bucketURL()}, config.ServerFlags...)
+	flags := append([]string{"--dev", "--webhook-private", "--drain-grace=0s", "--bucket", c.bucketURL()}, config.ServerFlags...)
 	for i := 1; i <= config.Servers; i++ {
 		n := strconv.Itoa(i)
 		c.servers = append(c.servers, newNode("server-"+n, config.Port+i, "/readyz", "serve", "--cache", folder.path("cache", n), flags))

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/server/flow"
 )
 
 const (
@@ -157,9 +158,9 @@ func (s *server) unready(ctx context.Context) string {
 const lastWordsTimeout = 10 * time.Second
 
 // drain stops the server without failing a request. First other servers take over
-// committing, then load balancers see /readyz fail, and then running requests finish.
-func (s *server) drain(web *http.Server) {
-	s.Log.Info("draining")
+// committing, then load balancers see /readyz fail, and then the port closes, and all that has reached it is answered.
+func (s *server) drain(acceptEnded <-chan error) {
+	s.Log.Info("draining", "grace", s.DrainGrace)
 	s.draining.Store(true)
 	last := min(lastWordsTimeout, s.DrainTimeout/2)
 	ctx, cancel := context.WithTimeout(context.Background(), s.DrainGrace+s.DrainTimeout-last)
@@ -170,13 +171,17 @@ func (s *server) drain(web *http.Server) {
 	time.Sleep(s.DrainGrace)
 	s.replicas.StopFeeding()
 	s.api.StopWatching()
-	if web.Shutdown(ctx) == nil {
+	if err := flow.ClosePort(ctx, s.Listener); err != nil {
+		s.Log.Warn("closed the port with connections waiting in it", "error", err)
+	}
+	<-acceptEnded
+	if s.conns.Drain(ctx) == nil {
 		return
 	}
 	s.api.StopJobs()
 	ending, cancelEnding := context.WithTimeout(context.Background(), last)
 	defer cancelEnding()
-	if err := web.Shutdown(ending); err != nil {
+	if err := s.conns.Drain(ending); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}
 }

@@ -101,7 +101,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
 	})
-	s.flow.Guard(web, s.identify)
+	s.conns = s.flow.Guard(web, s.identify)
 	web.Handler = guard.Handler(web.Handler)
 	if s.AccessLog != nil {
 		web.Handler = s.logAccess(web.Handler)

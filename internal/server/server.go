@@ -125,6 +125,7 @@ type server struct {
 	uploadPack  *upload.Server
 	gate        *access.Gate
 	flow        *flow.Controller
+	conns       *flow.Conns
 	git         *smarthttp.Handler
 	api         *api.Handler
 	lfs         *lfs.Handler
@@ -158,7 +159,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err
 	}
-	s.drain(web)
+	s.drain(failed)
 	return nil
 }
 

@@ -138,12 +138,7 @@ type rawPost struct {
 // beginPost promises a body of the given length, and sends the start of it.
 func beginPost(t *testing.T, s *server, path, token, contentType string, length int, start []byte) rawPost {
 	t.Helper()
-	conn, err := net.Dial("tcp", s.Address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(rawTimeout))
+	conn := dial(t, s)
 	// A small window makes a client that does not read hold up the server soon.
 	conn.(*net.TCPConn).SetReadBuffer(64 << 10)
 	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n"+

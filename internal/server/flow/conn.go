@@ -106,6 +106,8 @@ type Conn struct {
 	ticket   atomic.Pointer[Ticket]
 	// greeted says that the client has sent something.
 	greeted atomic.Bool
+	// inRequest holds from the first byte of a request to the last of its answer, and listening while a read waits for a request.
+	inRequest, listening atomic.Bool
 	// asked says that it has made a request. Only handlers use it.
 	asked bool
 	// unpaid is the processors' time that its handshake took, until a request has an account for that.
@@ -172,7 +174,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	t.Pause()
+	c.listening.Store(true)
 	n, err := c.Conn.Read(p)
+	c.listening.Store(false)
 	if errors.Is(err, os.ErrDeadlineExceeded) && t == c.ticket.Load() && t.queued > 0 {
 		_ = c.SetReadDeadline(time.Now().Add(t.queued)) // If the connection is closed, the read says so.
 		t.queued = 0

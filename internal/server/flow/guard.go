@@ -63,8 +63,10 @@ func ConnOf(ctx context.Context) *Conn { return ctx.Value(connKey{}).(*Conn) }
 
 // Guard gives every request of a server a [Ticket]. Call it once the server has its
 // handler, and serve it only on a [Controller.Listener], under [LimitHeaders].
-func (c *Controller) Guard(web *http.Server, identify Identifier) {
-	web.Handler = guard{web.Handler, identify}
+func (c *Controller) Guard(web *http.Server, identify Identifier) *Conns {
+	conns := new(Conns)
+	web.Handler = guard{web.Handler, identify, conns}
+	web.ConnState = conns.note
 	web.ReadHeaderTimeout = headerTimeout
 	web.IdleTimeout = idleTimeout
 	web.DisableGeneralOptionsHandler = true
@@ -75,11 +77,13 @@ func (c *Controller) Guard(web *http.Server, identify Identifier) {
 		counted := countedUnder(conn)
 		return hangup.Watch(context.WithValue(ctx, connKey{}, counted), counted.raw)
 	}
+	return conns
 }
 
 type guard struct {
 	handler  http.Handler
 	identify Identifier
+	conns    *Conns
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -89,6 +93,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		r = r.WithContext(hangup.Begin(r.Context()))
+	}
+	if g.conns.closing.Load() {
+		w.Header().Set("Connection", "close")
 	}
 	headers, headerBytes := sizeOfHeaders(r)
 	if headers > maxHeaders {

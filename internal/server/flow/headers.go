@@ -58,6 +58,9 @@ func (c *textConn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.counted.inRequest.Store(true)
+	}
 	c.bytes += n
 	c.lines += bytes.Count(p[:n], []byte("\n"))
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {

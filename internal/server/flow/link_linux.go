@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,3 +35,17 @@ func (c *Conn) setCork(on int) {
 
 // maxStepGap is the longest time between the steps of an answer whose delay counts.
 const maxStepGap = 250 * time.Millisecond
+
+// ignoreNewConnections has a listener drop each SYN. Its client sends it again, and by then is refused, which it can tell from a lost request.
+func ignoreNewConnections(listener syscall.RawConn) {
+	const flagsOffset, syn, wholePacket = 13, 0x02, 1<<32 - 1
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: syn, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		{Code: unix.BPF_RET | unix.BPF_K, K: wholePacket},
+	}
+	_ = listener.Control(func(socket uintptr) { // A failure only risks the connections of the last moment.
+		_ = unix.SetsockoptSockFprog(int(socket), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+}

@@ -2,8 +2,13 @@
 
 package flow
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 func (c *Conn) queueDelay() time.Duration { return -1 }
 
 func (c *Conn) setCork(int) {}
+
+func ignoreNewConnections(syscall.RawConn) {}

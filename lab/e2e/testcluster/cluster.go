@@ -36,6 +36,8 @@ type Config struct {
 	Secret string
 	// TLS gives the servers a certificate, which this package's clients trust.
 	TLS bool
+	// DefaultGrace leaves --drain-grace alone. Otherwise a server stops as soon as it has answered what it has.
+	DefaultGrace bool
 }
 
 // A Cluster is a bucket and some servers.

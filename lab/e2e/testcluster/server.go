@@ -55,10 +55,14 @@ func (s *Server) Start() {
 	c.t.Helper()
 	ctx, cancel := withPatience(context.Background())
 	defer cancel()
+	grace := []string{"--drain-grace=0s"}
+	if c.DefaultGrace {
+		grace = nil
+	}
 	process, err := child.Command{
 		Argv: slices.Concat([]string{
 			Program(c.t), "serve", "--dev", "--name", s.Name, "--listen", s.Address, "--cache", s.Cache, "--bucket", c.Bucket, "--secret", c.Secret,
-		}, c.trust.flags, c.Flags, s.Flags),
+		}, grace, c.trust.flags, c.Flags, s.Flags),
 		Env: c.environment(), Log: s.logPath, Ready: func(context.Context) bool { return s.Ready() },
 	}.Start(ctx)
 	if err != nil {

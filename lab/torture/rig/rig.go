@@ -126,7 +126,7 @@ func (r *Rig) addServer(name string) (err error) {
 	s := &server{cache: r.data(name)}
 	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.bucketURL(), "--cache", s.cache,
 		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s",
-		"--drain-timeout", (drainTimeout - time.Second).String())
+		"--drain-grace=0s", "--drain-timeout", (drainTimeout - time.Second).String())
 	if err != nil {
 		return err
 	}
