@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/fitness"
 )
 
@@ -26,7 +25,7 @@ func (*bucketCheckCommand) Help() string {
 }
 
 func (c *bucketCheckCommand) Run(ctx context.Context) error {
-	store, err := openBucket(ctx, bucket.Config{URL: c.URL, Name: "admin"})
+	store, err := openBucket(ctx, c.URL, "admin")
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/folder"
+	"kedge.dev/kedge/internal/bucket/retry"
+	"kedge.dev/kedge/internal/bucket/s3"
 	"kedge.dev/kedge/internal/log/commit"
 )
 
@@ -18,21 +20,22 @@ type openedBucket interface {
 	Close()
 }
 
-func openBucket(ctx context.Context, config bucket.Config) (openedBucket, error) {
-	if !strings.HasPrefix(config.URL, "file:") {
-		store, err := bucket.Open(ctx, config)
+// openBucket takes the arguments that [s3.Config] describes, or a file:// address.
+func openBucket(ctx context.Context, address, name string) (openedBucket, error) {
+	if !strings.HasPrefix(address, "file:") {
+		driver, err := s3.Open(ctx, s3.Config{URL: address, Name: name})
 		if err != nil {
 			return nil, err
 		}
-		return store, store.CheckCredentials(ctx)
+		return retry.Wrap(driver), driver.CheckCredentials(ctx)
 	}
-	u, err := url.Parse(config.URL)
+	u, err := url.Parse(address)
 	if err != nil || u.Host != "" || u.Path == "" || u.RawQuery != "" || u.Fragment != "" {
-		return nil, fmt.Errorf("bucket %q: want file:///DIR, with three slashes", config.URL)
+		return nil, fmt.Errorf("bucket %q: want file:///DIR, with three slashes", address)
 	}
 	store, err := folder.Open(u.Path)
 	if err != nil {
-		return nil, fmt.Errorf("bucket %q: %w", config.URL, err)
+		return nil, fmt.Errorf("bucket %q: %w", address, err)
 	}
 	return store, nil
 }
@@ -53,6 +56,8 @@ type probedBucket struct {
 	bucket.Bucket
 	probe func() error
 }
+
+func (b probedBucket) Unwrap() any { return b.Bucket }
 
 func (b probedBucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	if err := b.probe(); err != nil {

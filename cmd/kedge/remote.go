@@ -124,7 +124,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	if f.Bucket == "" {
 		return errors.New("this works on the bucket itself: give --bucket in place of --server")
 	}
-	store, err := openBucket(ctx, bucket.Config{URL: f.Bucket, Name: "admin"})
+	store, err := openBucket(ctx, f.Bucket, "admin")
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	}
 	var from maintain.Source = admin.FolderSource(c.From)
 	if strings.Contains(c.From, "://") {
-		copied, err := openBucket(ctx, bucket.Config{URL: c.From, Name: "admin"})
+		copied, err := openBucket(ctx, c.From, "admin")
 		if err != nil {
 			return err
 		}

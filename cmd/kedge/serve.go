@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/server"
@@ -204,7 +203,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.Self, err = c.member(config.Listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
-	store, err := openBucket(ctx, bucket.Config{URL: c.Bucket, Name: config.Self.Name})
+	store, err := openBucket(ctx, c.Bucket, config.Self.Name)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -36,11 +37,7 @@ func TestImportWithNothingToSendFailsIfALossIsKnown(t *testing.T) {
 	w.run("repo", "gc", "acme/web")
 	w.run("import", "acme/web", work.Dir)
 
-	store, err := bucket.Open(t.Context(), bucket.Config{URL: c.Bucket, Name: "test"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
+	store := buckettest.Open(t, c.Bucket, "test")
 	objects, err := bucket.ListAll(t.Context(), store, "data/acme/web/")
 	for _, o := range objects {
 		if strings.HasSuffix(o.Key, ".pack") {

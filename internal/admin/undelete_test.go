@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -185,10 +185,7 @@ func TestDeletingAndRemakingWaitsForCheckpoints(t *testing.T) {
 			}
 		}
 	}
-	b, err := bucket.Open(t.Context(), bucket.Config{URL: c.Bucket, Name: "test"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	b := buckettest.Open(t, c.Bucket, "test")
 	if head, err := commit.ReadHead(t.Context(), b, "acme/web", commit.Head{}); err != nil || head.Index.Checkpoint.Position == 0 {
 		t.Errorf("no checkpoint was written: %v", err)
 	}

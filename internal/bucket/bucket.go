@@ -1,6 +1,13 @@
-// Package bucket is all that Kedge uses of object storage: one narrow interface, [Bucket],
-// its S3 client, and links, which name immutable bytes by hash. A [Monitor] wraps a Bucket
-// to detect outages, and to send overdue calls again (hedge.go).
+// Package bucket is all that Kedge uses of object storage: one narrow interface, [Bucket], and
+// links, which name immutable bytes by hash. A server's calls pass through these wrappers, in order:
+//
+//	Monitor        knows when storage is down, and ends the waits for it
+//	hedger         sends an overdue call a second time
+//	Pinned         checks that the store is still the same one
+//	Metered        counts and times the calls
+//	retry.Bucket   divides a call into requests, and repeats them
+//
+// The drivers are the packages s3 and folder. A folder needs no retries.
 package bucket
 
 import (
@@ -15,6 +22,11 @@ type Version string
 
 // Absent is the version of an object that does not exist.
 const Absent Version = ""
+
+// PartBytes is the most that Put sends in one request, unless the object
+// would then have too many parts. It is a whole number of chunks, so a
+// chunk is read from one part.
+const PartBytes = 2 * ChunkBytes
 
 var (
 	// ErrNotFound means that the key names no object.
@@ -76,4 +88,16 @@ type Bucket interface {
 	// Abort discards an unfinished upload. If that was being completed, or a store lists it
 	// though it has been, the object may lose its bytes.
 	Abort(ctx context.Context, upload Upload) error
+}
+
+// As returns the outermost of b's wrappers, or its driver, that is a T. Every wrapper has a method Unwrap for this.
+func As[T any](b Bucket) (T, bool) {
+	for layer := any(b); ; {
+		found, ok := layer.(T)
+		wrapper, wraps := layer.(interface{ Unwrap() any })
+		if ok || !wraps {
+			return found, ok
+		}
+		layer = wrapper.Unwrap()
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucket/s3"
 )
 
 // startGateway starts a server, with TLS if it is secure. Clients that the test opens later trust it.
@@ -30,7 +31,7 @@ func startGateway(t *testing.T, s *httptest.Server, secure bool) {
 	must(t, os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.Certificate().Raw}), 0o600))
 	t.Setenv("AWS_CA_BUNDLE", bundle)
 	t.Setenv("AWS_ACCESS_KEY_ID", "kedge")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", bucket.PlaceholderSecret)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", s3.PlaceholderSecret)
 }
 
 // A gateway flips one bit in the first attempt at each request that has a body.

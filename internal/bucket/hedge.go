@@ -141,7 +141,7 @@ func (h *hedger) Get(ctx context.Context, key string, known Version, opts ...Opt
 	into := func(r *result) func(context.Context) bool {
 		return func(ctx context.Context) bool {
 			r.data, r.info, r.err = h.Bucket.Get(ctx, key, known, opts...)
-			return isAnswer(r.err)
+			return IsAnswer(r.err)
 		}
 	}
 	var r, twin result

@@ -50,10 +50,13 @@ func NewMetered(inner Bucket, r prometheus.Registerer) *Metered {
 	}
 }
 
+// Unwrap is for [As].
+func (m *Metered) Unwrap() any { return m.inner }
+
 func (m *Metered) observe(op meter, start time.Time, err *error) {
 	op.calls.Inc()
 	op.seconds.Observe(time.Since(start).Seconds())
-	if !isAnswer(*err) && !errors.Is(*err, context.Canceled) {
+	if !IsAnswer(*err) && !errors.Is(*err, context.Canceled) {
 		op.failures.Inc()
 	}
 }

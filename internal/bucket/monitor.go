@@ -38,11 +38,15 @@ const (
 	slowRead          = 200 * time.Millisecond
 
 	// A ping has the time that any call has, or a slow store would never be found to be back.
-	pingTimeout = giveUpAfter
+	pingTimeout = GiveUpAfter
 	// readyTimeout is how long Ready waits for its ping.
 	readyTimeout = graceTicks * tick
 	pingKey      = probePrefix + "ping" // never written
 )
+
+// GiveUpAfter is for how long a call may make no progress. That bounds a
+// fault of one key or one kind of request, which a [Monitor] does not see.
+const GiveUpAfter = downTicks * tick
 
 // ErrUnavailable means that storage has not answered for longer than anyone
 // should wait. A write that fails with it may still land.
@@ -87,13 +91,24 @@ type wait struct {
 	cancel context.CancelCauseFunc
 }
 
+// A ProgressReporter tells one Monitor of long transfers that are moving.
+type ProgressReporter interface{ OnProgress(func()) }
+
 // Monitored returns b if it is a Monitor, and otherwise wraps it in one.
 func Monitored(b Bucket) *Monitor {
 	if m, ok := b.(*Monitor); ok {
 		return m
 	}
-	return &Monitor{inner: newHedger(b), waits: map[*wait]struct{}{}}
+	m := &Monitor{inner: newHedger(b), waits: map[*wait]struct{}{}}
+	if transfers, ok := As[ProgressReporter](b); ok {
+		// Progress counts as an answer. On a full link it may be the only one.
+		transfers.OnProgress(func() { m.note(nil) })
+	}
+	return m
 }
+
+// Unwrap is for [As].
+func (m *Monitor) Unwrap() any { return m.inner.Bucket }
 
 // Watch keeps track of storage for the length of a request, so that an outage is
 // counted from its start and not from the request's next call. It never ends the
@@ -190,10 +205,10 @@ func (m *Monitor) ping(ctx context.Context, mayRetry func() bool) error {
 	m.mu.Lock()
 	overtaken := m.lastAnswer.After(sent)
 	m.mu.Unlock()
-	if isAnswer(err) || !overtaken {
+	if IsAnswer(err) || !overtaken {
 		m.note(err)
 	}
-	if !isAnswer(err) {
+	if !IsAnswer(err) {
 		return err
 	}
 	return nil
@@ -212,7 +227,7 @@ func (m *Monitor) note(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
-	case isAnswer(err):
+	case IsAnswer(err):
 		m.answered = time.Now()
 		m.lastAnswer = m.answered
 		m.forgetSilenceLocked()
@@ -221,8 +236,8 @@ func (m *Monitor) note(err error) {
 	}
 }
 
-// isAnswer reports whether err is what a working store may say.
-func isAnswer(err error) bool {
+// IsAnswer reports whether err is what a working store may say.
+func IsAnswer(err error) bool {
 	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) ||
 		errors.Is(err, ErrMismatch)
 }
@@ -282,7 +297,7 @@ func (m *Monitor) SlowRead() time.Duration {
 }
 
 func (m *Monitor) noteRead(begun time.Time, size int, err error) {
-	if !isAnswer(err) || size > maxTimedReadBytes {
+	if !IsAnswer(err) || size > maxTimedReadBytes {
 		return
 	}
 	m.mu.Lock()
@@ -352,23 +367,13 @@ func (m *Monitor) call(ctx context.Context, send func(context.Context) error) er
 		return err
 	}
 	defer leave()
-	err = send(context.WithValue(ctx, progressKey{}, m))
-	cutOff := errors.Is(context.Cause(ctx), ErrUnavailable) && !isAnswer(err)
+	err = send(ctx)
+	cutOff := errors.Is(context.Cause(ctx), ErrUnavailable) && !IsAnswer(err)
 	if cutOff && !errors.Is(err, ErrUnavailable) {
 		err = ErrUnavailable
 	}
 	m.note(err)
 	return err
-}
-
-type progressKey struct{}
-
-// noteProgress counts a long transfer that is moving as an answer. On a full link
-// it may be the only one.
-func noteProgress(ctx context.Context) {
-	if m, ok := ctx.Value(progressKey{}).(*Monitor); ok {
-		m.note(nil)
-	}
 }
 
 // Get implements Bucket.

@@ -9,7 +9,7 @@ type Option func(*Options)
 type Options struct {
 	// Background is set by [BackgroundIf].
 	Background bool
-	// MayRetry is for a caller that repeats a request at a pace of its own. Unless it is nil, an attempt
+	// MayRetry is for a caller that repeats a Get at a pace of its own. Unless it is nil, an attempt
 	// may be silent for as long as a whole call, and another follows only if MayRetry says so.
 	MayRetry func() bool
 

@@ -16,6 +16,17 @@ const maxTurnWait = 100 * time.Millisecond
 // ErrOtherStore is an [ErrUnavailable] of a server whose bucket is no longer the one that it started on.
 var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another store, or to one that was emptied", ErrUnavailable)
 
+// OtherStore returns the [ErrOtherStore] for a pinned object that was not as it should be.
+func OtherStore(key string) error {
+	return fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, key)
+}
+
+// A ConnectionChecker is a driver whose connections may each lead to another store.
+type ConnectionChecker interface {
+	// CheckConnections keeps later requests to connections on which the key has been read with that content.
+	CheckConnections(key, content string)
+}
+
 // A Pinned is a Bucket that notices when its address comes to lead to another store, as after a change of
 // a name or a gateway. It tells by one object that never changes. It reads that after each answer that an
 // empty store or another cluster's could give too, before each deletion, and on each new connection.
@@ -57,7 +68,15 @@ func NewPinned(b Bucket) *Pinned {
 }
 
 // Pin names the object, which has just been read.
-func (p *Pinned) Pin(key, content string) { p.pin.Store(&pin{key, content}) }
+func (p *Pinned) Pin(key, content string) {
+	if driver, ok := As[ConnectionChecker](p.inner); ok {
+		driver.CheckConnections(key, content)
+	}
+	p.pin.Store(&pin{key, content})
+}
+
+// Unwrap is for [As].
+func (p *Pinned) Unwrap() any { return p.inner }
 
 // Astray reports whether the last check found another store.
 func (p *Pinned) Astray() bool { return p.last.Load().err != nil }
@@ -99,7 +118,7 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		return err
 	}
 	if err != nil || string(content) != pin.content {
-		this.err = pin.broken()
+		this.err = OtherStore(pin.key)
 	}
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
 		last = p.last.Load()
@@ -114,14 +133,6 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 	return this.err
 }
 
-// onChecked keeps a call to connections on which the object has been read. A check needs no such connection.
-func (p *Pinned) onChecked(ctx context.Context) context.Context {
-	if pin := p.pin.Load(); pin != nil {
-		return context.WithValue(ctx, pinKey{}, pin)
-	}
-	return ctx
-}
-
 // evidence is how well an answer shows which store gave it.
 type evidence int
 
@@ -133,15 +144,15 @@ const (
 )
 
 // call makes a call that returns how good its answer is, should it get one.
-func (p *Pinned) call(ctx context.Context, send func(context.Context) (evidence, error)) error {
+func (p *Pinned) call(ctx context.Context, send func() (evidence, error)) error {
 	if p.Astray() {
 		if err := p.check(ctx); err != nil {
 			return err
 		}
 	}
-	shown, err := send(p.onChecked(ctx))
+	shown, err := send()
 	switch {
-	case !isAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
+	case !IsAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
 		return err
 	case errors.Is(err, ErrNotFound), shown == fromAny:
 	default:
@@ -162,7 +173,7 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version, opts ...Opt
 		}
 		return nil, Info{}, ErrNotFound
 	}
-	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
+	err = p.call(ctx, func() (_ evidence, err error) {
 		data, info, err = p.inner.Get(ctx, key, known, opts...)
 		if isOurs := OptionsOf(opts).isOurs; isOurs != nil && err == nil && isOurs(data) {
 			return fromOurs, nil
@@ -177,7 +188,7 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version, opts ...Opt
 
 // ReadAt implements Bucket. A key that is read in parts is never used twice.
 func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
-	return p.call(ctx, func(ctx context.Context) (evidence, error) {
+	return p.call(ctx, func() (evidence, error) {
 		return fromOurs, p.inner.ReadAt(ctx, key, dst, offset, opts...)
 	})
 }
@@ -185,14 +196,14 @@ func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 // Put implements Bucket.
 func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
 	// What is put counts only once a swap has linked it.
-	return p.call(ctx, func(ctx context.Context) (evidence, error) {
+	return p.call(ctx, func() (evidence, error) {
 		return fromOurs, p.inner.Put(ctx, key, body, size, opts...)
 	})
 }
 
 // Swap implements Bucket.
 func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
-	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
+	err = p.call(ctx, func() (_ evidence, err error) {
 		if version, err = p.inner.Swap(ctx, key, old, body, opts...); old == Absent {
 			return fromAny, err
 		}
@@ -206,7 +217,7 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte,
 
 // List implements Bucket.
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
-	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
+	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.List(ctx, prefix, after, limit)
 		return fromAny, err
 	})
@@ -221,12 +232,12 @@ func (p *Pinned) Delete(ctx context.Context, keys ...string) error {
 	if err := p.check(ctx); err != nil {
 		return err
 	}
-	return p.inner.Delete(p.onChecked(ctx), keys...)
+	return p.inner.Delete(ctx, keys...)
 }
 
 // Uploads implements Bucket.
 func (p *Pinned) Uploads(ctx context.Context, prefix string) (found []Upload, err error) {
-	err = p.call(ctx, func(ctx context.Context) (_ evidence, err error) {
+	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.Uploads(ctx, prefix)
 		return fromAny, err
 	})
@@ -238,5 +249,5 @@ func (p *Pinned) Uploads(ctx context.Context, prefix string) (found []Upload, er
 
 // Abort implements Bucket.
 func (p *Pinned) Abort(ctx context.Context, upload Upload) error {
-	return p.call(ctx, func(ctx context.Context) (evidence, error) { return fromOurs, p.inner.Abort(ctx, upload) })
+	return p.call(ctx, func() (evidence, error) { return fromOurs, p.inner.Abort(ctx, upload) })
 }

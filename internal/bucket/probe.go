@@ -6,8 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
 )
 
 const (
@@ -74,7 +77,7 @@ func (p *probe) run(ctx context.Context) error {
 		if !won {
 			// A whole fleet may be starting, and be throttled for it.
 			failure = racers[0].err
-			backOff(ctx, probeBackoff)
+			clock.Sleep(ctx, probeBackoff/2+mathrand.N(probeBackoff/2))
 			continue
 		}
 		decided++
@@ -122,7 +125,7 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 		winner = &racers[i]
 	}
 	body, info, err := p.bucket.Get(ctx, p.key, p.version)
-	if !isAnswer(err) {
+	if !IsAnswer(err) {
 		return false, err
 	}
 	if winner != nil && (err != nil || !bytes.Equal(body, winner.body) || info.Version != winner.version) {
@@ -151,7 +154,7 @@ func (p *probe) checkAtRest(ctx context.Context) error {
 	switch {
 	case errors.Is(err, ErrUnchanged):
 		return nil
-	case isAnswer(err):
+	case IsAnswer(err):
 		return fmt.Errorf("%w: a read did not recognize the current version", ErrUnsafe)
 	}
 	return err

@@ -30,11 +30,7 @@ func losePack(t *testing.T, c *cluster) (ann *repo, key string) {
 	ann.Git("push", remote, "main")
 	checkSame(t, c, ann, remote)
 
-	store, err := bucket.Open(t.Context(), bucket.Config{URL: c.Bucket, Name: "test"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
+	store := buckettest.Open(t, c.Bucket, "test")
 	objects, err := bucket.ListAll(t.Context(), store, "data/acme/web/")
 	for _, o := range objects {
 		if o.Size > 1<<20 {

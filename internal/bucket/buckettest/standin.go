@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
+	"kedge.dev/kedge/internal/bucket/s3"
 	"kedge.dev/kedge/internal/dev/standin"
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
@@ -66,12 +68,12 @@ func StartStandinBefore(t testing.TB, upstream string) (string, *control.Client)
 }
 
 // Open returns a client, by the given name, of the bucket at url.
-func Open(t testing.TB, url, name string) *bucket.S3 {
+func Open(t testing.TB, url, name string) *retry.Bucket {
 	t.Helper()
-	b, err := bucket.Open(t.Context(), bucket.Config{URL: url, Name: name})
+	b, err := s3.Open(t.Context(), s3.Config{URL: url, Name: name})
 	must(t, err)
 	t.Cleanup(b.Close)
-	return b
+	return retry.Wrap(b)
 }
 
 func must(t testing.TB, err error) {

@@ -12,12 +12,12 @@ import (
 
 	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/base/gotool"
-	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/s3"
 )
 
 // VersityEnv is the environment that lets a process, whatever its name, into
 // a store started by StartVersity.
-var VersityEnv = []string{"AWS_ACCESS_KEY_ID=" + Name, "AWS_SECRET_ACCESS_KEY=" + bucket.PlaceholderSecret}
+var VersityEnv = []string{"AWS_ACCESS_KEY_ID=" + Name, "AWS_SECRET_ACCESS_KEY=" + s3.PlaceholderSecret}
 
 // StartVersity runs versitygw, an S3 server that checks signatures and owes
 // nothing to Kedge, until the test ends. It returns the URL of an empty bucket,
@@ -54,7 +54,7 @@ func StartVersityProgram(t testing.TB, program string, clients ...string) string
 	p, err := child.Command{
 		Argv: []string{
 			program, "--port", address, "--quiet", "--keep-alive",
-			"--access", Name, "--secret", bucket.PlaceholderSecret, "--iam-dir", writeAccounts(t, clients), "posix", data,
+			"--access", Name, "--secret", s3.PlaceholderSecret, "--iam-dir", writeAccounts(t, clients), "posix", data,
 		},
 		Log: filepath.Join(t.TempDir(), "versitygw.log"),
 		Ready: func(context.Context) bool {
@@ -72,7 +72,7 @@ func writeAccounts(t testing.TB, clients []string) string {
 	t.Helper()
 	accounts := map[string]any{}
 	for _, name := range clients {
-		accounts[name] = map[string]string{"access": name, "secret": bucket.PlaceholderSecret, "role": "admin"}
+		accounts[name] = map[string]string{"access": name, "secret": s3.PlaceholderSecret, "role": "admin"}
 	}
 	data, err := json.Marshal(map[string]any{"accessAccounts": accounts})
 	must(t, err)

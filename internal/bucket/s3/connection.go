@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"bufio"
@@ -11,14 +11,19 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 // A name with two addresses, or a balancer of connections, may send a call to one store and the check that follows
-// it to another. So the calls of a [Pinned] bucket have connections of their own, on each of which the pinned object
+// it to another. So the calls of a [bucket.Pinned] bucket have connections of their own, on each of which the pinned object
 // has first been read. That says nothing if a gateway or a proxy chooses a store for each request.
 
-// pinKey is where a context has the pin that its connections must have shown.
-type pinKey struct{}
+type pin struct{ key, content string }
+
+// CheckConnections implements [bucket.ConnectionChecker].
+func (d *Driver) CheckConnections(key, content string) { d.transport.pin.Store(&pin{key, content}) }
 
 // A store that restarts may close a few new connections in a row, and any number at once. It is taken
 // to close them all only after maxUsedUp, each of which was asked for after the one before had ended.
@@ -31,15 +36,15 @@ type usedUpError struct{ address string }
 
 func (usedUpError) Error() string { return "the store has closed the connection that was checked" }
 
-// newChecked returns a transport like the plain one, all of whose requests must have a pin.
-func (b *S3) newChecked() *http.Transport {
-	t := b.transport.Clone()
+// newChecked returns a transport like the plain one, for use once there is a pin.
+func (d *Driver) newChecked() *http.Transport {
+	t := d.transport.Clone()
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		return b.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) { return b.transport.DialContext(ctx, network, address) })
+		return d.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) { return d.transport.DialContext(ctx, network, address) })
 	}
 	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		return b.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) {
-			conn, err := b.transport.DialContext(ctx, network, address)
+		return d.dialChecked(ctx, func(ctx context.Context) (net.Conn, error) {
+			conn, err := d.transport.DialContext(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
@@ -52,8 +57,8 @@ func (b *S3) newChecked() *http.Transport {
 }
 
 // roundTrip sends a request on a checked connection, if it is a pinned bucket's.
-func (t *transport) roundTrip(req *http.Request) (*http.Response, error) {
-	if req.Context().Value(pinKey{}) == nil {
+func (t sender) roundTrip(req *http.Request) (*http.Response, error) {
+	if t.isCheck || t.pin.Load() == nil {
 		return t.RoundTrip(req)
 	}
 	if proxy, err := t.Proxy(req); proxy != nil || err != nil {
@@ -97,9 +102,9 @@ func (t *transport) sendOnce(req *http.Request, address string) (*http.Response,
 	return once.RoundTrip(req)
 }
 
-func (b *S3) dialChecked(request context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
-	// The connection may serve another request, and this one must not be told the pinned object's tag.
-	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+func (d *Driver) dialChecked(request context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	// The connection may serve another request, so it takes none of this one's values.
+	ctx, cancel := context.WithTimeout(context.Background(), bucket.GiveUpAfter)
 	defer cancel()
 	defer context.AfterFunc(request, cancel)()
 	conn, err := dial(ctx)
@@ -107,18 +112,18 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	pin := request.Value(pinKey{}).(*pin)
-	reusable, err := b.checkConnection(ctx, conn, pin)
-	if reusable && b.transport.mayCloseUnannounced.Load() {
+	pin := d.transport.pin.Load()
+	reusable, err := d.checkConnection(ctx, conn, pin)
+	if reusable && d.transport.mayCloseUnannounced.Load() {
 		// Only a second answer shows that the store takes more than one request.
-		if reusable, err = b.checkConnection(ctx, conn, pin); reusable {
-			b.transport.mayCloseUnannounced.Store(false)
+		if reusable, err = d.checkConnection(ctx, conn, pin); reusable {
+			d.transport.mayCloseUnannounced.Store(false)
 		} else if errors.Is(err, errNoReply) {
 			err = nil
 		}
 	}
 	if !keep() {
-		return nil, errStalled
+		return nil, retry.ErrStalled
 	}
 	if err == nil && reusable {
 		return conn, nil
@@ -127,23 +132,21 @@ func (b *S3) dialChecked(request context.Context, dial func(context.Context) (ne
 	switch {
 	case err == nil:
 		return nil, usedUpError{conn.RemoteAddr().String()}
-	case errors.Is(err, ErrOtherStore):
-		return nil, finalError{err}
+	case errors.Is(err, bucket.ErrOtherStore):
+		return nil, retry.Final(err)
 	}
 	// Its status must not pass for the answer to the request.
 	failure := errors.New("check a new connection: " + err.Error())
 	if !isTransient(err) {
-		return nil, finalError{failure}
+		return nil, retry.Final(failure)
 	}
 	return nil, failure
 }
 
-func (b *S3) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reusable bool, _ error) {
-	reader := *b.reader
-	reader.http = oneConnection{conn}
-	resp, err := reader.get(ctx, b.prefix+pin.key, "", "")
-	if final, ok := errors.AsType[finalError](err); ok && errors.Is(final.error, ErrNotFound) {
-		return false, pin.broken()
+func (d *Driver) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reusable bool, _ error) {
+	resp, err := d.reader.get(ctx, oneConnection{conn}, d.prefix+pin.key, "", "")
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, bucket.OtherStore(pin.key)
 	} else if err != nil {
 		return false, err
 	}
@@ -155,13 +158,9 @@ func (b *S3) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reus
 	case resp.Header.Get("Etag") == "":
 		return false, unproven("ETag")
 	case string(content) != pin.content:
-		return false, pin.broken()
+		return false, bucket.OtherStore(pin.key)
 	}
 	return !resp.Close, nil
-}
-
-func (p *pin) broken() error {
-	return fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, p.key)
 }
 
 // A oneConnection is an HTTP client for a connection that no transport has yet.

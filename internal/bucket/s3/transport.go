@@ -1,11 +1,9 @@
-package bucket
+package s3
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -17,6 +15,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"golang.org/x/sys/unix"
+
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 const (
@@ -31,8 +31,6 @@ const (
 	maxUnsentBytes   = 256 << 10
 )
 
-var errStalled = errors.New("storage went silent")
-
 // A transport sends each write once, and gives up on a request that stalls.
 //
 // It follows no redirects and speaks only HTTP/1.1, where net/http repeats a
@@ -41,6 +39,8 @@ type transport struct {
 	*http.Transport
 	// checked has the connections that are known to lead to our store (connection.go).
 	checked *http.Transport
+	// pin is what those must have shown. While it is nil, no request needs one.
+	pin atomic.Pointer[pin]
 	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
 	mayCloseUnannounced atomic.Bool
 	// usedUp counts the connections that their checks have used up in turn, since a request was last answered on a checked one.
@@ -77,85 +77,16 @@ func limitUnsent(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
-// A transfer is how far the attempts at one request have got.
-type transfer struct {
-	mu sync.Mutex
-	// furthestBytes is the most that an attempt has moved. Only going beyond it is
-	// progress, or a body that always breaks half way would be retried for ever.
-	furthestBytes int64
-	progressed    time.Time
+// A sender is the SDK's HTTP client for one request.
+type sender struct {
+	*transport
+	// attempt is nil if only its context may end the request.
+	attempt *retry.Attempt
+	// isCheck says that it reads the pinned object, and so needs no checked connection.
+	isCheck bool
 }
 
-func (t *transfer) sinceProgress() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return time.Since(t.progressed)
-}
-
-// excuse follows a wait. If that has ended after it was due, this process stood
-// still or had no processor, and that time says nothing of the store.
-func (t *transfer) excuse(due time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if late := time.Since(due); !due.IsZero() && late > 0 {
-		t.progressed = t.progressed.Add(late)
-	}
-}
-
-// An attempt is one request of a transfer. The transfer's lock guards it.
-type attempt struct {
-	*transfer
-	stallTimeout time.Duration
-	movedBytes   int64
-	firstByte    time.Time
-	// due is when it counts as stalled, or zero if nothing has been sent.
-	due time.Time
-}
-
-// allow gives the attempt d from now to move a byte.
-func (a *attempt) allow(timer *time.Timer, d time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.due = time.Now().Add(d)
-	timer.Reset(d)
-}
-
-// dueOf returns when the attempt of a context should have ended at the latest, or zero.
-func dueOf(ctx context.Context) time.Time {
-	a := ctx.Value(attemptKey{}).(*attempt)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.due
-}
-
-type attemptKey struct{}
-
-// attempt makes requests fail with errStalled when no byte moves for stallTimeout.
-// Unlike a deadline, that suits a body of any size on a link of any speed.
-func (t *transfer) attempt(ctx context.Context, stallTimeout time.Duration) context.Context {
-	return context.WithValue(ctx, attemptKey{}, &attempt{transfer: t, stallTimeout: stallTimeout})
-}
-
-// count adds bytes that have moved, and reports whether they are progress. The
-// first moment's are not: buffers take them even if the store is gone.
-func (a *attempt) count(n int) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	now := time.Now()
-	if a.movedBytes == 0 {
-		a.firstByte = now
-	}
-	a.movedBytes += int64(n)
-	progress := a.movedBytes > a.furthestBytes && now.Sub(a.firstByte) >= briefStallTimeout/2
-	a.furthestBytes = max(a.furthestBytes, a.movedBytes)
-	if progress {
-		a.progressed = now
-	}
-	return progress
-}
-
-// Do implements the SDK's HTTP client.
-func (t *transport) Do(req *http.Request) (*http.Response, error) {
+func (t sender) Do(req *http.Request) (*http.Response, error) {
 	resp, err := t.send(req)
 	if err != nil {
 		return nil, err
@@ -167,61 +98,36 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 	return resp, nil
 }
 
-func (t *transport) send(req *http.Request) (*http.Response, error) {
-	a, ok := req.Context().Value(attemptKey{}).(*attempt)
-	if !ok {
+func (t sender) send(req *http.Request) (*http.Response, error) {
+	a := t.attempt
+	if a == nil {
 		return t.roundTrip(req)
 	}
-	ctx, cancel := context.WithCancelCause(req.Context())
-	// The timer is started once it can be named, since it may restart itself.
-	var (
-		timer  *time.Timer
-		socket outflow
-	)
-	timer = time.AfterFunc(math.MaxInt64, func() {
-		quiet, drained := socket.drained()
-		if !drained || quiet >= a.stallTimeout {
-			cancel(errStalled)
-			return
-		}
-		if quiet < briefStallTimeout/2 {
-			noteProgress(ctx)
-		}
-		a.allow(timer, a.stallTimeout-quiet)
-	})
-	a.allow(timer, a.stallTimeout)
-	moved := func(n int) {
-		a.allow(timer, a.stallTimeout)
-		if a.count(n) {
-			noteProgress(ctx)
-		}
-	}
-	finish := func() {
-		timer.Stop()
-		cancel(nil)
-	}
+	var socket outflow
+	ctx, finish := a.Watch(req.Context(), socket.drained)
 	hasBody, wasIdle := req.Body != nil && req.Body != http.NoBody, false
 	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		a.allow(timer, a.stallTimeout) // The check of a new one may have taken as long as a request.
+		a.Renew() // The check of a new one may have taken as long as a request.
 		wasIdle = got.WasIdle
 		if hasBody {
 			socket.watch(got.Conn)
 		}
 	}}))
 	if hasBody {
-		req.Body = &watchedBody{req.Body, moved, func() {}}
+		req.Body = &watchedBody{req.Body, a.Moved, func() {}}
 	}
 	resp, err := t.roundTrip(req)
 	socket.watch(nil)
 	if err != nil {
-		if wasIdle && a.stallTimeout > briefStallTimeout && errors.Is(err, errStalled) {
+		if wasIdle && a.IsLong() && errors.Is(err, retry.ErrStalled) {
 			// The others may be dead too. A call has too few attempts to use them up, and no ping takes a checked one.
 			t.checked.CloseIdleConnections()
 		}
 		finish()
 		return nil, err
 	}
-	a.allow(timer, a.stallTimeout)
+	a.Renew()
+	moved := a.Moved
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		moved = func(int) {} // The text of an error is no progress.
 	}

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"bytes"
@@ -15,10 +15,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 const (
-	objectBytes = 2 * briefPutBytes
+	objectBytes = 2 << 20 // A Put of this many has the timeout of a bulk request.
 	// These two are promised.
 	briefOutage = 5 * time.Second
 	refusalTime = 15 * time.Second
@@ -38,7 +41,7 @@ func (l pipeListener) Accept() (net.Conn, error) {
 }
 
 // piped returns the real client of a store that is the handler.
-func piped(t *testing.T, handler http.HandlerFunc) *S3 {
+func piped(t *testing.T, handler http.HandlerFunc) *retry.Bucket {
 	b, err := Open(t.Context(), Config{URL: "http://store/name"})
 	if err != nil {
 		t.Fatal(err)
@@ -55,7 +58,7 @@ func piped(t *testing.T, handler http.HandlerFunc) *S3 {
 		store.Close()
 		time.Sleep(time.Hour) // Handlers that hang come to an end.
 	})
-	return b
+	return retry.Wrap(b)
 }
 
 func writeHeader(w http.ResponseWriter) {
@@ -97,25 +100,25 @@ var outages = map[string]http.HandlerFunc{
 	"silence in mid-body": func(w http.ResponseWriter, r *http.Request) { halfWay(w, r); hang(w, r) },
 }
 
-var calls = map[string]func(context.Context, Bucket) error{
-	"get": func(ctx context.Context, b Bucket) error {
-		_, _, err := b.Get(ctx, "k", Absent)
+var calls = map[string]func(context.Context, bucket.Bucket) error{
+	"get": func(ctx context.Context, b bucket.Bucket) error {
+		_, _, err := b.Get(ctx, "k", bucket.Absent)
 		return err
 	},
-	"put": func(ctx context.Context, b Bucket) error {
+	"put": func(ctx context.Context, b bucket.Bucket) error {
 		return b.Put(ctx, "k", bytes.NewReader(make([]byte, objectBytes)), objectBytes)
 	},
 }
 
 // inOutages runs a story for each call and each form of outage. Requests that
 // arrive while broken says so never recover.
-func inOutages(t *testing.T, story func(t *testing.T, call func(Bucket) error, open func(broken func(*http.Request) bool) Bucket)) {
+func inOutages(t *testing.T, story func(t *testing.T, call func(bucket.Bucket) error, open func(broken func(*http.Request) bool) bucket.Bucket)) {
 	for form, outage := range outages {
 		for name, call := range calls {
 			t.Run(name+" meets "+form, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					story(t, func(b Bucket) error { return call(t.Context(), b) }, func(broken func(*http.Request) bool) Bucket {
-						return Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+					story(t, func(b bucket.Bucket) error { return call(t.Context(), b) }, func(broken func(*http.Request) bool) bucket.Bucket {
+						return bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
 							if broken(r) {
 								outage(w, r)
 							} else {
@@ -130,7 +133,7 @@ func inOutages(t *testing.T, story func(t *testing.T, call func(Bucket) error, o
 }
 
 func TestBriefOutageIsWaitedOut(t *testing.T) {
-	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+	inOutages(t, func(t *testing.T, call func(bucket.Bucket) error, open func(func(*http.Request) bool) bucket.Bucket) {
 		begun := time.Now()
 		b := open(func(*http.Request) bool { return time.Since(begun) <= briefOutage })
 		var callers sync.WaitGroup
@@ -147,7 +150,7 @@ func TestBriefOutageIsWaitedOut(t *testing.T) {
 }
 
 func TestCallEndsThoughOnlyItsKeyIsOut(t *testing.T) {
-	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+	inOutages(t, func(t *testing.T, call func(bucket.Bucket) error, open func(func(*http.Request) bool) bucket.Bucket) {
 		var attempts atomic.Int64
 		b := open(func(r *http.Request) bool {
 			if r.URL.Path != "/name/k" {
@@ -157,24 +160,24 @@ func TestCallEndsThoughOnlyItsKeyIsOut(t *testing.T) {
 			return true
 		})
 		begun := time.Now()
-		if err := call(b); !errors.Is(err, ErrUnavailable) || time.Since(begun) > refusalTime || attempts.Load() > 25 {
+		if err := call(b); !errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) > refusalTime || attempts.Load() > 25 {
 			t.Errorf("after %v and %d attempts: %v", time.Since(begun), attempts.Load(), err)
 		}
 	})
 }
 
 func TestWaitsDoNotAddUpInALongOutage(t *testing.T) {
-	inOutages(t, func(t *testing.T, call func(Bucket) error, open func(func(*http.Request) bool) Bucket) {
+	inOutages(t, func(t *testing.T, call func(bucket.Bucket) error, open func(func(*http.Request) bool) bucket.Bucket) {
 		var healed atomic.Bool
 		b := open(func(*http.Request) bool { return !healed.Load() })
 		begun := time.Now()
 		ctx := t.Context()
-		defer b.(*Monitor).Watch()()
-		queued, leave := Wait(ctx, b)
+		defer b.(*bucket.Monitor).Watch()()
+		queued, leave := bucket.Wait(ctx, b)
 		defer leave()
 		<-queued.Done()
 		for _, err := range []error{context.Cause(queued), call(b), call(b)} {
-			if !errors.Is(err, ErrUnavailable) {
+			if !errors.Is(err, bucket.ErrUnavailable) {
 				t.Errorf("got %v", err)
 			}
 		}
@@ -191,7 +194,7 @@ func TestWaitsDoNotAddUpInALongOutage(t *testing.T) {
 func TestStoreThatIsDownGetsOnlyPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requests atomic.Int64
-		m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+		m := bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
 			requests.Add(1)
 			outages["errors"](w, r)
 		}))
@@ -231,7 +234,7 @@ func TestDeletionOfManyKeysEndsOnASlowStore(t *testing.T) {
 				requests atomic.Int64
 				gone     sync.Map
 			)
-			m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+			m := bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodGet {
 					http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound) // That answers a ping.
 					return
@@ -281,7 +284,7 @@ func TestDeletionOfManyKeysTakesFewRequestsAfterATimeout(t *testing.T) {
 			if request == 1 {
 				return time.Minute, http.StatusOK
 			}
-			return 2 * briefStallTimeout, http.StatusOK
+			return 2 * time.Second, http.StatusOK
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -301,11 +304,11 @@ func TestDeletionOfManyKeysTakesFewRequestsAfterATimeout(t *testing.T) {
 				w.WriteHeader(status)
 				io.WriteString(w, "<DeleteResult></DeleteResult>")
 			})
-			keys := make([]string, maxPageKeys)
+			keys := make([]string, retry.MaxKeys)
 			for i := range keys {
 				keys[i] = fmt.Sprint("k", i)
 			}
-			if err := b.Delete(t.Context(), keys...); err != nil || deleted.Load() != maxPageKeys || requests.Load() > 20 {
+			if err := b.Delete(t.Context(), keys...); err != nil || deleted.Load() != retry.MaxKeys || requests.Load() > 20 {
 				t.Errorf("%s: %d requests deleted %d keys: %v", name, requests.Load(), deleted.Load(), err)
 			}
 		})
@@ -318,7 +321,7 @@ func TestSlowTransferIsNotCutOff(t *testing.T) {
 	for name, call := range calls {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+				m := bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path != "/name/k" {
 						hang(w, r)
 					}
@@ -343,57 +346,35 @@ func TestSlowTransferIsNotCutOff(t *testing.T) {
 	}
 }
 
+// A paused driver's process stands still before it sees how its first read has ended.
+type paused struct {
+	*Driver
+	until time.Time
+}
+
+func (p paused) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version) ([]byte, bucket.Info, bucket.Tag, error) {
+	defer func() { time.Sleep(time.Until(p.until)) }()
+	return p.Driver.Get(ctx, a, key, known)
+}
+
 func TestPauseOfTheServerIsNotSilenceOfTheStore(t *testing.T) {
 	for _, outage := range []string{"errors", "resets", "silence"} {
-		for failures, want := range map[int32]error{2: nil, 1000: ErrUnavailable} {
+		for failures, want := range map[int32]error{2: nil, 1000: bucket.ErrUnavailable} {
 			synctest.Test(t, func(t *testing.T) {
 				var requests atomic.Int32
 				b := piped(t, func(w http.ResponseWriter, r *http.Request) {
 					if requests.Add(1) <= failures {
 						outages[outage](w, r)
+						return
 					}
+					answerTruly(w, r)
 				})
 				begun, pause := time.Now(), time.Minute
-				err := retry(t.Context(), briefStallTimeout, func(ctx context.Context) error {
-					request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "http://store/name/k", nil)
-					response, err := b.transport.send(request)
-					if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
-						err = errors.New(response.Status)
-					}
-					time.Sleep(time.Until(begun.Add(pause))) // The process stands still before it sees how the first attempt ended.
-					return err
-				})
+				err := calls["get"](t.Context(), retry.Wrap(paused{b.Unwrap().(*Driver), begun.Add(pause)}))
 				if took := time.Since(begun) - pause; !errors.Is(err, want) || took > refusalTime {
 					t.Errorf("%d %s: got %v, %v after the pause; want %v", failures, outage, err, took, want)
 				}
 			})
 		}
 	}
-}
-
-// A pausing context stops whoever first waits on it.
-type pausing struct {
-	context.Context
-	once sync.Once
-}
-
-func (p *pausing) Done() <-chan struct{} {
-	p.once.Do(func() { time.Sleep(time.Minute) })
-	return p.Context.Done()
-}
-
-func TestPauseBetweenAttemptsIsNotSilenceOfTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		attempts := 0
-		err := retry(&pausing{Context: t.Context()}, briefStallTimeout, func(context.Context) error {
-			attempts++
-			if attempts <= 2 {
-				return io.ErrUnexpectedEOF
-			}
-			return nil
-		})
-		if err != nil {
-			t.Error(err)
-		}
-	})
 }

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"bytes"
@@ -14,6 +14,8 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // A status of 200 proves nothing. A balancer may have sent the request to a web server, and
@@ -70,12 +72,23 @@ func takeBody(resp *http.Response, maxBytes int64) ([]byte, error) {
 	return body, err
 }
 
-// checkPage makes sure that a listing says that it ends, or where it goes on.
-func checkPage(truncated *bool, next *string) error {
-	if truncated == nil || (*truncated && aws.ToString(next) == "") {
-		return unproven("end")
+// nextPage returns where a listing goes on, or "" if it ends. It must say one or the other.
+func nextPage(truncated *bool, next *string) (string, error) {
+	switch {
+	case truncated == nil || (*truncated && aws.ToString(next) == ""):
+		return "", unproven("end")
+	case *truncated:
+		return *next, nil
 	}
-	return nil
+	return "", nil
+}
+
+// versionOf returns the version in the answer to a write.
+func versionOf(etag *string) (bucket.Version, error) {
+	if aws.ToString(etag) == "" {
+		return bucket.Absent, unproven("ETag")
+	}
+	return bucket.Version(*etag), nil
 }
 
 // notAfter caps an object's date by that of the reply. Retention is counted from such dates,

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"net"
@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 func TestBurstLeavesFewConnections(t *testing.T) {
@@ -31,7 +33,7 @@ func TestBurstLeavesFewConnections(t *testing.T) {
 	}
 	b.transport.IdleConnTimeout = time.Hour
 	for range burst {
-		requests.Go(func() { _, _ = b.Swap(t.Context(), "k", Absent, nil) })
+		requests.Go(func() { _, _ = b.Swap(t.Context(), "k", bucket.Absent, nil) })
 	}
 	requests.Wait()
 	for open := burst; open > kept; open-- {

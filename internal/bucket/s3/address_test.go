@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"context"
@@ -14,6 +14,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 // Each store takes one request on a connection. When the checks have shown that, the name next leads to an empty one.
@@ -49,14 +52,14 @@ func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 			ours, theirs := start(true), start(false)
 			// The certificate of httptest has this name, which is never looked up.
 			const name = "example.com:9000"
-			s3, err := Open(t.Context(), Config{URL: scheme + "://" + name + "/bucket", Name: "test"})
+			driver, err := Open(t.Context(), Config{URL: scheme + "://" + name + "/bucket", Name: "test"})
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer s3.Close()
-			dial := s3.transport.DialContext
-			s3.transport.Proxy = func(*http.Request) (*url.URL, error) { return nil, nil }
-			s3.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			defer driver.Close()
+			dial := driver.transport.DialContext
+			driver.transport.Proxy = func(*http.Request) (*url.URL, error) { return nil, nil }
+			driver.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 				if address == name {
 					address = ours.Listener.Addr().String()
 					if dials.Add(1) == maxUsedUp+1 {
@@ -66,15 +69,15 @@ func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 				return dial(ctx, network, address)
 			}
 			if scheme == "https" {
-				s3.transport.TLSClientConfig.RootCAs = x509.NewCertPool()
-				s3.transport.TLSClientConfig.RootCAs.AddCert(ours.Certificate())
+				driver.transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+				driver.transport.TLSClientConfig.RootCAs.AddCert(ours.Certificate())
 			}
-			s3.transport.checked = s3.newChecked()
-			b := NewPinned(s3)
+			driver.transport.checked = driver.newChecked()
+			b := bucket.NewPinned(retry.Wrap(driver))
 			b.Pin("id", "ours")
 
 			// If the machine stalls, the write is sent again, and its check meets the other store.
-			if err = b.Put(t.Context(), "new", strings.NewReader("x"), 1); errors.Is(err, ErrOtherStore) {
+			if err = b.Put(t.Context(), "new", strings.NewReader("x"), 1); errors.Is(err, bucket.ErrOtherStore) {
 				err = b.Put(t.Context(), "new", strings.NewReader("x"), 1)
 			}
 			if strayed.Load() > 0 || err != nil {
@@ -115,16 +118,16 @@ func TestConnectionsThatEndTogetherLeaveNoRequestUnchecked(t *testing.T) {
 	}
 	server.Start()
 	defer server.Close()
-	s3, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
+	driver, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer s3.Close()
-	b := NewPinned(s3)
+	defer driver.Close()
+	b := bucket.NewPinned(retry.Wrap(driver))
 	b.Pin("id", "ours")
 	var writes sync.WaitGroup
 	for range maxUsedUp {
-		writes.Go(func() { _, _ = b.Swap(t.Context(), "new", Absent, []byte("x")) })
+		writes.Go(func() { _, _ = b.Swap(t.Context(), "new", bucket.Absent, []byte("x")) })
 	}
 	writes.Wait()
 	if strayed.Load() > 0 {
@@ -150,16 +153,17 @@ func TestSlowStoreThatClosesEveryConnectionIsUsed(t *testing.T) {
 		_, _ = io.WriteString(w, "ours")
 	}))
 	defer server.Close()
-	s3, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
+	driver, err := Open(t.Context(), Config{URL: server.URL + "/bucket", Name: "test"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer s3.Close()
+	defer driver.Close()
+	driver.CheckConnections("id", "ours")
 	for range 2 * maxUsedUp {
-		ctx, cancel := context.WithCancel(context.WithValue(t.Context(), pinKey{}, &pin{key: "id", content: "ours"}))
+		ctx, cancel := context.WithCancel(t.Context())
 		giveUp.Store(&cancel)
 		checks.Store(0)
-		_, _, err = s3.Get(ctx, "key", Absent)
+		_, _, err = retry.Wrap(driver).Get(ctx, "key", bucket.Absent)
 		cancel()
 		if err == nil {
 			return

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"bytes"
@@ -11,14 +11,19 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 // The whole body fits in the socket, and takes a few stall timeouts to leave it.
 func TestUploadIsNotCutOffWhileItsSocketDrains(t *testing.T) {
 	t.Parallel()
 	const pieceBytes, pieces, pause = 2 << 10, 100, 25 * time.Millisecond
+	const briefStallTimeout = time.Second
 	longestPause := make(chan time.Duration, 1)
-	store := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	store := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"v"`)
 		var longest time.Duration
 		for last := time.Now(); ; last = time.Now() {
 			time.Sleep(pause)
@@ -53,7 +58,7 @@ func TestUploadIsNotCutOffWhileItsSocketDrains(t *testing.T) {
 		})
 	}}).DialContext
 
-	ctx, cancel := context.WithCancel(new(transfer).attempt(t.Context(), briefStallTimeout))
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	// On a machine that stalls, the transfer does too, and may rightly be cut off.
 	stalled := make(chan bool, 1)
@@ -67,15 +72,23 @@ func TestUploadIsNotCutOffWhileItsSocketDrains(t *testing.T) {
 		}
 		stalled <- false
 	}()
-	req, _ := http.NewRequestWithContext(ctx, http.MethodPut, store.URL, bytes.NewReader(make([]byte, pieces*pieceBytes)))
-	resp, err := b.transport.Do(req)
+	err = retry.Wrap(putOnce{b}).Put(ctx, "k", bytes.NewReader(make([]byte, pieces*pieceBytes)), pieces*pieceBytes)
 	cancel()
 	if err == nil {
-		_ = resp.Body.Close()
 		return
 	}
-	if errors.Is(err, errStalled) && (<-stalled || <-longestPause > briefStallTimeout/8) {
+	if errors.Is(err, retry.ErrStalled) && (<-stalled || <-longestPause > briefStallTimeout/8) {
 		t.Skip("the machine stalled")
 	}
 	t.Error(err)
+}
+
+// putOnce allows a Put no second attempt.
+type putOnce struct{ *Driver }
+
+func (p putOnce) Put(ctx context.Context, a *retry.Attempt, key string, body *io.SectionReader, tag bucket.Tag) error {
+	if err := p.Driver.Put(ctx, a, key, body, tag); err != nil {
+		return retry.Final(err)
+	}
+	return nil
 }

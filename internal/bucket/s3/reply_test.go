@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"bytes"
@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 const xmlPrologue = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
@@ -63,26 +65,28 @@ var falseAnswers = map[string]http.HandlerFunc{
 func halfOf(result string) string { return result[:max(0, strings.LastIndex(result, "</"))] }
 
 func TestOnlyTheStoresOwnAnswerIsASuccess(t *testing.T) {
-	large := make([]byte, PartBytes+1)
-	put := func(size int64) func(context.Context, Bucket) error {
-		return func(ctx context.Context, b Bucket) error { return b.Put(ctx, "k", bytes.NewReader(large), size) }
+	large := make([]byte, bucket.PartBytes+1)
+	put := func(size int64) func(context.Context, bucket.Bucket) error {
+		return func(ctx context.Context, b bucket.Bucket) error { return b.Put(ctx, "k", bytes.NewReader(large), size) }
 	}
 	for name, c := range map[string]struct {
 		kind string
-		call func(context.Context, Bucket) error
+		call func(context.Context, bucket.Bucket) error
 	}{
 		"get":      {"GET", calls["get"]},
-		"read":     {"GET", func(ctx context.Context, b Bucket) error { return b.ReadAt(ctx, "k", make([]byte, 1), 0) }},
+		"read":     {"GET", func(ctx context.Context, b bucket.Bucket) error { return b.ReadAt(ctx, "k", make([]byte, 1), 0) }},
 		"put":      {"PUT", put(1)},
-		"begin":    {"POST uploads", put(PartBytes + 1)},
-		"part":     {"PUT uploadId", put(PartBytes + 1)},
-		"complete": {"POST uploadId", put(PartBytes + 1)},
-		"delete":   {"DELETE", func(ctx context.Context, b Bucket) error { return b.Delete(ctx, "k") }},
-		"deletes":  {"POST delete", func(ctx context.Context, b Bucket) error { return b.Delete(ctx, "k", "l") }},
-		"abort":    {"DELETE uploadId", func(ctx context.Context, b Bucket) error { return b.Abort(ctx, Upload{Key: "k", ID: "u"}) }},
-		"swap":     {"PUT", func(ctx context.Context, b Bucket) error { return second(b.Swap(ctx, "k", Absent, nil)) }},
-		"list":     {"GET list-type", func(ctx context.Context, b Bucket) error { return second(b.List(ctx, "", "", 1)) }},
-		"uploads":  {"GET uploads", func(ctx context.Context, b Bucket) error { return second(b.Uploads(ctx, "")) }},
+		"begin":    {"POST uploads", put(bucket.PartBytes + 1)},
+		"part":     {"PUT uploadId", put(bucket.PartBytes + 1)},
+		"complete": {"POST uploadId", put(bucket.PartBytes + 1)},
+		"delete":   {"DELETE", func(ctx context.Context, b bucket.Bucket) error { return b.Delete(ctx, "k") }},
+		"deletes":  {"POST delete", func(ctx context.Context, b bucket.Bucket) error { return b.Delete(ctx, "k", "l") }},
+		"abort": {"DELETE uploadId", func(ctx context.Context, b bucket.Bucket) error {
+			return b.Abort(ctx, bucket.Upload{Key: "k", ID: "u"})
+		}},
+		"swap":    {"PUT", func(ctx context.Context, b bucket.Bucket) error { return second(b.Swap(ctx, "k", bucket.Absent, nil)) }},
+		"list":    {"GET list-type", func(ctx context.Context, b bucket.Bucket) error { return second(b.List(ctx, "", "", 1)) }},
+		"uploads": {"GET uploads", func(ctx context.Context, b bucket.Bucket) error { return second(b.Uploads(ctx, "")) }},
 	} {
 		for form, answerFalsely := range falseAnswers {
 			t.Run(name+" meets "+form, func(t *testing.T) {
@@ -102,7 +106,7 @@ func TestOnlyTheStoresOwnAnswerIsASuccess(t *testing.T) {
 						}
 						answerTruly(w, r)
 					})
-					if err := c.call(t.Context(), b); !repeated.Load() && (err == nil || isAnswer(err)) {
+					if err := c.call(t.Context(), b); !repeated.Load() && bucket.IsAnswer(err) {
 						t.Errorf("it was believed: %v", err)
 					}
 					if err := c.call(t.Context(), b); err != nil {
@@ -125,7 +129,7 @@ func TestNoDateIsLaterThanItsReply(t *testing.T) {
 			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>k</Key>"+
 				"<LastModified>%s</LastModified></Contents></ListBucketResult>", wrong.Format(time.RFC3339))
 		})
-		if _, info, err := b.Get(t.Context(), "k", Absent); err != nil || !info.Modified.Equal(time.Now()) {
+		if _, info, err := b.Get(t.Context(), "k", bucket.Absent); err != nil || !info.Modified.Equal(time.Now()) {
 			t.Errorf("a read gives %v, %v", info.Modified, err)
 		}
 		if found, err := b.List(t.Context(), "", "", 1); err != nil || !found[0].Modified.Equal(time.Now()) {
@@ -141,7 +145,7 @@ func TestWrongDateOfAReplyMakesNoObjectOlder(t *testing.T) {
 			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 			w.Header().Set("Date", time.Now().Add(-25*time.Hour).UTC().Format(http.TimeFormat))
 		})
-		if _, info, err := b.Get(t.Context(), "k", Absent); err != nil || !info.Modified.Equal(time.Now()) {
+		if _, info, err := b.Get(t.Context(), "k", bucket.Absent); err != nil || !info.Modified.Equal(time.Now()) {
 			t.Errorf("a read gives %v, %v", info.Modified, err)
 		}
 	})
@@ -151,7 +155,7 @@ func TestSlowStoreIsUsedAgainAfterAnOutage(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			var healed atomic.Bool
-			m := Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+			m := bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
 				if !healed.Load() {
 					hang(w, r)
 				}
@@ -159,7 +163,7 @@ func TestSlowStoreIsUsedAgainAfterAnOutage(t *testing.T) {
 				answerTruly(w, r)
 			}))
 			served := func() bool {
-				time.Sleep(tick / 2)
+				time.Sleep(250 * time.Millisecond)
 				return calls["get"](t.Context(), m) == nil
 			}
 			if served() {

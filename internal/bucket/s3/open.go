@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"cmp"
@@ -61,9 +61,9 @@ func parseLocation(text string) (location, error) {
 	return l, nil
 }
 
-// Open returns a client for a bucket. It sends the store no request: Probe
+// Open returns the driver of a bucket. It sends the store no request: [bucket.Probe]
 // finds out whether the store is there, and fit for use.
-func Open(ctx context.Context, c Config) (*S3, error) {
+func Open(ctx context.Context, c Config) (*Driver, error) {
 	at, err := parseLocation(c.URL)
 	if err != nil {
 		return nil, err
@@ -72,10 +72,10 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load AWS settings: %w", err)
 	}
-	b := &S3{location: at, transport: newTransport(settings)}
-	b.transport.checked = b.newChecked()
-	b.client = s3.NewFromConfig(settings, func(o *s3.Options) {
-		o.HTTPClient = b.transport
+	d := &Driver{location: at, transport: newTransport(settings)}
+	d.transport.checked = d.newChecked()
+	d.client = s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.HTTPClient = sender{transport: d.transport}
 		o.Region = cmp.Or(o.Region, defaultRegion)
 		if at.endpoint != "" {
 			o.BaseEndpoint, o.UsePathStyle = &at.endpoint, true
@@ -89,11 +89,11 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		// Asking before sending a large body would cost a round trip.
 		o.ContinueHeaderThresholdBytes = -1
 	})
-	b.reader, err = newReader(ctx, b.client.Options(), at.name)
+	d.reader, err = newReader(ctx, d.client.Options(), at.name)
 	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", c.URL, err)
 	}
-	return b, nil
+	return d, nil
 }
 
 // signEveryBody has the store verify each body's SHA-256. The SDK leaves that out over HTTPS,
@@ -105,8 +105,16 @@ func signEveryBody(stack *middleware.Stack) error {
 }
 
 // Address says where the bucket is, also if the environment has chosen the endpoint.
-func (b *S3) Address() string {
-	return aws.ToString(b.client.Options().BaseEndpoint) + "/" + b.name + "/" + b.prefix
+func (d *Driver) Address() string {
+	return aws.ToString(d.client.Options().BaseEndpoint) + "/" + d.name + "/" + d.prefix
+}
+
+// CheckCredentials fails if there are none to sign with. It asks the store nothing.
+func (d *Driver) CheckCredentials(ctx context.Context) error {
+	if _, err := d.reader.credentials.Retrieve(ctx); err != nil {
+		return fmt.Errorf("no credentials for the bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the machine a role (%w)", err)
+	}
+	return nil
 }
 
 // credentialVariables each show that the environment has AWS credentials.

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package bucket
+package s3
 
 import (
 	"net"

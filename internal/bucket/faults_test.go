@@ -12,10 +12,11 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
-func startFaulty(t *testing.T, faults ...control.Fault) (*bucket.S3, *control.Client) {
+func startFaulty(t *testing.T, faults ...control.Fault) (*retry.Bucket, *control.Client) {
 	t.Helper()
 	url, store := buckettest.StartStandin(t)
 	for _, f := range faults {
@@ -118,7 +119,7 @@ func TestCanceledPutLeavesNothing(t *testing.T) {
 }
 
 // serve returns a client of a store that answers its nth request as told.
-func serve(t *testing.T, answer func(n int32, w http.ResponseWriter, r *http.Request)) *bucket.S3 {
+func serve(t *testing.T, answer func(n int32, w http.ResponseWriter, r *http.Request)) *retry.Bucket {
 	var requests atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { answer(requests.Add(1), w, r) }))
 	t.Cleanup(server.Close)
@@ -164,14 +165,6 @@ func TestIgnoredRangeIsAnError(t *testing.T) {
 	b := serve(t, func(_ int32, w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "whole") })
 	if b.ReadAt(t.Context(), "k", make([]byte, 2), 1) == nil {
 		t.Error("took the start of the object for the range")
-	}
-}
-
-func TestOpenRefusesBadURLs(t *testing.T) {
-	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
-		if _, err := bucket.Open(t.Context(), bucket.Config{URL: url}); err == nil {
-			t.Errorf("opened %q", url)
-		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import "testing"
 
@@ -16,6 +16,14 @@ func TestWhereReadsGo(t *testing.T) {
 		}
 		if got := b.reader.baseURL + *b.fullKey("k"); got != want {
 			t.Errorf("%s: reads go to %s, want %s", url, got, want)
+		}
+	}
+}
+
+func TestOpenRefusesBadURLs(t *testing.T) {
+	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
+		if _, err := Open(t.Context(), Config{URL: url}); err == nil {
+			t.Errorf("opened %q", url)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package bucket
+package s3
 
 import (
 	"context"
@@ -15,6 +15,9 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 const (
@@ -24,7 +27,7 @@ const (
 	emptySHA256   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
 
-var errTooShort = fmt.Errorf("%w: the object is too short", ErrMismatch)
+var errTooShort = fmt.Errorf("%w: the object is too short", bucket.ErrMismatch)
 
 // A reader sends GETs with the SDK's endpoint, credentials and signer, but not
 // through its middleware, which is built anew for each call and costs more
@@ -34,7 +37,6 @@ type reader struct {
 	region      string
 	credentials aws.CredentialsProvider
 	signer      *v4.Signer
-	http        s3.HTTPClient
 }
 
 func newReader(ctx context.Context, o s3.Options, name string) (*reader, error) {
@@ -48,17 +50,17 @@ func newReader(ctx context.Context, o s3.Options, name string) (*reader, error) 
 	}
 	return &reader{
 		baseURL: strings.TrimSuffix(endpoint.URI.String(), "/") + "/",
-		region:  o.Region, credentials: o.Credentials, http: o.HTTPClient,
+		region:  o.Region, credentials: o.Credentials,
 		// S3, unlike other services, signs a path just as it is sent.
 		signer: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 	}, nil
 }
 
 // get sends one GET, with one header unless its value is empty.
-func (r *reader) get(ctx context.Context, key, header, value string) (*http.Response, error) {
+func (r *reader) get(ctx context.Context, client s3.HTTPClient, key, header, value string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.baseURL+httpbinding.EscapePath(key, false), nil)
 	if err != nil {
-		return nil, finalError{err}
+		return nil, retry.Final(err)
 	}
 	if value != "" {
 		req.Header.Set(header, value)
@@ -71,7 +73,7 @@ func (r *reader) get(ctx context.Context, key, header, value string) (*http.Resp
 	if err := r.signer.SignHTTP(ctx, credentials, req, emptySHA256, "s3", r.region, time.Now()); err != nil {
 		return nil, err
 	}
-	resp, err := r.http.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -86,72 +88,63 @@ func (r *reader) get(ctx context.Context, key, header, value string) (*http.Resp
 // ErrNotFound: a missing bucket must not pass for an empty one.
 func readFailure(resp *http.Response) error {
 	if resp.StatusCode == http.StatusNotModified {
-		return finalError{ErrUnchanged}
+		return retry.Final(bucket.ErrUnchanged)
 	}
 	var api smithy.GenericAPIError
 	// A proxy may answer with anything. The status is then all there is to go on.
 	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&api)
 	switch api.Code {
 	case "NoSuchKey":
-		return finalError{ErrNotFound}
+		return retry.Final(bucket.ErrNotFound)
 	case "InvalidRange":
-		return finalError{errTooShort}
+		return retry.Final(errTooShort)
 	}
 	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: resp}, Err: &api}
 }
 
-// Get implements Bucket.
-func (b *S3) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
-	if mayRetry := OptionsOf(opts).MayRetry; mayRetry != nil {
-		ctx = patiently(ctx, mayRetry)
-	}
-	err = retry(ctx, briefStallTimeout, func(ctx context.Context) error {
-		resp, err := b.reader.get(ctx, b.prefix+key, "If-None-Match", string(known))
-		if err != nil {
-			return err
-		}
-		defer resp.Body.Close()
-		info = Info{Key: key, Size: resp.ContentLength, Version: Version(resp.Header.Get("Etag"))}
-		info.Modified, err = http.ParseTime(resp.Header.Get("Last-Modified"))
-		if err != nil || info.Version == Absent {
-			return unproven("ETag or date")
-		}
-		if info.Size < 0 || info.Size > maxGetBytes || resp.StatusCode != http.StatusOK {
-			return finalError{fmt.Errorf("unusable reply: %+v", info)}
-		}
-		info.Modified = notAfter(info.Modified, resp.Header)
-		data = make([]byte, info.Size)
-		OptionsOf(opts).NoteTag(parseTag(resp.Header.Get(tagHeader)))
-		_, err = io.ReadFull(resp.Body, data)
-		return err
-	})
-	if err != nil {
-		return nil, Info{}, describe("get", key, err)
-	}
-	return data, info, nil
+func (d *Driver) get(ctx context.Context, a *retry.Attempt, key, header, value string) (*http.Response, error) {
+	pin := d.transport.pin.Load()
+	client := sender{transport: d.transport, attempt: a, isCheck: pin != nil && key == pin.key}
+	resp, err := d.reader.get(ctx, client, d.prefix+key, header, value)
+	return resp, classify(err)
 }
 
-// ReadAt implements Bucket.
-func (b *S3) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
-	if len(dst) == 0 {
-		return nil
+// Get implements [retry.Driver].
+func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version) (data []byte, info bucket.Info, _ bucket.Tag, _ error) {
+	resp, err := d.get(ctx, a, key, "If-None-Match", string(known))
+	if err != nil {
+		return nil, info, "", err
 	}
+	defer resp.Body.Close()
+	info = bucket.Info{Key: key, Size: resp.ContentLength, Version: bucket.Version(resp.Header.Get("Etag"))}
+	info.Modified, err = http.ParseTime(resp.Header.Get("Last-Modified"))
+	if err != nil || info.Version == bucket.Absent {
+		return nil, info, "", unproven("ETag or date")
+	}
+	if info.Size < 0 || info.Size > maxGetBytes || resp.StatusCode != http.StatusOK {
+		return nil, info, "", retry.Final(fmt.Errorf("unusable reply: %+v", info))
+	}
+	info.Modified = notAfter(info.Modified, resp.Header)
+	data = make([]byte, info.Size)
+	_, err = io.ReadFull(resp.Body, data)
+	return data, info, parseTag(resp.Header.Get(tagHeader)), err
+}
+
+// ReadAt implements [retry.Driver].
+func (d *Driver) ReadAt(ctx context.Context, a *retry.Attempt, key string, dst []byte, offset int64) (bucket.Tag, error) {
 	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
-	return describe("read", key, retry(ctx, briefStallTimeout, func(ctx context.Context) error {
-		resp, err := b.reader.get(ctx, b.prefix+key, "Range", "bytes="+span)
-		if err != nil {
-			return err
+	resp, err := d.get(ctx, a, key, "Range", "bytes="+span)
+	if err != nil {
+		return "", err
+	}
+	defer resp.Body.Close()
+	if got := resp.Header.Get("Content-Range"); !strings.HasPrefix(got, "bytes "+span+"/") {
+		var first, last, size int64
+		if _, err := fmt.Sscanf(got, "bytes %d-%d/%d", &first, &last, &size); err == nil && size < offset+int64(len(dst)) {
+			return "", retry.Final(errTooShort)
 		}
-		defer resp.Body.Close()
-		if got := resp.Header.Get("Content-Range"); !strings.HasPrefix(got, "bytes "+span+"/") {
-			var first, last, size int64
-			if _, err := fmt.Sscanf(got, "bytes %d-%d/%d", &first, &last, &size); err == nil && size < offset+int64(len(dst)) {
-				return finalError{errTooShort}
-			}
-			return finalError{fmt.Errorf("asked for bytes %s, got %q", span, got)}
-		}
-		OptionsOf(opts).NoteTag(parseTag(resp.Header.Get(tagHeader)))
-		_, err = io.ReadFull(resp.Body, dst)
-		return err
-	}))
+		return "", retry.Final(fmt.Errorf("asked for bytes %s, got %q", span, got))
+	}
+	_, err = io.ReadFull(resp.Body, dst)
+	return parseTag(resp.Header.Get(tagHeader)), err
 }

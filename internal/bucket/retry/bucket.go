@@ -1,0 +1,137 @@
+// Package retry makes a [bucket.Bucket] of a [Driver] for a store across a network. It divides a call
+// into requests, such as the parts of an upload, and sends each again until it succeeds or has long made no progress.
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// A Bucket is safe for concurrent use.
+type Bucket struct {
+	driver     Driver
+	onProgress atomic.Pointer[func()]
+}
+
+var (
+	_ bucket.Bucket           = (*Bucket)(nil)
+	_ bucket.ProgressReporter = (*Bucket)(nil)
+)
+
+// Wrap returns the Bucket of a driver.
+func Wrap(d Driver) *Bucket { return &Bucket{driver: d} }
+
+// Unwrap is for [bucket.As].
+func (b *Bucket) Unwrap() any { return b.driver }
+
+// Address says where the bucket is.
+func (b *Bucket) Address() string { return b.driver.Address() }
+
+// Close drops idle connections.
+func (b *Bucket) Close() { b.driver.Close() }
+
+// OnProgress implements [bucket.ProgressReporter].
+func (b *Bucket) OnProgress(f func()) { b.onProgress.Store(&f) }
+
+func (b *Bucket) noteProgress() {
+	if f := b.onProgress.Load(); f != nil {
+		(*f)()
+	}
+}
+
+func describe(verb, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s: %w", verb, key, err)
+}
+
+// Get implements Bucket.
+func (b *Bucket) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) (data []byte, info bucket.Info, err error) {
+	var tag bucket.Tag
+	o := bucket.OptionsOf(opts)
+	err = b.retry(ctx, briefStallTimeout, o.MayRetry, func(a *Attempt) (err error) {
+		data, info, tag, err = b.driver.Get(ctx, a, key, known)
+		return err
+	})
+	if err != nil {
+		return nil, bucket.Info{}, describe("get", key, err)
+	}
+	o.NoteTag(tag)
+	return data, info, nil
+}
+
+// ReadAt implements Bucket.
+func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	if len(dst) == 0 {
+		return nil
+	}
+	return describe("read", key, b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
+		tag, err := b.driver.ReadAt(ctx, a, key, dst, offset)
+		if err == nil {
+			bucket.OptionsOf(opts).NoteTag(tag)
+		}
+		return err
+	}))
+}
+
+// Swap implements Bucket. Only ctx limits how long it waits.
+func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, _ ...bucket.Option) (bucket.Version, error) {
+	version, err := b.driver.Swap(ctx, key, old, body)
+	return version, describe("swap", key, err)
+}
+
+// List implements Bucket.
+func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (found []bucket.Info, _ error) {
+	for cursor := ""; len(found) < limit; {
+		err := b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
+			page, next, err := b.driver.List(ctx, a, prefix, after, cursor, min(limit-len(found), MaxKeys))
+			if err == nil {
+				found, cursor = append(found, page...), next
+			}
+			return err
+		})
+		if err != nil {
+			return nil, describe("list", prefix, err)
+		}
+		if cursor == "" {
+			break
+		}
+	}
+	return found, nil
+}
+
+// Delete implements Bucket. A store is silent while it goes through a batch, so after
+// a stall, or a gateway's timeout, the batches begin again at one key. They grow while they take little longer than that did.
+func (b *Bucket) Delete(ctx context.Context, keys ...string) error {
+	var oneKey time.Duration
+	for size := MaxKeys; len(keys) > 0; {
+		err := b.retry(ctx, bulkStallTimeout, nil, func(a *Attempt) error {
+			batch, begun := keys[:min(size, len(keys))], time.Now()
+			if err := b.driver.Delete(ctx, a, batch); err != nil {
+				if errors.Is(err, ErrStalled) || errors.Is(err, ErrGatewayTimeout) {
+					size = 1
+				}
+				return err
+			}
+			b.noteProgress()
+			took := time.Since(begun)
+			if size == 1 {
+				oneKey = took
+			}
+			if keys = keys[len(batch):]; took < min(oneKey+briefStallTimeout, bulkStallTimeout/2) {
+				size = min(2*size, MaxKeys)
+			}
+			return nil
+		})
+		if err != nil {
+			return describe("delete", keys[0], err)
+		}
+	}
+	return nil
+}

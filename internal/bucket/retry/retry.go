@@ -1,0 +1,72 @@
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	firstBackoff = 25 * time.Millisecond
+	maxBackoff   = time.Second
+
+	// These say how long a first attempt may move no bytes. A brief call is retried after
+	// 1, 3 and 7 s, and a bulk one after 6 s, so each has an attempt that begins after an
+	// outage of 5 s.
+	briefStallTimeout = time.Second
+	bulkStallTimeout  = 6 * time.Second
+)
+
+// retry calls send until it succeeds, fails for good, or has long made no
+// progress. Each stall doubles the timeout, in case the store is merely slow.
+// MayRetry is nil, or [bucket.Options.MayRetry].
+func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, mayRetry func() bool, send func(*Attempt) error) error {
+	t := &transfer{progressed: time.Now(), noteProgress: b.noteProgress}
+	stallTimeout, limit := firstStallTimeout, max(bucket.GiveUpAfter, 2*firstStallTimeout)
+	patient := mayRetry != nil
+	if patient {
+		stallTimeout = limit
+	}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		attempt := &Attempt{transfer: t, stallTimeout: stallTimeout}
+		err := send(attempt)
+		if final, ok := errors.AsType[finalError](err); ok {
+			return final.error
+		}
+		if err == nil {
+			return err
+		}
+		t.excuse(attempt.latestEnd())
+		left := limit - t.sinceProgress()
+		if left <= 0 {
+			return fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
+		}
+		if errors.Is(err, ErrStalled) {
+			stallTimeout *= 2
+		}
+		stallTimeout = max(firstStallTimeout, min(stallTimeout, left))
+		if patient && (!mayRetry() || !backOff(ctx, backoff) || !mayRetry()) {
+			return err
+		}
+		if patient {
+			stallTimeout = limit
+			continue
+		}
+		if due := time.Now().Add(backoff); backOff(ctx, backoff) {
+			t.excuse(due)
+			continue
+		}
+		if errors.Is(err, context.Cause(ctx)) {
+			return err
+		}
+		return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
+	}
+}
+
+// backOff waits for a random half or more of d, and reports whether ctx lasted.
+func backOff(ctx context.Context, d time.Duration) bool { return clock.Sleep(ctx, d/2+rand.N(d/2)) }

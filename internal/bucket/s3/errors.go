@@ -1,0 +1,87 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/aws/smithy-go"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
+)
+
+// classify says what the store's error means, in terms that the callers know.
+func classify(err error) error {
+	if err == nil {
+		return nil
+	}
+	switch status, code := statusOf(err), codeOf(err); {
+	case code == "QuotaExceeded" || status == http.StatusInsufficientStorage:
+		err = fmt.Errorf("%w: %w", bucket.ErrNoWrites, err)
+	case code == "NoSuchUpload":
+		return retry.Final(fmt.Errorf("%w: %w", retry.ErrUploadGone, err))
+	case status == http.StatusGatewayTimeout:
+		err = fmt.Errorf("%w: %w", retry.ErrGatewayTimeout, err)
+	}
+	if advice := adviceFor(err); advice != "" {
+		err = bucket.SettingError{Err: err, Advice: advice}
+	}
+	if !isTransient(err) {
+		return retry.Final(err)
+	}
+	return err
+}
+
+// adviceFor says what to do about an error that comes from a setting, and so will not pass. For any other it returns "".
+func adviceFor(err error) string {
+	switch status, code := statusOf(err), codeOf(err); {
+	case code == "NoSuchBucket" || code == "InvalidBucketName":
+		return "check the name in --bucket, or make that bucket"
+	case status == http.StatusMovedPermanently || code == "AuthorizationHeaderMalformed":
+		return "set AWS_REGION to the bucket's region"
+	case code == "RequestTimeTooSkewed":
+		return "set this machine's clock"
+	case code == "QuotaExceeded":
+		return "" // Its status is 403, but it passes once there is room.
+	case status == http.StatusForbidden || status == http.StatusUnauthorized:
+		return "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they allow what docs/operations.md lists"
+	}
+	return ""
+}
+
+// isTransient reports whether err could be gone on the next attempt. That is so of
+// all but a refusal: even a 200 can end in an error, or be cut short.
+func isTransient(err error) bool {
+	switch status := statusOf(err); status {
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+		return true
+	case http.StatusNotImplemented:
+		return false
+	default:
+		return status < 300 || status >= 500 || codeOf(err) == "RequestTimeout" || isDamaged(err)
+	}
+}
+
+// isDamaged reports whether the store has refused a body that did not match its checksum.
+func isDamaged(err error) bool {
+	code := codeOf(err)
+	return code == "XAmzContentSHA256Mismatch" || code == "BadDigest"
+}
+
+// statusOf returns the HTTP status behind err, or 0 if there was no answer.
+func statusOf(err error) int {
+	var answer interface{ HTTPStatusCode() int }
+	if !errors.As(err, &answer) {
+		return 0
+	}
+	return answer.HTTPStatusCode()
+}
+
+// codeOf returns S3's name for err, if it has one.
+func codeOf(err error) string {
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		return api.ErrorCode()
+	}
+	return ""
+}
