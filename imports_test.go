@@ -41,6 +41,7 @@ var layers = [][]string{
 	{"internal/base"},
 	{"client"},
 	{"token"},
+	{"internal/keyfile"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.

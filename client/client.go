@@ -79,7 +79,7 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	if body != nil {
 		var err error
 		// Package json would replace bad text with U+FFFD, and so commit something else than it was given.
-		if data, err = strict.Marshal(body, compatible.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false)); err != nil {
+		if data, err = strict.Marshal(body, compatible.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), strict.FormatNilSliceAsNull(false)); err != nil {
 			return nil, &Error{Status: http.StatusBadRequest, Code: "invalid", Message: "the request was not sent: " + err.Error()}
 		}
 	}

@@ -114,7 +114,7 @@ type Commit struct {
 	// Patch is the output of git diff. Like all the text here it must be UTF-8, so send other files as Files.
 	Patch string `json:"patch,omitempty"`
 	// Key makes it safe to repeat the call, for an hour. It defaults to a random one. After a refusal, even a limit's, use a new one.
-	Key string `json:"idempotency_key"`
+	Key string `json:"idempotency_key,omitempty"`
 }
 
 // A File is written, unless Delete is set. An empty one needs Content that is not nil.
@@ -141,7 +141,7 @@ type Landing struct {
 	Old     string `json:"old,omitempty"`
 	Message string `json:"message,omitempty"`
 	// Key is as for a [Commit].
-	Key string `json:"idempotency_key"`
+	Key string `json:"idempotency_key,omitempty"`
 }
 
 // Committed is a branch's new value, and the position in the repository's log at which it got it.
@@ -169,7 +169,10 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 		now, err := c.Position(ctx, repo)
 		if err == nil {
 			sent++
-			query, header := url.Values{"since": {strconv.FormatUint(now, 10)}}, http.Header{"Idempotency-Final": {"true"}}
+			query, header := url.Values{}, http.Header{"Idempotency-Final": {"true"}}
+			if now > 0 {
+				query.Set("since", strconv.FormatUint(now, 10))
+			}
 			done, err = decode[Committed](c.open(ctx, http.MethodPost, "repos/"+repo+"/"+route, query, header, request))
 		}
 		refusal, _ := errors.AsType[*Error](err)

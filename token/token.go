@@ -4,17 +4,24 @@ package token
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"kedge.dev/kedge/internal/keyfile"
 )
 
 // MaxBytes is the longest token that a server reads.
@@ -70,17 +77,39 @@ type Signer struct {
 }
 
 // ParsePrivateKey reads an Ed25519, P-256 or RSA key in PEM, such as `openssl genpkey -algorithm ed25519` prints.
-func ParsePrivateKey(pem []byte) (*Signer, error) {
-	if key, err := jwt.ParseEdPrivateKeyFromPEM(pem); err == nil {
-		return &Signer{key: key, method: jwt.SigningMethodEdDSA}, nil
+func ParsePrivateKey(data []byte) (*Signer, error) {
+	blocks, err := keyfile.Blocks(data)
+	if err != nil {
+		return nil, err
 	}
-	if key, err := jwt.ParseECPrivateKeyFromPEM(pem); err == nil && MethodOf(key.Public()) != nil {
-		return &Signer{key: key, method: jwt.SigningMethodES256}, nil
+	// openssl ecparam puts the curve's name before the key.
+	blocks = slices.DeleteFunc(blocks, func(b *pem.Block) bool { return !strings.HasSuffix(b.Type, "PRIVATE KEY") })
+	if len(blocks) != 1 {
+		return nil, fmt.Errorf("want one private key in PEM, and found %d", len(blocks))
 	}
-	if key, err := jwt.ParseRSAPrivateKeyFromPEM(pem); err == nil && MethodOf(key.Public()) != nil {
-		return &Signer{key: key, method: jwt.SigningMethodRS256}, nil
+	key, err := parsePrivateBlock(blocks[0])
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.New("want a private key in PEM: Ed25519, P-256, or RSA of 2,048 to 4,096 bits")
+	private, signs := key.(crypto.Signer)
+	if !signs || MethodOf(private.Public()) == nil {
+		return nil, errors.New("the private key is not Ed25519, P-256, or RSA of 2,048 to 4,096 bits")
+	}
+	return &Signer{key: key, method: MethodOf(private.Public())}, nil
+}
+
+func parsePrivateBlock(block *pem.Block) (any, error) {
+	switch {
+	case block.Type == "ENCRYPTED PRIVATE KEY", block.Headers["DEK-Info"] != "":
+		return nil, errors.New("the private key has a passphrase; take it off with: openssl pkey -in FILE")
+	case block.Type == "OPENSSH PRIVATE KEY":
+		return nil, errors.New("the private key is in OpenSSH's form; make one with: openssl genpkey -algorithm ed25519")
+	case block.Type == "EC PRIVATE KEY":
+		return x509.ParseECPrivateKey(block.Bytes)
+	case block.Type == "RSA PRIVATE KEY":
+		return x509.ParsePKCS1PrivateKey(block.Bytes)
+	}
+	return x509.ParsePKCS8PrivateKey(block.Bytes)
 }
 
 // MethodOf returns how tokens are signed for a public key, or nil if servers do not take such keys.

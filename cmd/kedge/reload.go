@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/keyfile"
 )
 
 const (
@@ -71,7 +73,7 @@ func (r *reloadable) tlsConfig() (*tls.Config, error) {
 		MinVersion:     tls.VersionTLS12,
 	}
 	if r.TLSCA != "" {
-		authorities, err := os.ReadFile(r.TLSCA)
+		authorities, err := keyfile.Read(r.TLSCA)
 		if err != nil {
 			return nil, err
 		}
@@ -87,8 +89,10 @@ func (r *reloadable) loadCertificate() error {
 	if r.TLSCert == "" {
 		return nil
 	}
-	certificate, err := tls.LoadX509KeyPair(r.TLSCert, r.TLSKey)
-	if err != nil {
+	chain, errChain := keyfile.Read(r.TLSCert)
+	key, errKey := keyfile.Read(r.TLSKey)
+	certificate, errPair := tls.X509KeyPair(chain, key)
+	if err := cmp.Or(errChain, errKey, errPair); err != nil {
 		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
 	r.certificate.Store(&certificate)

@@ -130,7 +130,7 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 	}
 	signer, err := token.ParsePrivateKey(pem)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("%s: %w", c.PrivateKey, err)
 	}
 	signer.Issuer = c.TokenIssuer
 	signer.Audience = c.TokenAudience

@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // progressBytes is how much of an export arrives between two lines of progress.
@@ -87,7 +88,7 @@ func (x *exporter) leftOut() *LeftOut {
 func (x *exporter) attempt(ctx context.Context) error {
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir}
 	x.Progress("Waiting for the repository's packs")
-	answer, err := x.remote.Open(ctx, http.MethodGet, "repos/"+string(x.Repo)+"/bundle", url.Values{"at": {fmt.Sprint(x.At)}}, nil)
+	answer, err := x.remote.Open(ctx, http.MethodGet, "repos/"+string(x.Repo)+"/bundle", client.At(x.At, url.Values{}), nil)
 	if err != nil {
 		return err
 	}

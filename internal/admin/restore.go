@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // Restored says how a ref was put back. Old and New are equal if there was no need.
@@ -54,7 +55,7 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 // valueAt returns the zero ID if the repository has no such ref.
 func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (git.ID, error) {
 	// A ref sorts before all others that start with its name.
-	page, err := r.Refs(ctx, string(repo), url.Values{"prefix": {ref}, "limit": {"1"}, "at": {fmt.Sprint(at)}})
+	page, err := r.Refs(ctx, string(repo), client.At(at, url.Values{"prefix": {ref}, "limit": {"1"}}))
 	if err != nil || len(page.Refs) == 0 || page.Refs[0].Name != api.Shown(ref) {
 		return git.ID{}, err
 	}

@@ -1,25 +1,18 @@
 package auth
 
 import (
-	"bytes"
-	"crypto/x509"
-	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/MicahParks/jwkset"
 	"github.com/golang-jwt/jwt/v5"
 
 	"kedge.dev/kedge/token"
 )
 
 const (
-	// maxPublicKeys bounds the keys that a forged signature is tried against.
-	maxPublicKeys = 8
 	// maxIssuerSkew is how far the issuer's clock may be ahead.
 	maxIssuerSkew = 5 * time.Minute
 
@@ -32,40 +25,6 @@ type Issuer struct {
 	// MaxLife bounds the time from a token's iat to its exp.
 	MaxLife time.Duration
 	Keys    []PublicKey
-}
-
-// A PublicKey is one of an issuer's. Its ID may be empty.
-type PublicKey struct {
-	ID  string
-	Key any
-}
-
-// ParsePublicKeys reads keys in PEM, or a JSON Web Key Set. It passes over those of kinds that tokens do not use.
-func ParsePublicKeys(data []byte) (keys []PublicKey, err error) {
-	var set jwkset.JWKSMarshal
-	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
-		if err := json.Unmarshal(data, &set); err != nil {
-			return nil, err
-		}
-	}
-	for _, marshaled := range set.Keys {
-		key, err := jwkset.NewJWKFromMarshal(marshaled, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err == nil && marshaled.USE != jwkset.UseEnc {
-			keys = append(keys, PublicKey{marshaled.KID, key.Key()})
-		}
-	}
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		key, err := x509.ParsePKIXPublicKey(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("a %s is not a public key; make one with: openssl pkey -pubout", block.Type)
-		}
-		keys = append(keys, PublicKey{Key: key})
-	}
-	keys = slices.DeleteFunc(keys, func(k PublicKey) bool { return token.MethodOf(k.Key) == nil })
-	if len(keys) == 0 || len(keys) > maxPublicKeys {
-		return nil, fmt.Errorf("want 1 to %d public keys (Ed25519, P-256, or RSA of 2,048 to 4,096 bits), found %d", maxPublicKeys, len(keys))
-	}
-	return keys, nil
 }
 
 // Trust makes the issuer's tokens, and those narrowed from them, the only valid ones. It may be called again with other keys.

@@ -7,9 +7,8 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-	jsonv1 "github.com/go-json-experiment/json/v1"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
@@ -30,9 +29,10 @@ const (
 	valueBytes = 200
 )
 
-// body reads the request's body, whatever its Content-Type says.
+// body reads the request's body, whatever its Content-Type says. A byte-order mark, as Windows saves one, gives its encoding.
 func (x *exchange) body(limit int64) ([]byte, error) {
-	data, err := io.ReadAll(cost.Reader(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor, bodyMemoryFactor*limit))
+	sent := cost.Reader(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor, bodyMemoryFactor*limit)
+	data, err := io.ReadAll(transform.NewReader(sent, unicode.BOMOverride(transform.Nop)))
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:
 		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
@@ -52,31 +52,21 @@ func (x *exchange) decode(v any) error {
 	return parse(data, v)
 }
 
+// decodeOptional is for a route that may be called with no body.
+func (x *exchange) decodeOptional(v any) error {
+	data, err := x.body(maxSmallBodyBytes)
+	if err != nil || len(bytes.TrimSpace(data)) == 0 {
+		return err
+	}
+	return parse(data, v)
+}
+
 // decodeNothing is for a route that takes no body. A condition there would otherwise be taken for none.
 func (x *exchange) decodeNothing() error {
 	if x.r.ContentLength == 0 {
 		return nil
 	}
-	return x.decode(new(struct{}))
-}
-
-// parseOptions match names exactly, or "Old" would be a second "old", and replace it.
-var parseOptions = json.JoinOptions(jsonv1.DefaultOptionsV1(), json.MatchCaseInsensitiveNames(false), json.RejectUnknownMembers(true))
-
-// parse treats an empty body as an empty object. It refuses unknown fields,
-// since a misspelled condition would otherwise be no condition at all.
-func parse(data []byte, v any) error {
-	if len(bytes.TrimSpace(data)) == 0 {
-		return nil
-	}
-	// Package json would replace bad text with U+FFFD, and drop a field that is given twice.
-	if !jsontext.Value(data).IsValid() {
-		return invalid("malformed body: it must be one JSON value, in UTF-8, with no field twice; send other bytes as content_base64")
-	}
-	if err := json.Unmarshal(data, v, parseOptions); err != nil {
-		return invalid("malformed body: %.300v", err)
-	}
-	return nil
+	return x.decodeOptional(new(struct{}))
 }
 
 func (x *exchange) decodeChange(v any) error {

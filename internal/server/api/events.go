@@ -47,6 +47,8 @@ func (x *exchange) events() error {
 		return err
 	case q.Newest && (streams || wait > 0):
 		return invalid("only events in order of position can be waited for")
+	case q.Newest && x.query.Get("order") == "asc":
+		return invalid("before lists the newest first, so it cannot go with order=asc")
 	case streams:
 		return x.streamEvents(q)
 	}
@@ -89,7 +91,7 @@ func (x *exchange) waitTime() (time.Duration, error) {
 		text += "s"
 	}
 	wait, err := time.ParseDuration(text)
-	if err != nil {
+	if err != nil || wait < 0 {
 		return 0, invalid("wait must be a number of seconds")
 	}
 	return min(wait, maxWait), nil

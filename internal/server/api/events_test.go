@@ -166,7 +166,8 @@ func newReceiver(t *testing.T) *receiver {
 }
 
 func (r *receiver) subscribe(c caller, ref string) CreatedHook {
-	return call[CreatedHook](c, "POST "+web+"/hooks", fmt.Sprintf(`{"url": %q, "secret": %q, "ref": %q}`, r.URL, hookSecret, ref))
+	body, _ := json.Marshal(NewHook{URL: r.URL, Secret: hookSecret, Ref: ref})
+	return call[CreatedHook](c, "POST "+web+"/hooks", string(body))
 }
 
 // expect waits for the last of the positions, and requires exactly those.

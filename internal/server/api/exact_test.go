@@ -141,7 +141,7 @@ func TestRevocationByIDSaysWhenItMayDoNothing(t *testing.T) {
 	owner := a.with(c.Mint(auth.Grant{ID: "owner", Repos: []string{"acme/*"}, Access: auth.Admin}))
 	owner.fails("forbidden", "POST tokens/revoke", `{"id": "minted-elsewhere"}`)
 
-	grandchild := call[Token](a.with(call[Token](owner, "POST tokens", "").Token), "POST tokens", "")
+	grandchild := call[Token](a.with(call[Token](owner, "POST tokens", "{}").Token), "POST tokens", "{}")
 	owner.fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, grandchild.ID[1:]))
 	for _, garbled := range []string{grandchild.ID[:len(grandchild.ID)-1], grandchild.ID + "\n", grandchild.ID[:strings.LastIndex(grandchild.ID, "-")]} {
 		owner.fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, garbled))
@@ -164,7 +164,7 @@ func TestRevocationByIDSaysWhenItMayDoNothing(t *testing.T) {
 func TestPastedTokenIsNotTakenForAnID(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
-	leaked := call[Token](a, "POST tokens", "")
+	leaked := call[Token](a, "POST tokens", "{}")
 	for _, form := range []string{"%s", "Bearer %s", " %s", `"%s"`, "x:%s", "https://x:%s@git.example.com/acme/web.git", "x%%3A%s"} {
 		a.fails("invalid", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, fmt.Sprintf(form, leaked.Token)))
 	}

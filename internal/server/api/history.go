@@ -81,6 +81,12 @@ type Diff struct {
 }
 
 func (x *exchange) diff() error {
+	switch {
+	case x.query.Has("to") && x.query.Has("ref"):
+		return invalid("ref is another name for to: give one of them")
+	case x.flag("merge_base") && !x.query.Has("from"):
+		return invalid("merge_base needs from")
+	}
 	return x.browse(func(r *browse.Repository) error {
 		to, err := r.Resolve(cmp.Or(x.query.Get("to"), x.query.Get("ref")))
 		if err != nil {

@@ -47,7 +47,7 @@ type gcOptions struct {
 
 func (x *exchange) collect() error {
 	var request gcOptions
-	if err := x.decode(&request); err != nil {
+	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
 	if err := x.requireLog(); err != nil {

@@ -49,7 +49,7 @@ func (x *exchange) after() string {
 	return cursor
 }
 
-// limit returns the size of a page. Zero asks for the default.
+// limit returns the size of a page.
 func (x *exchange) limit() int {
 	n, err := strconv.Atoi(x.query.Get("limit"))
 	if err != nil || n <= 0 {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // keyHeader carries an idempotency key.
@@ -14,30 +15,43 @@ const keyHeader = "Idempotency-Key"
 // finalHeader asks that even a refusal for a limit or for access be the key's answer, so that no copy of the request can apply after it.
 const finalHeader = "Idempotency-Final"
 
-// valueChecks covers the parameters for which a bad value would otherwise be read as
-// the default. An empty value always passes.
-var valueChecks = map[string]func(string) bool{
-	"dry_run":           isBool,
-	"break_clones":      isBool,
-	"trust_store_clock": isBool,
-	"keep_namesakes":    isBool,
-	"merge_base":        isBool,
-	"stream":            isBool,
-	"renames":           isBool,
-	"recursive":         isBool,
-	"fixed":             isBool,
-	"ignore_case":       isBool,
-	"order":             func(value string) bool { return value == "asc" || value == "desc" },
-	"limit": func(value string) bool {
-		n, err := strconv.Atoi(value)
-		return err == nil && n >= 0
-	},
+// A valueCheck says which values a parameter may have.
+type valueCheck struct {
+	passes func(string) bool
+	want   string
 }
 
-func isBool(value string) bool {
-	_, err := strconv.ParseBool(value)
-	return err == nil
+var (
+	boolean = valueCheck{func(value string) bool {
+		_, err := strconv.ParseBool(value)
+		return err == nil
+	}, "true or false"}
+	positive = valueCheck{func(value string) bool {
+		n, err := strconv.ParseInt(value, 10, 64)
+		return err == nil && n > 0
+	}, "a whole number from 1 up"}
+)
+
+// valueChecks covers the parameters for which a bad value would otherwise be read as the default.
+var valueChecks = map[string]*valueCheck{
+	"dry_run":           &boolean,
+	"break_clones":      &boolean,
+	"trust_store_clock": &boolean,
+	"keep_namesakes":    &boolean,
+	"merge_base":        &boolean,
+	"stream":            &boolean,
+	"renames":           &boolean,
+	"recursive":         &boolean,
+	"fixed":             &boolean,
+	"ignore_case":       &boolean,
+	"limit":             &positive,
+	"at":                &positive,
+	"since":             &positive,
+	"order":             {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
 }
+
+// mayBeEmpty names the parameters for which no text is a value: the first page, the root, the default branch, or no filter.
+var mayBeEmpty = strings.Fields("after path ref prefix search default_branch admit")
 
 // readParameters refuses any parameter that would have no effect. The request
 // would otherwise do something that its sender did not ask for.
@@ -45,6 +59,7 @@ func (x *exchange) readParameters(allowed []string) (err error) {
 	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return invalid("malformed query: %.200v", err)
 	}
+	reads := x.r.Method == http.MethodGet || x.r.Method == http.MethodHead
 	for _, name := range slices.Sorted(maps.Keys(x.query)) {
 		values, check := x.query[name], valueChecks[name]
 		switch {
@@ -52,13 +67,36 @@ func (x *exchange) readParameters(allowed []string) (err error) {
 			return invalid("unknown query parameter %.100q; see %sopenapi.json", name, Prefix)
 		case len(values) > 1:
 			return invalid("the query parameter %s is given more than once", name)
-		case check != nil && values[0] != "" && !check(values[0]):
-			return invalid("the query parameter %s cannot be %.100q", name, values[0])
+		case values[0] == "":
+			// A name alone turns a switch on. But "break_clones=" is a value that went missing.
+			isOn := check == &boolean && (reads || !strings.Contains("&"+x.r.URL.RawQuery, "&"+name+"="))
+			if !isOn && !slices.Contains(mayBeEmpty, name) {
+				return invalid("the query parameter %s is empty: give a value, or leave it out", name)
+			}
+		case check != nil && !check.passes(values[0]):
+			return invalid("the query parameter %s cannot be %.100q: it must be %s", name, values[0], check.want)
 		}
 	}
-	reads := x.r.Method == http.MethodGet || x.r.Method == http.MethodHead
-	if !reads && x.r.Header.Get(keyHeader) != "" && !slices.Contains(allowed, keyHeader) {
+	if reads {
+		return nil
+	}
+	return checkChangeHeaders(x.r.Header, slices.Contains(allowed, keyHeader))
+}
+
+// checkChangeHeaders refuses a header that asks a change for what it would not do.
+func checkChangeHeaders(header http.Header, takesKey bool) error {
+	for _, name := range []string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
+		if header[name] != nil {
+			return invalid("a change takes no %s: give old, revision, since or free_since as its condition", name)
+		}
+	}
+	switch final := header[finalHeader]; {
+	case header[keyHeader] != nil && !takesKey:
 		return invalid("this route takes no %s: only changes of refs and commits do", keyHeader)
+	case slices.Contains(header[keyHeader], ""):
+		return invalid("%s is empty: give a value, or leave it out", keyHeader)
+	case final != nil && !slices.Equal(final, []string{"true"}):
+		return invalid("%s must be true, or be left out", finalHeader)
 	}
 	return nil
 }

@@ -318,7 +318,7 @@ func TestKeysAreRefusedRatherThanForgotten(t *testing.T) {
 	body := fmt.Sprintf(`{"branch": "main", "base": "%s", "message": "m", "files": [%s]}`, root.create().ID, strings.Join(files, ","))
 	team := root
 	for range auth.MaxParents - 1 {
-		team = mint(team, "")
+		team = mint(team, "{}")
 	}
 	flooder, sibling := mint(team, `{"agent": "flooder"}`), mint(team, `{"agent": "sibling"}`)
 	first := flooder.ok(commits, body, keyHeader, "first")

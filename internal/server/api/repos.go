@@ -84,7 +84,7 @@ func (x *exchange) createNamedRepo() error {
 
 func (x *exchange) createRepo() error {
 	var request NewRepo
-	if err := x.decode(&request); err != nil {
+	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
 	if request.Name != "" && request.Name != string(x.caller.Repo()) {

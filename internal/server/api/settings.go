@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -177,25 +176,15 @@ func (s Settings) patched(patch []byte) (Settings, error) {
 	if err != nil {
 		return s, err
 	}
-	known := maps.Clone(fields)
-	if err := parse(patch, &fields); err != nil {
+	if err := cmp.Or(parse(patch, new(SettingsAt)), json.Unmarshal(patch, &fields)); err != nil {
 		return s, err
-	}
-	if fields == nil {
-		return s, invalid("the body must be an object")
-	}
-	// Decoding ignores case, and would let the old value win over "Public_Read".
-	for name := range fields {
-		if known[name] == nil {
-			return s, invalid("unknown field %.100q", name)
-		}
 	}
 	merged, err := json.Marshal(fields)
 	if err != nil {
 		return s, err
 	}
 	var next SettingsAt // What was read can be sent back as it is.
-	err = parse(merged, &next)
+	err = json.Unmarshal(merged, &next)
 	return next.Settings, err
 }
 

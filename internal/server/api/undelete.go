@@ -74,7 +74,7 @@ func (x *exchange) listDeletions() error {
 
 func (x *exchange) undelete() error {
 	var request Undelete
-	if err := x.decode(&request); err != nil {
+	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
 	name, err := parseRepo(cmp.Or(request.Name, string(x.caller.Repo())))

@@ -9,6 +9,7 @@ import (
 	"net/url"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -84,6 +85,14 @@ func (c *Client) Configure(ctx context.Context, repo string, changes map[string]
 		since.Set(flag, "true")
 	}
 	return Call[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", since, changes)
+}
+
+// At returns a query that reads at a position, or at the latest if that is zero.
+func At(position wal.Position, query url.Values) url.Values {
+	if position > 0 {
+		query.Set("at", fmt.Sprint(position))
+	}
+	return query
 }
 
 // Refs returns a page of refs.
