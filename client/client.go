@@ -29,6 +29,8 @@ type Error struct {
 	Ref string `json:"ref,omitempty"`
 	// Paths are those in conflict, or the first of them if they are many.
 	Paths []string `json:"paths,omitempty"`
+	// ExactPaths is the same, byte for byte, if one of them is not UTF-8.
+	ExactPaths [][]byte `json:"paths_base64,omitzero"`
 	// Position is where the log refused the change, if it did. For the description of a repository that does not exist, see [Client.Position].
 	Position uint64 `json:"position,omitempty"`
 	// Cause is the refusal that the client got, if it says "unknown_outcome" because another copy of the request may apply.

@@ -111,17 +111,20 @@ type Commit struct {
 	Base    string `json:"base,omitempty"`
 	Message string `json:"message"`
 	Files   []File `json:"files,omitempty"`
-	// Patch is the output of git diff. Like all the text here it must be UTF-8, so send other files as Files.
-	Patch string `json:"patch,omitempty"`
+	// Patch is the output of git diff. Like all the text here it must be UTF-8. ExactPatch, in its place, need not be.
+	Patch      string `json:"patch,omitempty"`
+	ExactPatch []byte `json:"patch_base64,omitzero"`
 	// Key makes it safe to repeat the call, for an hour. It defaults to a random one. After a refusal, even a limit's, use a new one.
 	Key string `json:"idempotency_key,omitempty"`
 }
 
 // A File is written, unless Delete is set. An empty one needs Content that is not nil.
 type File struct {
-	Path    string `json:"path"`
-	Content []byte `json:"content_base64,omitzero"`
-	Delete  bool   `json:"delete,omitempty"`
+	Path string `json:"path,omitempty"`
+	// ExactPath takes the place of a Path that is not UTF-8, or has a backslash.
+	ExactPath []byte `json:"path_base64,omitzero"`
+	Content   []byte `json:"content_base64,omitzero"`
+	Delete    bool   `json:"delete,omitempty"`
 	// Mode is "100644", "100755" or "120000". It defaults to the file's present one.
 	Mode string `json:"mode,omitempty"`
 }

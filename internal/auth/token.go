@@ -25,13 +25,16 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
-// FromRequest returns the token that a request carries as its Basic password
-// or its Bearer token, or "" if there is none.
+// FromRequest returns the token that a request carries, or "" if there is none.
+// It takes the forms that clients use with other hosts, where the token may be the user's name.
 func FromRequest(r *http.Request) string {
-	if _, password, ok := r.BasicAuth(); ok {
+	if user, password, ok := r.BasicAuth(); ok {
+		if partOfToken.MatchString(user) && !partOfToken.MatchString(password) {
+			return user
+		}
 		return password
 	}
-	if scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	if scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
 		return strings.TrimSpace(text)
 	}
 	return ""

@@ -111,8 +111,8 @@ func Tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) {
 func (p *Pack) tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) {
 	for _, e := range edits {
 		names := strings.Split(e.Path, "/")
-		if len(names) > maxPathDepth || slices.Contains(names, "") || strings.Contains(e.Path, "\x00") {
-			return git.ID{}, fmt.Errorf("%w: %.200q is not a path", ErrEdit, e.Path)
+		if len(names) > maxPathDepth || slices.ContainsFunc(names, isNoName) {
+			return git.ID{}, fmt.Errorf("%w: %.200q is not a path from the repository's root, such as src/main.go", ErrEdit, e.Path)
 		}
 	}
 	id, err := p.edit(objects, base, 0, edits)
@@ -120,6 +120,10 @@ func (p *Pack) tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) 
 		return objects.Add(git.TypeTree, nil)
 	}
 	return id, err
+}
+
+func isNoName(name string) bool {
+	return name == "" || name == "." || name == ".." || strings.Contains(name, "\x00")
 }
 
 // edit makes edits whose paths agree in their first skip bytes. It returns zero
@@ -238,14 +242,14 @@ func Ident(name, email string, when time.Time) (git.Ident, error) {
 }
 
 // Commit adds a commit.
-func (p *Pack) Commit(c git.Commit) (git.ID, error) { return p.Add(git.TypeCommit, CommitBody(c, nil)) }
+func (p *Pack) Commit(c git.Commit) (git.ID, error) { return p.Add(git.TypeCommit, CommitBody(c)) }
 
-// CommitBody returns a commit, with any more lines of headers. It ends the message with a newline if it has none.
-func CommitBody(c git.Commit, headers []byte) []byte {
+// CommitBody returns a commit. It ends the message with a newline if it has none.
+func CommitBody(c git.Commit) []byte {
 	body := fmt.Appendf(nil, "tree %s\n", c.Tree)
 	for _, parent := range c.Parents {
 		body = fmt.Appendf(body, "parent %s\n", parent)
 	}
 	message := bytes.TrimSuffix(c.Message, []byte("\n"))
-	return fmt.Appendf(body, "author %s\ncommitter %s\n%s\n%s\n", c.Author, c.Committer, headers, message)
+	return fmt.Appendf(body, "author %s\ncommitter %s\n\n%s\n", c.Author, c.Committer, message)
 }

@@ -40,13 +40,9 @@ func ParsePatch(ctx context.Context, text string) (Patch, error) {
 	if err := cmp.Or(meter.Reserve("patch", memoryBytes), meter.Work(memoryBytes)); err != nil {
 		return nil, err
 	}
-	files, _, err := gitdiff.Parse(strings.NewReader(text))
+	files, err := parsePatch(text)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %.300s", ErrEdit, err.Error())
-	}
-	// Git takes the first folder off the names in a plain diff, and the parser does not.
-	if len(files) == 0 || len(files) != strings.Count("\n"+text, "\ndiff --git ") {
-		return nil, fmt.Errorf(`%w: each file in a patch must start with a line "diff --git a/PATH b/PATH"`, ErrEdit)
 	}
 	changed := make(map[string]bool)
 	for _, f := range files {

@@ -3,7 +3,7 @@
 //
 // Content is hostile. A few kilobytes of trees can name billions of paths, so
 // every walk has a bound, and says so when it is reached. Names, messages and
-// patches are returned as they are stored, and need not be UTF-8.
+// patches need not be UTF-8. Only a commit that names its encoding is recoded.
 package browse
 
 import (

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
@@ -51,6 +52,8 @@ type Update struct {
 	Old    git.ID `json:"old"`
 	New    git.ID `json:"new"`
 	Forced bool   `json:"forced,omitempty"`
+
+	ExactRef []byte `json:"ref_base64,omitzero"`
 }
 
 var eventKinds = map[wal.EventKind]string{
@@ -123,7 +126,7 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 		if len(event.Updates) == kept {
 			break
 		}
-		event.Updates = append(event.Updates, Update{Ref: u.Name, Old: u.Old, New: u.New, Forced: u.Forced})
+		event.Updates = append(event.Updates, Update{Ref: u.Name, Old: u.Old, New: u.New, Forced: u.Forced, ExactRef: charset.Exact(u.Name)})
 	}
 	p.Events = append(p.Events, event)
 	return nil

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/git/paths"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -41,6 +44,8 @@ type Commit struct {
 	Author    Person   `json:"author"`
 	Committer Person   `json:"committer"`
 	Message   string   `json:"message"`
+	// ExactMessage, like each field so named, is nil unless the text is not UTF-8.
+	ExactMessage []byte `json:"message_base64,omitzero"`
 }
 
 // A Person is who wrote or committed a change, and when.
@@ -48,6 +53,9 @@ type Person struct {
 	Name  string    `json:"name"`
 	Email string    `json:"email"`
 	Time  time.Time `json:"time,omitzero"`
+
+	ExactName  []byte `json:"name_base64,omitzero"`
+	ExactEmail []byte `json:"email_base64,omitzero"`
 }
 
 // Subject returns the first line of the message.
@@ -61,7 +69,7 @@ func (c Commit) Cut() bool { return len(c.Message) >= maxMessageBytes }
 
 func (c Commit) textBytes() int {
 	people := len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
-	return len(c.Message) + people + len(c.Parents)*git.IDBytes
+	return len(c.Message) + len(c.ExactMessage) + people + len(c.Parents)*git.IDBytes
 }
 
 func (r *Repository) commit(id git.ID) (Commit, error) {
@@ -69,20 +77,30 @@ func (r *Repository) commit(id git.ID) (Commit, error) {
 	if err != nil {
 		return Commit{}, err
 	}
-	c, err := git.ParseCommit(body)
+	c, _, err := charset.ParseCommit(body)
+	message := clip(c.Message, maxMessageBytes)
 	return Commit{
 		ID: id, Tree: c.Tree, Parents: append([]git.ID{}, c.Parents...),
-		Author: personOf(c.Author), Committer: personOf(c.Committer), Message: clip(c.Message, maxMessageBytes),
+		Author: personOf(c.Author), Committer: personOf(c.Committer), Message: message, ExactMessage: charset.Exact(message),
 	}, err
 }
 
-func clip(text []byte, limit int) string { return string(text[:min(len(text), limit)]) }
+// clip cuts no character of UTF-8 in two.
+func clip(text []byte, limit int) string {
+	end := min(len(text), limit)
+	for end < len(text) && end > max(0, limit-utf8.UTFMax+1) && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	return string(text[:end])
+}
 
 // personOf leaves out a date that cannot be written in RFC 3339.
 func personOf(ident git.Ident) Person {
 	const lastUnix = 253402000000
 	name, email, date := ident.Split()
 	p := Person{Name: clip(name, maxPersonBytes), Email: clip(email, maxPersonBytes)}
+	p.ExactName = charset.Exact(p.Name)
+	p.ExactEmail = charset.Exact(p.Email)
 	_, zone, _ := strings.Cut(string(date), " ")
 	offset, _ := strconv.Atoi(zone)
 	if offset <= -2300 || offset >= 2300 {
@@ -125,6 +143,8 @@ type LogCursor struct {
 	// Resume, unless zero, is the highest commit that earlier pages have not passed. A branch that takes
 	// many landings has more lines than a URL can name, so they are found again from earlier tips.
 	Resume git.ID
+	// Continues says that the page is not the first.
+	Continues bool
 }
 
 // String returns the cursor as it travels in a URL, which is empty at the end.
@@ -152,8 +172,11 @@ func ParseLogCursor(text string) (c LogCursor, ok bool) {
 		}
 		c.Tips = append(c.Tips, id)
 	}
+	c.Continues = true
 	return c, true
 }
+
+var notLiteral = regexp.MustCompile(`[*?\\]|^:|^\.\.(/|$)`)
 
 // Log returns up to limit commits from the history of the given ones, each before
 // its parents, and where the next page starts. With a path, it
@@ -188,7 +211,7 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 			follow = []git.ID{c.ID}
 			used()
 		} else if err == nil {
-			c, follow, changed, err = r.simplify(c.ID, names, verdict)
+			c, follow, changed, err = r.simplify(c.ID, pathspec{names, strings.HasSuffix(path, "/")}, verdict)
 		}
 		changed = changed && top.compare(resume) <= 0
 		// The page ends before a commit that it has no room for, so the next is not empty.
@@ -209,6 +232,10 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 	}
 	if err != nil {
 		return nil, next, err
+	}
+	// Git would take such a path for a pattern, or refuse it, so an empty history would mislead.
+	if len(page)+len(open) == 0 && !from.Continues && notLiteral.MatchString(strings.Join(names, "/")) {
+		return nil, next, fmt.Errorf("path %.200q %w: give it from the repository's root, with / between its names, and no pattern", path, ErrNotFound)
 	}
 	return page, open.cursor(from), nil
 }
@@ -260,11 +287,20 @@ func (r *Repository) addTips(open *tips, ids []git.ID) error {
 	return nil
 }
 
+// A pathspec is the path of a log. As in Git, one that ends in a slash matches no file of that name.
+type pathspec struct {
+	names      []string
+	onlyFolder bool
+}
+
 // simplify says whether a commit changed a path and, as Git does, follows only
 // the first parent that has the same there, if one has.
-func (r *Repository) simplify(id git.ID, path []string, known paths.Verdict) (c Commit, follow []git.ID, changed bool, err error) {
-	if c, err = r.commit(id); err != nil || len(path) == 0 {
+func (r *Repository) simplify(id git.ID, path pathspec, known paths.Verdict) (c Commit, follow []git.ID, changed bool, err error) {
+	if c, err = r.commit(id); err != nil || path.names == nil {
 		return c, c.Parents, err == nil, err
+	}
+	if path.onlyFolder {
+		known = paths.Unknown
 	}
 	switch {
 	case known == paths.Differs && len(c.Parents) <= 2:
@@ -273,7 +309,7 @@ func (r *Repository) simplify(id git.ID, path []string, known paths.Verdict) (c 
 		return c, c.Parents[1:2], false, nil
 	case len(c.Parents) == 0:
 		same, err := r.sameAt(c.Tree, git.ID{}, path)
-		return c, nil, err == nil && !same, err
+		return c, nil, err == nil && !same && c.Tree != git.Hash(git.TypeTree, nil), err
 	}
 	for _, id := range c.Parents {
 		parent, err := r.commit(id)
@@ -288,15 +324,16 @@ func (r *Repository) simplify(id git.ID, path []string, known paths.Verdict) (c 
 }
 
 // sameAt reports whether two trees have the same at a path. It stops at the first folder that they share.
-func (r *Repository) sameAt(tree, other git.ID, path []string) (bool, error) {
+func (r *Repository) sameAt(tree, other git.ID, path pathspec) (bool, error) {
 	a, b := git.TreeEntry{Mode: git.ModeTree, ID: tree}, git.TreeEntry{Mode: git.ModeTree, ID: other}
-	for ; len(path) > 0 && !paths.Same(a, b); path = path[1:] {
+	for names := path.names; len(names) > 0 && !paths.Same(a, b); names = names[1:] {
 		var errA, errB error
-		a, errA = r.child(a, path[0])
-		b, errB = r.child(b, path[0])
+		a, errA = r.child(a, names[0])
+		b, errB = r.child(b, names[0])
 		if err := cmp.Or(errA, errB); err != nil {
 			return false, err
 		}
 	}
-	return paths.Same(a, b), nil
+	isFolder := a.Mode.Type() == git.TypeTree || b.Mode.Type() == git.TypeTree
+	return paths.Same(a, b) || (path.onlyFolder && !isFolder), nil
 }

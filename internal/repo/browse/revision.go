@@ -18,17 +18,18 @@ var (
 	// Git takes four digits, but so few would let a reader find commits that no ref reaches.
 	shortID = regexp.MustCompile(`^[0-9a-fA-F]{7,39}$`)
 	// Neither sign can be in a ref's name.
-	steps = regexp.MustCompile(`^([~^][0-9]{0,9})+$`)
+	steps = regexp.MustCompile(`^([~^][0-9]{0,9}|\^\{(commit)?\})+$`)
+	peel  = strings.NewReplacer("^{}", "^0", "^{commit}", "^0")
 	step  = regexp.MustCompile(`[~^][0-9]*`)
 )
 
 // Resolve returns the commit that a revision names. A revision is a full object id, a name as for
-// [Repository.Ref], or else the start of a commit's id. Any ~N and ^N that follow mean what they do in Git.
+// [Repository.Ref], or else the start of a commit's id. Any ~N, ^N, ^{} and ^{commit} that follow mean what they do in Git.
 func (r *Repository) Resolve(revision string) (Commit, error) {
 	name, suffix := revision, ""
 	if i := strings.IndexAny(revision, "~^"); i > 0 && steps.MatchString(revision[i:]) {
 		name = revision[:i]
-		suffix = revision[i:]
+		suffix = peel.Replace(revision[i:])
 	}
 	id, err := r.idOf(name)
 	if err != nil {
@@ -73,7 +74,7 @@ func (r *Repository) idOf(name string) (git.ID, error) {
 	return ref.ID, err
 }
 
-// complete returns the one commit whose id starts with some digits. Indexes are hash tables, so it reads them all.
+// complete returns the one commit or tag whose id starts with some digits. Indexes are hash tables, so it reads them all.
 func (r *Repository) complete(digits string) (found git.ID, err error) {
 	const idDigits = 2 * git.IDBytes
 	low, _ := git.ParseID(digits + strings.Repeat("0", idDigits-len(digits)))
@@ -87,7 +88,7 @@ func (r *Repository) complete(digits string) (found git.ID, err error) {
 			switch {
 			case err != nil:
 				return found, err
-			case o.Type != git.TypeCommit || o.ID == found || o.ID.Compare(low) < 0 || o.ID.Compare(high) > 0:
+			case (o.Type != git.TypeCommit && o.Type != git.TypeTag) || o.ID == found || o.ID.Compare(low) < 0 || o.ID.Compare(high) > 0:
 			case found.IsZero():
 				found = o.ID
 			default:

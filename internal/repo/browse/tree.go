@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -86,8 +87,18 @@ func (r *Repository) Entry(tree git.ID, path string) (_ Entry, err error) {
 	return r.entryOf(at)
 }
 
-func splitPath(path string) []string {
-	return strings.FieldsFunc(path, func(c rune) bool { return c == '/' })
+// splitPath returns the names in a path. As in Git, "." and ".." are resolved, and spare slashes mean nothing.
+// It returns nil only for no path at all, whose history has even the commits that change nothing.
+func splitPath(spelled string) []string {
+	spelled = strings.TrimLeft(spelled, "/")
+	switch clean := path.Clean(spelled); {
+	case spelled == "":
+		return nil
+	case clean == ".":
+		return []string{}
+	default:
+		return strings.Split(clean, "/")
+	}
 }
 
 // child returns what a folder has under a name, or the zero entry.

@@ -1,13 +1,12 @@
 package land
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -138,12 +137,7 @@ func (d *draft) commit(id git.ID) (commitAt, error) {
 		return commitAt{}, unlandable("only a commit can be landed, and %s is a %s", id, kind)
 	}
 	c := commitAt{id: id}
-	headers, _, _ := bytes.Cut(body, []byte("\n\n"))
-	if _, rest, ok := bytes.Cut(headers, []byte("\nencoding ")); ok {
-		name, _, _ := bytes.Cut(rest, []byte("\n"))
-		c.encoding = fmt.Appendf(nil, "encoding %s\n", name)
-	}
-	c.Commit, err = git.ParseCommit(body)
+	c.Commit, c.unread, err = charset.ParseCommit(body)
 	return c, err
 }
 
@@ -152,7 +146,7 @@ func (d *draft) addCommit(c commitAt) (_ commitAt, err error) {
 	if c.Author == nil {
 		c.Author = c.Committer
 	}
-	c.id, err = d.Add(git.TypeCommit, compose.CommitBody(c.Commit, c.encoding))
+	c.id, err = d.Add(git.TypeCommit, compose.CommitBody(c.Commit))
 	return c, err
 }
 

@@ -64,8 +64,16 @@ type stack struct {
 type commitAt struct {
 	git.Commit
 	id git.ID
-	// encoding is its header line of that name, if it has one.
-	encoding []byte
+	// unread names the encoding of its text, if that could not be recoded to UTF-8.
+	unread string
+}
+
+// checkText fails unless the commit's author and message can go into a new commit, which is in UTF-8.
+func (c commitAt) checkText() error {
+	if c.unread != "" {
+		return unlandable("the text of commit %s cannot be recoded from %.40q to UTF-8; land it by merge, or rebase it with Git first", c.id, c.unread)
+	}
+	return nil
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
@@ -253,7 +261,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 	tip := k.tip
 	for _, next := range slices.Backward(own) {
 		parent, err := d.commit(next.Parents[0])
-		if err != nil {
+		if err := cmp.Or(err, next.checkText()); err != nil {
 			return tip, err
 		}
 		wasEmpty := next.Tree == parent.Tree
@@ -278,10 +286,16 @@ func (k *stack) squash(d *draft, next commitAt, own []commitAt) (commitAt, error
 		return k.tip, nil
 	}
 	if next.Author == nil {
+		if err := own[0].checkText(); err != nil {
+			return next, err
+		}
 		next.Author = own[0].Author
 	}
 	if len(next.Message) == 0 {
 		for _, c := range slices.Backward(own) {
+			if err := c.checkText(); err != nil {
+				return next, err
+			}
 			if len(next.Message)+len(c.Message) <= maxMessageBytes {
 				next.Message = fmt.Appendf(next.Message, "%s\n\n", bytes.TrimSpace(c.Message))
 			}

@@ -20,6 +20,8 @@ type Comparison struct {
 	// Obstacle says why it is not mergeable, and Conflicts has the first of any paths at fault.
 	Obstacle  string   `json:"obstacle,omitempty"`
 	Conflicts []string `json:"conflicts,omitempty"`
+
+	ExactConflicts [][]byte `json:"conflicts_base64,omitzero"`
 }
 
 func (x *exchange) compare() (err error) {
@@ -66,6 +68,6 @@ func (x *exchange) comparison(r *browse.Repository, target, source browse.Commit
 	diff, err := x.diffPage(r, c.Base, source, true)
 	return Comparison{
 		Diff: diff, Target: target.ID, MergeBases: list(c.Bases), Ahead: c.Ahead, Behind: c.Behind, Commits: list(c.Commits),
-		Mergeable: obstacle.Reason == "", Obstacle: obstacle.Reason, Conflicts: obstacle.Paths,
+		Mergeable: obstacle.Reason == "", Obstacle: obstacle.Reason, Conflicts: obstacle.Paths, ExactConflicts: exactList(obstacle.Paths),
 	}, err
 }

@@ -125,7 +125,7 @@ func TestGrepAndRecursiveTreesAgreeWithGit(t *testing.T) {
 		query := url.Values{"pattern": {c.pattern}, "path": {c.path}, "fixed": {fmt.Sprint(c.flag == "-F")}, "ignore_case": {fmt.Sprint(c.flag == "-i")}}
 		want, _ := r.Try(nil, "grep", "-InE", c.flag, "-e", c.pattern, "main", "--", "./"+c.path)
 		equal(t, c.pattern, all(a, "grep?"+query.Encode(), func(p Matches) (Page, []string) {
-			return p.Page, each(p.Matches, func(m browse.Match) string { return fmt.Sprint("main:", m.Path, ":", m.Line, ":", m.Text) })
+			return p.Page, each(p.Matches, func(m Match) string { return fmt.Sprint("main:", m.Path, ":", m.Line, ":", m.Text) })
 		}), strings.TrimSuffix(string(want), "\n"))
 	}
 	equal(t, "a long line", len(get[Matches](a, web+"/grep?pattern=^(ab)*c$").Matches[0].Text), 1000)

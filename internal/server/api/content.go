@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -20,6 +21,8 @@ type Entry struct {
 	Mode string `json:"mode"`
 	ID   git.ID `json:"id"`
 	Size int64  `json:"size"`
+
+	ExactName []byte `json:"name_base64,omitzero"`
 }
 
 // A Tree is a page of a folder.
@@ -34,7 +37,7 @@ func entryOf(e browse.Entry) Entry {
 	if e.ID.IsZero() {
 		return Entry{}
 	}
-	return Entry{Name: e.Name, Type: e.Kind(), Mode: fmt.Sprintf("%06o", e.Mode), ID: e.ID, Size: e.Size}
+	return Entry{Name: e.Name, Type: e.Kind(), Mode: fmt.Sprintf("%06o", e.Mode), ID: e.ID, Size: e.Size, ExactName: charset.Exact(e.Name)}
 }
 
 // locate finds the request's path in the commit that it asks for.
@@ -72,8 +75,15 @@ func (x *exchange) listTree() error {
 // Matches is a page of a search.
 type Matches struct {
 	Page
-	Commit  git.ID         `json:"commit"`
-	Matches []browse.Match `json:"matches"`
+	Commit  git.ID  `json:"commit"`
+	Matches []Match `json:"matches"`
+}
+
+// A Match is one line that a search found.
+type Match struct {
+	browse.Match
+	ExactPath []byte `json:"path_base64,omitzero"`
+	ExactText []byte `json:"text_base64,omitzero"`
 }
 
 func (x *exchange) grep() (err error) {
@@ -98,7 +108,10 @@ func (x *exchange) grep() (err error) {
 		if err != nil {
 			return err
 		}
-		answer := Matches{Page{Position: r.Position}, c.ID, list(matches)}
+		answer := Matches{Page{Position: r.Position}, c.ID, []Match{}}
+		for _, m := range matches {
+			answer.Matches = append(answer.Matches, Match{m, charset.Exact(m.Path), charset.Exact(m.Text)})
+		}
 		if next.Path != "" {
 			answer.Next = cursorOf(fmt.Sprint(next.Line, ":", next.Path))
 		}

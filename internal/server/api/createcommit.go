@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
@@ -41,6 +42,9 @@ type NewCommit struct {
 	Patch          string   `json:"patch,omitempty"`
 	Options        []string `json:"options,omitempty"`
 	IdempotencyKey string   `json:"idempotency_key,omitempty"`
+
+	ExactBranch []byte `json:"branch_base64,omitzero"`
+	ExactPatch  []byte `json:"patch_base64,omitzero"`
 }
 
 // A FileEdit has one of Content, Base64 and Delete.
@@ -50,6 +54,8 @@ type FileEdit struct {
 	Base64  []byte  `json:"content_base64,omitzero"`
 	Delete  bool    `json:"delete,omitempty"`
 	Mode    string  `json:"mode,omitempty"`
+
+	ExactPath []byte `json:"path_base64,omitzero"`
 }
 
 // Committed is the commit that a branch was given.
@@ -62,9 +68,14 @@ type Committed struct {
 var fileModes = map[string]git.Mode{"": 0, "100644": git.ModeFile, "100755": git.ModeExecutable, "120000": git.ModeSymlink}
 
 func (f FileEdit) check() (compose.Edit, error) {
+	if err := takeExact("path", &f.Path, f.ExactPath); err != nil {
+		return compose.Edit{}, err
+	}
 	mode, known := fileModes[f.Mode]
 	edit := compose.Edit{Path: f.Path, Delete: f.Delete, Content: f.Base64, Mode: mode}
 	switch {
+	case strings.Contains(f.Path, `\`) && f.ExactPath == nil && !f.Delete:
+		return edit, invalid("%.200q has a backslash: put / between the names of a path, or give it as path_base64 if that is one name", f.Path)
 	case !known:
 		return edit, invalid("the mode of %.200q must be 100644, 100755 or 120000", f.Path)
 	case f.Content != nil && f.Base64 != nil, f.Delete != (f.Content == nil && f.Base64 == nil):
@@ -80,7 +91,10 @@ func (x *exchange) createCommit() (err error) {
 	if err := x.decodeChange(&request); err != nil {
 		return err
 	}
+	err = cmp.Or(takeExact("branch", &request.Branch, request.ExactBranch), takeExact("patch", &request.Patch, request.ExactPatch))
 	switch {
+	case err != nil:
+		return err
 	case request.Branch == "" || request.Message == "":
 		return invalid("a commit needs a branch and a message")
 	case len(request.Files) > maxFileEdits:
@@ -215,6 +229,7 @@ func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits [
 		}
 		e.Paths = append(e.Paths, path)
 	}
+	e.ExactPaths = exactList(e.Paths)
 	return git.ID{}, e
 }
 
@@ -240,8 +255,11 @@ func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit
 	return old, parent, err
 }
 
-func (x *exchange) ident(p *browse.Person) (git.Ident, error) {
-	p = cmp.Or(p, new(browse.Person))
+func (x *exchange) ident(given *browse.Person) (git.Ident, error) {
+	p := *cmp.Or(given, new(browse.Person))
+	if err := cmp.Or(takeExact("name", &p.Name, p.ExactName), takeExact("email", &p.Email, p.ExactEmail)); err != nil {
+		return nil, err
+	}
 	when := p.Time
 	if when.IsZero() {
 		when = x.Now().UTC()

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 )
@@ -68,6 +69,10 @@ type Change struct {
 	Deletions int    `json:"deletions"`
 	Patch     string `json:"patch,omitempty"`
 	Omitted   string `json:"patch_omitted,omitempty"`
+
+	ExactPath    []byte `json:"path_base64,omitzero"`
+	ExactOldPath []byte `json:"old_path_base64,omitzero"`
+	ExactPatch   []byte `json:"patch_base64,omitzero"`
 }
 
 // A Diff is a page of changes. From is zero for a commit with no parent.
@@ -114,6 +119,7 @@ func (x *exchange) diffPage(r *browse.Repository, from, to browse.Commit, rename
 		answer.Files = append(answer.Files, Change{
 			Path: c.Path, OldPath: c.OldPath, Status: c.Status(), Old: entryOf(c.Old), New: entryOf(c.New),
 			Additions: c.Additions, Deletions: c.Deletions, Patch: c.Patch, Omitted: c.Omitted,
+			ExactPath: charset.Exact(c.Path), ExactOldPath: charset.Exact(c.OldPath), ExactPatch: charset.Exact(c.Patch),
 		})
 	}
 	return answer, nil

@@ -89,3 +89,15 @@ func TestBodyAsWindowsSavesIt(t *testing.T) {
 	}
 	a.fails("invalid", "POST "+web+"/commits", "\ufeff{\"branch\": \"main\", \"message\": \"\xe9\"}")
 }
+
+func TestTokenAsOtherHostsTakeIt(t *testing.T) {
+	c, admins := start(t, 1)
+	r := c.Init(t)
+	for _, credentials := range []string{c.Token, c.Token + ":", c.Token + ":x-oauth-basic", "oauth2:" + c.Token} {
+		remote := strings.Replace(c.Servers[0].URL, "://", "://"+credentials+"@", 1) + "/acme/web.git"
+		tip := r.Commit(nil)
+		r.Git("push", remote, "main")
+		equal(t, "the clone's tip", c.Clone(t, remote).ID("HEAD"), tip)
+	}
+	admins[0].with("").ok("GET "+web, "", "Authorization", "token "+c.Token)
+}

@@ -28,6 +28,8 @@ type NewMerge struct {
 	DryRun         bool     `json:"dry_run,omitempty"`
 	Options        []string `json:"options,omitempty"`
 	IdempotencyKey string   `json:"idempotency_key,omitempty"`
+
+	ExactTarget []byte `json:"target_base64,omitzero"`
 }
 
 // Mergeable is the answer to a dry run: the tree that a landing would have given a branch, at a position.
@@ -40,6 +42,9 @@ type Mergeable struct {
 func (x *exchange) merge() error {
 	var request NewMerge
 	if err := x.decode(&request); err != nil {
+		return err
+	}
+	if err := takeExact("target", &request.Target, request.ExactTarget); err != nil {
 		return err
 	}
 	key := request.IdempotencyKey
@@ -123,5 +128,6 @@ func (c change) landingRefusal(refused *land.Refusal) *Error {
 	e := c.refusal(refused.Verdict)
 	e.Message = refused.Reason
 	e.Paths = refused.Paths
+	e.ExactPaths = exactList(e.Paths)
 	return e
 }

@@ -27,9 +27,6 @@ func pageOf[T any](r *browse.Repository, items []T, more bool, name func(T) stri
 	return Page{r.Position, cursorOf(name(items[len(items)-1]))}
 }
 
-// Shown returns a name as answers give it, with U+FFFD for each byte that is not UTF-8.
-func Shown(name string) string { return string([]rune(name)) }
-
 // cursorOf escapes what JSON cannot carry, since a name need not be UTF-8.
 func cursorOf(name string) string {
 	if quoted := strconv.QuoteToASCII(name); quoted[1:len(quoted)-1] != name {

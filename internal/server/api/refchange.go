@@ -26,6 +26,8 @@ type RefUpdate struct {
 	// because it can drop others' commits. Turn it on only when that is meant. No journal entry covers the choice;
 	// journal/bugs/fixed/protected-tag-moved.md says why a tag's move needs it.
 	Force bool `json:"force,omitempty"`
+
+	ExactRef []byte `json:"ref_base64,omitzero"`
 }
 
 // RefUpdates asks for all of its updates, or none.
@@ -43,6 +45,9 @@ func (x *exchange) updateRefs() error {
 	c := change{key: request.IdempotencyKey}
 	updates := make([]wal.Update, len(request.Updates))
 	for i, u := range request.Updates {
+		if err := takeExact("ref", &u.Ref, u.ExactRef); err != nil {
+			return err
+		}
 		if u.Delete != u.New.IsZero() {
 			return invalid("the update of %.200q needs either new or delete", u.Ref)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -16,6 +17,8 @@ type Ref struct {
 	ID      git.ID    `json:"id"`
 	Peeled  git.ID    `json:"peeled,omitzero"`
 	Written time.Time `json:"written,omitzero"`
+
+	ExactName []byte `json:"name_base64,omitzero"`
 }
 
 // Refs is a page of refs.
@@ -31,7 +34,7 @@ type RefAt struct {
 }
 
 func refOf(ref refs.Ref) Ref {
-	out := Ref{Name: ref.Name, ID: ref.ID, Peeled: ref.Peeled}
+	out := Ref{Name: ref.Name, ID: ref.ID, Peeled: ref.Peeled, ExactName: charset.Exact(ref.Name)}
 	if ref.Written != 0 {
 		out.Written = time.Unix(ref.Written, 0).UTC()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -29,6 +30,8 @@ type Repo struct {
 	Advice string `json:"advice,omitempty"`
 	// Damage names a lost file for which the server refuses pushes, if it knows of one.
 	Damage string `json:"damage,omitempty"`
+
+	ExactDefaultBranch []byte `json:"default_branch_base64,omitzero"`
 }
 
 // A NewRepo asks for an empty repository.
@@ -59,6 +62,7 @@ func (x *exchange) describe() error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
+			ExactDefaultBranch: charset.Exact(r.DefaultBranch()),
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // This is the history that landings make, when many agents have begun from one commit.
@@ -66,7 +65,7 @@ func TestPagesMissNothingOfATreeThatIsOutOfOrder(t *testing.T) {
 		return p.Page, each(p.Files, func(f Change) string { return f.Path })
 	})), want)
 	equal(t, "search", sorted(all(a, "grep?pattern=word", func(p Matches) (Page, []string) {
-		return p.Page, each(p.Matches, func(m browse.Match) string { return m.Path })
+		return p.Page, each(p.Matches, func(m Match) string { return m.Path })
 	})), want)
 }
 
