@@ -56,6 +56,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
 1. [No Git request is relayed](decisions/no-relays.md)
 1. [One door to a repository](decisions/one-door.md)
+1. [One identity for a request, and one table of receipts](decisions/one-table-of-receipts.md)
 1. [One write in a push's way](decisions/one-write.md)
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md)
 1. [One place that gives up on storage](decisions/outages.md)
@@ -142,6 +143,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that has lost its hold copies what it borrows](decisions/lost-holds.md)
 1. [Merging as Git does, or not at all](decisions/merging.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
+1. [How a push's POST learns the position of its listing](decisions/push-position.md)
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)
 1. [A full list of revocations folds, and refuses nobody](decisions/revocation-room.md) (replaced)
 1. [Revocations are refs, pushed to all servers and polled only while in use](decisions/revocation.md)
@@ -248,7 +250,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
-1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/open/helper-push-has-no-position.md) (partly fixed)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/open/reposted-push.md) (partly fixed)
@@ -275,7 +276,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/open/cache-smaller-than-an-index.md)
-1. [Deletions that delete nothing are logged past every limit](bugs/open/empty-deletions-pass-limits.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/open/killed-root-leaves-a-folder.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
@@ -289,6 +289,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One owner's slow receivers stopped another's large deliveries](bugs/open/slow-hooks-take-the-room.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
+1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A writer can push a tree that no client can check out](bugs/open/tree-that-cannot-be-checked-out.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/open/undo-after-undelete.md)
 
@@ -321,6 +322,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bugs/fixed/forms-of-lfs-pointers.md)
+1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/fixed/helper-push-has-no-position.md)
 1. [An import left out a source's `refs/kedge/import` without a word](bugs/fixed/import-drops-its-own-ref.md)
 1. [An import said that it had succeeded, and lacked data](bugs/fixed/import-leaves-data-out.md)
 1. [A warm or restarted server built on what the bucket no longer had](bugs/fixed/index-ahead-of-files.md)
@@ -505,6 +507,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
+1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)

@@ -29,14 +29,7 @@ const minRetention = 10 * time.Minute
 // bytes, which cost little to mark, so collecting more often is cheap.
 const gcPercent = 50
 
-// retiredFlags do nothing. They are taken so that a server which is upgraded still starts with its old command.
-type retiredFlags struct {
-	FullCopies int `hidden:""`
-}
-
 type serveCommand struct {
-	retiredFlags
-
 	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, http(s)://HOST/NAME/PREFIX for another store, or file:///DIR for a folder of this machine."`
 	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for replicas, the server's cached repositories. It may be wiped at any time."`
 	Secret string `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs and all verify."`
@@ -61,6 +54,11 @@ type serveCommand struct {
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
 	// every server if they are in several. See journal/decisions/one-cache.md.
 	Zone string `placeholder:"NAME" help:"The availability zone, such as us-east-1a. Servers with none form one zone."`
+	// OwnConnections saves each push a round trip, a read of the index and Git's warning of a redirect. It is off
+	// because behind a proxy that pools connections and sets no header, a push that its client gave up could apply
+	// late. Turn it on if clients reach the server directly, or through a TCP balancer. See
+	// journal/decisions/push-position.md.
+	OwnConnections bool `help:"No proxy shares a connection between clients, so pushes need no redirect."`
 	// TLSCert, with TLSKey, keeps tokens and code from being read on the way. That is a gain in safety, and was not
 	// measured. It is off because it needs a certificate. Turn it on unless a proxy ends TLS and the network behind it
 	// is trusted. No journal entry covers the choice; journal/measurements/flow-under-load.md has runs with TLS and without.
@@ -164,7 +162,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		debug.SetGCPercent(gcPercent)
 	}
 	config := server.Config{
-		Zone: c.Zone, AnySecret: c.AnySecret,
+		Zone: c.Zone, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
 		Gossip: cluster.GossipConfig{
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,

@@ -155,7 +155,6 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Pr
 	e.UnixMillis = p.set.Now().UnixMilli()
 	head, latest := p.Latest()
 	e.ID = wal.EntryID{Stamp: head.Index.Position, Nonce: wal.NewNonce()}
-	e.Label.Put(e.ID.Nonce[:])
 	// A state remembers only recent fingerprints, so the entry names the newest state that
 	// is known to continue base.
 	if latest != nil && latest.Continues(base) {

@@ -108,7 +108,7 @@ func TestReplicasThatAreHeldOpenHaveNoRoomForEveryKey(t *testing.T) {
 				if !cold {
 					must(read(repo))
 				}
-				writer.log(wal.Entry{Refuse: &wal.Refuse{Answer: make([]byte, bytes)}})
+				writer.log(wal.Entry{Request: wal.Request{ID: wal.RequestID{1}, Key: new(wal.Key)}, Refuse: &wal.Refuse{Answer: make([]byte, bytes)}})
 				must(upkeep.GC(t.Context(), repo, maintain.Options{}, nil))
 				return read(repo)
 			}
@@ -142,8 +142,9 @@ func TestOwnersWhoHeedTheRefusalOfKeysAreNeverRefusedReads(t *testing.T) {
 				return false
 			}
 			refuse := &wal.Refuse{Answer: make([]byte, answerBytes)}
-			copy(refuse.Once.Key[:], fmt.Sprint(snap.Position))
-			s.log(wal.Entry{Refuse: refuse})
+			request := wal.Request{Key: new(wal.Key)}
+			copy(request.ID[:], fmt.Sprint(snap.Position))
+			s.log(wal.Entry{Request: request, Refuse: refuse})
 			return true
 		}
 		for taken := true; taken; {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -102,6 +103,11 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
 	})
 	s.conns = s.flow.Guard(web, s.identify)
+	if counted := web.ConnContext; s.OwnConnections {
+		web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+			return smarthttp.OwnConnection(counted(ctx, conn))
+		}
+	}
 	web.Handler = guard.Handler(web.Handler)
 	if s.AccessLog != nil {
 		web.Handler = s.logAccess(web.Handler)

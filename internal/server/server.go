@@ -74,6 +74,8 @@ type Config struct {
 	PreviousKeys *auth.Keys
 	// AnySecret is for benchmarks that keep a bucket between runs, or keep a server from its peers.
 	AnySecret bool
+	// OwnConnections says that no proxy shares a connection between clients.
+	OwnConnections bool
 	// TLS, unless nil, is used both to listen and to dial peers.
 	TLS    *tls.Config
 	Bucket bucket.Bucket

@@ -6,7 +6,7 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | part | build | finds | runs under faults, with a checker of the tester's own |
 |---|---|--:|---|
 | The core | 5e7f5dc | 6 | Ten runs with 452 faults broke no rule of safety. In another the harness crashed. Of the 95 promises, 70 held, 18 were broken by known bugs or these finds, and 7 were not exercised. |
-| Clients and proxies | 5e7f5dc | 9 | Three runs with 82 faults held. One find [lost data in plain use](../bugs/open/helper-push-has-no-position.md). |
+| Clients and proxies | 5e7f5dc | 9 | Three runs with 82 faults held. One find [lost data in plain use](../bugs/fixed/helper-push-has-no-position.md). |
 | The operator's tools | 5e7f5dc | 12 | Nine held, upgrades among them. One failed by a fault of its checker, and a rolling upgrade from 37349c4 met the documented refusal. |
 | Fixes to pushes, clocks and connections | 5e7f5dc | 4 | Doubled pushes that overlapped were wrongly refused, 425 of 1,041. |
 | Fixes to caches, records and `repair` | 5e7f5dc | 3 | Five of 18 runs flagged damaged files, probably by a fault of the harness. None lost a push. |

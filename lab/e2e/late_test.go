@@ -43,7 +43,7 @@ func beforePost(t *testing.T, c *cluster, name string, do func(path string, body
 // postAgain sends a push, and returns as much of the answer as comes.
 func postAgain(c *cluster, server int, path string, body []byte) string {
 	request, _ := http.NewRequest(http.MethodPost, c.Servers[server].URL+path, bytes.NewReader(body))
-	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Content-Type": {pushType}}
+	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Content-Type": {pushType}, "User-Agent": {"git/2.39.5"}}
 	response, err := c.Client().Do(request)
 	if err != nil {
 		return err.Error()
@@ -53,8 +53,22 @@ func postAgain(c *cluster, server int, path string, body []byte) string {
 	return string(answer)
 }
 
-// label matches the label in a push's URL, and what follows it.
-var label = regexp.MustCompile(`-[0-9a-f]{12}(/(info/refs|git-receive-pack))`)
+// seal matches the seal in a push's URL.
+var seal = regexp.MustCompile(`/~[0-9a-f]{32}/`)
+
+// ofRival returns the path to which another client would post, had it listed just now.
+func ofRival(t *testing.T, c *cluster, path string) string {
+	listing := strings.TrimSuffix(seal.ReplaceAllString(path, "/"), "git-receive-pack") + "info/refs?service=git-receive-pack"
+	request, _ := http.NewRequest(http.MethodGet, c.Servers[0].URL+listing, nil)
+	request.Header.Set("User-Agent", "git/2.39.5")
+	response, err := c.Client().Do(request)
+	if err != nil {
+		t.Error(err)
+		return path
+	}
+	response.Body.Close()
+	return seal.ReplaceAllString(path, seal.FindString(response.Header.Get("Location")))
+}
 
 const saysCopy = "may have been sent twice"
 
@@ -67,7 +81,7 @@ func TestPushThatGitPostedTwiceAppliesOnce(t *testing.T) {
 	r.Git("push", beforePost(t, c, "acme/web", func(path string, body []byte) {
 		again <- func() {
 			checkSays(t, postAgain(c, 1, path, body), saysCopy)
-			checkSays(t, postAgain(c, 1, label.ReplaceAllString(path, "$1"), body), "ng refs/heads/release")
+			checkSays(t, postAgain(c, 1, seal.ReplaceAllString(path, "/~2/"), body), "ng refs/heads/release")
 		}
 	}), ":release")
 	r.Git("push", remote, "main:release")
@@ -91,7 +105,7 @@ func TestGitIsNotToldThatAPushWhichWasMadeIsRefused(t *testing.T) {
 				r.Commit(files{"f": "2"})
 				proxy := beforePost(t, c, repository, func(path string, body []byte) {
 					if first == "rival" {
-						path = label.ReplaceAllString(path, "-0123456789ab$1")
+						path = ofRival(t, c, path)
 					}
 					checkSays(t, postAgain(c, 1, path, body), "ok refs/")
 				})
@@ -139,21 +153,6 @@ func TestSecondPushAtALabelledURLIsNoCopy(t *testing.T) {
 	checkRef(t, r, remote, "refs/heads/two", "main")
 }
 
-// An earlier build would take "-LABEL" for the end of the view. It would then neither bind the push, nor spare the view's neighbours.
-func TestEarlierBuildsCanReadThePositionUnderAView(t *testing.T) {
-	c := start(t, config{Servers: 1})
-	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
-	for i, test := range []struct{ view, want string }{
-		{"", `\.git/~\d+-[0-9a-f]{12}/`}, {"/active", `/active/~\d+-[0-9a-f]{12}/`}, {"/only/agent/4", `/only/agent/4/~\d+/`},
-	} {
-		r.Git("push", beforePost(t, c, "acme/web", func(path string, _ []byte) {
-			if path, _ := url.PathUnescape(path); !regexp.MustCompile(test.want + "git-receive-pack$").MatchString(path) {
-				t.Errorf("Git posts to %s; want %s", path, test.want)
-			}
-		})+test.view, fmt.Sprint("main:agent/4/", i))
-	}
-}
-
 func TestCopyOfAPushThroughAViewIsToldFromARival(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	for first, want := range map[string]string{"copy": saysCopy, "rival": "[remote rejected]"} {
@@ -161,7 +160,7 @@ func TestCopyOfAPushThroughAViewIsToldFromARival(t *testing.T) {
 		r.Commit(files{"f": "2"})
 		said := r.Fails(want, "push", beforePost(t, c, "acme/"+first, func(path string, body []byte) {
 			if first == "rival" {
-				path, _ = url.PathUnescape(path)
+				path = ofRival(t, c, path)
 			}
 			checkSays(t, postAgain(c, 1, path, body), "ok refs/")
 		})+"/only/agent", "main")
@@ -296,8 +295,7 @@ func TestRedirectOfAPush(t *testing.T) {
 func TestWhoIsRedirected(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
-	zeros := regexp.MustCompile(`~(0|%30){48}`)
-	const path, end = "/acme/web.git/only/agent", "/~0/info/refs?service=git-receive-pack"
+	const path, end = "/acme/web.git/only/agent", "/~SEAL/info/refs?service=git-receive-pack"
 	for _, test := range []struct{ agent, host, header, want string }{
 		{"git/2.39.5", "git.example.com", "", ".." + end},
 		{"git/2.55.GIT", s.Address, "", ".." + end},
@@ -322,7 +320,7 @@ func TestWhoIsRedirected(t *testing.T) {
 			t.Fatal(err)
 		}
 		response.Body.Close()
-		if got := zeros.ReplaceAllString(response.Header.Get("Location"), "~"); got != test.want {
+		if got := seal.ReplaceAllString(response.Header.Get("Location"), "/~SEAL/"); got != test.want {
 			t.Errorf("%v is sent to %q", test, got)
 		}
 	}

@@ -394,7 +394,7 @@ func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
 		ann.Git("tag", tag)
 		ann.Fails("listed from now on", "push", "--tags", remote(1, token))
 		ann.Git("push", "--tags", remote(2, token))
-		checkRef(t, ann, remote(0, token)+"/only/refs/tags/new", "refs/tags/"+tag, "HEAD")
+		checkRef(t, ann, remote(0, token)+"/only/refs/tags/new*", "refs/tags/"+tag, "HEAD")
 	}
 	if _, listing := c.Servers[0].Do(http.MethodGet, "/acme/mono"+pushListing, c.Token, nil); strings.Contains(listing, "refs/tags/v") {
 		t.Error("the listing of another subject has grown")

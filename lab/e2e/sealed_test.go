@@ -135,17 +135,11 @@ func TestPushAppliesOnceHoweverGitGetsItsToken(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	for _, view := range []string{"", "/", "/active", "/only/agent/4", "/only/agent/4/*", "/only/agent/4%2F"} {
-		for _, way := range []string{"URL", "header", "helper", "helper for the URL", "user and helper", "askpass", "netrc", "path"} {
-			if way == "path" && strings.HasPrefix(view, "/only/") {
-				continue // See TestTokenThatIsStoredByPathWorksAtEveryURL.
-			}
+		for _, way := range []string{"URL", "header", "helper", "helper for the URL", "user and helper", "askpass", "netrc"} {
 			t.Run(way+view, func(t *testing.T) {
 				w := watch(t, c, r)
 				remote := w.origin + "/acme/web.git" + view
-				helper := w.store(t, strings.TrimSuffix(remote, "/"))
-				if way != "path" {
-					helper = w.store(t, w.origin)
-				}
+				helper := w.store(t, w.origin)
 				settings := []string{"credential." + helper}
 				switch way {
 				case "URL":
@@ -161,8 +155,6 @@ func TestPushAppliesOnceHoweverGitGetsItsToken(t *testing.T) {
 				case "netrc":
 					w.write(t, ".netrc", "machine 127.0.0.1 login x password "+c.Token+"\n")
 					settings = nil
-				case "path":
-					settings = append(settings, "credential.useHttpPath=true")
 				}
 				r.Env = append(r.Env, "HOME="+w.home)
 				if err := w.deletesOnce(t, remote, settings...); err != nil {
@@ -186,7 +178,7 @@ func TestPushWithAHelperAppliesOnceBehindProxies(t *testing.T) {
 				w.origin = "http://" + runBalancer(t, program, address, address)
 				remote := w.origin + "/acme/web.git"
 				if err := errors.Join(
-					w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"),
+					w.deletesOnce(t, remote, "credential."+w.store(t, w.origin)),
 					w.deletesOnce(t, remote+"/only/agent/4%2F", "credential."+w.store(t, w.origin)),
 				); err != nil {
 					t.Fatal(err)
@@ -220,26 +212,53 @@ func TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken(t *testing.T)
 	if err := w.deletesOnce(t, testcluster.WithToken(remote, c.Token)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, "credential."+w.store(t, w.origin)))
+
+	// Git keeps no redirect that follows the proxy's own 401, so these pushes have no position.
+	direct, push := c.Servers[0].Remote("acme/web"), []string{"-c", "credential." + w.store(t, w.origin), "push", remote}
+	meant := func(refspec string) {
+		said := w.r.Fails("push again", append(push, refspec)...)
+		<-w.posted
+		w.r.Git(append(push, refspec, "-o", regexp.MustCompile(`-o (kedge-since=\d+)`).FindStringSubmatch(said)[1])...)
+	}
+	w.r.Git(append(push, "main:topic")...)
+	path, body := (<-w.posted)()
+	checkSays(t, postAgain(c, 1, path, body), saysCopy)
+	w.r.Git(append(push, ":topic")...)
+	path, body = (<-w.posted)()
+	meant("main:topic")
+	checkSays(t, postAgain(c, 1, path, body), "ng refs/heads/topic this could be a late copy")
+	checkRef(t, w.r, direct, "refs/heads/topic", "main")
+
+	path, body = (<-w.posted)()
+	w.r.Git("push", direct, ":topic")
+	checkSays(t, postAgain(c, 1, path, body), "changed back")
+	checkRef(t, w.r, direct, "refs/heads/topic", "")
+
+	w.r.Commit(files{"f": "2"})
+	w.r.Git(append(push, forMain)...)
+	path, body = (<-w.posted)()
+	w.r.Git("push", "--force", direct, "main~:main")
+	checkSays(t, postAgain(c, 1, path, body), "ng refs/for/main this could be a late copy")
+	checkRef(t, w.r, direct, "refs/heads/main", "main~")
+
+	c.Servers[0].Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
+	meant("main")
+	checkSame(t, c, w.r, direct)
 }
 
-func TestTokenThatIsStoredByPathWorksAtEveryURL(t *testing.T) {
-	c := start(t, config{Servers: 2})
+// A redirect changes the path by which Git asks for its token, so behind a proxy tokens are told apart by the user's name.
+func TestEachRepositoryCanHaveItsOwnTokenInAHelper(t *testing.T) {
+	c := start(t, config{Servers: 2, Flags: []string{"--own-connections"}})
 	r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
-	for name, view := range map[string]string{"under a view": "/only/agent", "behind a proxy that normalises": ""} {
-		t.Run(name, func(t *testing.T) {
-			w := watch(t, c, r)
-			if view == "" {
-				w.normalise(t)
-			}
-			remote := w.origin + "/acme/web.git" + view
-			// The way round: the helper tells the repositories' tokens apart by the user's name.
-			helper := "helper=store --file=" + w.write(t, "store", strings.Replace(w.origin+"\n", "//", "//other:wrong@", 1)+strings.Replace(w.origin+"\n", "//", "//web:"+c.Token+"@", 1))
-			if err := w.deletesOnce(t, remote, "credential."+helper, "credential."+w.origin+"/acme/web.git.username=web"); err != nil {
-				t.Fatal(err)
-			}
-			knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"))
-		})
+	for _, view := range []string{"", "/active", "/only/agent"} {
+		w := watch(t, c, r)
+		w.normalise(t)
+		helper := "helper=store --file=" + w.write(t, "store", strings.Replace(w.origin+"\n", "//", "//other:wrong@", 1)+strings.Replace(w.origin+"\n", "//", "//web:"+c.Token+"@", 1))
+		if err := w.deletesOnce(t, w.origin+"/acme/web.git"+view, "credential."+helper, "credential."+w.origin+"/acme/web.git.username=web"); err != nil {
+			t.Fatal(err)
+		}
+		direct := c.Servers[0].URL + "/acme/web.git" + view
+		r.Git("-c", "credential."+w.store(t, direct), "-c", "credential.useHttpPath=true", "push", direct, ":agent/4/x")
 	}
 }
 
@@ -249,11 +268,11 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 	t.Run("in a helper", func(t *testing.T) {
 		w := watch(t, c, r)
 		remote := w.origin + "/acme/web.git"
-		helper := "credential.helper=store --file=" + w.write(t, "store", testcluster.WithToken(remote, "stale")+"\n")
-		r.Fails("Authentication failed", "-c", helper, "-c", "credential.useHttpPath=true", "push", remote, "main")
+		helper := "credential.helper=store --file=" + w.write(t, "store", testcluster.WithToken(w.origin, "stale")+"\n")
+		r.Fails("Authentication failed", "-c", helper, "push", remote, "main")
 		ask := "core.askPass=" + w.write(t, "ask", "#!/bin/sh\necho "+c.Token+"\n")
 		if err := errors.Join(
-			w.deletesOnce(t, remote, helper, "credential.useHttpPath=true", ask), w.deletesOnce(t, remote, helper, "credential.useHttpPath=true"),
+			w.deletesOnce(t, remote, helper, ask), w.deletesOnce(t, remote, helper),
 		); err != nil {
 			t.Fatal(err)
 		}
@@ -278,26 +297,8 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 			t.Error("a push in one user's name was made with another's token")
 		}
 		r.Git("-c", helper, "push", remote+"/~", "main")
-		knownbug.Shows(t, "helper-push-has-no-position", w.deletesOnce(t, remote, helper))
+		knownbug.Shows(t, "stale-netrc-hides-a-token", w.deletesOnce(t, remote, helper))
 	})
-}
-
-// The proxy does as curl does from 8.20 on.
-func TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase(t *testing.T) {
-	c := start(t, config{Servers: 2})
-	w := watch(t, c, seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"}))
-	w.rewrite(t, func(r *httputil.ProxyRequest) {
-		r.Out.URL.RawPath = regexp.MustCompile(`%..`).ReplaceAllStringFunc(r.In.URL.RawPath, strings.ToUpper)
-	})
-	for _, view := range []string{"", "/active"} {
-		remote := w.origin + "/acme/web.git" + view
-		if err := errors.Join(
-			w.deletesOnce(t, remote, "credential."+w.store(t, remote), "credential.useHttpPath=true"),
-			w.deletesOnce(t, testcluster.WithToken(remote, c.Token)),
-		); err != nil {
-			t.Fatal(err)
-		}
-	}
 }
 
 // The position that is sealed must be the present one, and not one of a moment ago.
@@ -323,8 +324,7 @@ func TestRedirectWithNoTokenHintsAtNothing(t *testing.T) {
 	r.Git("push", s.Remote("acme/old"), "main")
 	s.Do(http.MethodDelete, "/api/v1/repos/acme/old", c.Token, nil)
 	seen := map[string]bool{}
-	// Under a view, an earlier build must find a position, and none of the seal in the view.
-	for view, shape := range map[string]string{"": `(%2[Ff]){128}`, "/only/agent": `/only/agent/~(0|%30){128}`} {
+	for view, shape := range map[string]string{"": `/~[0-9a-f]{32}`, "/only/agent": `/only/agent/~[0-9a-f]{32}`} {
 		for _, name := range []string{"web", "web", "old", "new"} {
 			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/acme/"+name+".git"+view+"/info/refs?service=git-receive-pack", nil)
 			request.Header.Set("User-Agent", "git/2.39.5")
@@ -344,7 +344,6 @@ func TestRedirectWithNoTokenHintsAtNothing(t *testing.T) {
 	}
 }
 
-// An earlier build answers a listing whose seal is lost, so Git can post to that URL.
 func TestPushWhoseSealIsLostAppliesOnce(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	direct := c.Servers[0].Remote("acme/web")
@@ -354,7 +353,7 @@ func TestPushWhoseSealIsLostAppliesOnce(t *testing.T) {
 	r.Git("push", testcluster.WithToken(w.origin, c.Token)+"/acme/web.git", ":agent/x")
 	_, body := (<-w.posted)()
 	r.Git("push", direct, "main:agent/x", "main:agent/y")
-	lost := "/acme/web.git/only/agent/~" + strings.Repeat("0", 128) + "/git-receive-pack"
+	lost := "/acme/web.git/only/agent/~" + strings.Repeat("0", 32) + "/git-receive-pack"
 	checkSays(t, postAgain(c, 1, lost, body), "changed back")
 	checkSays(t, postAgain(c, 1, lost, bytes.Replace(body, []byte("agent/x"), []byte("agent/y"), 1)), "ok refs/heads/agent/y")
 }
@@ -411,6 +410,6 @@ func TestPushPassesAProxyThatRefusesOnlyEscapedSlashes(t *testing.T) {
 	remote := testcluster.WithToken(proxy.URL+"/acme/web.git", c.Token)
 	r.Git("push", remote+"/~", "main:direct")
 	r.Git("push", remote+"/only/agent", "main:agent/a")
-	_, wrong := r.Try(nil, "push", remote, "main:plain")
-	knownbug.Shows(t, "helper-push-has-no-position", wrong)
+	r.Git("push", remote, "main:plain")
+	checkRef(t, r, c.Servers[0].Remote("acme/web"), "refs/heads/plain", "main")
 }

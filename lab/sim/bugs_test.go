@@ -147,7 +147,7 @@ var bugs = []bug{
 	},
 	{
 		"checkpoint-forgets-ids", regexp.MustCompile(`two states|are served as|was acknowledged at|was refused at`),
-		[]edit{{"log/wal/checkpoint.go", "s.verdicts.Load(v)", "_ = v"}},
+		[]edit{{"log/wal/checkpoint.go", "s.receipts.load(ofEntries, mem.Verdicts)", ""}},
 	},
 	{
 		// The drop keeps only what was staged before the run was condemned.

@@ -91,7 +91,7 @@ func (c *committer) carryLocked(a *attempt) {
 	carried.Carried = data
 	if a.index.Append(carried) {
 		c.queue = left
-		a.carried = &batch{record: record, requests: taken, data: data, files: recordSighting(c.repo, record, wal.NewMark())}
+		a.carried = &batch{record: record, requests: taken, data: data, files: recordSighting(c.repo, record, wal.NewWriteNonce())}
 		a.batches = append(a.batches, a.carried)
 	}
 }
@@ -116,7 +116,7 @@ func (c *committer) storeCarriedLocked() {
 	head := c.head
 	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
 		record, _ := head.Index.Carried()
-		write := recordSighting(c.repo, record, wal.NewMark())
+		write := recordSighting(c.repo, record, wal.NewWriteNonce())
 		err := c.putRecord(ctx, record, record.Carried, &write, hedge)
 		return func() {
 			c.storing = false

@@ -16,9 +16,9 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-func newPush(packBytes int, once *wal.Once) wal.Proposal {
-	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Once: once}
-	return proposalOf(wal.Entry{Push: push, Inline: make([]byte, packBytes)})
+func newPush(packBytes int, key *wal.Key) wal.Proposal {
+	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}}
+	return proposalOf(wal.Entry{Request: wal.Request{Key: key}, Push: push, Inline: make([]byte, packBytes)})
 }
 
 func isRecordWrite(call buckettest.Call) bool {
@@ -55,7 +55,7 @@ func TestOnlyASmallPushToABusyLogTakesOneWrite(t *testing.T) {
 			{"a small push", newPush(100, nil), 0, 1, 0},
 			{"the largest that fits", newPush(wal.MaxCarryingBytes-wal.MaxIndexBytes, nil), 0, 1, 0},
 			{"a larger push", newPush(wal.MaxCarryingBytes, nil), 0, 3, 2},
-			{"a push with a key", newPush(100, &wal.Once{Key: wal.Digest{1}}), 0, 2, 0},
+			{"a push with a key", newPush(100, new(wal.Key)), 0, 2, 0},
 			{"another entry", newProposal(), 0, 3, 2},
 			{"a small push to a quiet log", newPush(100, nil), 2 * busyGap, 3, 1},
 		} {

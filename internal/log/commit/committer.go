@@ -337,7 +337,7 @@ func (c *committer) writeRecordLocked(swapBegins bool) {
 		b.record, data = wal.NewRecord(generation, proposals)
 		b.files.keys = filesOf(c.repo, b.record, proposals)
 		if len(data) < wal.MaxCarryingBytes && len(b.files.keys) == 1 {
-			b.data, b.files = data, recordSighting(c.repo, b.record, wal.NewMark())
+			b.data, b.files = data, recordSighting(c.repo, b.record, wal.NewWriteNonce())
 		}
 		c.config.OnRecord(c.repo, b.record.Link(c.repo).Key, data)
 		var tags chan map[string]bucket.Tag

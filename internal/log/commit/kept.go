@@ -10,10 +10,10 @@ import (
 
 // lookAtKept reads a record with its mark. One that is damaged counts as gone, so it is written again.
 func (s *Service) lookAtKept(ctx context.Context, link bucket.Link, hedge bucket.Option) sight {
-	data := make([]byte, link.Size+int64(wal.MarkBytes))
+	data := make([]byte, link.Size+int64(wal.WriteNonceBytes))
 	var tag bucket.Tag
 	err := s.config.Bucket.ReadAt(ctx, link.Key, data, 0, hedge, bucket.TagInto(&tag))
-	found := sight{mark: wal.Mark(data[link.Size:]), tag: tag, err: err}
+	found := sight{mark: wal.WriteNonce(data[link.Size:]), tag: tag, err: err}
 	if errors.Is(err, bucket.ErrMismatch) { // An earlier build wrote it, or it has been cut short.
 		found = sight{err: s.config.Bucket.ReadAt(ctx, link.Key, data[:link.Size], 0, hedge)}
 	}
@@ -30,7 +30,7 @@ func (c *committer) putBackKept(ctx context.Context, kept []wal.RecordRef, sight
 			if sights[key].damaged {
 				c.config.Log.Warn("a record is damaged in the bucket, and is written again", "repo", c.repo, "key", key)
 			}
-			s := recordSighting(c.repo, record, wal.NewMark())
+			s := recordSighting(c.repo, record, wal.NewWriteNonce())
 			errPut := c.putRecord(ctx, record, record.Carried, &s, hedge)
 			sights[key] = sight{mark: s.mark, tag: s.tags[key], err: errPut}
 			err = errors.Join(err, sights[key].err)
@@ -51,7 +51,7 @@ func (s *Service) Unmended(ctx context.Context, repo wal.Repo) (link bucket.Link
 	if !errors.Is(s.lookAtKept(ctx, link, bucket.HedgeIf(false)).err, bucket.ErrNotFound) {
 		return bucket.Link{}, false
 	}
-	if _, err := bucket.Write(ctx, s.config.Bucket, link.Key, wal.NewMark().After(record.Carried)); err != nil {
+	if _, err := bucket.Write(ctx, s.config.Bucket, link.Key, wal.NewWriteNonce().After(record.Carried)); err != nil {
 		return bucket.Link{}, false
 	}
 	found := s.lookAtKept(ctx, link, bucket.HedgeIf(false))

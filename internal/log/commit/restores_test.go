@@ -143,7 +143,7 @@ func (o *operator) act(ctx context.Context, s *server) {
 	store, head := s.config.Bucket, o.recentHead()
 	switch o.roll(12) {
 	case 0, 1:
-		s.Submit(ctx, testRepo, newPush(100, &wal.Once{Key: wal.Digest{1}}), head)
+		s.Submit(ctx, testRepo, newPush(100, new(wal.Key)), head)
 	case 2:
 		if pack, err := bucket.Write(ctx, store, testRepo.NewKey(0, wal.KindPack), []byte("pack")); err == nil {
 			s.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: pack}}}), head)
@@ -155,7 +155,7 @@ func (o *operator) act(ctx context.Context, s *server) {
 	case 4, 5: // A repair.
 		for _, record := range head.Index.Tail {
 			if key := record.Link(testRepo).Key; record.Carried != nil && errors.Is(bucket.Look(ctx, store, key), bucket.ErrNotFound) {
-				bucket.Write(ctx, store, key, wal.Remarked(record.Carried))
+				bucket.Write(ctx, store, key, wal.WithNewWriteNonce(record.Carried))
 			}
 		}
 	default:
@@ -247,7 +247,7 @@ func TestUnlinkedRecordThatAnotherHasWrittenAgainIsNotLinked(t *testing.T) {
 			err := apply()
 			if swaps == 1 {
 				restore = w.backUp()
-				must(bucket.Write(ctx, w.bucket, key, wal.Remarked(object)))
+				must(bucket.Write(ctx, w.bucket, key, wal.WithNewWriteNonce(object)))
 			}
 			return err
 		}
@@ -272,7 +272,7 @@ func TestSecondSightOfAMarkCountsOnlyAfterALaterVersion(t *testing.T) {
 			case call.Key == key && restore == nil:
 				must(w.bucket.Swap(ctx, testRepo.IndexKey(), version, index.Next().Encode()))
 				restore = w.backUp()
-				must(bucket.Write(ctx, w.bucket, key, wal.Remarked(data)))
+				must(bucket.Write(ctx, w.bucket, key, wal.WithNewWriteNonce(data)))
 			case call.Op == buckettest.Swap:
 				swaps++
 				if swaps == 2 {

@@ -28,7 +28,7 @@ import (
 // What holds of a version holds of those that follow from it, but a committer knows that only of its own swaps.
 //
 // The write that is seen must be the one that came before the version. Anyone may write a record whose bytes an index has,
-// at any time, so each such write has a [wal.Mark] of its own. And any write may be sent again while an earlier attempt
+// at any time, so each such write has a [wal.WriteNonce] of its own. And any write may be sent again while an earlier attempt
 // is still on its way, so each attempt has a [bucket.Tag]. The rule is applied to one mark and one tag.
 
 const (
@@ -64,7 +64,7 @@ type sighting struct {
 	keys []string
 	// If markAt is not zero, the one file is a record of that size, and only its write with this mark counts.
 	markAt int64
-	mark   wal.Mark
+	mark   wal.WriteNonce
 	// tags has, by key, the attempt at each file's write that is known to have landed.
 	tags map[string]bucket.Tag
 	// If dated, the version of the index with this many swaps was current at some time after they were written.
@@ -94,7 +94,7 @@ func date(sightings []*sighting, h Head) {
 }
 
 // recordSighting begins that of one write of a record that an index could hold.
-func recordSighting(repo wal.Repo, record wal.RecordRef, mark wal.Mark) sighting {
+func recordSighting(repo wal.Repo, record wal.RecordRef, mark wal.WriteNonce) sighting {
 	return sighting{keys: []string{record.Link(repo).Key}, markAt: record.Size, mark: mark}
 }
 
@@ -321,7 +321,7 @@ type target struct {
 
 // A sight is what a look found.
 type sight struct {
-	mark wal.Mark
+	mark wal.WriteNonce
 	tag  bucket.Tag
 	err  error
 	// damaged says of a kept record that counts as gone that it is there, with other bytes.
@@ -421,13 +421,13 @@ func (s *Service) lookAt(ctx context.Context, t target, hedge bucket.Option) sig
 	if !t.kept.IsZero() {
 		return s.lookAtKept(ctx, t.kept, hedge)
 	}
-	mark := make([]byte, wal.MarkBytes)
+	mark := make([]byte, wal.WriteNonceBytes)
 	var tag bucket.Tag
 	err := s.config.Bucket.ReadAt(ctx, t.key, mark, t.markAt, hedge, bucket.TagInto(&tag))
 	if errors.Is(err, bucket.ErrMismatch) {
 		return sight{} // An earlier build wrote it.
 	}
-	return sight{mark: wal.Mark(mark), tag: tag, err: err}
+	return sight{mark: wal.WriteNonce(mark), tag: tag, err: err}
 }
 
 // dropUnseenLocked gives up what a look did not find. A record is written again. An entry

@@ -89,7 +89,7 @@ func TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable(t *testing.T) {
 		"a quiet log":      {func(s *server) { s.submit(newProposal()) }, func(s *server) { s.send(newPush(100, nil)) }},
 		"carried records":  {(*server).warmUp, pushes},
 		"kept records": {(*server).warmUp, func(s *server) {
-			s.send(newPush(100, &wal.Once{Key: wal.Digest{1}}))
+			s.send(newPush(100, new(wal.Key)))
 			pushes(s)
 		}},
 		"a pack": {(*server).warmUp, func(s *server) {
@@ -333,7 +333,7 @@ func TestKeptRecordThatIsWrittenAgainOutlastsASecondRestore(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		a.warmUp()
-		a.send(newPush(100, &wal.Once{Key: wal.Digest{1}}))
+		a.send(newPush(100, new(wal.Key)))
 		// This is what a restore between the record's write and its swap leaves.
 		must(0, w.bucket.Delete(w.Context(), w.head().Index.Kept()[0].Link(testRepo).Key))
 		restore := w.backUp()

@@ -134,7 +134,7 @@ func Read(ctx context.Context, fetch wal.ReadFile, segment wal.Segment) ([]wal.E
 	if err != nil {
 		return nil, fmt.Errorf("read history: %w", err)
 	}
-	return wal.DecodeEvents(ctx, data)
+	return wal.DecodeEvents(ctx, data[:max(0, int64(len(data))-segment.Index.Size)])
 }
 
 func retained(s *wal.State, at wal.Position) error {

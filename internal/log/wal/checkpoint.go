@@ -47,15 +47,13 @@ type Manifest struct {
 	Receipts []Segment `cbor:"6,keyasint,omitempty"`
 	// DeletedTables has the refs of each of Facts.Recoverable.
 	DeletedTables [][]bucket.Link `cbor:"7,keyasint,omitempty"`
-	// DatedReceipts says that there are receipts with a [Receipt.Unix]. An earlier build then knows that they are newer, and not damaged.
-	DatedReceipts bool `cbor:"8,keyasint,omitempty"`
 	// Sum is the checkpoint's.
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // memory is the part of a state that is not small.
 type memory struct {
-	Verdicts    []remembered `cbor:"1,keyasint,omitempty"`
+	Verdicts    []storedRow  `cbor:"1,keyasint,omitempty"`
 	Recent      []*RecentRef `cbor:"2,keyasint,omitempty"`
 	DefaultTips []git.ID     `cbor:"3,keyasint,omitempty"`
 	Timeline    Timeline     `cbor:"4,keyasint,omitzero"`
@@ -66,13 +64,20 @@ type memory struct {
 	Prefixes     []listedPrefix `cbor:"60,keyasint,omitempty"`
 	Bases        []*RecentRef   `cbor:"61,keyasint,omitempty"`
 	Landings     []*Receipt     `cbor:"70,keyasint,omitempty"`
+	Refusals     []storedRow    `cbor:"71,keyasint,omitempty"`
 }
 
 // MemoryBytes estimates how much of the heap the state's memory takes, which no checkpoint frees.
 func (s *State) MemoryBytes() int64 {
 	const itemBytes, deletedNameBytes = 112, 8
-	items := s.verdicts.Len() + s.Recent.Len() + s.Recent.bases.Len()
-	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*s.deletions.names) + s.receipts.bytes + s.landings.bytes
+	items := s.rowsInMemory() + s.Recent.Len() + s.Recent.bases.Len()
+	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*s.deletions.names) +
+		s.receipts.shelves[ofKeys].bytes + s.receipts.shelves[ofLandings].bytes
+}
+
+func (s *State) rowsInMemory() int {
+	shelves := &s.receipts.shelves
+	return shelves[ofEntries].len() + shelves[ofLandings].len() + shelves[ofRefusals].len()
 }
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
@@ -80,11 +85,11 @@ func (s *State) MemoryBytes() int64 {
 func (s *State) EncodeMemory() []byte {
 	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
 	recent := s.Recent.Len() + s.Recent.bases.Len() + len(s.Recent.DefaultTips) + len(s.Recent.listed)
-	if s.verdicts.Len()+recent+len(fingerprints)+s.deletions.names == 0 && s.landings.bytes == 0 && s.Timeline.Latest.Position == 0 {
+	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names == 0 && s.Timeline.Latest.Position == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
-		Verdicts:     slices.Collect(s.verdicts.Scan),
+		Verdicts:     s.receipts.stored(ofEntries),
 		Recent:       s.Recent.byName.Items(),
 		Bases:        s.Recent.bases.byName.Items(),
 		DefaultTips:  s.Recent.DefaultTips,
@@ -93,14 +98,15 @@ func (s *State) EncodeMemory() []byte {
 		TipMoves:     s.Recent.tipMoves,
 		Fingerprints: fingerprints,
 		Deletions:    s.deletions.items,
-		Landings:     s.landings.from(0),
+		Landings:     s.receipts.detailsFrom(ofLandings, 0),
+		Refusals:     s.receipts.stored(ofRefusals),
 	})
 }
 
 // NewCheckpoint returns the checkpoint for a manifest that was made from s. If
 // the manifest is too large to be inline, it is first stored through write.
 func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
-	m.Sum, m.DatedReceipts = s.Fingerprint().Sum, s.receipts.dated
+	m.Sum = s.Fingerprint().Sum
 	c = Checkpoint{Position: m.Position, Sum: m.Sum, Nonce: NewNonce(), Follows: s.Base, Generation: s.Generation}
 	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
 		c.Inline = data
@@ -162,11 +168,10 @@ func Load(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*St
 	for _, one := range mem.Deletions {
 		s.deletions.add(one)
 	}
-	for _, v := range mem.Verdicts {
-		s.verdicts.Load(v)
-	}
+	s.receipts.load(ofEntries, mem.Verdicts)
+	s.receipts.load(ofRefusals, mem.Refusals)
 	for _, answer := range mem.Landings {
-		s.landings.add(answer)
+		s.receipts.addReceipt(ofLandings, *answer)
 	}
 	s.receiptSegments = m.Receipts
 	for _, tables := range m.DeletedTables {

@@ -86,7 +86,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
 		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2 * 600}, After: s.Fingerprint(), Since: s.Position,
 	}
-	once := onceFor(rapid.Uint32Range(0, 9).Draw(t, "key"), 1)
+	once := keyFor(rapid.Uint32Range(0, 9).Draw(t, "key"), 1)
 	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})
 	name := rapid.SampledFrom([]string{main, topic, topic + "/x", "refs/tags/v1"})
 	pack := &Pack{Link: bucket.NewLink(testRepo.NewKey(s.Generation, KindPack), []byte("pack"))}
@@ -94,7 +94,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	run := namesOf(s.Packs[start:rapid.IntRange(start, len(s.Packs)).Draw(t, "end")]...)
 	switch rapid.IntRange(0, 19).Draw(t, "operation") {
 	case 9:
-		e.Refuse = &Refuse{Once: once}
+		e.Request, e.Refuse = once, &Refuse{}
 	case 10:
 		e.Create = &Create{}
 	case 11:
@@ -114,7 +114,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	default:
 		e.Push = &Push{Pack: pack, Rights: rapid.SampledFrom([]DefaultBranchRights{MayChangeDefault, MayChooseDefault, 0}).Draw(t, "rights")}
 		if rapid.IntRange(0, 3).Draw(t, "keyed") == 3 {
-			e.Push.Once = &once
+			e.Request = once
 		}
 		for _, name := range rapid.SliceOfNDistinct(name, 1, 3, rapid.ID).Draw(t, "names") {
 			old := rapid.OneOf(rapid.Just(refsOf(s)[name]), rapid.Just(refsOf(s)[name]), value)

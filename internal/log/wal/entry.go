@@ -1,8 +1,7 @@
 package wal
 
 import (
-	"bytes"
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -18,8 +17,11 @@ type EntryID struct {
 	Nonce Nonce
 }
 
-func (id EntryID) less(other EntryID) bool {
-	return cmp.Or(cmp.Compare(id.Stamp, other.Stamp), bytes.Compare(id.Nonce[:], other.Nonce[:])) < 0
+// key begins with the stamp, so that the rows of recent entries lie together.
+func (id EntryID) key() (key RequestID) {
+	binary.BigEndian.PutUint32(key[:], uint32(id.Stamp))
+	copy(key[4:], id.Nonce[:])
+	return key
 }
 
 // An Entry proposes one change to a repository. Exactly one of its operations
@@ -58,6 +60,8 @@ type Entry struct {
 	Since Position `cbor:"8,keyasint,omitempty"`
 	// Format is that of the rules by which the entry is judged. [Propose] sets it.
 	Format Format `cbor:"9,keyasint,omitempty"`
+	// Request is the one that a [Push] or a [Refuse] answers.
+	Request Request `cbor:"20,keyasint,omitzero"`
 	// Needs is the keys that must be seen before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`
 
@@ -84,14 +88,13 @@ type Entry struct {
 	Refuse      *Refuse      `cbor:"39,keyasint,omitempty"`
 	Ask         *Ask         `cbor:"45,keyasint,omitempty"`
 	Consent     *Consent     `cbor:"46,keyasint,omitempty"`
+	Abandon     *Abandon     `cbor:"47,keyasint,omitempty"`
 
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
-	// Label is for whoever gives the entry its id.
-	Label Label `cbor:"-"`
 }
 
 // An operation is what an entry does. It changes the repository only if it accepts.
@@ -103,7 +106,7 @@ type operation interface {
 // operations returns those that are set.
 func (e *Entry) operations() []operation {
 	return slices.Concat(
-		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse),
+		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),

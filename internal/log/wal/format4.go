@@ -38,6 +38,8 @@ func (old *index4) translate() Index {
 type manifest4 struct {
 	Manifest
 	Facts facts4 `cbor:"2,keyasint"`
+	// DatedReceipts only kept earlier builds out.
+	DatedReceipts bool `cbor:"8,keyasint"`
 }
 
 type facts4 struct {
@@ -52,14 +54,20 @@ func (old *manifest4) translate() Manifest {
 
 type memory4 struct {
 	memory
+	Verdicts verdicts4 `cbor:"1,keyasint"`
+	Landings receipts4 `cbor:"70,keyasint"`
 }
 
 func (old *memory4) translate() memory {
+	old.memory.Verdicts = old.Verdicts.translate()
+	old.memory.Landings = old.Landings.translate()
 	return old.memory
 }
 
 type entry4 struct {
 	Entry
+	Push   *push4   `cbor:"10,keyasint"`
+	Refuse *refuse4 `cbor:"39,keyasint"`
 }
 
 func decodeEntry4(body []byte) (*Entry, error) {
@@ -69,5 +77,11 @@ func decodeEntry4(body []byte) (*Entry, error) {
 	}
 	e := &old.Entry
 	e.Format = Format4
+	if old.Push != nil {
+		old.Push.translateInto(e)
+	}
+	if old.Refuse != nil {
+		old.Refuse.translateInto(e)
+	}
 	return e, nil
 }

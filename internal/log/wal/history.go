@@ -52,6 +52,8 @@ type Segment struct {
 	Link  bucket.Link `cbor:"1,keyasint"`
 	First Position    `cbor:"2,keyasint"`
 	Last  Position    `cbor:"3,keyasint"`
+	// Index, unless zero, is the end of the file, which follows the events and is their [DepartureIndex].
+	Index bucket.Link `cbor:"4,keyasint,omitzero"`
 }
 
 // EncodeEvents returns the content of a segment.

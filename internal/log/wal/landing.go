@@ -19,23 +19,25 @@ const LandingLifetime = 30 * time.Second
 const maxLandingRefusalBytes = refusalWeight * (32 << 20)
 
 // A Stack is the landings that one [Push] answers, in the order in which they were merged. The push
-// has one update, which may leave the branch as it is. With no update, as earlier builds logged it, it only stores its pack.
+// has one update, which may leave the branch as it is. With no update, as format 4 allowed, it only stores its pack.
 type Stack struct {
 	Landings []Landing `cbor:"1,keyasint,omitempty"`
-	// MindsNamesakes is unset in the stacks of earlier builds, which did not ask [Namesakes]. Those keep their verdicts.
-	MindsNamesakes bool `cbor:"2,keyasint,omitempty"`
 	// Uploads are the packs of its large landings, and are listed before the push's own. Each was checked in the entry's generation.
 	Uploads []*Pack `cbor:"3,keyasint,omitempty"`
+
+	// ignoresNamesakes is true of some stacks of format 4.
+	ignoresNamesakes bool
 }
 
 // A Landing is one request to merge something into a branch, with its outcome.
 type Landing struct {
-	ID Digest `cbor:"1,keyasint"`
+	// ID is new each time that the landing is sent after it was withdrawn.
+	ID RequestID `cbor:"1,keyasint"`
 	// Since is the position of the log when it was sent.
 	Since Position `cbor:"2,keyasint"`
-	// Accounts are its sender's, as in a [Once].
+	// Accounts are its sender's, as in a [Key].
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
-	Once     *Once     `cbor:"4,keyasint,omitempty"`
+	Request  Request   `cbor:"8,keyasint,omitzero"`
 	Landed
 	Code Code `cbor:"5,keyasint,omitempty"`
 	// Refusal means nothing to the log.
@@ -60,7 +62,7 @@ type LostStack struct {
 	Branch   string
 	Position Position
 	// ID and Since are those of the stack's first landing that had no answer.
-	ID    Digest
+	ID    RequestID
 	Since Position
 }
 
@@ -71,7 +73,7 @@ func (s *State) Awaits(lost LostStack) bool {
 
 // Answer returns what has become of a landing. If its repository has been deleted, that is the answer.
 func (s *State) Answer(l *Landing) (Outcome, *Receipt) {
-	switch receipt, answered := s.landings.get(l.ID); {
+	switch receipt, answered := s.receipts.get(l.ID); {
 	case answered:
 		return Decided, receipt
 	case l.Since < max(s.Purged, s.Timeline.Ago(LandingLifetime)):
@@ -87,12 +89,10 @@ func (s *State) isPending(l Landing) bool {
 	return outcome == Pending
 }
 
-// AdmitLanding returns what the keys and the protections say to a landing.
+// AdmitLanding returns what earlier answers and the protections say to a landing.
 func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
-	if l.Once != nil {
-		if code := s.roomForKey(l.receipt(l.Once.Key, 0)); code != Accepted {
-			return code, nil
-		}
+	if code := s.admit(l.Request, l.Refusal); code != Accepted {
+		return code, nil
 	}
 	// A landing can only move its branch forward, so the values do not matter.
 	return s.Settings.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
@@ -100,18 +100,7 @@ func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
 func (c Code) byAdmission() bool {
-	return c == Repeated || c == NoRoomForKey || c == ProtectedFromWriter || c == ProtectedFromShadow
-}
-
-// answersKey reports whether a landing's code is the answer to its idempotency key too.
-func (c Code) answersKey() bool { return c != Repeated && c != NoRoomForKey && c != Withdrawn }
-
-func (l *Landing) receipt(key Digest, at Position) *Receipt {
-	r := &Receipt{Key: key, Verdict: Verdict{Code: l.Code, Position: at}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts}
-	if l.Once != nil {
-		r.Request = l.Once.Request
-	}
-	return r
+	return c == Repeated || c == NoRoomForKey || c == TooOld || c == ProtectedFromWriter || c == ProtectedFromShadow
 }
 
 func (p *Push) validStack() bool {
@@ -119,7 +108,7 @@ func (p *Push) validStack() bool {
 		return len(p.Stack.Landings)+len(p.Stack.Uploads) == 0
 	}
 	u, malformed := p.Updates[0], slices.ContainsFunc(p.Stack.Uploads, func(p *Pack) bool { return !p.valid() })
-	return len(p.Updates) == 1 && p.Once == nil && !u.Forced && u.Old.IsZero() == u.New.IsZero() && !malformed
+	return len(p.Updates) == 1 && !u.Forced && u.Old.IsZero() == u.New.IsZero() && !malformed
 }
 
 // applyStack gives all the answers of a stack, or none.
@@ -153,7 +142,7 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 	}
 	event, tip := Event{Kind: EventPush, Updates: p.Updates}, u.Old
 	for _, l := range p.Stack.Landings {
-		s.answer(&l)
+		s.answerLanding(e, &l)
 		if l.Code == Accepted && l.New != tip {
 			event.Landed = append(event.Landed, l.Landed)
 			tip = l.New
@@ -173,8 +162,8 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 
 // stands reports whether each landing is still to be answered, and is admitted or not as its stacker found.
 func (k *Stack) stands(s *State, branch string) (bool, error) {
-	seen := make(map[Digest]bool, len(k.Landings))
-	first := func(id Digest) bool {
+	seen := make(map[RequestID]bool, len(k.Landings))
+	first := func(id RequestID) bool {
 		defer func() { seen[id] = true }()
 		return !seen[id]
 	}
@@ -184,28 +173,24 @@ func (k *Stack) stands(s *State, branch string) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if admitted == ProtectedFromShadow && !k.MindsNamesakes {
+		if admitted == ProtectedFromShadow && k.ignoresNamesakes {
 			admitted = Accepted
 		}
 		misjudged := admitted != l.Code && (admitted != Accepted || l.Code.byAdmission())
-		keyTwice := l.Once != nil && !first(l.Once.Key)
-		if outcome != Pending || !first(l.ID) || keyTwice || (misjudged && l.Code != Withdrawn) {
+		askedTwice := l.Request.ID != RequestID{} && !first(l.Request.ID)
+		if outcome != Pending || !first(l.ID) || askedTwice || (misjudged && l.Code != Withdrawn) {
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-func (s *State) answer(l *Landing) {
-	if l.Once != nil && l.Code.answersKey() {
-		first := l.receipt(l.Once.Key, s.Position)
-		first.Unix = l.Once.Unix
-		s.receipts.add(first)
-	}
+func (s *State) answerLanding(e *Entry, l *Landing) {
+	receipt := Receipt{ID: l.ID, Verdict: Verdict{Code: l.Code, Position: s.Position}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts}
+	s.answer(e, l.Request, receipt)
 	// A landing is always answered, so only the details of a refusal are charged for.
-	receipt := l.receipt(l.ID, s.Position)
-	if len(l.Refusal) == 0 || !s.landings.hasRoom(receipt, maxLandingRefusalBytes) {
+	if len(l.Refusal) == 0 || !s.receipts.shelves[ofLandings].hasRoom(&receipt, maxLandingRefusalBytes) {
 		receipt.Refusal, receipt.Accounts = nil, nil
 	}
-	s.landings.add(receipt)
+	s.receipts.addReceipt(ofLandings, receipt)
 }

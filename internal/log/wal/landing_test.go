@@ -66,7 +66,7 @@ func TestALandingIsTooOldBeforeItsAnswerIsForgotten(t *testing.T) {
 		e.Seen = TimeMark{Position: s.Position, Unix: 1000 + second}
 		s.log(e, Outdated)
 	}
-	if outcome, _ := s.Answer(&l); outcome != Forgotten || s.landings != (receipts{}) {
+	if outcome, _ := s.Answer(&l); outcome != Forgotten || s.receipts.shelves[ofLandings] != (shelf{}) {
 		t.Errorf("want the answer forgotten; the outcome is %d", outcome)
 	}
 }
@@ -99,7 +99,7 @@ func TestAKeyIsLandedOnce(t *testing.T) {
 	s := newLandingStory(t)
 	keyed := func(key uint32, code Code) Landing {
 		l := s.landing("ann", code, valueB)
-		l.Once = new(onceFor(key))
+		l.Request = keyFor(key)
 		return l
 	}
 	s.log(stackOf(valueA, valueA, keyed(1, Withdrawn)), Accepted)
@@ -108,7 +108,7 @@ func TestAKeyIsLandedOnce(t *testing.T) {
 	s.log(stackOf(valueB, valueC, keyed(1, Accepted)), Outdated)
 	s.log(stackOf(valueB, valueC, keyed(2, Accepted)), Outdated)
 	s.log(stackOf(valueB, valueB, keyed(1, Repeated)), Accepted)
-	s.log(keyedPush(onceFor(2), set(landedOn, valueB, valueC)), Repeated)
+	s.log(keyedPush(keyFor(2), set(landedOn, valueB, valueC)), Repeated)
 	if got := s.ReceiptsFrom(0); len(got) != 2 || got[0].Verdict.Code != Accepted || got[1].Verdict.Code != Conflict {
 		t.Errorf("want both keys' first answers, from one position; got %+v", got)
 	}
@@ -117,10 +117,9 @@ func TestAKeyIsLandedOnce(t *testing.T) {
 func TestOneTokenHasRoomForAnHourOfLandings(t *testing.T) {
 	const keys = 200 * 3600
 	accounts := []Account{1, 2, 3, 4} // A subject, a token, one narrowed from that, and its own use.
-	var r receipts
-	r.add(&Receipt{Accounts: accounts})
-	r.charge(accounts, keys*receiptBytes)
-	if !r.hasRoom(&Receipt{Accounts: accounts}, maxReceiptBytes) {
+	var r shelf
+	r.charge(accounts, (1+keys)*receiptBytes)
+	if !r.hasRoom(&Receipt{Accounts: accounts}, maxKeyBytes) {
 		t.Errorf("no room after %d keys", keys)
 	}
 }
@@ -143,24 +142,24 @@ func TestAStackWithNoUpdateOnlyStoresItsPack(t *testing.T) {
 func TestLandingsMindNamesakesButEarlierStacksKeepTheirVerdicts(t *testing.T) {
 	s := newLandingStory(t)
 	s.log(pushOf(set("refs/tags/main", none, valueA)), Accepted)
-	minding := func(from, to git.ID, l Landing) Entry {
+	earlier := func(from, to git.ID, l Landing) Entry {
 		e := stackOf(from, to, l)
-		e.Push.Stack.MindsNamesakes = true
+		e.Push.Stack.ignoresNamesakes = true
 		return e
 	}
-	s.log(minding(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Outdated)
+	s.log(stackOf(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Outdated)
 	// The protection comes between the making of a stack and its entry.
-	overtaken := minding(valueA, valueB, s.landing("bob", Accepted, valueB))
+	overtaken := stackOf(valueA, valueB, s.landing("bob", Accepted, valueB))
 	s.log(Entry{Configure: &Configure{Settings: Settings{Protections: []Protection{{Pattern: "refs/tags/main", Writers: []string{"ann"}}}}}}, Accepted)
 	s.log(overtaken, Outdated)
-	s.log(minding(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Accepted)
-	s.log(minding(valueA, valueB, s.landing("ann", Accepted, valueB)), Accepted)
+	s.log(stackOf(valueA, valueA, s.landing("bob", ProtectedFromShadow, valueA)), Accepted)
+	s.log(stackOf(valueA, valueB, s.landing("ann", Accepted, valueB)), Accepted)
 	admin := s.landing("bob", Accepted, valueC)
 	admin.Administers = true
-	s.log(minding(valueB, valueC, admin), Accepted)
+	s.log(stackOf(valueB, valueC, admin), Accepted)
 
-	s.log(stackOf(valueC, valueC, s.landing("bob", Conflict, valueC)), Accepted)
-	s.log(stackOf(valueC, valueA, s.landing("bob", Accepted, valueA)), Accepted)
+	s.log(earlier(valueC, valueC, s.landing("bob", Conflict, valueC)), Accepted)
+	s.log(earlier(valueC, valueA, s.landing("bob", Accepted, valueA)), Accepted)
 }
 
 // A receiver that gives up withdraws its intent, and a sweep may then delete its upload while the stack is on its way.

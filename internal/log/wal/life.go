@@ -1,6 +1,10 @@
 package wal
 
-import "kedge.dev/kedge/internal/log/refs"
+import (
+	"math"
+
+	"kedge.dev/kedge/internal/log/refs"
+)
 
 // Life is whether a log holds a repository.
 type Life uint8
@@ -67,10 +71,11 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	s.erase()
 	s.forgetDeleted(s.Position)
 	s.Purged = s.Position
-	s.landings = receipts{}
-	s.verdicts.Clear() // A stamp may lie ahead of the purge.
-	s.receipts.forgetThrough(p.ExpiredKeys, e)
-	if s.receipts.byKey == nil {
+	for _, name := range []shelfName{ofEntries, ofLandings, ofRefusals} {
+		s.receipts.forgetBefore(name, math.MaxUint64) // A stamp may lie ahead of the purge.
+	}
+	s.forgetKeys(p.ExpiredKeys, e)
+	if s.receipts.shelves[ofKeys].len() == 0 {
 		s.Timeline = Timeline{} // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)

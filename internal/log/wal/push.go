@@ -17,7 +17,6 @@ type Push struct {
 	// that the updates name is in packs that were live in the entry's generation.
 	Pack    *Pack    `cbor:"2,keyasint,omitempty"`
 	Options []string `cbor:"3,keyasint,omitempty"`
-	Once    *Once    `cbor:"8,keyasint,omitempty"`
 	// Revision, unless zero, is that of the settings which called for the push.
 	Revision Position `cbor:"9,keyasint,omitempty"`
 	// Rights says what the pusher may do to the default branch.
@@ -50,7 +49,7 @@ func (u Update) needsForce() bool {
 	return u.Forced || (moves && strings.HasPrefix(u.Name, "refs/tags/"))
 }
 
-// apply decides a push. With an idempotency key, only the first verdict counts.
+// apply decides a push. Only the first final verdict of its request counts.
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 	s.Lead = min(p.Lead, maxLead)
 	if p.Lapsed == s.Waiting.Paused {
@@ -59,29 +58,24 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 	if p.Stack != nil {
 		return p.applyStack(s, e)
 	}
-	if p.Once == nil || len(p.Updates) == 0 {
-		return p.attempt(s, e)
+	if e.Request.Key != nil {
+		// Whether a log holds a repository must not depend on keys, which [Index.Alive] does not read.
+		if s.Life != Alive {
+			return verdict(NoRepository)
+		}
+		s.forgetOldReceipts(e)
 	}
-	// Whether a log holds a repository must not depend on receipts, which
-	// [Index.Alive] does not read.
-	if s.Life != Alive {
-		return verdict(NoRepository)
-	}
-	receipt := p.Once.receipt()
-	if code := s.admitKey(receipt, s.Timeline, e); code != Accepted {
+	if code := s.admit(e.Request, nil); code != Accepted {
 		return verdict(code)
 	}
 	v, err := p.attempt(s, e)
-	triesAgain := v.Code == Stale || (v.Code == Moved && p.Once.AnyOld)
-	if err == nil && !triesAgain {
-		v.Position = s.Position
-		receipt.Verdict, receipt.New = v, p.Updates[0].New
-		s.receipts.add(receipt)
+	if err == nil && len(p.Updates) > 0 {
+		s.answer(e, e.Request, Receipt{Verdict: v, New: p.Updates[0].New})
 	}
 	return v, err
 }
 
-// attempt applies the push, without regard to its idempotency key.
+// attempt applies the push, without regard to its request.
 func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	if p.checkObjects(s, e) == Stale {
 		return verdict(Stale)
@@ -115,6 +109,14 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
 	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 	return verdict(Accepted)
+}
+
+// Try returns the verdict that a push which only deletes would get at the state's position.
+func (s *State) Try(p *Push, actor string) (Verdict, error) {
+	if s.Life != Alive {
+		s = NewState(s.Repo)
+	}
+	return p.check(s, &Entry{Actor: actor, Since: s.Position})
 }
 
 // checkObjects returns [Stale] if the push's objects may have been collected.

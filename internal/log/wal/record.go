@@ -73,7 +73,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 	files := e.files()
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
-		MayBeCarried: e.Push != nil && e.Push.Once == nil && e.Push.Stack == nil && len(files) == 0,
+		MayBeCarried: e.Push != nil && e.Request.Key == nil && e.Push.Stack == nil && len(files) == 0,
 		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, seen: e.Seen,
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
@@ -100,11 +100,13 @@ func (p Proposal) DateOf(ix *Index) int64 {
 	return p.seen.Unix
 }
 
-// AsStale returns what is logged in place of a proposal whose files are gone: an entry with the
-// same id, made for a log that never was. So its verdict is [Stale], unless it has one already.
-func (p Proposal) AsStale() Proposal {
-	return must(Propose(&Entry{ID: p.ID, After: Fingerprint{Sum: 1}, Revoke: &Revoke{}}))
-}
+// AsStale returns what is logged in place of a proposal whose files are gone.
+func (p Proposal) AsStale() Proposal { return must(Propose(&Entry{ID: p.ID, Abandon: &Abandon{}})) }
+
+// Abandon gives its entry's id the verdict [Stale], unless that has one already.
+type Abandon struct{}
+
+func (*Abandon) apply(*State, *Entry) (Verdict, error) { return verdict(Stale) }
 
 // ParseProposals splits a run of proposals. It reads each one through, because
 // an entry that no server can apply would stop the log for good.
@@ -165,11 +167,14 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 		return nil, err
 	}
 	var entries []*Entry
-	for len(rest) > 0 {
+	for len(rest) > 0 && !isWriteNonce(rest) {
 		var e *Entry
 		e, rest, err = cutEntry(rest)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		if isWriteNonce4(e) {
+			break
 		}
 		if len(e.Inline) > 0 {
 			e.Push.Pack = &Pack{Link: bucket.NewLink(key, e.Inline)}

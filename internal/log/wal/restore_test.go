@@ -73,7 +73,7 @@ func TestRestoreIsAFenceAndRewindsNothing(t *testing.T) {
 	first := s.lands(acknowledged, Accepted)
 	backup := refsOf(s.State)
 	s.log(Entry{Hold: &Hold{Keys: []string{"held"}}}, Accepted)
-	s.log(Entry{Refuse: &Refuse{Once: onceFor(1, 1)}}, Accepted)
+	s.log(Entry{Request: keyFor(1, 1), Refuse: &Refuse{}}, Accepted)
 	s.log(Entry{Configure: &Configure{Settings: Settings{Revision: s.Settings.Revision, ListAllOnPush: true}}}, Accepted)
 	earlier := []*Entry{
 		s.prepared(pushOf(set(topic, none, valueB))),
@@ -86,7 +86,7 @@ func TestRestoreIsAFenceAndRewindsNothing(t *testing.T) {
 		s.lands(e, Stale)
 	}
 	s.wantRefs(backup)
-	_, answered := s.Receipt(onceFor(1, 1).Key)
+	_, answered := s.Receipt(keyFor(1, 1).ID)
 	if s.wantOutcome(acknowledged, Decided) != first || !answered || !s.Held("held") || !s.Settings.ListAllOnPush {
 		t.Errorf("a verdict, a key's answer, a hold or a setting is lost: %+v", s.Facts)
 	}

@@ -33,9 +33,10 @@ type State struct {
 	Timeline Timeline
 
 	ancestry
-	answers
-	verdicts  verdicts
-	deletions deletions
+	receipts receipts
+	// receiptSegments hold the receipts of keys up to Base.
+	receiptSegments []Segment
+	deletions       deletions
 	// restoreTables is for the restores after Base.
 	restoreTables []restoreTables
 }
@@ -105,6 +106,8 @@ type LogFacts struct {
 	Holds []Share `cbor:"22,keyasint,omitempty"`
 	// Recoverable is the deleted repositories of the name that can be undeleted, oldest first.
 	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
+	// ForgottenRefusal is the position of the last refusal that has given way to another.
+	ForgottenRefusal Position `cbor:"88,keyasint,omitempty"`
 	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
 	Parting []Hook `cbor:"87,keyasint,omitempty"`
 }
@@ -116,7 +119,6 @@ func NewState(repo Repo) *State {
 		ancestry: ancestry{origin: NewNonce()},
 		Refs:     refs.NewMap(),
 		Recent:   newRecent(),
-		verdicts: verdicts{newTree(func(a, b remembered) bool { return a.ID.less(b.ID) })},
 	}
 }
 
@@ -133,9 +135,7 @@ func (s *State) Clone() *State {
 	next.Packs = slices.Clip(s.Packs)
 	next.Refs = s.Refs.Clone()
 	next.Recent = s.Recent.clone()
-	next.verdicts = verdicts{s.verdicts.Copy()}
 	next.receipts = s.receipts.clone()
-	next.landings = s.landings.clone()
 	return &next
 }
 
@@ -152,7 +152,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
 		}
 		verdict.Position = s.Position
-		s.verdicts.Set(remembered{ID: e.ID, Verdict: verdict})
+		s.receipts.add(ofEntries, e.ID.Stamp, row{id: e.ID.key(), verdict: verdict})
 	case Forgotten:
 		verdict = Verdict{Code: Void, Position: s.Position}
 	case Decided:
@@ -160,8 +160,8 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	if e.closesGeneration() {
 		s.Generation++
 	}
-	s.verdicts.forgetBefore(s.memoryFloor())
-	s.forgetOldReceipts(s.Timeline, e)
+	s.receipts.forgetBefore(ofEntries, s.memoryFloor())
+	s.forgetOldReceipts(e)
 	s.ForgottenDeletion = max(s.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
 	return verdict, nil
 }

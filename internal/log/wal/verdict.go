@@ -1,10 +1,6 @@
 package wal
 
-import (
-	"time"
-
-	"github.com/tidwall/btree"
-)
+import "time"
 
 // Window is how many positions past its stamp an entry may land. It bounds the
 // memory of ids, and is counted in positions so that no clock is involved.
@@ -47,7 +43,7 @@ const (
 	Outdated
 	// Full: the entry would pass a bound on the state's size.
 	Full
-	// Repeated: the idempotency key already has a [Receipt].
+	// Repeated: the [Request] already has a [Receipt].
 	Repeated
 	// NotForward: an update that is [Update.ForwardOnly] needs force.
 	NotForward
@@ -63,10 +59,12 @@ const (
 	Conflict
 	// Unlandable: the landing cannot be made as it was asked for.
 	Unlandable
-	// Withdrawn: the landing was not tried, and its idempotency key has no answer.
+	// Withdrawn: the landing was not tried, and its request has no answer.
 	Withdrawn
 	// ProtectedFromShadow: the ref and another would be taken for each other, and one is protected. See [Namesakes].
 	ProtectedFromShadow
+	// TooOld: the log may have refused the [Request], and forgotten that.
+	TooOld
 )
 
 var codeText = map[Code]string{
@@ -89,6 +87,7 @@ var codeText = map[Code]string{
 	Refused:             "refused",
 	ProtectedFromPush:   "protected ref: it takes landings only, so push to refs/for/BRANCH",
 	ProtectedFromShadow: "a protected branch or tag may not share its short name with another ref: choose another name, or delete the other ref",
+	TooOld:              "the push began over an hour ago, and the repository has refused too many since to tell its copies; push again, or in parts",
 	Conflict:            "the change conflicts with the branch",
 	Unlandable:          "the change cannot be landed",
 	Withdrawn:           "the server could not get to the change; try again shortly",
@@ -118,17 +117,10 @@ const (
 	Forgotten
 )
 
-// remembered is an id's first verdict.
-type remembered struct {
-	_       struct{} `cbor:",toarray"`
-	ID      EntryID
-	Verdict Verdict
-}
-
 // Outcome returns what has become of the entry with the given id.
 func (s *State) Outcome(id EntryID) (Outcome, Verdict) {
-	if first, ok := s.verdicts.Get(remembered{ID: id}); ok {
-		return Decided, first.Verdict
+	if first, ok := s.receipts.row(id.key()); ok {
+		return Decided, first.verdict
 	}
 	switch {
 	case id.Stamp < s.memoryFloor():
@@ -165,13 +157,4 @@ func (s *State) OutcomeOf(p Proposal, sent Position) (Outcome, Verdict) {
 // to look can still tell "void" from "applied long ago".
 func (s *State) memoryFloor() Position {
 	return max(s.Purged, s.Position-min(s.Position, 2*Window))
-}
-
-// verdicts is the first verdicts, in the order of their ids.
-type verdicts struct{ *btree.BTreeG[remembered] }
-
-func (v verdicts) forgetBefore(stamp Position) {
-	for oldest, ok := v.Min(); ok && oldest.ID.Stamp < stamp; oldest, ok = v.Min() {
-		v.PopMin()
-	}
 }

@@ -51,7 +51,7 @@ func TestEdgesOfTheWindow(t *testing.T) {
 	s.wantOutcome(late, Forgotten)
 	s.lands(last, Void)
 	s.wantRefs(nil)
-	if n := s.verdicts.Len(); n > int(2*Window) {
+	if n := s.receipts.byID.Len(); n > int(2*Window) {
 		t.Fatalf("%d verdicts are remembered", n)
 	}
 }
@@ -104,7 +104,7 @@ func TestGenerationClosesWhateverTheVerdict(t *testing.T) {
 }
 
 func TestEveryCodeHasWords(t *testing.T) {
-	for code := Accepted; code <= Full; code++ {
+	for code := Accepted; code <= TooOld; code++ {
 		if code.String() == "" {
 			t.Errorf("code %d has none", code)
 		}

@@ -23,7 +23,8 @@ type Caller struct {
 	// overRate is the refusal that is due unless the request only deletes.
 	overRate error
 	// named is the position that the client gave, if any.
-	named wal.Position
+	named        wal.Position
+	lostPosition bool
 }
 
 // Repo returns the name of the repository.
@@ -166,8 +167,18 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	if r.Since == 0 {
 		r.Arrived = func() wal.Position { return c.door.since }
 	}
-	position, err := push.Do(ctx, &c.door, r)
+	position, err := c.push(ctx, r)
 	return position, c.unlessCopied(ctx, c.sendingOfPush(r), err)
+}
+
+func (c *Caller) push(ctx context.Context, r push.Request) (wal.Position, error) {
+	if err := c.checkAmbiguous(ctx, doubtsOfPush(r)); err != nil {
+		return 0, err
+	}
+	if onlyDeletes(r.Updates) {
+		return c.deleteRefs(ctx, r)
+	}
+	return push.Do(ctx, &c.door, r)
 }
 
 func (c *Caller) administers() bool { return c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil }
@@ -223,9 +234,9 @@ func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 // Refuse makes a refusal the answer to an idempotency key, unless the key has one, and returns
 // the key's answer. Own is the position of the entry that it logged for that, if any. Keys belong
 // to the name and outlast a deletion, so this alone is not bound to one repository.
-func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Receipt, own wal.Position, err error) {
+func (c *Caller) Refuse(ctx context.Context, request wal.Request, refusal []byte) (answer *wal.Receipt, own wal.Position, err error) {
 	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
-		if receipt, ok := s.Receipt(refuse.Once.Key); ok {
+		if receipt, ok := s.Receipt(request.ID); ok {
 			if receipt.Verdict.Code == wal.Accepted {
 				if err := c.Vouch(ctx, s.State, receipt); err != nil {
 					return err
@@ -236,7 +247,7 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 		}
 		verdict, err := wal.Verdict{Code: wal.NoRoomForKey}, error(nil)
 		if s.HasRoomForKey() {
-			verdict, err = c.Propose(ctx, s.State, wal.Entry{Refuse: refuse})
+			verdict, err = c.Propose(ctx, s.State, wal.Entry{Request: request, Refuse: &wal.Refuse{Answer: refusal}})
 		}
 		own = verdict.Position
 		switch {
@@ -245,7 +256,7 @@ func (c *Caller) Refuse(ctx context.Context, refuse *wal.Refuse) (answer *wal.Re
 		case err != nil:
 			return err
 		case verdict.Code == wal.NoRoomForKey:
-			answer = &wal.Receipt{Request: refuse.Once.Request, Verdict: verdict}
+			answer = &wal.Receipt{Digest: request.Key.Digest, Verdict: verdict}
 			return nil
 		}
 		return replica.ErrOvertaken // The next snapshot has the key's answer, whoever gave it.

@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"sync"
@@ -57,7 +58,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		r := openReplica(t)
 
 		// send pushes a tag, from a listing of the empty log.
-		send := func(actor, content string, label wal.Label) error {
+		send := func(actor, content string, label string) error {
 			var objects compose.Pack
 			id, err := objects.Add(git.TypeBlob, []byte(content))
 			if err != nil {
@@ -65,8 +66,8 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 			}
 			request := push.Request{
 				Actor: actor, Updates: []wal.Update{{Name: "refs/tags/v1", New: id}}, Pack: bytes.NewReader(objects.Bytes()),
-				Listed: new(wal.Position), Label: label,
 			}
+			request.Identity = wal.LabelledRequest(actor, label, 0, request.Updates[0])
 			_, err = push.Do(t.Context(), r, request)
 			c := &Caller{Grant: &auth.Grant{Subject: actor}, door: door{gate: new(Gate), replica: r}}
 			return c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
@@ -77,17 +78,17 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 				t.Errorf("%s got %v; want an unknown outcome: %v", who, err, unknown)
 			}
 		}
-		label := wal.NewLabel()
+		label := rand.Text()
 		if err := send("ann", "1", label); err != nil {
 			t.Fatal(err)
 		}
 		check("the copy", send("ann", "1", label), true)
-		check("a rival with the same change", send("ann", "1", wal.NewLabel()), false)
+		check("a rival with the same change", send("ann", "1", rand.Text()), false)
 
 		forgetLabels(t, r)
 		check("the late copy", send("ann", "1", label), true)
-		check("a late rival with another change", send("ann", "2", wal.NewLabel()), false)
-		check("a late rival with another name", send("bob", "1", wal.NewLabel()), false)
+		check("a late rival with another change", send("ann", "2", rand.Text()), false)
+		check("a late rival with another name", send("bob", "1", rand.Text()), false)
 	})
 }
 
@@ -102,15 +103,18 @@ func (h heldUp) Read([]byte) (int, error) {
 // Two pushes share a label. One is refused when the other has left for the log, and its copy comes once the cause has passed.
 func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, label := openReplica(t), wal.NewLabel()
+		r, label := openReplica(t), rand.Text()
 		var objects compose.Pack
 		id, err := objects.Add(git.TypeBlob, []byte("1"))
 		if err != nil {
 			t.Fatal(err)
 		}
-		send := func(u wal.Update, listed *wal.Position, label wal.Label) (wal.Position, error) {
+		send := func(u wal.Update, listed *wal.Position, label string) (wal.Position, error) {
 			request := push.Request{
-				Updates: []wal.Update{u}, Pack: bytes.NewReader(objects.Bytes()), Listed: listed, Label: label,
+				Updates: []wal.Update{u}, Pack: bytes.NewReader(objects.Bytes()),
+			}
+			if listed != nil {
+				request.Identity = wal.LabelledRequest("", label, *listed, u)
 			}
 			position, err := push.Do(t.Context(), r, request)
 			c := &Caller{Grant: new(auth.Grant), door: door{gate: new(Gate), replica: r}}
@@ -123,7 +127,7 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 			}
 			return position
 		}
-		listed := must(send(wal.Update{Name: "refs/tags/topic", New: id}, nil, wal.Label{}))
+		listed := must(send(wal.Update{Name: "refs/tags/topic", New: id}, nil, ""))
 		sendCopy := func() error {
 			_, err := send(wal.Update{Name: "refs/tags/topic/one", New: id}, &listed, label)
 			return err
@@ -136,11 +140,12 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 		if _, refused := errors.AsType[*push.Refusal](sendCopy()); !refused {
 			t.Error("the first copy was not refused")
 		}
-		other := wal.Entry{Label: label, Push: &wal.Push{Updates: []wal.Update{{Name: "refs/tags/other", New: id}}}}
+		other := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/tags/other", New: id}}}}
+		other.Request = wal.LabelledRequest("", label, listed, other.Push.Updates[0])
 		if verdict, err := r.Propose(t.Context(), s.State, other); err != nil || verdict.Code != wal.Accepted {
 			t.Fatal(verdict.Code, err)
 		}
-		must(send(wal.Update{Name: "refs/tags/topic", Old: id}, nil, wal.Label{}))
+		must(send(wal.Update{Name: "refs/tags/topic", Old: id}, nil, ""))
 		if sendCopy() == nil {
 			t.Error("the second copy was applied")
 		}
@@ -150,7 +155,7 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const branch = "refs/heads/main"
-		r, label, source := openReplica(t), wal.NewLabel(), git.ID{2}
+		r, label, source := openReplica(t), rand.Text(), git.ID{2}
 		log := func(e wal.Entry) wal.Position {
 			s, err := r.Confirm(t.Context())
 			if err != nil {
@@ -165,7 +170,7 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		}
 		listed := log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: branch, New: git.ID{1}}}}})
 		landing := wal.Landing{Since: listed, Landed: wal.Landed{Actor: "ann", Source: source, New: source}}
-		label.Put(landing.ID[:])
+		landing.ID, landing.Request = wal.RequestID{1}, wal.LabelledRequest("ann", label, listed, wal.Update{New: source})
 		log(wal.Entry{Push: &wal.Push{
 			Updates: []wal.Update{{Name: branch, Old: git.ID{1}, New: source}}, Stack: &wal.Stack{Landings: []wal.Landing{landing}},
 		}})
@@ -173,9 +178,10 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 			time.Sleep(wal.LandingLifetime)
 			log(wal.Entry{Revoke: &wal.Revoke{}})
 		}
+		forgetLabels(t, r)
 		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{gate: new(Gate), replica: r}}
 		for id, copied := range map[git.ID]bool{source: true, {3}: false} {
-			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Since: listed, Label: label}
+			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Identity: wal.LabelledRequest("ann", label, listed, wal.Update{New: id})}
 			if err := c.unlessCopied(t.Context(), c.sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {
 				t.Errorf("the landing of %v got %v", id, err)
 			}

@@ -15,13 +15,14 @@ import (
 )
 
 // Land lands a change in the caller's name. Its errors are those of [land.Lander.Do], or a [*Denial].
-// It is bound to the request's arrival, unless it has an earlier Since.
+// It is bound to the request's arrival, unless its client has named an earlier position.
 func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) {
 	if err := c.MayLand(r.Branch); err != nil {
 		return land.Result{}, err
 	}
 	if r.DryRun {
-		r.Label = wal.Label{} // None of its copies applies.
+		r.Identity.ID = wal.RequestID{} // None of its copies applies.
+		c.lostPosition = false
 	}
 	err := cmp.Or(c.BeginUpload(ctx), c.overRate)
 	if err == nil {
@@ -33,7 +34,11 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
-	result, err := c.door.gate.Lander.Do(ctx, &c.door, r)
+	var result land.Result
+	err = c.checkAmbiguous(ctx, doubtsOfLanding(r))
+	if err == nil {
+		result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
+	}
 	return result, c.unlessCopied(ctx, c.sendingOfLanding(r), err)
 }
 
@@ -43,8 +48,14 @@ func (c *Caller) CheckLate(ctx context.Context, s *replica.Snapshot, r land.Requ
 }
 
 func (c *Caller) bound(r land.Request) land.Request {
-	r.Since = min(cmp.Or(r.Since, c.door.since), c.door.since)
-	r.Arrived, r.Named = c.door.arrived, c.named
+	if c.named > 0 {
+		r.Identity.Since = new(c.named)
+	}
+	r.Since = c.door.since
+	if named := r.Identity.Since; named != nil {
+		r.Since = min(r.Since, max(*named, 1))
+	}
+	r.Arrived = c.door.arrived
 	return r
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"slices"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -37,10 +36,6 @@ func (c *Caller) countRequest() error {
 		return nil
 	}
 	return c.overRate
-}
-
-func onlyDeletes(updates []wal.Update) bool {
-	return !slices.ContainsFunc(updates, func(u wal.Update) bool { return !u.New.IsZero() })
 }
 
 // effectOf returns what an entry adds and frees if it is accepted. Bytes are freed only by collection.

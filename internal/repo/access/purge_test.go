@@ -21,8 +21,8 @@ func TestPurgeDoesNotBreakOffTheRefusalOfAKey(t *testing.T) {
 		}
 		deleted := log(wal.Entry{Delete: &wal.Delete{}})
 		w.before(buckettest.Swap, func() { log(wal.Entry{Purge: &wal.Purge{Deleted: deleted}}) })
-		refuse := &wal.Refuse{Once: wal.Once{Key: wal.Digest{1}, Request: wal.Digest{2}}, Answer: []byte("no such repository")}
-		if answer, _, err := w.caller(1).Refuse(w.Context(), refuse); err != nil || answer.Request != refuse.Once.Request {
+		request := wal.Request{ID: wal.RequestID{1}, Key: &wal.Key{Digest: wal.Digest{2}}}
+		if answer, _, err := w.caller(1).Refuse(w.Context(), request, []byte("no such repository")); err != nil || answer.Digest != request.Key.Digest {
 			w.Errorf("got %v, %v; want the refusal as the key's answer", answer, err)
 		}
 	})

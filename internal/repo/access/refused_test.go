@@ -61,9 +61,15 @@ func withTwins(t *testing.T, ref string, story func(*twins)) {
 			t.Fatal(err)
 		}
 		w.pack = large.Bytes()
-		w.request = push.Request{Updates: []wal.Update{{Name: ref, New: id}}, Listed: &listed, Label: wal.NewLabel()}
+		w.request = push.Request{Updates: []wal.Update{{Name: ref, New: id}}}
+		w.list(listed)
 		story(w)
 	})
+}
+
+// list gives the push a new label.
+func (w *twins) list(at wal.Position) {
+	w.request.Identity = wal.LabelledRequest("ann", wal.NewNonce().String(), at, w.request.Updates[0])
 }
 
 func (w *twins) caller(server int) *Caller {
@@ -130,7 +136,7 @@ var unloggedRefusals = map[string]func(*twins) error{
 	"rate of a landing": func(w *twins) error {
 		c := w.caller(1)
 		c.overRate = errOverRate
-		_, err := c.Land(w.Context(), land.Request{Change: land.Change{Branch: git.DefaultBranch}, Since: *w.request.Listed, Label: w.request.Label})
+		_, err := c.Land(w.Context(), land.Request{Change: land.Change{Branch: git.DefaultBranch}, Identity: w.request.Identity})
 		return err
 	},
 	"cut off": func(w *twins) error {
@@ -167,7 +173,7 @@ func TestRefusalBeforeTheLogLooksForACopyAndStopsAnother(t *testing.T) {
 					w.mustRefuse(refuse(w))
 				}
 				w.mustRefuse(w.send(w.caller(0)))
-				if end, err := w.caller(0).Position(w.Context()); end != *w.request.Listed+1 {
+				if end, err := w.caller(0).Position(w.Context()); end != *w.request.Identity.Since+1 {
 					w.Errorf("the log ends at %d, %v; want one entry for all the refusals", end, err)
 				}
 			})
@@ -209,27 +215,33 @@ func (w *twins) sendBadPack(c *Caller) error {
 	return err
 }
 
-// cross refuses one copy when the other has left for the log, which that reaches after a delay. It returns the refusal.
-func (w *twins) cross(refuse func(*twins) error, delay time.Duration) error {
-	refusal := make(chan error, 1)
-	w.before(buckettest.Swap, func() {
-		go func() { refusal <- refuse(w) }()
-		time.Sleep(delay)
-	})
-	if err := w.send(w.caller(1)); err != nil {
-		w.Error(err)
+// One copy is refused when the other has left for the log, which that reaches after a delay.
+func TestRefusalAndACopyThatItCrossesAgree(t *testing.T) {
+	for name, refuse := range mishaps {
+		for _, delay := range []time.Duration{0, 150 * time.Millisecond, 5 * time.Second} {
+			withTwins(t, "refs/tags/v1", func(w *twins) {
+				refusal := make(chan error, 1)
+				w.before(buckettest.Swap, func() {
+					go func() { refusal <- refuse(w) }()
+					time.Sleep(delay)
+				})
+				other, err := w.send(w.caller(1)), <-refusal
+				if errors.Is(err, ErrCopy) != (other == nil) || errors.Is(other, replica.ErrUnknown) || w.has("refs/tags/v1") != (other == nil) {
+					w.Errorf("%s: got %v, and the copy that took %v got %v", name, err, delay, other)
+				}
+			})
+		}
 	}
-	return <-refusal
 }
 
-func TestRefusalWaitsForACopyThatItHasCrossed(t *testing.T) {
-	for name, refuse := range mishaps {
-		withTwins(t, "refs/tags/v1", func(w *twins) {
-			if err := w.cross(refuse, crossingTime/2); !errors.Is(err, ErrCopy) {
-				w.Errorf("%s: got %v", name, err)
-			}
-		})
+func (w *twins) has(ref string) bool {
+	s, err := w.caller(0).Read(w.Context())
+	if err != nil {
+		w.Fatal(err)
 	}
+	defer s.Release()
+	_, found, _ := s.Refs.Get(ref)
+	return found
 }
 
 // limit gives the callers' subject a limit.
@@ -247,7 +259,7 @@ func (w *twins) logged() wal.Position {
 	if err != nil {
 		w.Fatal(err)
 	}
-	return end - *w.request.Listed
+	return end - *w.request.Identity.Since
 }
 
 func TestRefusalForALimitIsNotLogged(t *testing.T) {
@@ -277,7 +289,7 @@ func TestLoggedRefusalsAreCharged(t *testing.T) {
 	withTwins(t, "refs/tags/v1", func(w *twins) {
 		w.limit(limit.Bytes, 4*refusalBytes-1)
 		for range 10 {
-			w.request.Label = wal.NewLabel()
+			w.list(*w.request.Identity.Since)
 			w.mustRefuse(w.sendBadPack(w.caller(1)))
 		}
 		if n := w.logged(); n != 3 {
@@ -286,25 +298,9 @@ func TestLoggedRefusalsAreCharged(t *testing.T) {
 	})
 }
 
-func TestDeletionThatDeletesNothingIsLimited(t *testing.T) {
-	for _, old := range []git.ID{{}, {1}} {
-		var wrong error
-		withTwins(t, "refs/tags/v1", func(w *twins) {
-			w.limit(limit.Bytes, 1)
-			c := w.caller(1)
-			c.overRate = errOverRate
-			_, _ = c.Push(w.Context(), push.Request{Updates: []wal.Update{{Name: "refs/tags/absent", Old: old}}})
-			if w.logged() > 0 {
-				wrong = errors.New("it was logged")
-			}
-		})
-		knownbug.Shows(t, "empty-deletions-pass-limits", wrong)
-	}
-}
-
 func TestRefusalBeginsNoLog(t *testing.T) {
 	withTwins(t, "refs/tags/v1", func(w *twins) {
-		w.replicas[0], w.request.Listed = openReplica(w.T), new(wal.Position)
+		w.replicas[0], w.request.Identity.Since = openReplica(w.T), new(wal.Position)
 		for name, refuse := range mishaps {
 			w.mustRefuse(refuse(w))
 			if n := w.logged(); n != 0 {
@@ -364,34 +360,35 @@ func TestNoCopyOfARefusedPushApplies(t *testing.T) {
 		ref string
 		// refuse returns the server to which the other copy goes.
 		refuse func(*twins) int
+		logged bool
 	}{
 		"it has left for the log": {clashing + "/one", func(w *twins) int {
 			w.before(buckettest.Swap, w.refuseAndRelent)
 			return 1
-		}},
+		}, true},
 		"the refusal is forgotten": {clashing + "/one", func(w *twins) int {
 			w.refuseAndRelent()
 			forgetLabels(w.T, w.replicas[0])
 			return 0
-		}},
+		}, true},
 		"the refusal is for a rate": {"refs/tags/v1", func(w *twins) int {
 			w.mustRefuse(unloggedRefusals["rate"](w))
 			return 0
-		}},
+		}, false},
 		"it is slow to reach the log, and the other is cut short": {"refs/tags/v1", func(w *twins) int {
 			w.before(buckettest.Swap, func() { w.mustRefuse(mishaps["cut short"](w)) })
 			return 1
-		}},
+		}, true},
 		"the server has no store": {"refs/tags/v1", func(w *twins) int {
 			w.hang(true)
 			w.mustRefuse(w.caller(1).RefusePush(w.Context(), w.request, replica.ErrUnconfirmed))
 			return 0
-		}},
+		}, false},
 		"the server has no memory for an entry": {"refs/tags/v1", func(w *twins) int {
 			w.replicas[1] = openReplicaOn(w.T, w.stores[1], 1)
 			w.mustRefuse(w.send(w.caller(1)))
 			return 0
-		}},
+		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var wrong error
@@ -400,7 +397,11 @@ func TestNoCopyOfARefusedPushApplies(t *testing.T) {
 					wrong = errors.New("the other copy has applied")
 				}
 			})
-			knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+			if !test.logged {
+				knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
+			}
 		})
 	}
 }

@@ -107,15 +107,12 @@ type Request struct {
 	From     *pack.Set
 	Progress func(string)
 	Options  []string
-	Once     *wal.Once
+	// Identity may be zero.
+	Identity wal.Request
 	DryRun   bool
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
-	// Named, unless zero, is a position that the client gave.
-	Named wal.Position
-	// Label, unless zero, is shared by the request's copies. Once the log has refused it, no later one is sent.
-	Label wal.Label
 	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
 	Grant       *auth.Grant
 	Accounts    []wal.Account

@@ -68,18 +68,19 @@ func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
 
 // races reports whether the order is of edits that may overwrite whatever the branch has.
 func (o *order) races(s *wal.State) bool {
+	r := o.Landing.Request
 	switch {
 	case o.Strategy != Edit || o.Old != nil:
 		return false
-	case o.Named > 0:
-		return o.Landing.Once != nil && o.Named >= s.Timeline.Ago(wal.LandingLifetime)
+	case r.Since != nil:
+		return r.Key != nil && *r.Since >= s.Timeline.Ago(wal.LandingLifetime)
 	}
-	return o.Landing.Once != nil || time.Since(o.began) < o.lateAfter
+	return r.Key != nil || time.Since(o.began) < o.lateAfter
 }
 
 func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {
 	for event, err := range history.After(ctx, s.State, s.ReadFile, max(o.Checked+1, s.Born)-1) {
-		if errors.Is(err, history.ErrExpired) && o.Named > 0 {
+		if errors.Is(err, history.ErrExpired) && o.Landing.Request.Since != nil {
 			return false, &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the position that the request names is before the retention window"}
 		} else if errors.Is(err, history.ErrExpired) {
 			return false, withdrawn("the request began before the retention window; try again")
@@ -129,7 +130,7 @@ func (o *order) tooLate() *Refusal {
 		r.Verdict.Code, r.Reason = wal.Moved, push.ChangedBack
 	case o.Strategy != Edit:
 		r.Reason = "since the request began, the branch has been rewritten or has had this source landed; try again if you still mean it"
-	case o.Named > 0:
+	case o.Landing.Request.Since != nil:
 		r.Reason = "the commit's files or its branch have been replaced since the position that it names"
 	default:
 		r = withdrawn("the commit was delayed, and its files or its branch have been replaced since it arrived; try again, " +

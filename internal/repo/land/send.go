@@ -55,7 +55,6 @@ type order struct {
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
-	Named     wal.Position
 	// Age is the time since began when the order is sent, since servers' clocks differ.
 	Age   time.Duration
 	began time.Time
@@ -63,14 +62,11 @@ type order struct {
 	Waited    time.Duration `cbor:",omitempty"`
 	sent      time.Time
 	lateAfter time.Duration
-	// label is shared by the request's copies, none of which was sent before listed.
-	label  wal.Label
-	listed wal.Position
 }
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, Named: r.Named, began: r.Arrived, lateAfter: l.LateAfter, label: r.Label, listed: r.Since, Landing: wal.Landing{
-		Accounts: r.Accounts, Administers: r.Administers, Once: r.Once, Landed: wal.Landed{Source: r.Source, Options: r.Options},
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
+		Accounts: r.Accounts, Administers: r.Administers, Request: r.Identity, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
 
@@ -102,16 +98,11 @@ func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Recei
 			return nil, err
 		}
 		o.Landing.Since = s.Position
-		_, refused := s.LabelRefused(o.label, o.listed)
 		s.Release()
-		if refused {
-			return nil, push.ErrCopyRefused
-		}
 		if err := l.checkAge(ctx, o); err != nil {
 			return nil, err
 		}
 		rand.Read(o.Landing.ID[:])
-		o.label.Put(o.Landing.ID[:])
 		sent := time.Now()
 		receipt, err := l.send(ctx, o)
 		// One that is withdrawn at once was not waiting for its turn, and would be again.

@@ -164,7 +164,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
 	r := push.Request{
-		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings, MindsNamesakes: true},
+		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings},
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits, Uploaded: stack.uploaded, Tails: map[string][]byte{},
 	}
 	for _, u := range stack.uploads {
@@ -232,14 +232,14 @@ func (k *stacker) yield(s *replica.Snapshot, waiters []*waiter) bool {
 
 // fill adds landings to a stack until it is full, and returns their outcomes, and the orders of those that were not withdrawn.
 func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (landings []wal.Landing, tried []*order, _ error) {
-	begun, seen := time.Now(), make(map[wal.Digest]bool)
+	begun, seen := time.Now(), make(map[wal.RequestID]bool)
 	var textBytes int64
 	for _, w := range inTurns(waiters, 0) {
 		l := w.Landing
 		full := time.Since(begun) > maxStackTime || stack.bytes+textBytes > maxStackBytes
 		late := begun.Sub(w.arrived) > patience
-		// A repeat waits for the next stack, by when the log has answered its id or its key.
-		repeat := seen[l.ID] || (l.Once != nil && seen[l.Once.Key])
+		// A repeat waits for the next stack, by when the log has answered its id or its request.
+		repeat := seen[l.ID] || seen[l.Request.ID]
 		if repeat || len(landings) == maxStackLandings || (full && !late && len(landings) > 0) {
 			continue
 		}
@@ -277,9 +277,7 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 			tried = append(tried, w.order)
 		}
 		seen[l.ID] = true
-		if l.Once != nil {
-			seen[l.Once.Key] = true
-		}
+		seen[l.Request.ID] = l.Request.ID != wal.RequestID{}
 	}
 	return landings, tried, nil
 }

@@ -173,7 +173,7 @@ func TestRepairGivesARecordAMarkOfItsOwn(t *testing.T) {
 			must(0, w.bucket.Delete(w.Context(), link.Key))
 			s.repair(backup{link.Key: object})
 			now, _, _ := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
-			if len(now) != int(link.Size)+wal.MarkBytes || link.Check(now[:link.Size]) != nil || seen[string(now)] {
+			if len(now) != int(link.Size)+wal.WriteNonceBytes || link.Check(now[:link.Size]) != nil || seen[string(now)] {
 				w.Fatalf("the record of %d bytes is back with %d, or with an old mark", link.Size, len(now))
 			}
 			seen[string(now)] = true
@@ -254,7 +254,7 @@ func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
 		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
 		"changed, with no mark": func(data []byte) []byte {
 			data[len(data)/2]++
-			return data[:len(data)-wal.MarkBytes]
+			return data[:len(data)-wal.WriteNonceBytes]
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

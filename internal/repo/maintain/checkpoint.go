@@ -190,8 +190,8 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 		}
 		events = append(slices.DeleteFunc(older, expired), events...)
 	}
-	link, err := write(wal.KindHistory, wal.EncodeEvents(events))
-	return append(segments, wal.Segment{Link: link, First: events[0].Position, Last: events[len(events)-1].Position}), err
+	segment, err := history.Write(events, write)
+	return append(segments, segment), err
 }
 
 // absorb divides segments into those that stay, and those that a new one with some content takes in.

@@ -25,10 +25,10 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 	s, m := wal.NewState("acme/web"), new(wal.Manifest)
 	for minute := range int64(checkpoints) {
 		for i := range int64(keysEach) {
-			once := wal.Once{Accounts: []wal.Account{1}}
-			binary.BigEndian.PutUint64(once.Key[:], uint64(s.Position))
+			once := wal.Request{ID: wal.RequestID{15: 1}, Key: &wal.Key{Accounts: []wal.Account{1}}}
+			binary.BigEndian.PutUint64(once.ID[:], uint64(s.Position))
 			v, err := s.Apply(&wal.Entry{
-				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Refuse: &wal.Refuse{Once: once},
+				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
 				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach},
 			})
 			if err != nil || v.Code != wal.Accepted {
@@ -90,7 +90,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 			return bucket.NewLink(key, data), nil
 		}
 		now, skews := 1000*hour, [3]int64{}
-		once := func() wal.Once { return wal.Once{Key: wal.Digest{byte(r.IntN(64))}, Unix: now + skews[1+r.IntN(2)]} }
+		once := func() wal.Request { return wal.Request{ID: wal.RequestID{1, byte(r.IntN(64))}, Key: new(wal.Key)} }
 		s, pending := wal.NewState(testRepo), (*wal.Manifest)(nil)
 		for range 300 {
 			now += r.Int64N(hour / 10)
@@ -105,7 +105,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 			updates := []wal.Update{{Name: branch, Old: tip.ID, New: git.ID{1, byte(s.Position), byte(s.Position >> 8)}}}
 			switch n := r.IntN(40); {
 			case n < 20:
-				e.Refuse = &wal.Refuse{Once: once(), Answer: make([]byte, r.IntN(smallSegmentBytes))}
+				e.Request, e.Refuse = once(), &wal.Refuse{Answer: make([]byte, r.IntN(smallSegmentBytes))}
 			case s.Life != wal.Alive && n < 28:
 				e.Purge = &wal.Purge{Deleted: s.Changed, ExpiredKeys: wal.Position(r.IntN(1 + int(s.Position)))}
 			case s.Life != wal.Alive || tip.ID.IsZero():
@@ -115,8 +115,8 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 			default:
 				e.Push = &wal.Push{Updates: updates, Stack: &wal.Stack{}}
 				for range 1 + r.IntN(3) {
-					l := wal.Landing{ID: wal.Digest(append(make([]byte, 4), e.ID.Nonce[:]...)), Since: s.Position, Once: new(once())}
-					l.ID[0], l.Code = byte(len(e.Push.Stack.Landings)), must(s.AdmitLanding(branch, &l))
+					l := wal.Landing{ID: wal.RequestID(append(make([]byte, 4), e.ID.Nonce[:]...)), Since: s.Position, Request: once()}
+					l.ID[0], l.Code = byte(1+len(e.Push.Stack.Landings)), must(s.AdmitLanding(branch, &l))
 					e.Push.Stack.Landings = append(e.Push.Stack.Landings, l)
 				}
 			}

@@ -330,7 +330,9 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, litterBytes)))
-		refuse := func(key byte) { s.log(wal.Entry{Refuse: &wal.Refuse{Once: wal.Once{Key: wal.Digest{key}}}}) }
+		refuse := func(key byte) {
+			s.log(wal.Entry{Request: wal.Request{ID: wal.RequestID{key}, Key: new(wal.Key)}, Refuse: &wal.Refuse{}})
+		}
 		refuse(1)
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveRetention()
@@ -341,7 +343,7 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 			if _, size := w.usage(wal.DataPrefix); size >= litterBytes {
 				w.Fatalf("a key keeps %d bytes of a deleted repository", size)
 			}
-			if _, remembered := w.start().state().Receipt(wal.Digest{2}); !remembered {
+			if _, remembered := w.start().state().Receipt(wal.RequestID{2}); !remembered {
 				w.Fatal("a young key is forgotten")
 			}
 		}

@@ -316,13 +316,13 @@ func (r *repair) putBack(ctx context.Context, key string, parts []bucket.Link, g
 
 func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
 	r.progress("Putting back " + key)
-	if wal.KindOf(key) == wal.KindRecord && content.Len() <= int64(wal.MaxCarryingBytes+wal.MarkBytes) {
+	if wal.KindOf(key) == wal.KindRecord && content.Len() <= int64(wal.MaxCarryingBytes+wal.WriteNonceBytes) {
 		// A committer must not take this write for the one that it has seen.
 		object, err := io.ReadAll(content.Reader())
 		if err != nil {
 			return err
 		}
-		content = scratch.SpoolOf(wal.Remarked(object))
+		content = scratch.SpoolOf(wal.WithNewWriteNonce(object))
 	}
 	if err := r.config.Bucket.Put(ctx, key, content, content.Len()); err != nil {
 		return err

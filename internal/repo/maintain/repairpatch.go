@@ -53,7 +53,7 @@ func (r *repair) patch(ctx context.Context, parts []bucket.Link, content *scratc
 		}
 		// It swaps, since another fork's repair may be mending another part.
 		try, cancel := context.WithTimeout(ctx, patchTimeout)
-		_, err = r.config.Bucket.Swap(try, key, info.Version, wal.Remarked(stored))
+		_, err = r.config.Bucket.Swap(try, key, info.Version, wal.WithNewWriteNonce(stored))
 		cancel()
 		if err == nil {
 			r.notePutBack(key)

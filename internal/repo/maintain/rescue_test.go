@@ -15,7 +15,6 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/repo/rescue"
 )
 
@@ -54,7 +53,7 @@ func TestRescueAfterAGapIsNotMisledByRefusedPushes(t *testing.T) {
 		first, quiet := s.push("main", git.ID{}, value(1)), s.push("quiet", git.ID{}, value(2))
 		main := s.push("main", first, value(3))
 		s.loseLastRecord()
-		s.log(wal.Entry{Push: &wal.Push{Updates: push.Impossible("refs/heads/quiet")}})
+		s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/quiet", Old: git.ID{1}}}}})
 		refuse("main", first, value(4))
 		last := s.push("main", main, value(5))
 		refuse("main", value(9).id, value(6))

@@ -88,7 +88,7 @@ func pushAfterAbandoning(t *testing.T, abandoned wal.Entry, overtakes bool) {
 	restored.Store(true)
 
 	late, listed := tagging(t, "late"), before.Position-1
-	late.Listed = &listed
+	late.Identity.Since = &listed
 	_, err = push.Do(ctx, c, late)
 	check(err)
 }

@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"errors"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -27,33 +26,17 @@ func (p *pusher) bind(ctx context.Context) error {
 	if p.Arrived != nil {
 		p.Since = min(p.Since, p.Arrived())
 	}
-	if p.Listed == nil || *p.Listed >= p.Since {
+	listed := p.Identity.Since
+	if listed == nil || *listed >= p.Since {
 		return nil
 	}
 	return p.judge(ctx, func(s *replica.Snapshot) error {
-		if s.Deleted > *p.Listed {
+		if s.Deleted > *listed {
 			return ErrDeleted
 		}
-		// The client may have been shown a later position than Listed. So a ref may have
+		// The client may have been shown a later position than that. So a ref may have
 		// come to its old value since, as long as it has not also left it.
-		return p.findChange(ctx, s, *p.Listed)
-	})
-}
-
-// ErrCopyRefused is the refusal of a request whose label the log has refused. Its client may have been told so, though the cause has passed.
-var ErrCopyRefused = refuse(AllUpdates, "another copy of this push has been refused; push again")
-
-// checkLabel comes after the pack is stored, since another copy may be refused while this one is on its way.
-// The copy of a push that was accepted is stopped by its refs, and another push may share the label.
-func (p *pusher) checkLabel(ctx context.Context) error {
-	if p.Listed == nil || p.Label == (wal.Label{}) {
-		return nil
-	}
-	return p.judge(ctx, func(s *replica.Snapshot) error {
-		if _, found := s.LabelRefused(p.Label, *p.Listed); found {
-			return ErrCopyRefused
-		}
-		return nil
+		return p.findChange(ctx, s, *listed)
 	})
 }
 
@@ -82,10 +65,15 @@ func (p *pusher) findChange(ctx context.Context, s *replica.Snapshot, after wal.
 	if err != nil || len(doubtful) == 0 {
 		return err
 	}
-	for event, err := range history.After(ctx, s.State, s.ReadFile, max(after+1, s.Born)-1) {
-		if errors.Is(err, history.ErrExpired) {
-			return errTooOld
-		} else if err != nil {
+	if max(after+1, s.Born)-1 < history.Oldest(s.State) {
+		return errTooOld
+	}
+	var departures []wal.Departure
+	for name, i := range doubtful {
+		departures = append(departures, wal.Departure{Ref: name, From: p.Updates[i].Old})
+	}
+	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, departures) {
+		if err != nil {
 			return err
 		}
 		for _, u := range event.Updates {

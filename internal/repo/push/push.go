@@ -74,8 +74,9 @@ type Request struct {
 	Options []string
 	// MayWaiveChecks lets Options waive checks on the objects. See [AdmitOption].
 	MayWaiveChecks bool
-	// Once and Revision may be zero. They are as in a [wal.Push].
-	Once     *wal.Once
+	// Identity may be zero. The client was shown its old values at some position after the identity's Since.
+	Identity wal.Request
+	// Revision is as in a [wal.Push].
 	Revision wal.Position
 	// Stack, unless nil, is the landings that the push answers.
 	Stack *wal.Stack
@@ -90,12 +91,7 @@ type Request struct {
 	// Arrived, unless nil, returns a position that takes the place of a later Since.
 	// It is called once the target has given a confirmed snapshot.
 	Arrived func() wal.Position
-	// Listed, unless nil, is a position that the log had reached before the client was shown
-	// its old values. A false one can only get the push refused.
-	Listed *wal.Position
-	// Label, unless zero, is that of the listing. Once the log has refused a push with it, no later one is taken.
-	Label  wal.Label
-	Rights wal.DefaultBranchRights
+	Rights  wal.DefaultBranchRights
 	// Pack is a Git pack, or nil.
 	Pack   io.Reader
 	Limits ingest.Limits
@@ -121,6 +117,22 @@ func Do(ctx context.Context, c Target, r Request) (wal.Position, error) {
 		return 0, explain(err)
 	}
 	return p.log(ctx)
+}
+
+// Try is [Do] for a push that only deletes, but logs nothing. It returns the confirmed position at which the push would apply.
+func Try(ctx context.Context, c Target, r Request) (position wal.Position, err error) {
+	if err := checkForm(r); err != nil {
+		return 0, err
+	}
+	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
+		verdict, err := s.Try(&wal.Push{Updates: r.Updates, Rights: r.Rights}, r.Actor)
+		if err == nil && verdict.Code != wal.Accepted {
+			return refusalOf(verdict)
+		}
+		position = s.Position
+		return err
+	})
+	return position, err
 }
 
 // log has the log accept a push that has been checked.
@@ -203,8 +215,12 @@ func (p *pusher) close() {
 }
 
 func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
-	e := wal.Entry{Actor: p.Actor, Tails: maps.Clone(p.Tails), Push: &wal.Push{
-		Updates: p.Updates, Options: p.Options, Once: p.Once, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
+	// The log would say the same, after storing the pack again. A key's caller looks for its answer by itself.
+	if _, answered := p.snapshot.Receipt(p.Identity.ID); answered && p.Identity.Key == nil {
+		return wal.Verdict{Code: wal.Repeated}, nil
+	}
+	e := wal.Entry{Actor: p.Actor, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
+		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
 	data := p.result.Bytes()
 	switch {
@@ -259,13 +275,6 @@ func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error)
 
 // logEntry has the log decide on an entry, once upload, if it is not nil, has succeeded.
 func (p *pusher) logEntry(ctx context.Context, e wal.Entry, upload func() error) (wal.Verdict, error) {
-	e.Since, e.Label = p.Since, p.Label
-	return p.replica.Submit(ctx, propose.Submission{Base: p.snapshot.State, Entry: e, Upload: func() error {
-		if upload != nil {
-			if err := upload(); err != nil {
-				return err
-			}
-		}
-		return p.checkLabel(ctx)
-	}})
+	e.Since = p.Since
+	return p.replica.Submit(ctx, propose.Submission{Base: p.snapshot.State, Entry: e, Upload: upload})
 }

@@ -3,7 +3,6 @@ package push
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"strings"
 
@@ -26,14 +25,6 @@ const (
 	// maxOptionBytes bounds each of them.
 	maxOptionBytes = 1024
 )
-
-// Impossible returns an update that expects a value which no ref has. It is how a
-// refusal that was found outside the log gets a place in it.
-func Impossible(name string) []wal.Update {
-	u := wal.Update{Name: name}
-	rand.Read(u.Old[:])
-	return []wal.Update{u}
-}
 
 // CheckOptions refuses more push options than may be logged.
 func CheckOptions(options []string) error {

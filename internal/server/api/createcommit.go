@@ -110,16 +110,15 @@ func (x *exchange) createCommit() (err error) {
 	request.Branch, request.IdempotencyKey = git.FullRefName(request.Branch), ""
 	c := change{refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil}
 	lostRace := false
-	c.apply = func(r *browse.Repository, once *wal.Once) (*wal.Receipt, error) {
+	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
 		landing, parent, err := x.draftCommit(r, request, edits)
 		switch {
 		case errors.Is(err, errOldIsGone):
-			// No commit can be made, but the refusal must still be the log's, to be remembered under the key.
-			return x.push(c, r, push.Request{Updates: push.Impossible(request.Branch), Once: once})
+			return nil, c.refusal(wal.Verdict{Code: wal.Moved, Position: r.Now.Position})
 		case err != nil:
 			return nil, err
 		}
-		landing.Once = once
+		landing.Identity = identity
 		old := *landing.Old
 		contended := c.anyOld && (lostRace || land.Contended(r.Now.State, request.Branch, x.Now()))
 		landingsOnly := r.Now.Settings.Permit(wal.Update{Name: request.Branch, Old: old, New: old}, x.caller.Actor()) == wal.ProtectedFromPush
@@ -185,7 +184,7 @@ func (x *exchange) pushCommit(c change, r *browse.Repository, l land.Request, pa
 	}
 	return x.push(c, r, push.Request{
 		Updates: []wal.Update{{Name: l.Branch, Old: *l.Old, New: id, ForwardOnly: true}},
-		Options: l.Options, Once: l.Once, Pack: bytes.NewReader(objects.Bytes()),
+		Options: l.Options, Identity: l.Identity, Pack: bytes.NewReader(objects.Bytes()),
 	})
 }
 

@@ -18,22 +18,22 @@ import (
 // maxKeyBytes bounds an idempotency key.
 const maxKeyBytes = 256
 
-// once returns nil if the request has no idempotency key.
-func (x *exchange) once(c change) (*wal.Once, error) {
+// identify returns the zero value if the request has no idempotency key.
+func (x *exchange) identify(c change) (none wal.Request, _ error) {
 	given := slices.Concat(x.r.Header.Values(keyHeader), []string{c.key})
 	key := cmp.Or(given...)
 	switch {
 	case key == "":
-		return nil, nil
+		return none, nil
 	case len(key) > maxKeyBytes:
-		return nil, invalid("an idempotency key may have up to %d bytes", maxKeyBytes)
+		return none, invalid("an idempotency key may have up to %d bytes", maxKeyBytes)
 	case slices.ContainsFunc(given, func(other string) bool { return other != "" && other != key }):
-		return nil, invalid("the request has two different idempotency keys")
+		return none, invalid("the request has two different idempotency keys")
 	}
 	request, err := json.Marshal(c.request)
-	return &wal.Once{
-		Key: digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key)), Request: digest(request),
-		AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant), Unix: x.Now().Unix(),
+	return wal.Request{
+		ID:  wal.RequestID(digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key))),
+		Key: &wal.Key{Digest: digest(request), AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant)},
 	}, err
 }
 
@@ -44,8 +44,8 @@ func digest(data []byte) wal.Digest {
 
 // replay accepts a key's first answer as this request's. own is the position of this
 // request's last entry, if any: an answer from there is not a replay.
-func (x *exchange) replay(first *wal.Receipt, once *wal.Once, own wal.Position) error {
-	if first.Request != once.Request {
+func (x *exchange) replay(first *wal.Receipt, identity wal.Request, own wal.Position) error {
+	if first.Digest != identity.Key.Digest {
 		return &Error{
 			Status: http.StatusUnprocessableEntity, Code: "key_reused", Position: uint64(first.Verdict.Position),
 			Message: "the idempotency key has been used for a different request",
@@ -59,7 +59,7 @@ func (x *exchange) replay(first *wal.Receipt, once *wal.Once, own wal.Position) 
 
 // logRefusal returns the answer to a key whose request has just been refused. If the key
 // has none, it logs that refusal, so that no other attempt can apply afterwards.
-func (x *exchange) logRefusal(once *wal.Once, refused Error) (*wal.Receipt, error) {
+func (x *exchange) logRefusal(identity wal.Request, refused Error) (*wal.Receipt, error) {
 	if len(refused.Ref) > git.MaxRefNameBytes {
 		refused.Ref = ""
 	}
@@ -67,7 +67,7 @@ func (x *exchange) logRefusal(once *wal.Once, refused Error) (*wal.Receipt, erro
 	if err != nil {
 		return nil, err
 	}
-	receipt, own, err := x.caller.Refuse(x.ctx, &wal.Refuse{Once: *once, Answer: answer})
+	receipt, own, err := x.caller.Refuse(x.ctx, identity, answer)
 	if _, denied := errors.AsType[*access.Denial](err); denied {
 		return nil, err
 	} else if err != nil {
@@ -77,5 +77,5 @@ func (x *exchange) logRefusal(once *wal.Once, refused Error) (*wal.Receipt, erro
 	if receipt.Verdict.Code == wal.NoRoomForKey {
 		return nil, refusal(receipt.Verdict)
 	}
-	return receipt, x.replay(receipt, once, cmp.Or(own, wal.Position(refused.Position)))
+	return receipt, x.replay(receipt, identity, cmp.Or(own, wal.Position(refused.Position)))
 }

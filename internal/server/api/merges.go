@@ -79,8 +79,8 @@ func (x *exchange) merge() error {
 		return err
 	}
 	c := change{refs: []string{request.Target}, key: key, request: request}
-	c.apply = func(r *browse.Repository, once *wal.Once) (_ *wal.Receipt, err error) {
-		landing.Once = once
+	c.apply = func(r *browse.Repository, identity wal.Request) (_ *wal.Receipt, err error) {
+		landing.Identity = identity
 		switch {
 		case unreadable != nil:
 			err = unreadable
@@ -92,7 +92,7 @@ func (x *exchange) merge() error {
 		return accepted(result.Position, result.ID), c.explain(err)
 	}
 	if request.DryRun {
-		if _, err := x.applyOrReplay(c, nil); err != nil {
+		if _, err := x.applyOrReplay(c, wal.Request{}); err != nil {
 			return err
 		}
 		x.setPosition(result.Position)

@@ -56,8 +56,8 @@ func (x *exchange) updateRefs() error {
 	}
 	request.IdempotencyKey = ""
 	c.request = request
-	c.apply = func(r *browse.Repository, once *wal.Once) (*wal.Receipt, error) {
-		return x.push(c, r, push.Request{Updates: updates, Options: request.Options, Once: once})
+	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
+		return x.push(c, r, push.Request{Updates: updates, Options: request.Options, Identity: identity})
 	}
 	receipt, err := x.change(c)
 	if err != nil {
@@ -75,7 +75,7 @@ type change struct {
 	// anyOld says that apply uses the refs' current values as the old ones.
 	anyOld bool
 	// apply returns a receipt only for an acceptance.
-	apply func(*browse.Repository, *wal.Once) (*wal.Receipt, error)
+	apply func(*browse.Repository, wal.Request) (*wal.Receipt, error)
 }
 
 // change is answer for a token that may write the change's refs.
@@ -93,19 +93,19 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 
 // answer applies a change, or returns the first answer to its idempotency key.
 func (x *exchange) answer(c change) (*wal.Receipt, error) {
-	once, err := x.once(c)
+	identity, err := x.identify(c)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := x.applyOrReplay(c, once)
-	if err != nil && once != nil {
+	receipt, err := x.applyOrReplay(c, identity)
+	if err != nil && identity.Key != nil {
 		// A transient error answers only this attempt. Any other is logged as the key's answer.
 		e := x.explain(err)
 		sparesKey := (e.Code == CodeOverLimit || e.Code == codeForbidden) && x.r.Header.Get(finalHeader) != "true"
 		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests || e.Status == http.StatusUnauthorized || sparesKey {
 			return nil, errors.Join(e, err)
 		}
-		receipt, err = x.logRefusal(once, *e)
+		receipt, err = x.logRefusal(identity, *e)
 	}
 	switch {
 	case err != nil:
@@ -127,21 +127,21 @@ func (x *exchange) answer(c change) (*wal.Receipt, error) {
 // applyOrReplay makes the change and returns its receipt, or else the key's first answer.
 // The key is looked up before anything is prepared, since once a request has been
 // applied, preparing it again may fail.
-func (x *exchange) applyOrReplay(c change, once *wal.Once) (receipt *wal.Receipt, err error) {
+func (x *exchange) applyOrReplay(c change, identity wal.Request) (receipt *wal.Receipt, err error) {
 	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
-		if once != nil {
-			if first, ok := r.Now.Receipt(once.Key); ok {
+		if identity.Key != nil {
+			if first, ok := r.Now.Receipt(identity.ID); ok {
 				if err := x.caller.Vouch(x.ctx, r.Now.State, first); err != nil {
 					return err
 				}
 				receipt = first
-				return x.replay(first, once, 0)
+				return x.replay(first, identity, 0)
 			}
 			if !r.Now.HasRoomForKey() {
 				return refusal(wal.Verdict{Code: wal.NoRoomForKey})
 			}
 		}
-		receipt, err = c.apply(r, once)
+		receipt, err = c.apply(r, identity)
 		return err
 	})
 	return receipt, err

@@ -95,23 +95,3 @@ func FuzzMatch(f *testing.F) {
 		}
 	})
 }
-
-func TestLabelInZeros(t *testing.T) {
-	label := wal.Label{0x01, 0x23, 0x45, 0x67, 0x89, 0xff}
-	zeros := asZeros(label)
-	for mark, want := range map[string]wal.Label{zeros: label, strings.ReplaceAll(zeros, escapedZero, "0"): {}, "": {}, escapedZero: {}} {
-		target, _ := url.Parse("/acme/web.git/only/agent/4%2F/~" + mark + "70/git-receive-pack")
-		if got, _ := Match(&http.Request{URL: target}); got.label != want || got.view != "agent/4/" || *got.listed != 70 {
-			t.Errorf("%s: got %+v", target, got)
-		}
-	}
-}
-
-// Git sends such a character as it is, and package url would escape the whole path anew for it.
-func TestLabelInZerosOutlastsAnOddCharacterInTheView(t *testing.T) {
-	label := wal.Label{0x01, 0x23, 0x45, 0x67, 0x89, 0xff}
-	target, _ := url.ParseRequestURI("/acme/web.git/only/a|b/~" + asZeros(label) + "70/git-receive-pack")
-	if got, _ := Match(&http.Request{URL: target}); got.label != label {
-		t.Errorf("%s: got %+v, want the label %v", target, got, label)
-	}
-}

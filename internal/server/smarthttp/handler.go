@@ -129,10 +129,10 @@ func (x *exchange) serve() error {
 	case x.moved != "":
 		return x.redirectToRepository(x.moved)
 	}
-	if x.needsSeal() && !repo.Reserved() {
-		return x.redirectToSeal(repo)
+	if x.beginsPush() && !repo.Reserved() {
+		return x.redirectStranger(repo)
 	}
-	x.openSeal(repo)
+	x.openSeal()
 	if x.beside != "" {
 		if meant, err := x.findSubmodule(repo); err != nil {
 			return err

@@ -56,11 +56,9 @@ func (x *exchange) checkLiteral(updates []wal.Update) error {
 }
 
 // land is push for one to refs/for/BRANCH.
-func (x *exchange) land(c *commands, pack io.Reader, report *report) error {
+func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, report *report) error {
 	request := c.landingRequest()
-	if x.listed != nil {
-		request.Since, request.Label = max(*x.listed, 1), x.label
-	}
+	request.Identity = identity
 	request.Pack = pack
 	request.Progress = report.progress(c)
 	result, err := x.caller.Land(x.ctx, request)

@@ -2,7 +2,9 @@ package smarthttp
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -66,22 +68,23 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, err
 	}
 	report.keepAlive()
-	if err != nil {
-		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Listed: x.listed, Label: x.label}, err)
+	identity, badOption := x.identify(c)
+	if err := cmp.Or(err, badOption); err != nil {
+		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
 	}
-	if x.listed == nil {
+	if x.origin == nil {
 		if err := x.Gate.CheckUnread(x.ctx); err != nil {
 			return c, err
 		}
 	}
 	if c.lands() {
-		return c, x.land(c, body, report)
+		return c, x.land(c, identity, body, report)
 	}
 	if err := x.checkLiteral(c.updates); err != nil {
 		return c, err
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		Updates: c.updates, Options: c.options, Listed: x.listed, Label: x.label,
+		Updates: c.updates, Options: c.options, Identity: identity,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),
@@ -101,6 +104,11 @@ func (x *exchange) refuseUnread(err error, report *report) error {
 
 // refusal turns any error that means "not applied" into a refusal, and adds advice.
 func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal {
+	if ambiguous, ok := errors.AsType[*access.Ambiguous](err); ok {
+		report.say(fmt.Sprintf("This push came without the position of its listing. If you mean it, push again.\n"+
+			"If that is refused too, add: -o %s%d\n", sinceOption, ambiguous.Position))
+		return &push.Refusal{Update: push.AllUpdates, Reason: ambiguous.Error()}
+	}
 	refusal, ok := errors.AsType[*push.Refusal](err)
 	if !ok {
 		status, message := x.explain(err)

@@ -38,17 +38,13 @@ func (x *exchange) mayTrim(s *wal.State) bool {
 // listForPush answers GET info/refs?service=git-receive-pack, the first request of a
 // push. A repository that does not exist is listed as empty, since the push will create it.
 func (x *exchange) listForPush() error {
-	// A Git that had its token from the start keeps this redirect too, to a URL that is shorter and that more builds can read.
-	if x.seal != nil && x.listed != nil && x.redirectTo(*x.listed, x.label) {
-		return nil
-	}
 	x.w.nameService(x.version())
 	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
 		// This comes after the read, so that damage which lasts is reported as what it is.
 		if x.sealFailed {
 			return errSealFailed
 		}
-		if x.redirectListing(s) {
+		if x.givePosition(s.State) {
 			return nil
 		}
 		if s.Deleted > 0 && x.NewPush != nil {

@@ -1,149 +1,135 @@
 package smarthttp
 
 import (
-	"fmt"
-	"net"
+	"context"
+	"crypto/rand"
 	"net/http"
-	"net/url"
-	"path"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/server/reply"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A push's POST can lie unread in a paused server or a proxy while Git posts it again, or its user moves
-// on. It then looks like a new push, unless it says when it was listed. Git repeats nothing of a listing in its
-// POST but the URL at which it found it. So the listing is redirected to a URL that ends in "/~POSITION-LABEL".
-// The label is random, and tells a copy of that POST from a rival's with the same body.
-// No ref has a tilde in it, so that is never part of a view. A URL that ends in "/~" is not redirected.
+// on. It then looks like a new push, unless it says when it was listed. Git repeats nothing of a listing
+// in its POST, so that position comes in one of three ways:
+//
+//   - on the connection, if that is the client's own;
+//   - in the URL, to which the listing is otherwise redirected (pushredirect.go);
+//   - in a push option, which the user is told to give if those have failed and it matters.
 
-// These match the User-Agents of the clients that are known to follow the redirect. Any other gets none.
+// sinceOption and a position make that option.
+const sinceOption = "kedge-since="
+
+// An origin is where a push began.
+type origin struct {
+	// position had been reached before the push's refs were listed.
+	position wal.Position
+	// label, unless empty, is random, and tells a copy of the POST from a rival's with the same body.
+	label string
+}
+
+// identity returns what the log is to know of a push. The origin may be nil.
+func (o *origin) identity(actor string, first wal.Update) wal.Request {
+	switch {
+	case o == nil:
+		return wal.Request{}
+	case o.label == "":
+		return wal.Request{Since: &o.position}
+	}
+	return wal.LabelledRequest(actor, o.label, o.position, first)
+}
+
+// These match the User-Agents of the clients that are known to keep a position. Any other is given none.
 var (
 	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 	// otherClients follow no URL that is relative to the path.
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
 )
 
-// redirectListing sends a push's listing to a URL with the present position, unless this one has a usable one.
-func (x *exchange) redirectListing(s *replica.Snapshot) bool {
-	if x.listed != nil {
-		// Someone may have kept the URL from Git's warning.
-		kept := *x.listed > s.Position || *x.listed < max(s.Deleted, history.Oldest(s.State), s.Position-min(s.Position, maxListedLag))
-		if !kept {
-			_, kept = s.Labelled(x.label, *x.listed)
-		}
-		if !kept {
-			return false
-		}
-	}
-	return x.redirectTo(s.Position, wal.NewLabel())
-}
-
-// up returns the relative URL from a listing to its repository or view.
-func (x *exchange) up() string {
-	if x.listed == nil && x.seal == nil {
-		return "../"
-	}
-	return strings.Repeat("../", 2+x.sealDepth)
-}
-
-// redirectTo reports whether the client could be sent to the URL with that position and label.
-func (x *exchange) redirectTo(position wal.Position, label wal.Label) bool {
-	mark := fmt.Sprintf("%d-%s", position, label)
-	if x.Route.view != "" {
-		mark = fmt.Sprintf("%s%d", asZeros(label), position)
-	}
-	to := &url.URL{RawPath: x.up() + "~" + mark + "/info/refs", RawQuery: "service=" + receivePack}
-	to.Path = strings.ReplaceAll(to.RawPath, escapedZero, "0")
+// getsPosition reports whether the listing of such a request is given a position.
+func (x *exchange) getsPosition() bool {
 	switch agent := x.r.UserAgent(); {
 	case x.direct:
 		return false
-	case stockGit.MatchString(agent):
-		// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
-	case otherClients.MatchString(agent) && knowsOwnURL(x.r) && x.seal == nil:
-		to = ownURL(x.r).ResolveReference(to)
-		// JGit makes one slash of two, which would widen a view that ends in one. With a star after it, that view is the same.
-		starred := strings.NewReplacer("//~", "/*/~")
-		to.RawPath = starred.Replace(to.EscapedPath())
-		to.Path = starred.Replace(to.Path)
+	case otherClients.MatchString(agent):
+		return x.connection() != nil || knowsOwnURL(x.r)
 	default:
-		return false
+		return stockGit.MatchString(agent)
 	}
-	x.redirect(to.String())
-	return true
 }
 
-func (x *exchange) redirect(location string) {
-	x.w.Header().Set("Location", location)
-	x.w.Header().Set("Cache-Control", "no-store")
-	x.w.ResponseWriter.WriteHeader(http.StatusFound)
-}
-
-// An earlier build would take "-LABEL" for the end of a view, and apply the push without that view's checks or a position.
-// So under a view the label is spelled as zeros before the position, one for each bit, of which those that are set are escaped.
-// Such a build sees only the position. So does this one, if a client or a proxy has undone the escapes.
-const escapedZero = "%30"
-
-var zeros = spelling{"0", escapedZero}
-
-func asZeros(label wal.Label) string { return zeros.spell(label[:]) }
-
-// labelInZeros returns the label that [asZeros] put in a path, or none.
-func labelInZeros(escapedPath string) (label wal.Label) {
-	_, rest, _ := strings.Cut(escapedPath, "/~")
-	zeros.read(label[:], rest)
-	return label
-}
-
-// A spelling is two ways to write one character in a URL: for a bit that is clear, and for one that is set.
-type spelling [2]string
-
-func (s spelling) spell(data []byte) string {
-	var text strings.Builder
-	for i := range 8 * len(data) {
-		text.WriteString(s[data[i/8]>>(i%8)&1])
+// identify returns the identity of a POST, and takes any position out of its options.
+func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
+	if remembered := x.connection().take(x.repo); remembered != nil {
+		x.origin = remembered
 	}
-	return text.String()
+	c.options = slices.DeleteFunc(c.options, func(option string) bool {
+		text, found := strings.CutPrefix(option, sinceOption)
+		if position, bad := strconv.ParseUint(text, 10, 64); found && bad != nil {
+			err = &push.Refusal{Update: push.AllUpdates, Reason: "-o " + sinceOption + " needs a position, which is a number"}
+		} else if found && x.origin == nil {
+			x.origin = &origin{position: wal.Position(position)}
+		}
+		return found
+	})
+	if x.origin == nil && x.getsPosition() {
+		x.caller.LosePosition()
+	}
+	return x.origin.identity(x.caller.Actor(), c.updates[0]), err
 }
 
-// read fills data, which is clear, from the start of the text. It stays clear if the text spells too little.
-func (s spelling) read(data []byte, text string) {
-	for i := range 8 * len(data) {
-		var found bool
-		if text, found = strings.CutPrefix(text, s[1]); found {
-			data[i/8] |= 1 << (i % 8)
-		} else if text, found = strings.CutPrefix(text, s[0]); !found {
-			clear(data)
-			return
+// A connection remembers its last listing, for one POST.
+type connection struct {
+	last atomic.Pointer[listing]
+}
+
+type listing struct {
+	repo string
+	origin
+}
+
+type connectionKey struct{}
+
+// OwnConnection returns the context for a connection that no proxy shares between clients.
+func OwnConnection(ctx context.Context) context.Context {
+	return context.WithValue(ctx, connectionKey{}, new(connection))
+}
+
+// connection returns nil unless the request's is its client's own. A proxy's header shows that
+// the operator is mistaken about that. The lack of one shows nothing.
+func (x *exchange) connection() *connection {
+	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
+	if c == nil || isProxied(x.r) {
+		return nil
+	}
+	return c
+}
+
+func isProxied(r *http.Request) bool {
+	for name := range r.Header {
+		if name == "Forwarded" || name == "Via" || name == "X-Real-Ip" || strings.HasPrefix(name, "X-Forwarded-") {
+			return true
 		}
 	}
+	return !r.ProtoAtLeast(1, 1)
 }
 
-// ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
-func ownURL(r *http.Request) *url.URL {
-	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
-	own := &url.URL{Path: strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/") + r.URL.Path}
-	// A proxy may have dropped the port from Host. Only libgit2 is known to do without one.
-	if r.Header.Get("X-Forwarded-Proto") == "" || !strings.Contains(r.UserAgent(), "(libgit2 ") {
-		own.Scheme, own.Host = reply.Scheme(r), r.Host
+func (c *connection) remember(repo string, position wal.Position) {
+	c.last.Store(&listing{repo, origin{position, rand.Text()}})
+}
+
+// take returns nil unless there is a connection, and its last listing was of the repository.
+func (c *connection) take(repo string) *origin {
+	if c == nil {
+		return nil
 	}
-	return own
-}
-
-// knowsOwnURL reports whether a request shows the URL that its client used. Behind a proxy
-// that says nothing, a guess could send the client, and its token, from HTTPS to HTTP.
-func knowsOwnURL(r *http.Request) bool {
-	if r.Header.Get("X-Forwarded-Proto") != "" {
-		return true
+	if last := c.last.Swap(nil); last != nil && last.repo == repo {
+		return &last.origin
 	}
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	unproxied := r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == ""
-	return unproxied && (r.TLS != nil || (local != nil && local.String() == r.Host))
+	return nil
 }
-
-// maxListedLag is more than any log gains while a client follows a redirect.
-const maxListedLag wal.Position = 16 * wal.Window

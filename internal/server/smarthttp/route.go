@@ -1,7 +1,9 @@
 package smarthttp
 
 import (
+	"encoding/hex"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -15,15 +17,10 @@ type Route struct {
 	listing, active     bool
 	// moved, unless empty, is the path to which a submodule's request belongs, and beside is where it came from. See submodule.go.
 	moved, beside string
-	// listed, unless nil, is the position in the URL, and direct says that the URL is not to get one. See pushposition.go.
-	listed *wal.Position
+	// origin and seal, unless nil, are those in the URL, and direct says that it is to get neither. See pushposition.go.
+	origin *origin
+	seal   *seal
 	direct bool
-	// label is the one that follows the position, if any.
-	label wal.Label
-	// seal, unless nil, stands for both. See pushseal.go.
-	seal        *seal
-	sealDepth   int
-	sealInQuery bool
 }
 
 // Match reports whether a request is for Git: whether its path is
@@ -43,26 +40,8 @@ func Match(r *http.Request) (route Route, ok bool) {
 	default:
 		return route, false
 	}
-	if listing && route.service == receivePack {
-		path, route.seal = cutSealInQuery(r, path)
-		route.sealInQuery = route.seal != nil
-	}
-	if route.sealInQuery {
-		route.listing = r.Method != http.MethodPost
-	} else {
-		path, route.seal, route.sealDepth = cutSeal(r, path)
-	}
-	if rest, last, marked := strings.Cut(path, "/~"); marked && route.seal == nil {
-		position, text, labelled := strings.Cut(last, "-")
-		label, valid := wal.ParseLabel(text)
-		if n, err := strconv.ParseUint(position, 10, 64); err == nil && valid == labelled {
-			if !labelled {
-				label = labelInZeros(r.URL.RawPath)
-			}
-			path, route.listed, route.label = rest, new(wal.Position(n)), label
-		} else if last == "" {
-			path, route.direct = rest, true
-		}
+	if rest, mark, found := strings.Cut(path, "/~"); found && route.takeMark(mark) {
+		path = rest
 	}
 	route.repo = strings.TrimPrefix(path, "/")
 	moved, isSubmodule := submodulePath(route.repo)
@@ -81,6 +60,20 @@ func Match(r *http.Request) (route Route, ok bool) {
 	namesService := listing && route.service != ""
 	hasGitBody := strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-")
 	return route, wellFormed || namesService || hasGitBody
+}
+
+var plainMark = regexp.MustCompile(`^(\d{1,19})(?:-([0-9a-f]{12}))?$`)
+
+// takeMark reads what follows "/~" in a path, and reports whether that is well formed.
+func (r *Route) takeMark(mark string) bool {
+	if data, err := hex.DecodeString(mark); err == nil && len(data) == len(seal{}) {
+		r.seal = (*seal)(data)
+	} else if parts := plainMark.FindStringSubmatch(mark); parts != nil {
+		position, _ := strconv.ParseUint(parts[1], 10, 64) // Nineteen digits fit.
+		r.origin = &origin{wal.Position(position), parts[2]}
+	}
+	r.direct = mark == ""
+	return r.direct || r.seal != nil || r.origin != nil
 }
 
 // Kind names the route in metrics.

@@ -7,6 +7,6 @@
   While the store took no writes, a refusal for a rate, a limit, a bad pack or a conflict took 12 s, where it had taken none.
 - **Cause:** That fix logged the label of every refused push. No limit applied to the entry, and it waited as long as any other.
 - **Fix:** A request that is past a limit only looks for a copy, and logs nothing. Any other refusal's entry is charged as bytes, and is left out if there is no room. It begins no log, and is waited for a second at most.
-  [An older way](../open/empty-deletions-pass-limits.md) to the same end is still open.
+  [An older way](empty-deletions-pass-limits.md) to the same end is still open.
 - **Test:** `TestRefusalForALimitIsNotLogged`, `TestLoggedRefusalsAreCharged`, `TestRefusalBeginsNoLog` and `TestRefusalIsPromptThoughStorageHangs` in `access`.
 - **Cost:** Part of that fix is undone: a refusal for a limit, or of a repository's first push, again stops no copy.

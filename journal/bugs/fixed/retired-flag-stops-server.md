@@ -7,3 +7,5 @@
 - **Cause:** the block cache made the flag needless, and it was removed.
 - **Fix:** `serve` and `dev` take it, and it does nothing. It was the only flag that had gone.
 - **Test:** `TestAServerStartsWithAFlagThatIsRetired` in `lab/e2e`.
+
+On 2027-01-08 the flag and its test were removed, with all else that only served older programs. The changelog has the step.

@@ -38,3 +38,12 @@
   A refusal that was found before the log now waits up to a second for an entry, one for each label, and is charged about 256 bytes. A bad pack is refused 0.3 s later still, after one more read of the index.
   A server that has failed or is too busy says so up to a second later. In an outage, so does one that refuses for a rate.
   Of two pushes that share a URL, one that is still uploading is refused if the other is. Under `/only/` the URL is about 100 characters longer.
+
+## Format 5, 2027-01-08
+
+[The log now answers a request once](../../decisions/one-table-of-receipts.md), so a refusal that is logged stops every copy: one that had already left for the log, and one that comes much later.
+The later look, the scan and the zeros are gone.
+
+What is left is a refusal that is not logged: for a limit, where there is no repository, with no store, or for a client that has no label. So is a refusal beyond 32,768 in one
+hour, if its copy also comes 16,384 positions later. No server can stop that copy. Only the bucket could tell another server of the refusal, and in each case a write is either impossible,
+or is what the limit exists to bound.

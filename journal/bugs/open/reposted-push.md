@@ -7,9 +7,9 @@
   was deleted between a push's LFS upload and its POST, Git exited 0 with pointers that led nowhere.
 - **Cause:** Nothing in the POST said when Git had listed the refs.
 - **Fix:** The listing is redirected to `…/~POSITION`, where Git then posts. The push is refused if the repository has been deleted since, or a ref has left its old value.
-  Git 2.39 and 2.55 keep their credentials, whether from the URL, a helper, a prompt or a header. With a helper or a prompt they forgot the redirect, which was [fixed later](helper-push-has-no-position.md). JGit, libgit2 and Dulwich failed on a relative URL, so they and go-git get a whole one,
+  Git 2.39 and 2.55 keep their credentials, whether from the URL, a helper, a prompt or a header. With a helper or a prompt they forgot the redirect, which was [fixed later](../fixed/helper-push-has-no-position.md). JGit, libgit2 and Dulwich failed on a relative URL, so they and go-git get a whole one,
   where the request shows what that is. An unknown client is not redirected, and is bound when its POST arrives.
-- **Left:** Git with a credential helper, behind a proxy that asks for the password itself. [That entry](helper-push-has-no-position.md) has the test that is expected to fail.
+- **Left:** Git with a credential helper, behind a proxy that asks for the password itself. [That entry](../fixed/helper-push-has-no-position.md) has the test that is expected to fail.
 - **Test:** `TestPushThatGitPostedTwiceAppliesOnce`, `TestPushIsForTheRepositoryThatGitListed`, `TestRedirectOfAPush`, `TestWhoIsRedirected` and `TestOtherClients` in `lab/e2e`.
 - **Cost:** A change of protocol. Each push by those takes one more round trip and read of the index, and counts once more against a limit on requests. Unless it is quiet, Git
   prints `warning: redirecting to`. With `http.followRedirects=false` it needs a URL that ends in `/~`.

@@ -7,13 +7,13 @@ import (
 
 func TestMarkedRecordIsReadWithoutItsLink(t *testing.T) {
 	// The pack ends like a mark, and must not be taken for one.
-	pack := NewMark().After([]byte("pack"))
+	pack := NewWriteNonce().After([]byte("pack"))
 	record, data := NewRecord(0, []Proposal{must(Propose(&Entry{Push: &Push{}, Inline: pack}))})
-	once := Remarked(data)
-	twice := Remarked(once)
+	once := WithNewWriteNonce(data)
+	twice := WithNewWriteNonce(once)
 	for _, object := range [][]byte{once, twice} {
 		entries, err := record.Decode("acme/app", object)
-		if err != nil || !bytes.Equal(entries[0].Inline, pack) || !bytes.HasPrefix(object, data) || len(object) != len(data)+MarkBytes {
+		if err != nil || !bytes.Equal(entries[0].Inline, pack) || !bytes.HasPrefix(object, data) || len(object) != len(data)+WriteNonceBytes {
 			t.Errorf("a record of %d bytes became %d: %v", len(data), len(object), err)
 		}
 	}

@@ -1,14 +1,14 @@
 # Git with a credential helper posted with no position, so a push could apply twice
 
-2027-01-06. **Partly fixed.** Class: lost data.
+2027-01-06. **Fixed.** Class: lost data.
 
 - **Found by:** An independent tester of clients.
-- **Showed:** With its token from a helper, `GIT_ASKPASS` or a prompt, Git posted to the plain URL. So [both faults of a push with no position](reposted-push.md) remained:
+- **Showed:** With its token from a helper, `GIT_ASKPASS` or a prompt, Git posted to the plain URL. So [both faults of a push with no position](../open/reposted-push.md) remained:
   a copy that lay in a paused server deleted a branch that had been made again, and a push landed in a later repository than its LFS objects.
 - **Cause:** Git keeps a redirect only if it answers its first request. That one got a 401, and only the second was redirected. Our test used a helper, but never looked at where the POST went.
 - **Fix:** Git's push listing is redirected even if it has no token. The position and the label are then encrypted, with the cluster's data key and the repository's name, into a *seal* of 16 bytes.
   - Git asks its helper by the new URL, whose path it decodes and rids of last slashes. So the seal is spelled as 128 of `%2F` and `%2f`, and `credential.useHttpPath` sees the same path as before.
-  - A first redirect, to `inf%6f/refs`, shows whether a proxy normalises paths. If one does, the seal is `/~` and hex. Under `/only/` it is `/~` and 128 of `0` and `%30`, [so that an older server sees the position 0](../fixed/label-taken-for-a-view.md).
+  - A first redirect, to `inf%6f/refs`, shows whether a proxy normalises paths. If one does, the seal is `/~` and hex. Under `/only/` it is `/~` and 128 of `0` and `%30`, [so that an older server sees the position 0](label-taken-for-a-view.md).
   - From 8.20 on, curl puts escapes in upper case, as an independent tester found. If the probe shows only that, the bits are `%2F` and `/%2F`, which vanish from the helper's path too.
   - If the zeros arrive with their escapes undone, Git is sent on to `/~0/info/refs`, with the seal in the query. Git adds its endpoint to the query's end, and so posts to that same path. An older server lists the same view there, and answers the POST with 405.
     A POST whose seal is lost all the same is judged from the position 0, as an older server does. A seal in 64 decimal bits was dropped: `dcdfa21` and `37349c4` do not refuse a position in the future, but apply the push with none.
@@ -40,3 +40,9 @@
   Git's warning shows a URL that is up to about 500 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
   An older server that gets a later request of the push fails it, except under `/only/`.
   There it refuses the push only if the ref has ever left its old value, or the name has been deleted, and may refuse a landing. But behind a proxy that undoes escapes it refuses every POST of a helper's Git, and so does a proxy that allows no POST to `info/refs`.
+
+## The fix, 2027-01-08
+
+"No fix is possible" was wrong: only an ambiguous POST need be refused, and a push option can then supply the position. See [the decision](../../decisions/push-position.md).
+It also replaced the spellings above with one, which every proxy passes. That gives up `credential.useHttpPath` unless the servers have `--own-connections`.
+[The stale `.netrc`](../open/stale-netrc-hides-a-token.md) remains.

@@ -1,0 +1,67 @@
+package access
+
+import (
+	"context"
+
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// An Ambiguous is the refusal of a push that has lost its position, and could be a late copy of an earlier one.
+type Ambiguous struct {
+	// Position is one that the client can give, to say that it means the push now.
+	Position wal.Position
+}
+
+func (*Ambiguous) Error() string {
+	return "this could be a late copy of an earlier push, since a ref has changed and changed back, or the repository was deleted"
+}
+
+// LosePosition says that the request should have come with the position of its listing, and has not.
+// It may then be as old as the retention window.
+func (c *Caller) LosePosition() { c.lostPosition = true }
+
+// checkAmbiguous refuses such a request if the name was deleted within the window, or the retained
+// events have any of the departures that doubts returns.
+func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]wal.Departure, error)) error {
+	if !c.lostPosition {
+		return nil
+	}
+	return c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
+		if s.Life == wal.Deleted || len(s.Recoverable) > 0 {
+			return &Ambiguous{s.Position}
+		}
+		doubtful, err := doubts(s.State)
+		if err != nil || len(doubtful) == 0 {
+			return err
+		}
+		for _, err := range history.Find(ctx, s.State, s.ReadFile, 0, doubtful) {
+			if err != nil {
+				return err
+			}
+			return &Ambiguous{s.Position}
+		}
+		return nil
+	})
+}
+
+// doubtsOfPush is that a ref which has its old value has also left it.
+func doubtsOfPush(r push.Request) func(*wal.State) ([]wal.Departure, error) {
+	return func(s *wal.State) (doubtful []wal.Departure, _ error) {
+		updates, err := s.MayHaveReturned(history.Oldest(s), r.Updates)
+		for name, i := range updates {
+			doubtful = append(doubtful, wal.Departure{Ref: name, From: r.Updates[i].Old})
+		}
+		return doubtful, err
+	}
+}
+
+// doubtsOfLanding is that the branch has been rewritten, or has had the source landed.
+func doubtsOfLanding(r land.Request) func(*wal.State) ([]wal.Departure, error) {
+	return func(*wal.State) ([]wal.Departure, error) {
+		return []wal.Departure{{Ref: r.Branch, From: wal.Rewritten}, {Ref: r.Branch, From: r.Source}}, nil
+	}
+}

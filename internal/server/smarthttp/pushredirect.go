@@ -1,0 +1,139 @@
+package smarthttp
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/server/reply"
+)
+
+// Git posts to the URL at which it found its listing. So a listing is redirected to a URL that ends in "/~SEAL".
+// No ref has a tilde in it, so that is never part of a view.
+//
+// Git keeps a redirect only if it answers its first request, which as a rule has no token.
+// Anyone can ask for that, so the position is encrypted.
+
+// A seal is a position and a label of 8 bytes, encrypted as one block.
+type seal [aes.BlockSize]byte
+
+// maxListedLag is more than any log gains while a client follows a redirect.
+const maxListedLag wal.Position = 16 * wal.Window
+
+var errSealFailed = &reply.Refusal{Status: http.StatusServiceUnavailable, Reason: "the server could not read the repository when this push began; push again"}
+
+func (x *exchange) cipher() cipher.Block {
+	mac := hmac.New(sha256.New, x.SealKey)
+	mac.Write([]byte("push to " + x.repo))
+	block, _ := aes.NewCipher(mac.Sum(nil)) // The key has a valid length.
+	return block
+}
+
+// openSeal takes the origin from the URL's seal, if it has one that this cluster made.
+func (x *exchange) openSeal() {
+	if x.seal == nil {
+		return
+	}
+	var plain seal
+	x.cipher().Decrypt(plain[:], x.seal[:])
+	position := wal.Position(binary.BigEndian.Uint64(plain[:]))
+	x.sealFailed = position == access.UnknownPosition
+	if position < access.UnknownPosition {
+		x.origin = &origin{position, string(plain[8:])}
+	}
+}
+
+// beginsPush reports whether the request may be the first of a push by Git, which has yet to find its token, and needs a redirect.
+func (x *exchange) beginsPush() bool {
+	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
+		x.connection() == nil && reply.RequestOf(x.r).Token == "" && stockGit.MatchString(x.r.UserAgent())
+}
+
+// redirectStranger answers such a request, in the same way whether or not the repository exists.
+func (x *exchange) redirectStranger(repo wal.Repo) error {
+	position, err := x.Gate.PositionToSeal(x.ctx, repo)
+	if err == nil {
+		x.redirectToSeal(position)
+	}
+	return err
+}
+
+// givePosition sees to it that the POST which follows a listing has a position. It reports whether that took a redirect.
+func (x *exchange) givePosition(s *wal.State) (redirected bool) {
+	switch c := x.connection(); {
+	case !x.getsPosition():
+	case c != nil:
+		c.remember(x.repo, s.Position)
+	case x.origin == nil || x.wasKept(s):
+		x.redirectToSeal(s.Position)
+		return true
+	}
+	return false
+}
+
+// wasKept reports whether the URL is not new, but one that someone has kept from Git's warning.
+func (x *exchange) wasKept(s *wal.State) bool {
+	at, oldest := x.origin.position, max(s.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
+	return at > s.Position || at < oldest || s.LabelIsUsed(x.caller.Actor(), x.origin.label, at)
+}
+
+func (x *exchange) redirectToSeal(position wal.Position) {
+	var s seal
+	binary.BigEndian.PutUint64(s[:], uint64(position))
+	_, _ = rand.Read(s[8:]) // It cannot fail.
+	x.cipher().Encrypt(s[:], s[:])
+	up := "../"
+	if x.seal != nil || x.origin != nil {
+		up = "../../"
+	}
+	// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
+	to := &url.URL{Path: up + "~" + hex.EncodeToString(s[:]) + "/info/refs", RawQuery: "service=" + receivePack}
+	if otherClients.MatchString(x.r.UserAgent()) {
+		to = ownURL(x.r).ResolveReference(to)
+		// JGit makes one slash of two, which would widen a view that ends in one. With a star after it, that view is the same.
+		starred := strings.NewReplacer("//~", "/*/~")
+		to.RawPath = starred.Replace(to.EscapedPath())
+		to.Path = starred.Replace(to.Path)
+	}
+	x.redirect(to.String())
+}
+
+func (x *exchange) redirect(location string) {
+	x.w.Header().Set("Location", location)
+	x.w.Header().Set("Cache-Control", "no-store")
+	x.w.ResponseWriter.WriteHeader(http.StatusFound)
+}
+
+// ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
+func ownURL(r *http.Request) *url.URL {
+	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
+	own := &url.URL{Path: strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/") + r.URL.Path}
+	// A proxy may have dropped the port from Host. Only libgit2 is known to do without one.
+	if r.Header.Get("X-Forwarded-Proto") == "" || !strings.Contains(r.UserAgent(), "(libgit2 ") {
+		own.Scheme, own.Host = reply.Scheme(r), r.Host
+	}
+	return own
+}
+
+// knowsOwnURL reports whether a request shows the URL that its client used. Behind a proxy
+// that says nothing, a guess could send the client, and its token, from HTTPS to HTTP.
+func knowsOwnURL(r *http.Request) bool {
+	if r.Header.Get("X-Forwarded-Proto") != "" {
+		return true
+	}
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	unproxied := r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == ""
+	return unproxied && (r.TLS != nil || (local != nil && local.String() == r.Host))
+}

@@ -1,0 +1,145 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestRequestsOfAPush(t *testing.T) {
+	c := start(t, config{})
+	own := c.Add("--own-connections")
+	r := seed(t, c, own.Remote("acme/web"), files{"f": "1"})
+	for _, test := range []struct {
+		server *server
+		header string
+		want   int
+	}{
+		{own, "X-Other: 1", 3},
+		{own, "X-Forwarded-For: 127.0.0.1", 4},
+		{own, "Forwarded: for=127.0.0.1", 4},
+		{own, "Via: 1.1 proxy", 4},
+		{c.Servers[0], "X-Other: 1", 4},
+	} {
+		r.Commit(files{"f": noise(8)})
+		trace := filepath.Join(t.TempDir(), "trace")
+		r.Env = append(r.Env, "GIT_TRACE_CURL="+trace)
+		r.Git("-c", "http.extraHeader="+test.header, "push", test.server.Remote("acme/web"), "main")
+		sent, _ := os.ReadFile(trace)
+		if got := bytes.Count(sent, []byte("Send header: Host:")); got != test.want {
+			t.Errorf("a push to %s with %q makes %d requests; want %d", test.server.Name, test.header, got, test.want)
+		}
+	}
+}
+
+// A heldPost is a push that a TCP relay has kept back, on the connection of its listing.
+type heldPost struct {
+	upstream net.Conn
+	request  []byte
+}
+
+// holdPost has Git push through a relay, which cuts Git off once it has the POST, and hides that from the server.
+func holdPost(t *testing.T, c *cluster, r *repo, refspec string) heldPost {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	upstream := dial(t, c.Servers[0])
+	held := make(chan []byte, 1)
+	go func() {
+		defer close(held)
+		client, err := listener.Accept()
+		listener.Close()
+		if err != nil {
+			return
+		}
+		defer client.Close()
+		requests, answers := bufio.NewReader(client), bufio.NewReader(upstream)
+		for {
+			request, err := http.ReadRequest(requests)
+			if err != nil {
+				return
+			}
+			var text bytes.Buffer
+			request.Write(&text)
+			if request.Method == http.MethodPost {
+				held <- text.Bytes()
+				return
+			}
+			text.WriteTo(upstream)
+			answer, err := http.ReadResponse(answers, request)
+			if err != nil {
+				return
+			}
+			answer.Write(client)
+		}
+	}()
+	r.Fails("fatal", "push", testcluster.WithToken("http://"+listener.Addr().String()+"/acme/web.git", c.Token), refspec)
+	return heldPost{upstream, <-held}
+}
+
+// sendOn returns as much of the answer as comes.
+func (p heldPost) sendOn(conn net.Conn) string {
+	conn.Write(p.request)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return err.Error()
+	}
+	answer, _ := io.ReadAll(response.Body)
+	return string(answer)
+}
+
+func TestLateAndRepeatedPushesOnOwnConnections(t *testing.T) {
+	c := start(t, config{Servers: 2, Flags: []string{"--own-connections"}})
+	other := c.Servers[1]
+	remote := other.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	const branch = "refs/heads/topic"
+	r.Git("push", remote, "main:topic")
+
+	t.Log("a push is given up, repeated and undone")
+	late := holdPost(t, c, r, ":topic")
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	checkSays(t, late.sendOn(late.upstream), "changed back")
+	checkRef(t, r, remote, branch, "main")
+
+	t.Log("a push is sent again, on its own connection and on others")
+	twice := holdPost(t, c, r, ":topic")
+	checkSays(t, twice.sendOn(twice.upstream), "ok "+branch)
+	checkSays(t, twice.sendOn(dial(t, other)), saysCopy)
+	r.Git("push", remote, "main:topic")
+	for _, conn := range []net.Conn{twice.upstream, dial(t, other)} {
+		checkSays(t, twice.sendOn(conn), "ng "+branch)
+	}
+	checkRef(t, r, remote, branch, "main")
+
+	t.Log("a rival makes the same change")
+	loser := holdPost(t, c, r, "main:raced")
+	r.Git("push", remote, "main:raced")
+	checkSays(t, loser.sendOn(loser.upstream), "ng refs/heads/raced ref does not have the expected value")
+
+	t.Log("a connection is lost before a push that is not ambiguous")
+	checkSays(t, holdPost(t, c, r, "main:new").sendOn(dial(t, other)), "ok refs/heads/new")
+
+	t.Log("a large push, which Git begins with an empty POST, undoes a deletion")
+	r.Git("push", remote, ":topic")
+	r.Commit(files{"f": noise(2 << 20)})
+	r.Git("push", remote, "main:topic")
+
+	t.Log("the repository is deleted and made again")
+	orphan := holdPost(t, c, r, "main:orphan")
+	other.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
+	r.Git("push", remote, "main")
+	for _, conn := range []net.Conn{orphan.upstream, dial(t, other)} {
+		checkSays(t, orphan.sendOn(conn), "deleted")
+	}
+	checkSame(t, c, r, remote)
+}
