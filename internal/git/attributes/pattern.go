@@ -1,6 +1,9 @@
 package attributes
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // A pattern is one of Git's wildmatch, which works on bytes. No pattern takes more steps than
 // its length times the path's.
@@ -149,6 +152,24 @@ func (s *byteSet) parseItem(text string) (rest string, ok bool) {
 	}
 	s.add(first, max(first, last))
 	return rest, ok
+}
+
+// Globs returns a test for the names that any of some patterns match, as Git matches the names of tags.
+// A slash is like any other byte in those, so one that no name has stands in for it.
+func Globs(texts []string) func(name string) bool {
+	var patterns []pattern
+	for _, text := range texts {
+		if p := new(pattern); p.compile(strings.ReplaceAll(text, "/", "\x00")) {
+			patterns = append(patterns, *p)
+		}
+	}
+	return func(name string) bool {
+		name = strings.ReplaceAll(name, "/", "\x00")
+		return slices.ContainsFunc(patterns, func(p pattern) bool {
+			matches, _ := p.match(name, name, false)
+			return matches
+		})
+	}
 }
 
 // onlyName returns the last name of every path that matches, if there is just one.

@@ -41,7 +41,7 @@ func ParseCommit(body []byte) (c git.Commit, unread string, err error) {
 
 // toUTF8 returns nil unless the commit is in that encoding.
 func toUTF8(body []byte, name string) []byte {
-	e := find(name)
+	e := Find(name)
 	if e == nil {
 		return nil
 	}
@@ -60,8 +60,8 @@ var iconvNames = strings.NewReplacer(
 	"cp874", "windows-874", "cp932", "windows-31j", "cp949", "euc-kr", "cp950", "big5",
 )
 
-// find asks IANA's index first, since HTML's takes Latin-1 for Windows-1252.
-func find(name string) encoding.Encoding {
+// Find returns the encoding that iconv knows by a name, or nil. It asks IANA's index first, since HTML's takes Latin-1 for Windows-1252.
+func Find(name string) encoding.Encoding {
 	name = iconvNames.Replace(strings.ToLower(name))
 	e, _ := ianaindex.IANA.Encoding(name)
 	if e == nil {

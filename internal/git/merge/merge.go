@@ -1,7 +1,8 @@
 // Package merge merges trees three ways, by entry and then by line. Start at [Trees].
 //
-// It has one rule: a clean result is the tree that git merge-tree --write-tree gives.
-// Git follows renames and this package does not, so wherever a rename could change
+// It has one rule: a clean result is the tree that git merge-tree --write-tree gives
+// in a checkout of our side, whose .gitattributes choose the merge drivers.
+// It follows a rename where only one is possible. Wherever else a rename could change
 // Git's answer, it reports a conflict.
 package merge
 
@@ -15,6 +16,8 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
+	"kedge.dev/kedge/internal/git/diff"
 )
 
 const (
@@ -31,9 +34,7 @@ var ErrTooLarge = errors.New("too much has changed on both sides to be merged on
 
 // Objects is where a merge reads its inputs and puts its results.
 type Objects interface {
-	// Size returns the length of a blob.
-	Size(id git.ID) (int64, error)
-	Read(id git.ID) (git.Type, []byte, error)
+	attributes.Objects
 	Add(t git.Type, body []byte) (git.ID, error)
 }
 
@@ -49,21 +50,22 @@ func (c *Conflict) Cut() bool { return len(c.Paths) >= maxConflicts }
 func (c *Conflict) Error() string { return fmt.Sprintf("conflict in %.200q", c.Paths) }
 
 // Trees returns the tree that has both our changes to base and theirs. The zero ID is
-// an empty tree. It reads only what both have changed, unless both deleted a file.
+// an empty tree. It reads only what both have changed, unless one deleted a file that the other changed or deleted.
 // The error of an unclean merge is a [*Conflict], and objects may have been added by then.
 //
 // The result needs the checks of any push: two harmless .gitmodules can merge into a hostile one.
 func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git.ID, error) {
-	m := &merger{ctx: ctx, objects: objects}
+	m := &merger{ctx: ctx, objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
+	defer m.differ.Close()
 	defer cost.Of(ctx).Release(purpose)
 	root := versions{folder(base), folder(ours), folder(theirs)}
 	merged := root.ours
 	var err error
 	if ours != theirs {
-		merged, err = m.entry("", root, nil)
+		merged, err = m.entry("", root)
 	}
-	if err == nil && len(m.deletedByBoth) > 0 {
-		err = m.doubtDeletions(root)
+	if err == nil && len(m.losses) > 0 {
+		merged, err = m.again(root)
 	}
 	switch {
 	case err != nil:
@@ -75,6 +77,20 @@ func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git
 		return objects.Add(git.TypeTree, nil)
 	}
 	return merged.id, nil
+}
+
+// again merges with renames followed. If they take too much work to find, the conflicts stand.
+func (m *merger) again(root versions) (version, error) {
+	defer cost.Of(m.ctx).Release(renamePurpose)
+	switch err := m.followRenames(root); {
+	case errors.Is(err, ErrTooLarge), errors.Is(err, diff.ErrTooLarge):
+		m.renamed, m.aboveRenamed = map[string]rename{}, nil
+	case err != nil:
+		return version{}, err
+	}
+	m.conflicts, m.losses = nil, nil
+	m.readBytes, m.differ.Steps = 0, 0
+	return m.entry("", root)
 }
 
 // A version is what one tree has at a path. It is zero if that is nothing.
@@ -99,18 +115,27 @@ type versions struct{ base, ours, theirs version }
 
 func (v versions) all(is func(version) bool) bool { return is(v.base) && is(v.ours) && is(v.theirs) }
 
-// purpose names a merge's memory.
-const purpose = "merge"
+// These name a merge's memory.
+const (
+	purpose       = "merge"
+	renamePurpose = "merge renames"
+)
 
 type merger struct {
-	ctx       context.Context
-	objects   Objects
-	readBytes int64
-	steps     int
+	ctx        context.Context
+	objects    Objects
+	readBytes  int64
+	differ     *diff.Differ
+	attributes *attributes.Tree
 
 	conflicts []string
-	// deletedByBoth is the files that are clean only if neither side renamed them.
-	deletedByBoth []string
+
+	// losses is what a first pass found. For the second, renamed has the versions of each file at its
+	// new path and none at its old, and aboveRenamed has the folders above the new paths.
+	losses           []loss
+	renamed          map[string]rename
+	aboveRenamed     map[string]bool
+	fingerprintBytes int
 }
 
 func (m *merger) conflict(path string) (version, error) {
@@ -118,9 +143,15 @@ func (m *merger) conflict(path string) (version, error) {
 	return version{}, nil
 }
 
-// entry merges one path. Attributes is the versions of .gitattributes in the folders above.
-func (m *merger) entry(path string, v versions, attributes []version) (version, error) {
-	switch {
+// entry merges one path.
+func (m *merger) entry(path string, v versions) (version, error) {
+	switch followed, isRenamed := m.renamed[path]; {
+	case isRenamed:
+		return m.renamedEntry(path, v, followed)
+	case m.aboveRenamed[path] && v.all(version.isNotFile):
+		return m.folder(path, v)
+	case m.aboveRenamed[path]:
+		return m.conflict(path)
 	case v.ours == v.base:
 		return v.theirs, nil
 	case v.theirs == v.base:
@@ -132,28 +163,24 @@ func (m *merger) entry(path string, v versions, attributes []version) (version, 
 	case v.ours == v.theirs && v.base.absent():
 		return v.ours, nil
 	case v.all(version.isNotFile):
-		return m.folder(path, v, attributes)
+		return m.folder(path, v)
 	case v.base.isFolder() || v.ours.isFolder() || v.theirs.isFolder():
 		return m.conflict(path)
-	case v.ours.absent() && v.theirs.absent():
-		m.deletedByBoth = append(m.deletedByBoth, path)
-		return version{}, nil
+	case v.ours.absent() || v.theirs.absent():
+		return m.lose(path, v)
 	case v.ours == v.theirs:
 		return v.ours, nil
-	case v.all(version.isRegular):
-		return m.file(path, v, attributes)
+	case v.all(version.isRegular), v.base.absent() && v.ours.isRegular() && v.ours.mode == v.theirs.mode:
+		return m.file(path, v)
 	}
 	return m.conflict(path)
 }
 
 // folder merges a folder that both sides have changed. It returns zero for an empty one.
-func (m *merger) folder(path string, v versions, attributes []version) (version, error) {
+func (m *merger) folder(path string, v versions) (version, error) {
 	names, children, err := m.children(v)
 	if err != nil {
 		return version{}, err
-	}
-	if own, ok := children[".gitattributes"]; ok {
-		attributes = append(slices.Clip(attributes), own.base, own.ours, own.theirs)
 	}
 	if path != "" {
 		path += "/"
@@ -166,8 +193,8 @@ func (m *merger) folder(path string, v versions, attributes []version) (version,
 		merged := child.ours
 		if removed && child.base.absent() {
 			merged, err = m.conflict(path + name)
-		} else if child.theirs != child.base {
-			merged, err = m.entry(path+name, *child, attributes)
+		} else if child.theirs != child.base || m.renamed != nil {
+			merged, err = m.entry(path+name, *child)
 		}
 		if err != nil {
 			return version{}, err
@@ -176,7 +203,7 @@ func (m *merger) folder(path string, v versions, attributes []version) (version,
 			entries = append(entries, git.TreeEntry{Mode: merged.mode, Name: []byte(name), ID: merged.id})
 		}
 	}
-	if len(entries) == 0 || len(m.conflicts) > 0 {
+	if len(entries) == 0 || len(m.conflicts)+len(m.losses) > 0 {
 		return version{}, nil
 	}
 	slices.SortFunc(entries, git.TreeEntry.Compare)
@@ -235,37 +262,4 @@ func (m *merger) read(v version) ([]byte, error) {
 		err = cost.Of(m.ctx).Reserve(purpose, 8*m.readBytes)
 	}
 	return body, cmp.Or(err, cost.Check(m.ctx))
-}
-
-// doubtDeletions makes conflicts of the files that both sides deleted, if either added a file that
-// Git might take for one of them under a new name.
-func (m *merger) doubtDeletions(root versions) error {
-	for _, side := range []version{root.ours, root.theirs} {
-		adds, err := m.addsFiles(root.base, side, 0)
-		if adds {
-			m.conflicts = append(m.conflicts, m.deletedByBoth...)
-		}
-		if adds || err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *merger) addsFiles(base, side version, depth int) (bool, error) {
-	switch {
-	case side.absent() || side == base:
-		return false, nil
-	case base.absent() || base.isFolder() != side.isFolder() || depth > git.MaxTreeDepth:
-		return true, nil
-	case !side.isFolder():
-		return false, nil
-	}
-	names, children, err := m.children(versions{base: base, ours: side})
-	for _, name := range names {
-		if adds, err := m.addsFiles(children[name].base, children[name].ours, depth+1); adds || err != nil {
-			return adds, err
-		}
-	}
-	return false, err
 }

@@ -285,15 +285,33 @@ func randomTree(r *rand.Rand) [3]files {
 	return [3]files{base, change(shared), change(shared)}
 }
 
+// randomUnion is randomText for a file that is merged by union. Both sides may have added it.
+func randomUnion(r *rand.Rand) [3]files {
+	trees, newline := randomText(r), []string{"\n", "\r\n"}[r.IntN(2)]
+	for _, tree := range trees {
+		last := []string{"", "", "a", "b", "c\n"}[r.IntN(5)]
+		tree["union"] = file{"644", strings.ReplaceAll(tree["f"].content+last, "\n", newline)}
+		tree[".gitattributes"] = file{"644", unionRule}
+		delete(tree, "f")
+	}
+	if r.IntN(10) == 0 {
+		delete(trees[0], "union")
+	}
+	return trees
+}
+
+const unionRule = "union merge=union\n"
+
 func TestRandomMerges(t *testing.T) {
 	// The most that may be refused of Git's clean merges, in percent. Most of the trees' have renames.
 	for name, kind := range map[string]struct {
 		draw       func(*rand.Rand) [3]files
 		maxRefused int
-	}{"lines": {randomText, 8}, "trees": {randomTree, 25}} {
+	}{"lines": {randomText, 8}, "trees": {randomTree, 25}, "unions": {randomUnion, 8}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			repo, r := gittest.NewMerger(t), rand.New(rand.NewPCG(*seed, 0))
+			repo.Commit(map[string]string{".gitattributes": unionRule})
 			triples := make([][3]files, *cases)
 			if testing.Short() {
 				triples = triples[:len(triples)/5]
@@ -321,15 +339,23 @@ func TestConflictsNameTheirPaths(t *testing.T) {
 		trees [3]files
 		want  []string
 	}{
-		"lines that touch":       {[3]files{{"d/f": base, "g": base}, {"d/f": ours, "g": ours}, {"d/f": text("a", "B", "c"), "g": theirs}}, []string{"d/f"}},
-		"versions of Git differ": {[3]files{{"f": digits("0011110100100100" + "1")}, {"f": digits("00111101000100" + "1")}, {"f": digits("0011111000010010" + "01")}}, []string{"f"}},
-		"binary":                 {[3]files{{"f": text("a", "\x00", "c")}, {"f": text("A", "\x00", "c")}, {"f": text("a", "\x00", "C")}}, []string{"f"}},
-		"renamed two ways":       {[3]files{{"f": base}, {"g": base}, {"h": base}}, []string{"f"}},
-		"deleted by both":        {[3]files{{"f": base, "g": base}, {"g": ours}, {"g": base}}, nil},
-		"added to a moved one":   {[3]files{{"d/f": base}, {"e/f": base}, {"d/f": base, "d/g": ours}}, []string{"d/g"}},
-		"a driver":               {with("*.lock -merge"), []string{"d/f.lock"}},
-		"another file's driver":  {with("*.png binary"), nil},
-		"a driver through macro": {with("[attr]locked merge=ours"), []string{"d/f.lock"}},
+		"lines that touch":           {[3]files{{"d/f": base, "g": base}, {"d/f": ours, "g": ours}, {"d/f": text("a", "B", "c"), "g": theirs}}, []string{"d/f"}},
+		"versions of Git differ":     {[3]files{{"f": digits("0011110100100100" + "1")}, {"f": digits("00111101000100" + "1")}, {"f": digits("0011111000010010" + "01")}}, []string{"f"}},
+		"binary":                     {[3]files{{"f": text("a", "\x00", "c")}, {"f": text("A", "\x00", "c")}, {"f": text("a", "\x00", "C")}}, []string{"f"}},
+		"renamed two ways":           {[3]files{{"f": base}, {"g": base}, {"h": base}}, []string{"f"}},
+		"deleted by both":            {[3]files{{"f": base, "g": base}, {"g": ours}, {"g": base}}, nil},
+		"added to a moved one":       {[3]files{{"d/f": base}, {"e/f": base}, {"d/f": base, "d/g": ours}}, []string{"d/g"}},
+		"a driver":                   {with("*.lock -merge"), []string{"d/f.lock"}},
+		"another file's driver":      {with("*.png binary"), nil},
+		"a driver through macro":     {with("[attr]locked merge=binary\n*.lock locked"), []string{"d/f.lock"}},
+		"a macro that is not used":   {with("[attr]locked merge=binary"), nil},
+		"an unknown driver":          {with("*.lock merge=npm"), nil},
+		"another folder's driver":    {with("vendor/* binary\n*.[pP]ng binary"), nil},
+		"renamed by both":            {[3]files{{"f": base}, {"g": ours}, {"g": theirs}}, nil},
+		"deleted beside an addition": {[3]files{{"f": base}, {"g": text("other")}, {}}, nil},
+		"renamed and edited":         {[3]files{{"f": base}, {"d/g": base}, {"f": theirs}}, nil},
+		"renamed to one of two":      {[3]files{{"f": base}, {"g": base, "h": base}, {"f": theirs}}, []string{"f"}},
+		"deleted and edited":         {[3]files{{"f": base}, {}, {"f": theirs}}, []string{"f"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			repo := gittest.New(t)

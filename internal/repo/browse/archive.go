@@ -38,34 +38,38 @@ const (
 	Zip   Format = "zip"
 )
 
-// Archive writes a commit's files, under a folder of the given name. Attributes
-// such as export-ignore have no effect. The bounds are checked before any output.
+// Archive writes a commit's files as git archive does, under a folder of the given name.
+// The bounds on what is stored are checked before any output.
 func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
-	root := Entry{Mode: git.ModeTree, ID: c.Tree}
+	x := r.newExport(c, folder)
 	var entries, pathBytes, bytes, largest int64
-	err := r.walk(folder, root, func(path string, e Entry) error {
-		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(path)), bytes+e.Size
+	err := x.each(func(e member) error {
+		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(e.Name)), bytes+e.Size
 		largest = max(largest, e.Size)
 		tooLarge := entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes
 		longLink := e.Mode == git.ModeSymlink && e.Size > maxPathBytes
-		if tooLarge || longLink || len(path) > maxPathBytes {
-			return fmt.Errorf("the tree is %w: clone it", ErrTooLarge)
+		if tooLarge || longLink || len(e.Name) > maxPathBytes {
+			return errTreeTooLarge
 		}
-		return r.checkUnpackable(e)
+		if e.substitutes { // It may need a long walk of the history.
+			_, err := x.convert(e)
+			return err
+		}
+		return r.checkUnpackable(e.Entry)
 	})
 	if err != nil {
 		return err
 	}
 	out := bufio.NewWriterSize(output{r, w}, archiveBufferBytes)
 	// The writer holds the folders that it is in. The walk above read each twice.
-	write, memoryBytes := r.writeTar, compressorBytes+largest+int64(r.parsedBytes)/2
+	write, memoryBytes := x.writeTar, compressorBytes+largest+int64(r.parsedBytes)/2
 	if format == Zip {
-		write, memoryBytes = r.writeZip, memoryBytes+pathBytes+entries*zipEntryBytes
+		write, memoryBytes = x.writeZip, memoryBytes+pathBytes+entries*zipEntryBytes
 	}
 	if err := cost.Of(r.ctx).Reserve("archive", memoryBytes); err != nil {
 		return err
 	}
-	if err := write(out, folder, root, c.Committer.Time); err != nil {
+	if err := write(out, c.Committer.Time); err != nil {
 		return err
 	}
 	return out.Flush()
@@ -88,25 +92,6 @@ func (r *Repository) checkUnpackable(e Entry) error {
 	return nil
 }
 
-// walk visits an entry and all beneath it. A folder's path ends in a slash, and
-// a submodule is treated as an empty folder.
-func (r *Repository) walk(path string, e Entry, visit func(string, Entry) error) error {
-	if e.Mode.Type() != git.TypeBlob {
-		path += "/"
-	}
-	if err := cmp.Or(cost.Check(r.ctx), visit(path, e)); err != nil || e.Mode.Type() != git.TypeTree {
-		return err
-	}
-	it, err := r.iterate(e.ID)
-	for err == nil && it.Next() {
-		var child Entry
-		if child, err = r.entryOf(it.Entry); err == nil {
-			err = r.walk(path+child.Name, child, visit)
-		}
-	}
-	return cmp.Or(err, it.Err())
-}
-
 func fileMode(e Entry) fs.FileMode {
 	switch {
 	case e.Mode.Type() != git.TypeBlob:
@@ -119,25 +104,17 @@ func fileMode(e Entry) fs.FileMode {
 	return 0o644
 }
 
-func (r *Repository) copyBlob(w io.Writer, e Entry) error {
-	o, err := r.blob(e)
-	if err != nil {
-		return err
-	}
-	return r.Objects().Stream(cost.Writer(r.ctx, w), o)
-}
-
-func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified time.Time) error {
+func (x *export) writeTar(w io.Writer, modified time.Time) error {
 	compressed := gzip.NewWriter(w)
 	archive := tar.NewWriter(compressed)
-	err := r.walk(folder, root, func(path string, e Entry) error {
-		mode := fileMode(e)
-		header := &tar.Header{Name: path, Mode: int64(mode.Perm()), ModTime: modified, Typeflag: tar.TypeDir}
+	err := x.each(func(e member) error {
+		mode := fileMode(e.Entry)
+		header := &tar.Header{Name: e.Name, Mode: int64(mode.Perm()), ModTime: modified, Typeflag: tar.TypeDir}
 		switch mode.Type() {
 		case fs.ModeDir:
 			return archive.WriteHeader(header)
 		case fs.ModeSymlink:
-			target, err := r.Content(e, maxPathBytes)
+			target, err := x.Content(e.Entry, maxPathBytes)
 			if err != nil {
 				return err
 			}
@@ -145,11 +122,15 @@ func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified t
 			header.Typeflag, header.Linkname = tar.TypeSymlink, string(target)
 			return archive.WriteHeader(header)
 		}
-		header.Typeflag, header.Size = tar.TypeReg, e.Size
+		size, write, err := x.open(e)
+		if err != nil {
+			return err
+		}
+		header.Typeflag, header.Size = tar.TypeReg, size
 		if err := archive.WriteHeader(header); err != nil {
 			return err
 		}
-		return r.copyBlob(archive, e)
+		return write(archive)
 	})
 	if err != nil {
 		return err
@@ -157,16 +138,20 @@ func (r *Repository) writeTar(w io.Writer, folder string, root Entry, modified t
 	return cmp.Or(archive.Close(), compressed.Close())
 }
 
-func (r *Repository) writeZip(w io.Writer, folder string, root Entry, modified time.Time) error {
+func (x *export) writeZip(w io.Writer, modified time.Time) error {
 	archive := zip.NewWriter(w)
-	err := r.walk(folder, root, func(path string, e Entry) error {
-		header := &zip.FileHeader{Name: path, Method: zip.Deflate, Modified: modified}
-		header.SetMode(fileMode(e))
+	err := x.each(func(e member) error {
+		header := &zip.FileHeader{Name: e.Name, Method: zip.Deflate, Modified: modified}
+		header.SetMode(fileMode(e.Entry))
 		content, err := archive.CreateHeader(header)
 		if err != nil || e.Mode.Type() != git.TypeBlob {
 			return err
 		}
-		return r.copyBlob(content, e)
+		_, write, err := x.open(e)
+		if err != nil {
+			return err
+		}
+		return write(content)
 	})
 	if err != nil {
 		return err

@@ -1,14 +1,11 @@
 package browse
 
 import (
-	"bytes"
 	"cmp"
-	"strings"
+	"errors"
 
-	"github.com/rogpeppe/go-internal/diff"
-
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/diff"
 )
 
 const (
@@ -16,8 +13,6 @@ const (
 	// ends once it has compared maxPatchedPageBytes.
 	maxPatchedFileBytes = 1 << 20
 	maxPatchedPageBytes = 8 << 20
-	// diffLineBytes is the memory that comparing takes for each line.
-	diffLineBytes = 100
 )
 
 // A Change is one path that differs between two trees.
@@ -48,6 +43,7 @@ func (c Change) Status() string {
 }
 
 // A DiffQuery selects a page of the changes between two trees. The zero ID is an empty tree.
+// The .gitattributes of To say which files are text.
 type DiffQuery struct {
 	From, To git.ID
 	Renames  bool
@@ -67,8 +63,9 @@ type Diff struct {
 // Diff returns a page of changes.
 func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 	var found renames
+	p := &patcher{Repository: r, rules: r.textRulesOf(q.To)}
 	if q.Renames {
-		if found, err = r.findRenames(q.From, q.To); err != nil {
+		if found, err = r.findRenames(q.From, q.To, p.rules); err != nil {
 			return d, err
 		}
 		d.MissesRenames = found.incomplete
@@ -78,7 +75,7 @@ func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 		if found.gone[path] {
 			return nil
 		}
-		if r.pageIsFull(len(d.Changes), q.Limit) || comparedBytes > maxPatchedPageBytes {
+		if r.pageIsFull(len(d.Changes), q.Limit) || comparedBytes > maxPatchedPageBytes || p.steps > diff.MaxSteps {
 			return errPageFull
 		}
 		c := Change{Path: path}
@@ -93,7 +90,7 @@ func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 			return err
 		}
 		comparedBytes += min(c.Old.Size, maxPatchedFileBytes) + min(c.New.Size, maxPatchedFileBytes)
-		err = r.patch(&c)
+		err = p.patch(&c)
 		d.Changes = append(d.Changes, c)
 		return cmp.Or(err, r.keep(len(c.Path)+len(c.OldPath)+len(c.Patch)))
 	})
@@ -109,41 +106,64 @@ func (r *Repository) ParentTree(c Commit) (git.ID, error) {
 	return parent.Tree, err
 }
 
-func (r *Repository) patch(c *Change) error {
+// A patcher compares the files of one page.
+type patcher struct {
+	*Repository
+	rules textRules
+	steps int
+}
+
+func (p *patcher) patch(c *Change) error {
 	if c.Old.ID == c.New.ID {
 		return nil
 	}
-	var text [2][]byte
-	for i, side := range []Entry{c.Old, c.New} {
-		switch {
-		case side.ID.IsZero():
-			continue
-		case side.Mode.Type() != git.TypeBlob:
-			c.Omitted = "submodule"
-			return nil
-		case side.Size > maxPatchedFileBytes:
-			c.Omitted = "large"
-			return nil
-		}
-		content, err := r.Content(side, maxPatchedFileBytes)
-		if err != nil {
-			return err
-		}
-		if git.IsBinary(content) {
-			c.Omitted = "binary"
-			return nil
-		}
-		text[i] = content
-	}
-	const purpose = "diff"
-	meter, lines := cost.Of(r.ctx), int64(bytes.Count(text[0], []byte("\n"))+bytes.Count(text[1], []byte("\n")))
-	memoryBytes := lines*diffLineBytes + 4*int64(len(text[0])+len(text[1]))
-	defer meter.Release(purpose)
-	if err := cmp.Or(meter.Reserve(purpose, memoryBytes), meter.Work(memoryBytes)); err != nil {
+	before, whyBefore, errBefore := p.text(cmp.Or(c.OldPath, c.Path), c.Old)
+	after, whyAfter, errAfter := p.text(c.Path, c.New)
+	c.Omitted = cmp.Or(whyBefore, whyAfter)
+	if err := cmp.Or(errBefore, errAfter); err != nil || c.Omitted != "" {
 		return err
 	}
-	// This diff anchors on unique lines, so it takes n log n time on any input.
-	_, c.Patch, _ = strings.Cut(string(diff.Diff("a", text[0], "b", text[1])), "+++ b\n")
-	c.Additions, c.Deletions = strings.Count(c.Patch, "\n+"), strings.Count(c.Patch, "\n-")
-	return nil
+	differ := diff.New(p.ctx)
+	defer differ.Close()
+	texts, err := differ.Split(before, after)
+	if err != nil {
+		return err
+	}
+	hunks, err := differ.Myers(texts[0], texts[1])
+	p.steps += differ.Steps
+	for _, h := range hunks {
+		c.Additions += h.New.Len()
+		c.Deletions += h.Old.Len()
+	}
+	switch {
+	case errors.Is(err, diff.ErrTooLarge):
+		c.Omitted = "large"
+		return nil
+	case isSubmodule(c.Old) || isSubmodule(c.New):
+		c.Omitted = "submodule"
+	default:
+		c.Patch = diff.Unified(texts[0], texts[1], hunks)
+	}
+	return err
+}
+
+func isSubmodule(side Entry) bool { return !side.ID.IsZero() && side.Mode == git.ModeGitlink }
+
+// text returns one side of a change, or why it cannot be compared. As in Git, a submodule counts as a line.
+func (p *patcher) text(path string, side Entry) (content []byte, omitted string, err error) {
+	nature, err := p.rules.natureOf(path, side.Mode)
+	switch {
+	case err != nil || side.ID.IsZero():
+		return nil, "", err
+	case isSubmodule(side):
+		return []byte("Subproject commit " + side.ID.String() + "\n"), "", nil
+	case nature.binary:
+		return nil, "binary", nil
+	case side.Size > maxPatchedFileBytes:
+		return nil, "large", nil
+	}
+	if content, err = p.Content(side, maxPatchedFileBytes); nature.isBinary(content) {
+		return nil, "binary", err
+	}
+	return content, "", err
 }

@@ -70,7 +70,7 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 	if err := cost.Of(r.ctx).Reserve(purpose, searchCacheBytes+q.Pattern.memoryBytes*maxSearchers); err != nil {
 		return nil, next, err
 	}
-	s := &search{Repository: r, GrepQuery: q, blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
+	s := &search{Repository: r, GrepQuery: q, rules: r.textRulesOf(q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
 	path := strings.Join(splitPath(q.Path), "/")
 	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, visit: s.add}
 	if path == "" {
@@ -91,6 +91,7 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 type search struct {
 	*Repository
 	GrepQuery
+	rules textRules
 	blobs *pack.Set
 
 	batch   []searched
@@ -104,16 +105,18 @@ type search struct {
 type searched struct {
 	path    string
 	id      git.ID
+	nature  nature
 	done    bool
 	matches []Match
 }
 
 // add takes a file into the batch. As in Git, links and submodules are not searched.
 func (s *search) add(path string, _, e git.TreeEntry) error {
-	if mode := e.Mode.Canonical(); mode != git.ModeFile && mode != git.ModeExecutable {
-		return nil
+	nature, err := s.rules.natureOf(path, e.Mode)
+	if err != nil || !isRegular(e.Mode) {
+		return err
 	}
-	s.batch = append(s.batch, searched{path: path, id: e.ID})
+	s.batch = append(s.batch, searched{path: path, id: e.ID, nature: nature})
 	if len(s.batch) < searchBatchFiles {
 		return nil
 	}
@@ -173,6 +176,10 @@ func (s *search) flush() error {
 
 // file searches one file, until its end or until its own matches would fill a page.
 func (s *search) file(f *searched, purpose string) error {
+	if f.nature.binary {
+		f.done = true
+		return nil
+	}
 	o, err := s.blobs.Get(f.id)
 	if err != nil {
 		return err
@@ -191,7 +198,7 @@ func (s *search) file(f *searched, purpose string) error {
 	}
 	content, err := s.blobs.Body(o)
 	s.readBytes.Add(o.Size)
-	if err != nil || git.IsBinary(content) {
+	if err != nil || f.nature.isBinary(content) {
 		f.done = true
 		return cmp.Or(err, cost.Check(s.ctx))
 	}

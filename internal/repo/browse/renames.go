@@ -1,50 +1,42 @@
 package browse
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"hash/maphash"
 	"path"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/diff"
 )
 
 const (
 	// Renames are looked for among at most maxMovedBytes of added and deleted paths, with their entries.
 	maxMovedBytes = 32 << 20
-	// Those that changed their content too are found by reading at most maxSimilarBytes,
-	// and by comparing at most maxSimilarSteps pairs of pieces.
+	// Those that changed their content too are found by reading at most maxSimilarBytes.
 	maxSimilarBytes = 32 << 20
-	maxSimilarSteps = 1 << 27
-	// As in Git, a file is measured in lines, cut at pieceBytes, and a rename keeps half of them.
-	pieceBytes = 64
-	// pieceMemoryBytes is what one takes here.
-	pieceMemoryBytes = 16
+	// These three are Git's. Of the deleted files that equal an added one, maxEqualSources are tried for its name.
+	maxEqualSources = 100
+	// Two files that alone have some name are paired at sameNameScore, even if another is more similar.
+	sameNameScore = diff.Identical * 3 / 4
+	// Each added file has keptSources, in case the best goes to another.
+	keptSources = 4
 )
 
 // A moved file is one that only one of two trees has at its path.
 type moved struct {
-	path   string
-	mode   git.Mode
-	id     git.ID
-	size   int
-	pieces []piece
+	path        string
+	mode        git.Mode
+	id          git.ID
+	fingerprint diff.Fingerprint
 }
 
 func (m *moved) entry() git.TreeEntry {
-	return git.TreeEntry{Mode: m.mode, Name: []byte(path.Base(m.path)), ID: m.id}
+	return git.TreeEntry{Mode: m.mode, Name: []byte(m.name()), ID: m.id}
 }
 
-func (m *moved) isRegular() bool { return m.mode == git.ModeFile || m.mode == git.ModeExecutable }
-
-// A piece is some content, and how many bytes of a file are copies of it.
-type piece struct {
-	hash  uint64
-	bytes int
-}
+func (m *moved) name() string { return path.Base(m.path) }
 
 // renames pairs deleted files with added ones, each at most once.
 type renames struct {
@@ -63,7 +55,7 @@ func (f *renames) pair(old, new *moved) {
 
 func (f *renames) isPaired(m *moved) bool { return f.gone[m.path] || f.sources[m.path] != nil }
 
-func (r *Repository) findRenames(from, to git.ID) (f renames, err error) {
+func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, err error) {
 	const purpose = "renames"
 	f = renames{sources: make(map[string]*moved), gone: make(map[string]bool)}
 	var deleted, added []*moved
@@ -89,45 +81,58 @@ func (r *Repository) findRenames(from, to git.ID) (f renames, err error) {
 	} else if err != nil {
 		return f, err
 	}
-	f.pairEqual(deleted, added, path.Base)
-	f.pairEqual(deleted, added, func(string) string { return "" })
-	settled := func(m *moved) bool { return f.isPaired(m) || !m.isRegular() }
-	err = r.pairSimilar(&f, slices.DeleteFunc(deleted, settled), slices.DeleteFunc(added, settled))
+	f.pairEqual(deleted, added)
+	deleted, added = slices.DeleteFunc(deleted, f.isPaired), slices.DeleteFunc(added, f.isPaired)
+	if len(deleted) == 0 || len(added) == 0 {
+		return f, nil
+	}
+	defer cost.Of(r.ctx).Release(similarPurpose)
+	if err := r.measure(&f, slices.Concat(deleted, added), rules); err != nil {
+		return f, err
+	}
+	differ := diff.New(r.ctx)
+	defer differ.Close()
+	if err = f.pairNamesakes(differ, deleted, added); err == nil {
+		err = f.pairSimilar(differ, slices.DeleteFunc(deleted, f.isPaired), slices.DeleteFunc(added, f.isPaired))
+	}
+	if errors.Is(err, diff.ErrTooLarge) {
+		f.incomplete = true
+		return f, nil
+	}
 	return f, err
 }
 
-// pairEqual pairs files that have the same content, and agree in some part of their paths.
-func (f *renames) pairEqual(deleted, added []*moved, part func(string) string) {
+// pairEqual gives each added file a deleted one with the same content, and if it can, the same name.
+func (f *renames) pairEqual(deleted, added []*moved) {
 	type key struct {
 		id      git.ID
 		regular bool
-		part    string
 	}
 	waiting := make(map[key][]*moved)
 	for _, old := range deleted {
-		if k := (key{old.id, old.isRegular(), part(old.path)}); !f.isPaired(old) {
-			waiting[k] = append(waiting[k], old)
-		}
+		k := key{old.id, isRegular(old.mode)}
+		waiting[k] = append(waiting[k], old)
 	}
 	for _, new := range added {
-		if k := (key{new.id, new.isRegular(), part(new.path)}); !f.isPaired(new) && len(waiting[k]) > 0 {
-			f.pair(waiting[k][0], new)
-			waiting[k] = waiting[k][1:]
+		k, name := key{new.id, isRegular(new.mode)}, new.name()
+		if equal := waiting[k]; len(equal) > 0 {
+			i := max(0, slices.IndexFunc(equal[:min(len(equal), maxEqualSources)], func(old *moved) bool { return old.name() == name }))
+			f.pair(equal[i], new)
+			copy(equal[1:], equal[:i])
+			waiting[k] = equal[1:]
 		}
 	}
 }
 
-// pairSimilar pairs the files that are most alike first.
-func (r *Repository) pairSimilar(f *renames, deleted, added []*moved) error {
-	if len(deleted) == 0 || len(added) == 0 {
-		return nil
-	}
-	const purpose = "similar files"
-	defer cost.Of(r.ctx).Release(purpose)
-	seed, readBytes, memoryBytes := maphash.MakeSeed(), 0, 0
-	for _, m := range slices.Concat(deleted, added) {
+const similarPurpose = "similar files"
+
+// measure takes the fingerprints of the regular files.
+func (r *Repository) measure(f *renames, files []*moved, rules textRules) error {
+	readBytes, memoryBytes := 0, 0
+	for _, m := range slices.DeleteFunc(files, func(m *moved) bool { return !isRegular(m.mode) }) {
 		e, err := r.entryOf(m.entry())
-		if err != nil {
+		nature, errRules := rules.natureOf(m.path, m.mode)
+		if err := cmp.Or(err, errRules); err != nil {
 			return err
 		}
 		if e.Size > maxPatchedFileBytes || readBytes > maxSimilarBytes {
@@ -136,83 +141,81 @@ func (r *Repository) pairSimilar(f *renames, deleted, added []*moved) error {
 		}
 		content, err := r.Content(e, maxPatchedFileBytes)
 		readBytes += itemBytes + len(content)
-		memoryBytes += pieceMemoryBytes * (bytes.Count(content, []byte("\n")) + len(content)/pieceBytes + 1)
-		if err := cmp.Or(err, cost.Of(r.ctx).Reserve(purpose, int64(memoryBytes)), cost.Check(r.ctx)); err != nil {
+		memoryBytes += diff.FingerprintBytes(content)
+		if err := cmp.Or(err, cost.Of(r.ctx).Reserve(similarPurpose, int64(memoryBytes)), cost.Check(r.ctx)); err != nil {
 			return err
 		}
-		m.measure(seed, content)
+		m.fingerprint = diff.FingerprintOf(content, nature.isBinary(content))
 	}
-	type candidate struct {
-		old, new *moved
-		score    float64
+	return nil
+}
+
+// pairNamesakes pairs the files that have only moved to another folder, and changed little.
+func (f *renames) pairNamesakes(differ *diff.Differ, deleted, added []*moved) error {
+	byName := func(files []*moved) map[string][]*moved {
+		named := make(map[string][]*moved)
+		for _, m := range files {
+			named[m.name()] = append(named[m.name()], m)
+		}
+		return named
 	}
-	byScore := func(a, b candidate) int { return cmp.Compare(b.score, a.score) }
+	sources, targets := byName(deleted), byName(added)
+	for _, old := range deleted {
+		if news := targets[old.name()]; len(news) == 1 && len(sources[old.name()]) == 1 {
+			if score, err := differ.Similarity(old.fingerprint, news[0].fingerprint); err != nil {
+				return err
+			} else if score >= sameNameScore {
+				f.pair(old, news[0])
+			}
+		}
+	}
+	return nil
+}
+
+// A candidate is a pair of files. Its rank is twice its score, plus one if they have the same name.
+type candidate struct {
+	old, new *moved
+	rank     int
+}
+
+// pairSimilar pairs the files that are most alike first.
+func (f *renames) pairSimilar(differ *diff.Differ, deleted, added []*moved) (err error) {
 	var candidates []candidate
-	steps := 0
-	for _, new := range added {
-		// Like Git, keep only a few for each, in case the best goes to another.
-		const kept = 4
+	for i := 0; i < len(added) && err == nil; i++ {
 		var best []candidate
-		for _, old := range deleted {
-			steps += 1 + len(old.pieces) + len(new.pieces)
-			if err := cost.Check(r.ctx); err != nil || steps > maxSimilarSteps {
-				f.incomplete = true
-				break
-			}
-			if score := similarity(old, new); score >= 0.5 {
-				best = append(best, candidate{old, new, score})
-			}
-		}
-		slices.SortStableFunc(best, byScore)
-		candidates = append(candidates, best[:min(len(best), kept)]...)
+		best, err = bestSources(differ, deleted, added[i])
+		candidates = append(candidates, best...)
 	}
-	slices.SortStableFunc(candidates, byScore)
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
 	for _, c := range candidates {
-		f.pair(c.old, c.new)
+		if c.rank/2 >= diff.Renamed {
+			f.pair(c.old, c.new)
+		}
 	}
-	return cost.Check(r.ctx)
+	return err
 }
 
-// measure cuts a file into pieces, sorted by hash.
-func (m *moved) measure(seed maphash.Seed, content []byte) {
-	m.size = len(content)
-	if !git.IsBinary(content) {
-		content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
-	}
-	var all []piece
-	for line := range bytes.Lines(content) {
-		for part := range slices.Chunk(line, pieceBytes) {
-			all = append(all, piece{maphash.Bytes(seed, part), len(part)})
+// bestSources returns a few candidates. Each takes the place of the worst before it, and that order breaks ties, as in Git.
+func bestSources(differ *diff.Differ, deleted []*moved, new *moved) (best []candidate, _ error) {
+	worst, name := 0, new.name()
+	for _, old := range deleted {
+		score, err := differ.Similarity(old.fingerprint, new.fingerprint)
+		if err != nil {
+			return nil, err
 		}
-	}
-	slices.SortFunc(all, func(a, b piece) int { return cmp.Compare(a.hash, b.hash) })
-	m.pieces = all[:0]
-	for _, p := range all {
-		if last := len(m.pieces) - 1; last >= 0 && m.pieces[last].hash == p.hash {
-			m.pieces[last].bytes += p.bytes
-		} else {
-			m.pieces = append(m.pieces, p)
+		c := candidate{old, new, 2 * score}
+		if old.name() == name {
+			c.rank++
 		}
-	}
-}
-
-// similarity returns the share of the larger file that the other has too.
-func similarity(old, new *moved) float64 {
-	larger, shared := max(old.size, new.size, 1), 0
-	if 2*min(old.size, new.size) < larger {
-		return 0
-	}
-	for a, b := old.pieces, new.pieces; len(a) > 0 && len(b) > 0; {
-		order := cmp.Compare(a[0].hash, b[0].hash)
-		if order == 0 {
-			shared += min(a[0].bytes, b[0].bytes)
+		switch {
+		case len(best) < keptSources:
+			best = append(best, c)
+		case c.rank > best[worst].rank:
+			best[worst] = c
+		default:
+			continue
 		}
-		if order <= 0 {
-			a = a[1:]
-		}
-		if order >= 0 {
-			b = b[1:]
-		}
+		worst = slices.Index(best, slices.MinFunc(best, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) }))
 	}
-	return float64(shared) / float64(larger)
+	return best, nil
 }

@@ -142,7 +142,7 @@ func untar(t *testing.T, r io.Reader) map[string]string {
 			t.Fatal(err)
 		}
 		if content, _ := io.ReadAll(archive); header.Typeflag != tar.TypeXGlobalHeader {
-			files[header.Name] = string(content)
+			files[header.Name] = string(content) + header.Linkname
 		}
 	}
 }

@@ -1,0 +1,49 @@
+package browse
+
+import (
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
+)
+
+// rules is the .gitattributes of one tree.
+type rules struct{ tree *attributes.Tree }
+
+func (r *Repository) rulesOf(tree git.ID, names ...string) rules {
+	return rules{attributes.New(r.ctx, stored{r}, tree, names...)}
+}
+
+func (r rules) of(path string) ([]attributes.Value, error) {
+	values, err := r.tree.Of(path)
+	if errors.Is(err, attributes.ErrTooLarge) {
+		err = fmt.Errorf("the rules of .gitattributes are %w", ErrTooLarge)
+	}
+	return values, err
+}
+
+// textRules say which files diffs and searches take for text.
+type textRules struct{ rules }
+
+func (r *Repository) textRulesOf(tree git.ID) textRules { return textRules{r.rulesOf(tree, "diff")} }
+
+// A nature says that a file is text or binary whatever is in it. If it is zero, the content decides.
+type nature struct{ text, binary bool }
+
+func (r textRules) natureOf(path string, mode git.Mode) (nature, error) {
+	if !isRegular(mode) {
+		return nature{}, nil
+	}
+	values, err := r.of(path)
+	if err != nil {
+		return nature{}, err
+	}
+	return nature{text: values[0] == attributes.Set, binary: values[0] == attributes.Unset}, nil
+}
+
+func (n nature) isBinary(content []byte) bool { return n.binary || (!n.text && git.IsBinary(content)) }
+
+func isRegular(mode git.Mode) bool {
+	return mode.Canonical() == git.ModeFile || mode.Canonical() == git.ModeExecutable
+}
